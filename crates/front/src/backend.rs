@@ -1,0 +1,78 @@
+//! What a session needs from the cluster behind it.
+
+use std::sync::Arc;
+
+use sql::{Answer, Description, Statement};
+use tokio::sync::SetOnce;
+use values::SqlError;
+
+/// A statement and the one database that it touches.
+#[derive(Clone, Debug)]
+pub struct Routed {
+    pub database: Arc<str>,
+    pub statement: Statement,
+}
+
+/// What the client may now be told.
+#[derive(Debug, Default)]
+pub struct Outcome {
+    /// One for each statement before the error. None come with 40001, 40003 or a cancellation.
+    pub answers: Vec<Answer>,
+    /// If every statement has its answer, the error belongs to the commit.
+    pub error: Option<SqlError>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Commit,
+    /// Give true answers, and keep nothing.
+    Rollback,
+}
+
+/// Set by a cancel request or a timeout, to the error that the client should get. The backend
+/// still answers, and reports that error only if the transaction can never commit.
+pub type Cancel = Arc<SetOnce<SqlError>>;
+
+/// One client connection's view of the cluster. Its futures must be awaited to their end.
+pub trait Backend: Send + 'static {
+    type Transaction: Transaction;
+
+    /// Runs a transaction that arrived whole. This is the fast path.
+    fn whole(
+        &mut self,
+        statements: Vec<Routed>,
+        ending: Ending,
+        cancel: &Cancel,
+    ) -> impl Future<Output = Outcome> + Send;
+
+    /// Starts an interactive transaction. Costs nothing until it runs a statement.
+    fn begin(&mut self) -> Self::Transaction;
+
+    fn describe(&mut self, statement: Routed) -> impl Future<Output = Result<Description, SqlError>> + Send;
+
+    /// For a connection's `dbname`.
+    fn exists(&mut self, database: &str) -> impl Future<Output = Result<bool, SqlError>> + Send;
+}
+
+/// An interactive transaction. Dropping it rolls it back.
+pub trait Transaction: Send + 'static {
+    /// Runs statements up to the first error, after which only `rollback_to` may follow. With
+    /// `early_counts`, a write's non-zero count may be given before anything vouches for it.
+    fn run(
+        &mut self,
+        statements: Vec<Routed>,
+        early_counts: bool,
+        cancel: &Cancel,
+    ) -> impl Future<Output = Outcome> + Send;
+
+    /// Sees the transaction's own DDL.
+    fn describe(&mut self, statement: Routed) -> impl Future<Output = Result<Description, SqlError>> + Send;
+
+    /// A mark for `rollback_to`, which may be used any number of times.
+    fn savepoint(&mut self) -> usize;
+
+    fn rollback_to(&mut self, savepoint: usize);
+
+    /// Runs the statements that arrived together with COMMIT, and commits. Only they are answered.
+    fn commit(self, statements: Vec<Routed>, cancel: &Cancel) -> impl Future<Output = Outcome> + Send;
+}

@@ -1,0 +1,133 @@
+//! The world as a node sees it: a clock, randomness, tasks and a network.
+//!
+//! Node code takes all four from a [`Host`] and never from the operating system, so that a seed
+//! can replay a whole cluster. For the same reason it uses [`Map`] and [`Set`], whose order does
+//! not vary between runs, and only `biased` selects.
+
+mod broken;
+mod network;
+mod real;
+mod time;
+
+use std::{sync::Arc, time::Duration};
+
+pub use broken::{broken, set_broken};
+use futures::future::BoxFuture;
+pub use network::{ConnectError, Network, Stream, Tcp};
+pub use real::RealMachine;
+pub use time::Instant;
+use tokio::sync::{SetOnce, oneshot};
+
+pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
+pub type Set<K> = rustc_hash::FxHashSet<K>;
+
+/// What a real or simulated machine provides.
+pub trait Machine: Send + Sync + 'static {
+    /// A monotonic clock. It decides when to act, never what is true.
+    fn now(&self) -> Instant;
+    /// Microseconds since 1970, for SQL's `now()` and for people. It may jump.
+    fn wall_micros(&self) -> i64;
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs work that blocks or computes for long, away from the threads that serve requests.
+    fn offload(&self, work: Box<dyn FnOnce() + Send>);
+    fn random(&self) -> u64;
+}
+
+/// A handle on the machine. Tasks spawned through it end when it is [stopped](Host::stop).
+#[derive(Clone)]
+pub struct Host {
+    machine: Arc<dyn Machine>,
+    stopped: Arc<SetOnce<()>>,
+}
+
+impl Host {
+    pub fn new(machine: Arc<dyn Machine>) -> Self {
+        Self { machine, stopped: Arc::default() }
+    }
+
+    /// The machine we are running on. Call it inside a tokio runtime.
+    pub fn real() -> Self {
+        Self::new(Arc::new(RealMachine::new()))
+    }
+
+    /// The same machine, with a set of duties that can be stopped on its own.
+    pub fn scope(&self) -> Self {
+        Self::new(self.machine.clone())
+    }
+
+    /// Ends every [duty](Host::duty) of this scope at its next await.
+    pub fn stop(&self) {
+        let _ = self.stopped.set(());
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stopped.initialized()
+    }
+
+    pub async fn stopped(&self) {
+        self.stopped.wait().await;
+    }
+
+    pub fn now(&self) -> Instant {
+        self.machine.now()
+    }
+
+    pub fn wall_micros(&self) -> i64 {
+        self.machine.wall_micros()
+    }
+
+    pub fn random(&self) -> u64 {
+        self.machine.random()
+    }
+
+    /// A duration between half and one and a half times `mean`, so that nodes do not act in step.
+    pub fn jitter(&self, mean: Duration) -> Duration {
+        mean.mul_f64(0.5 + (self.random() % 1024) as f64 / 1024.0)
+    }
+
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.machine.sleep(duration)
+    }
+
+    pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.sleep(deadline - self.now())
+    }
+
+    /// `None` if `limit` passes first. Work that is ready at once costs no timer.
+    pub async fn timeout<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            done = work => Some(done),
+            () = async { self.sleep(limit).await } => None,
+        }
+    }
+
+    /// Starts a task that ends by itself.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.machine.spawn(Box::pin(task));
+    }
+
+    /// Starts a task that also ends when this scope is stopped.
+    pub fn duty(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let stopped = self.stopped.clone();
+        self.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = stopped.wait() => {}
+                () = task => {}
+            }
+        });
+    }
+
+    /// Runs blocking or long work on another thread. The work finishes even if the caller gives up.
+    pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, result) = oneshot::channel();
+        self.machine.offload(Box::new(move || drop(done.send(work()))));
+        match result.await {
+            Ok(value) => value,
+            // Only a machine that is shutting down drops work, and the caller goes with it.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Byte streams between nodes.
+
+use std::{io, net::SocketAddr};
+
+use futures::future::BoxFuture;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+};
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConnectError {
+    /// The machine answered that nothing listens there, so the process is plainly gone.
+    Refused,
+    Unreachable,
+}
+
+/// One node's end of the network between nodes.
+pub trait Network: Send + Sync + 'static {
+    /// May hang for ever, as a connection to a silent machine does.
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Box<dyn Stream>, ConnectError>>;
+    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>>;
+}
+
+pub struct Tcp {
+    listener: TcpListener,
+    address: SocketAddr,
+}
+
+impl Tcp {
+    pub async fn listen(address: &str) -> io::Result<Self> {
+        let listener = TcpListener::bind(address).await?;
+        Ok(Self { address: listener.local_addr()?, listener })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    async fn dial(&self, address: &str) -> io::Result<TcpStream> {
+        let mut targets: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+        targets.sort_by_key(|target| target.is_ipv4() != self.address.is_ipv4());
+        let target = *targets.first().ok_or(io::ErrorKind::NotFound)?;
+        let socket = if target.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        // Calling from the address we listen on lets firewalls, and fault injectors, tell nodes apart.
+        if target.is_ipv4() == self.address.is_ipv4() && !self.address.ip().is_unspecified() {
+            socket.bind(SocketAddr::new(self.address.ip(), 0))?;
+        }
+        let stream = socket.connect(target).await?;
+        stream.set_nodelay(true)?;
+        Ok(stream)
+    }
+}
+
+impl Network for Tcp {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Box<dyn Stream>, ConnectError>> {
+        Box::pin(async move {
+            match self.dial(address).await {
+                Ok(stream) => Ok(Box::new(stream) as Box<dyn Stream>),
+                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Err(ConnectError::Refused),
+                Err(_) => Err(ConnectError::Unreachable),
+            }
+        })
+    }
+
+    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+        Box::pin(async move {
+            let (stream, _) = self.listener.accept().await?;
+            stream.set_nodelay(true)?;
+            Ok(Box::new(stream) as Box<dyn Stream>)
+        })
+    }
+}

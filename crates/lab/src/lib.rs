@@ -1,0 +1,1 @@
+//! The local bucket, local clusters, workloads and checkers. They see nodes only from outside.

@@ -1,0 +1,1 @@
+//! Routing, peers, ownership and coordination.

@@ -1,0 +1,1 @@
+//! Logs, leases, records, settling, recovery and deletion.
