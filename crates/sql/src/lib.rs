@@ -1,66 +1,18 @@
 //! PostgreSQL's dialect, typed and translated to run on SQLite.
 #![allow(unused_variables)]
 
+mod answer;
+mod sequence;
+mod statement;
+
 use std::sync::{Arc, atomic::AtomicBool};
 
 use pages::{Image, Miss, OnMiss, PageError};
-use serde::{Deserialize, Serialize};
 use values::SqlError;
 
-/// One statement with its arguments, as it travels to its database's owner. It holds everything
-/// that its answer depends on besides the image (the time, a seed for `random()`, session
-/// settings), so running it again on the same image gives the same answer and the same bytes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Statement;
-
-impl Statement {
-    /// False only if it cannot change the database. Such statements run without a lock.
-    pub fn may_write(&self) -> bool {
-        todo!()
-    }
-    /// CREATE DATABASE: the one statement that claims a shard that has never had a lease.
-    pub fn creates_database(&self) -> bool {
-        todo!()
-    }
-    /// Adds the values that [`Shortage::reservation`] returned to those it will draw from.
-    pub fn grant(&mut self, shortage: &Shortage, reserved: &Answer) {
-        todo!()
-    }
-    /// From now on it takes sequence values only from grants, so that a replay draws the same ones.
-    pub fn draw_only_grants(&mut self) {
-        todo!()
-    }
-}
-
-/// A statement's result: its command tag, columns and rows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Answer;
-
-impl Answer {
-    /// A strong digest of all that the client is told.
-    pub fn digest(&self) -> [u8; 16] {
-        todo!()
-    }
-    /// Whether it is only a write's non-zero row count.
-    pub fn is_nonzero_count(&self) -> bool {
-        todo!()
-    }
-}
-
-/// The types of a statement's parameters and result columns.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Description;
-
-/// A sequence of which a statement needs more values than it was granted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Shortage;
-
-impl Shortage {
-    /// A statement, to be committed on its own, that takes the values from the sequence.
-    pub fn reservation(&self) -> Statement {
-        todo!()
-    }
-}
+pub use answer::{Answer, Column, Command, Description, Object, Row};
+pub use sequence::Shortage;
+pub use statement::{Argument, Arguments, Effect, Format, Formats, Settings, Source, Statement};
 
 pub struct RunOptions<'a> {
     /// The database's name, for error messages and `current_database()`.

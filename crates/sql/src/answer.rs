@@ -1,0 +1,160 @@
+//! What a statement gives back. Values are already in the text or binary form that the client
+//! asked for, so whoever passes an answer on only copies bytes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// A statement's result: its command tag, columns and rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub command: Command,
+    /// Rows returned or, for a write, changed.
+    pub count: u64,
+    /// `None` if the statement is not one that returns rows.
+    pub columns: Option<Arc<[Column]>>,
+    /// Each row is its length as a big-endian u32, then its fields.
+    pub(crate) rows: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: Box<str>,
+    pub oid: u32,
+    /// PostgreSQL's `atttypmod`, or -1.
+    pub modifier: i32,
+}
+
+/// The types of a statement's parameters and result columns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    /// The oids of the client's parameters.
+    pub parameters: Vec<u32>,
+    pub columns: Option<Arc<[Column]>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    Select,
+    Insert,
+    Update,
+    Delete,
+    Copy,
+    Truncate,
+    Vacuum,
+    Analyze,
+    Lock,
+    Comment,
+    Create(Object),
+    Alter(Object),
+    Drop(Object),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Object {
+    Database,
+    Schema,
+    Table,
+    Index,
+    View,
+    Sequence,
+}
+
+impl Object {
+    pub fn keyword(self) -> &'static str {
+        match self {
+            Self::Database => "DATABASE",
+            Self::Schema => "SCHEMA",
+            Self::Table => "TABLE",
+            Self::Index => "INDEX",
+            Self::View => "VIEW",
+            Self::Sequence => "SEQUENCE",
+        }
+    }
+}
+
+impl Command {
+    /// PostgreSQL's command tag, such as `INSERT 0 3`.
+    pub fn tag(self, count: u64) -> impl std::fmt::Display {
+        std::fmt::from_fn(move |f| match self {
+            Self::Select => write!(f, "SELECT {count}"),
+            Self::Insert => write!(f, "INSERT 0 {count}"),
+            Self::Update => write!(f, "UPDATE {count}"),
+            Self::Delete => write!(f, "DELETE {count}"),
+            Self::Copy => write!(f, "COPY {count}"),
+            Self::Truncate => f.write_str("TRUNCATE TABLE"),
+            Self::Vacuum => f.write_str("VACUUM"),
+            Self::Analyze => f.write_str("ANALYZE"),
+            Self::Lock => f.write_str("LOCK TABLE"),
+            Self::Comment => f.write_str("COMMENT"),
+            Self::Create(object) => write!(f, "CREATE {}", object.keyword()),
+            Self::Alter(object) => write!(f, "ALTER {}", object.keyword()),
+            Self::Drop(object) => write!(f, "DROP {}", object.keyword()),
+        })
+    }
+}
+
+/// One row's fields, each a big-endian i32 length (-1 for NULL) and that many bytes: the body of a
+/// DataRow message after its field count.
+#[derive(Clone, Copy, Debug)]
+pub struct Row<'a>(pub &'a [u8]);
+
+impl<'a> Row<'a> {
+    pub fn fields(self) -> impl Iterator<Item = Option<&'a [u8]>> {
+        length_prefixed(self.0)
+    }
+}
+
+fn length_prefixed(mut rest: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+    std::iter::from_fn(move || {
+        let (length, tail) = rest.split_first_chunk()?;
+        let length = usize::try_from(i32::from_be_bytes(*length)).ok();
+        let (bytes, tail) = tail.split_at_checked(length.unwrap_or(0))?;
+        rest = tail;
+        Some(length.map(|_| bytes))
+    })
+}
+
+impl Answer {
+    /// The answer of a statement that returns no rows.
+    pub fn counted(command: Command, count: u64) -> Self {
+        Self { command, count, columns: None, rows: Bytes::new() }
+    }
+
+    pub fn tag(&self) -> impl std::fmt::Display {
+        self.command.tag(self.count)
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        length_prefixed(&self.rows).flatten().map(Row)
+    }
+
+    /// Removes the first `limit` rows and returns them as an answer of their own, for a portal that
+    /// is read in parts. A query's count is divided between the two.
+    pub fn split_off_rows(&mut self, limit: usize) -> Answer {
+        let (count, bytes) =
+            self.rows().take(limit).fold((0, 0), |(count, bytes), row| (count + 1, bytes + 4 + row.0.len()));
+        self.count = self.count.saturating_sub(count);
+        Self { command: self.command, count, columns: self.columns.clone(), rows: self.rows.split_to(bytes) }
+    }
+
+    pub fn size_in_bytes(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// A strong digest of all that the client is told.
+    pub fn digest(&self) -> [u8; 16] {
+        let mut hasher = blake3::Hasher::new();
+        let head = postcard::to_stdvec(&(self.command, self.count, &self.columns));
+        hasher.update(&head.expect("plain data serializes")).update(&self.rows);
+        let mut digest = [0; 16];
+        hasher.finalize_xof().fill(&mut digest);
+        digest
+    }
+
+    /// Whether it is only a write's non-zero row count.
+    pub fn is_nonzero_count(&self) -> bool {
+        self.columns.is_none() && self.count > 0
+    }
+}

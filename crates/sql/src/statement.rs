@@ -1,0 +1,219 @@
+//! A statement as it travels from a session to its database's owner.
+//!
+//! # Templates
+//!
+//! The scanner turns a client's text into a template and arguments. The template is one statement
+//! in PostgreSQL's dialect, with two changes that make it the same for every database and for most
+//! values, so that its plan is made once:
+//!
+//! - The database's name (or `public`) is gone wherever it qualified a name. `pg_catalog.` and
+//!   `information_schema.` stay. The name in CREATE or DROP DATABASE stays, and is ignored.
+//! - In SELECT, VALUES, INSERT, UPDATE and DELETE, a number or string may be lifted into an
+//!   argument wherever the grammar allows a parameter. That excludes `numeric(12, 2)`,
+//!   `DATE '...'`, `INTERVAL '...'` and `ESCAPE '!'`. Lifting never changes the meaning: where a
+//!   literal's value shapes the plan (`ORDER BY 1`, `nextval('s')`, a partial index), the planner
+//!   looks at it, and the plan is used for that value only.
+//!
+//! `$k` is the k-th argument. A client's parameters keep their numbers, and literals follow them.
+//!
+//! `COPY t (a, b) FROM STDIN` is a template too. Its arguments are the fields, row after row, and
+//! describing it gives the columns' types as its parameters.
+
+use std::sync::Arc;
+
+use bytes::{BufMut, BytesMut};
+use serde::{Deserialize, Serialize};
+
+use crate::{Answer, Shortage, sequence::Grants};
+
+/// One statement with its arguments. It holds everything that its answer depends on besides the
+/// image, so running it again on the same image gives the same answer and the same bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    pub template: Arc<str>,
+    pub arguments: Arguments,
+    pub effect: Effect,
+    /// `now()`, in microseconds since 1970.
+    pub now: i64,
+    /// Seeds `random()` and `gen_random_uuid()`. Must differ from statement to statement.
+    pub seed: u64,
+    /// `None` stands for the defaults.
+    pub settings: Option<Arc<Settings>>,
+    /// Inside a READ ONLY transaction, where a write is error 25006.
+    pub read_only: bool,
+    pub result_formats: Formats,
+    pub(crate) grants: Option<Box<Grants>>,
+}
+
+/// What a statement may do, as far as its words tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    /// A query that mentions neither INSERT, UPDATE nor DELETE (FOR UPDATE aside), and calls neither
+    /// `nextval` nor `setval`. The engine refuses it if it would write after all.
+    Read,
+    Write,
+    CreateDatabase,
+}
+
+/// The session's settings that answers depend on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub user: String,
+    pub time_zone: String,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { user: "postgres".into(), time_zone: "UTC".into() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    Text,
+    Binary,
+}
+
+/// How the client wants its result columns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Formats {
+    All(Format),
+    /// Error 08P01 unless there is one for each column.
+    Each(Arc<[Format]>),
+}
+
+impl Formats {
+    pub fn of(&self, column: usize) -> Format {
+        match self {
+            Self::All(format) => *format,
+            Self::Each(formats) => formats.get(column).copied().unwrap_or(Format::Text),
+        }
+    }
+}
+
+impl Statement {
+    /// A statement at time zero with default settings and results in text.
+    pub fn new(template: Arc<str>, arguments: Arguments, effect: Effect) -> Self {
+        Self {
+            template,
+            arguments,
+            effect,
+            now: 0,
+            seed: 0,
+            settings: None,
+            read_only: false,
+            result_formats: Formats::All(Format::Text),
+            grants: None,
+        }
+    }
+
+    /// False only if it cannot change the database. Such statements run without a lock.
+    pub fn may_write(&self) -> bool {
+        self.effect != Effect::Read
+    }
+
+    /// CREATE DATABASE: the one statement that claims a shard that has never had a lease.
+    pub fn creates_database(&self) -> bool {
+        self.effect == Effect::CreateDatabase
+    }
+
+    /// Adds the values that [`Shortage::reservation`] returned to those it will draw from.
+    pub fn grant(&mut self, shortage: &Shortage, reserved: &Answer) {
+        self.grants.get_or_insert_default().add(shortage, reserved);
+    }
+
+    /// From now on it takes sequence values only from grants, so that a replay draws the same ones.
+    pub fn draw_only_grants(&mut self) {
+        self.grants.get_or_insert_default();
+    }
+}
+
+/// One argument, still as the client wrote it. The owner decodes it once its type is inferred.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Argument<'a> {
+    pub source: Source,
+    /// The type's oid, or 0 to have it inferred.
+    pub oid: u32,
+    /// `None` is NULL.
+    pub bytes: Option<&'a [u8]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// Lifted from the text. A description leaves these out.
+    Literal,
+    Parameter(Format),
+}
+
+/// A statement's arguments, packed into one buffer. To describe a statement, pass NULLs of the
+/// declared types; parameters beyond those are inferred.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arguments(BytesMut);
+
+const NULL_LENGTH: u32 = u32::MAX;
+
+impl Arguments {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self(BytesMut::with_capacity(bytes))
+    }
+
+    /// A client's parameter, or a field of COPY.
+    pub fn push_parameter(&mut self, oid: u32, format: Format, bytes: Option<&[u8]>) {
+        self.push(Argument { source: Source::Parameter(format), oid, bytes });
+    }
+
+    /// A lifted string, with its quotes and escapes resolved. Its type comes from its context.
+    pub fn push_string(&mut self, text: &str) {
+        self.push(Argument { source: Source::Literal, oid: 0, bytes: Some(text.as_bytes()) });
+    }
+
+    /// A lifted number, without its sign. It has the narrowest of int4, int8 and numeric that holds it.
+    pub fn push_number(&mut self, digits: &str) {
+        let oid = match digits.parse::<i64>() {
+            Ok(number) if i32::try_from(number).is_ok() => 23,
+            Ok(_) => 20,
+            Err(_) => 1700,
+        };
+        self.push(Argument { source: Source::Literal, oid, bytes: Some(digits.as_bytes()) });
+    }
+
+    pub fn push(&mut self, argument: Argument) {
+        let mut head = [0; 9];
+        head[0] = match argument.source {
+            Source::Literal => 0,
+            Source::Parameter(Format::Text) => 1,
+            Source::Parameter(Format::Binary) => 2,
+        };
+        head[1..5].copy_from_slice(&argument.oid.to_le_bytes());
+        head[5..].copy_from_slice(&argument.bytes.map_or(NULL_LENGTH, |b| b.len() as u32).to_le_bytes());
+        self.0.put_slice(&head);
+        self.0.put_slice(argument.bytes.unwrap_or_default());
+    }
+
+    /// Appends all of `other`, such as a prepared statement's literals after its parameters.
+    pub fn append(&mut self, other: &Arguments) {
+        self.0.put_slice(&other.0);
+    }
+
+    pub fn size_in_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Argument<'_>> + Clone {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let (&[source, a, b, c, d, e, f, g, h], tail) = rest.split_first_chunk()?;
+            let bytes = match u32::from_le_bytes([e, f, g, h]) {
+                NULL_LENGTH => None,
+                length => Some(tail.get(..length as usize)?),
+            };
+            rest = &tail[bytes.map_or(0, <[u8]>::len)..];
+            let source = match source {
+                0 => Source::Literal,
+                1 => Source::Parameter(Format::Text),
+                _ => Source::Parameter(Format::Binary),
+            };
+            Some(Argument { source, oid: u32::from_le_bytes([a, b, c, d]), bytes })
+        })
+    }
+}
