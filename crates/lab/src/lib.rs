@@ -1,1 +1,4 @@
 //! The local bucket, local clusters, workloads and checkers. They see nodes only from outside.
+
+pub mod client;
+pub mod postgres;
