@@ -4,13 +4,23 @@
 //! [`Bucket`] repeats requests until the outcome is known, so its callers see no errors, only
 //! time passing. Nothing here knows what an object means.
 
+mod client;
 pub mod envelope;
+mod latency;
+mod memory;
+mod pace;
+mod probe;
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::ops::Range;
 
 use bytes::Bytes;
+pub use client::Bucket;
 use futures::future::BoxFuture;
-use host::Host;
+pub use latency::Latency;
+pub use memory::MemoryStore;
+
+/// The most keys that S3 lists, or deletes, in one request.
+pub const KEYS_PER_REQUEST: usize = 1000;
 
 /// The first path segment for keys that belong to `name`. S3 limits requests per prefix, so
 /// keys begin with a hash.
@@ -23,6 +33,9 @@ pub fn spread(name: impl AsRef<[u8]>) -> String {
 pub enum Fault {
     #[error("the bucket asked us to slow down")]
     Throttled,
+    /// Wrong credentials, or no such bucket: it will go on failing until a person acts.
+    #[error("{0}")]
+    Refused(String),
     #[error("{0}")]
     Unknown(String),
 }
@@ -37,11 +50,12 @@ pub struct Listed {
 
 /// Single requests, never retried. Keys are relative to the cluster's prefix.
 pub trait Store: Send + Sync + 'static {
-    /// A range that runs past the object's end is cut short.
+    /// A range that runs past the object's end is cut short, to nothing if it starts there.
     fn get(&self, key: &str, range: Option<Range<u64>>) -> BoxFuture<'static, Result<Option<Bytes>, Fault>>;
     fn put(&self, key: &str, body: Bytes) -> BoxFuture<'static, Result<(), Fault>>;
     /// `true` if this request stored the object. `false` says neither who did, nor that anyone did.
     fn create(&self, key: &str, body: Bytes) -> BoxFuture<'static, Result<bool, Fault>>;
+    /// At most 1,000 keys. Those that do not exist are ignored.
     fn delete(&self, keys: Vec<String>) -> BoxFuture<'static, Result<(), Fault>>;
     /// The first `limit` (at most 1,000) keys above `after` that start with `prefix`, in order.
     fn list(
@@ -67,55 +81,8 @@ pub struct Counts {
     pub put: u64,
     pub list: u64,
     pub delete: u64,
+    /// Copies of overdue requests.
     pub resent: u64,
     pub throttled: u64,
     pub failed: u64,
-}
-
-/// A store that answers in the end. Callers bound their wait by dropping the future.
-#[derive(Clone)]
-pub struct Bucket;
-
-#[allow(unused_variables)]
-impl Bucket {
-    pub fn new(host: Host, store: Arc<dyn Store>) -> Self {
-        todo!()
-    }
-    /// Refuses a store that cannot be reached, or whose create-if-absent does not hold.
-    pub async fn probe(&self) -> Result<(), String> {
-        todo!()
-    }
-    pub async fn get(&self, key: &str) -> Option<Bytes> {
-        todo!()
-    }
-    pub async fn get_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
-        todo!()
-    }
-    pub async fn put(&self, key: &str, body: Bytes) {
-        todo!()
-    }
-    /// Sends the same bytes until the key is occupied, and copies of a request that is overdue.
-    pub async fn create(&self, key: &str, body: Bytes) -> Created {
-        todo!()
-    }
-    pub async fn delete(&self, keys: Vec<String>) {
-        todo!()
-    }
-    pub async fn list(&self, prefix: &str, after: Option<&str>) -> Vec<Listed> {
-        todo!()
-    }
-    pub async fn list_page(&self, prefix: &str, after: Option<&str>, limit: usize) -> Vec<Listed> {
-        todo!()
-    }
-    /// How long a small request takes before it counts as overdue: about 90 ms at 20-80 ms.
-    pub fn round_trip(&self) -> Duration {
-        todo!()
-    }
-    /// Whether the bucket said 503 in the last second or so.
-    pub fn is_throttling(&self) -> bool {
-        todo!()
-    }
-    pub fn counts(&self) -> Counts {
-        todo!()
-    }
 }

@@ -1,0 +1,232 @@
+//! Retries and resends, against a store that misbehaves on cue, on a clock that skips idle time.
+
+#![allow(clippy::disallowed_methods, reason = "this file is the machine")]
+
+use std::{
+    future::pending,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bucket::{Bucket, Created, Fault, Latency, Listed, MemoryStore, Store};
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use host::{Host, Instant, Machine};
+use xxhash_rust::xxh3::xxh3_64;
+
+type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
+type Script = Box<dyn Fn(u64, &Host) -> Cue + Send + Sync>;
+const BODY: Bytes = Bytes::from_static(b"ours");
+
+fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+struct Paused {
+    started: tokio::time::Instant,
+    draws: AtomicU64,
+}
+
+impl Machine for Paused {
+    fn now(&self) -> Instant {
+        Instant(self.started.elapsed())
+    }
+    fn wall_micros(&self) -> i64 {
+        0
+    }
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(duration))
+    }
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
+    fn random(&self) -> u64 {
+        xxh3_64(&self.draws.fetch_add(1, Relaxed).to_le_bytes())
+    }
+}
+
+enum Cue {
+    Answer,
+    Delay(Duration),
+    Hang,
+    Fail(Fault),
+    LoseReply,
+    /// A create says that the key exists, and stores nothing.
+    Conflict,
+    /// A create acts as a plain put.
+    Overwrite,
+}
+
+struct Scripted {
+    host: Host,
+    store: MemoryStore,
+    sent: AtomicU64,
+    script: Script,
+}
+
+impl Scripted {
+    fn cue(&self) -> Cue {
+        (self.script)(self.sent.fetch_add(1, Relaxed), &self.host)
+    }
+
+    fn act<T: 'static>(&self, cue: Cue, request: Reply<T>) -> Reply<T> {
+        let host = self.host.clone();
+        Box::pin(async move {
+            match cue {
+                Cue::Delay(delay) => host.sleep(delay).await,
+                Cue::Hang => pending().await,
+                Cue::Fail(fault) => return Err(fault),
+                Cue::LoseReply => return request.await.and(Err(Fault::Unknown("reset".into()))),
+                Cue::Answer | Cue::Conflict | Cue::Overwrite => {}
+            }
+            request.await
+        })
+    }
+}
+
+impl Store for Scripted {
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Reply<Option<Bytes>> {
+        self.act(self.cue(), self.store.get(key, range))
+    }
+    fn put(&self, key: &str, body: Bytes) -> Reply<()> {
+        self.act(self.cue(), self.store.put(key, body))
+    }
+    fn create(&self, key: &str, body: Bytes) -> Reply<bool> {
+        match self.cue() {
+            Cue::Conflict => Box::pin(async { Ok(false) }),
+            Cue::Overwrite => {
+                let put = self.store.put(key, body);
+                Box::pin(async { put.await.map(|()| true) })
+            }
+            cue => self.act(cue, self.store.create(key, body)),
+        }
+    }
+    fn delete(&self, keys: Vec<String>) -> Reply<()> {
+        self.act(self.cue(), self.store.delete(keys))
+    }
+    fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>> {
+        self.act(self.cue(), self.store.list(prefix, after, limit))
+    }
+}
+
+/// A bucket at 20-80 ms. The script is given each request's number.
+fn scripted(script: impl Fn(u64, &Host) -> Cue + Send + Sync + 'static) -> (Host, Bucket, MemoryStore) {
+    let host = Host::new(Arc::new(Paused { started: tokio::time::Instant::now(), draws: 0.into() }));
+    let store = MemoryStore::new(host.clone(), Latency::S3);
+    let scripted =
+        Scripted { host: host.clone(), store: store.clone(), sent: 0.into(), script: Box::new(script) };
+    (host.clone(), Bucket::new(host, Arc::new(scripted)), store)
+}
+
+/// Creates `count` objects from each of `writers` tasks, and returns the sorted latencies.
+async fn write(host: &Host, bucket: &Bucket, writers: usize, count: usize) -> Vec<Duration> {
+    let writers = (0..writers).map(|_| {
+        let (host, bucket) = (host.clone(), bucket.clone());
+        tokio::spawn(async move {
+            let mut latencies = Vec::new();
+            for _ in 0..count {
+                let started = host.now();
+                assert_eq!(bucket.create(&host.random().to_string(), BODY).await, Created::Ours);
+                latencies.push(host.now() - started);
+            }
+            latencies
+        })
+    });
+    let mut latencies: Vec<_> = join_all(writers).await.into_iter().flat_map(Result::unwrap).collect();
+    latencies.sort();
+    latencies
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_create_recognises_its_own_lost_attempt_and_nobody_elses() {
+    let (_, bucket, _) = scripted(|number, _| if number == 0 { Cue::LoseReply } else { Cue::Answer });
+    assert_eq!(bucket.create("key", BODY).await, Created::Ours);
+    assert_eq!(bucket.counts().failed, 1);
+    assert_eq!(bucket.create("key", "theirs".into()).await, Created::Taken(BODY));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conflict_that_stored_nothing_is_sent_again() {
+    let (_, bucket, store) = scripted(|number, _| if number < 6 { Cue::Conflict } else { Cue::Answer });
+    assert_eq!(bucket.create("key", BODY).await, Created::Ours);
+    assert_eq!(store.objects()["key"], BODY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hanging_copies_do_not_block_later_ones() {
+    let (host, bucket, _) = scripted(|number, _| if number < 6 { Cue::Hang } else { Cue::Answer });
+    assert!(write(&host, &bucket, 1, 1).await[0] < millis(700));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_only_slow_finishes() {
+    let (host, bucket, _) = scripted(|_, _| Cue::Delay(millis(20_000)));
+    assert!(host.timeout(millis(21_000), bucket.put("key", BODY)).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_healthy_bucket_is_hardly_ever_sent_a_copy() {
+    let (host, bucket, _) = scripted(|_, _| Cue::Answer);
+    write(&host, &bucket, 8, 2500).await;
+    println!("{:?}, round trip {:?}", bucket.counts(), bucket.round_trip());
+    assert!(bucket.counts().resent < 100);
+    assert!((millis(82)..millis(95)).contains(&bucket.round_trip()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn resends_cut_a_slow_tail() {
+    for resends in [false, true] {
+        let (host, bucket, _) = scripted(|_, host| match host.random() % 200 {
+            0 => Cue::Delay(millis(host.random() % 1000)),
+            _ => Cue::Answer,
+        });
+        let bucket = bucket.with_resends(resends);
+        let latencies = write(&host, &bucket, 8, 2500).await;
+        let p999 = latencies[latencies.len() * 999 / 1000];
+        println!("resends {resends}: p99.9 {p999:?}, worst {:?}, {:?}", latencies.last(), bucket.counts());
+        assert_eq!(p999 < millis(180), resends);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_brings_no_storm_and_ends_promptly() {
+    let outages: [fn() -> Cue; 3] =
+        [|| Cue::Hang, || Cue::Fail(Fault::Throttled), || Cue::Fail(Fault::Unknown("refused".into()))];
+    for outage in outages {
+        let (host, bucket, _) =
+            scripted(move |_, host| if host.now().0 < millis(60_000) { outage() } else { Cue::Answer });
+        let latencies = write(&host, &bucket, 100, 1).await;
+        println!("slowest {:?}, {:?}", latencies[99], bucket.counts());
+        assert!(latencies[99] < millis(61_500));
+        assert!(bucket.counts().put < 100 * 60 * 3, "over three attempts a second");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn when_everything_slows_down_the_threshold_follows() {
+    let (host, bucket, _) =
+        scripted(|number, _| if number < 1000 { Cue::Answer } else { Cue::Delay(millis(400)) });
+    write(&host, &bucket, 50, 100).await;
+    println!("{:?}, round trip {:?}", bucket.counts(), bucket.round_trip());
+    assert!(bucket.counts().resent < 100);
+    assert!(bucket.round_trip() > millis(480));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_probe_passes_a_sound_bucket_and_says_what_is_wrong_with_others() {
+    let (_, bucket, store) = scripted(|number, _| if number < 4 { Cue::LoseReply } else { Cue::Answer });
+    assert_eq!(bucket.probe().await, Ok(()));
+    assert!(store.objects().is_empty());
+
+    let complaint = async |cue: fn() -> Cue| scripted(move |_, _| cue()).1.probe().await.unwrap_err();
+    assert!(complaint(|| Cue::Overwrite).await.contains("create-if-absent"));
+    assert!(complaint(|| Cue::Hang).await.contains("cannot be reached"));
+    assert!(complaint(|| Cue::Fail(Fault::Refused("denied".into()))).await.contains("refuses us: denied"));
+}

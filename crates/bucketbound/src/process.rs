@@ -1,0 +1,69 @@
+//! Sets the process up: allocator, logs, open-file limit and threads.
+
+use std::{
+    io::{IsTerminal, stderr},
+    num::NonZeroUsize,
+};
+
+use anyhow::Context;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "Process")]
+pub struct Args {
+    /// Threads that serve requests [default: one per core]
+    #[arg(long, global = true, env = "BUCKETBOUND_THREADS")]
+    threads: Option<NonZeroUsize>,
+    /// What to log: a level, or a filter such as `info,protocol=debug`
+    #[arg(long, global = true, env = "BUCKETBOUND_LOG", default_value = "info", value_name = "FILTER")]
+    log: String,
+    /// How to write the log, which goes to standard error
+    #[arg(
+        long,
+        global = true,
+        env = "BUCKETBOUND_LOG_FORMAT",
+        default_value = "text",
+        value_name = "FORMAT"
+    )]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Args {
+    pub fn run(self, command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+        self.start_logging()?;
+        // The usual soft limit of 1,024 is far below a busy node's connections.
+        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        if let Some(threads) = self.threads {
+            builder.worker_threads(threads.get());
+        }
+        let runtime = builder.enable_all().build().context("cannot start threads")?;
+        let outcome = runtime.block_on(command);
+        // The command has finished all that matters: a stray blocking task must not delay the exit.
+        runtime.shutdown_background();
+        outcome
+    }
+
+    fn start_logging(&self) -> anyhow::Result<()> {
+        // The local bucket's S3 library logs every 404 as an error.
+        let filter = EnvFilter::try_new(format!("s3s=off,{}", self.log)).context("bad --log filter")?;
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+        match self.log_format {
+            LogFormat::Text => logger.with_ansi(stderr().is_terminal()).init(),
+            LogFormat::Json => logger.json().flatten_event(true).init(),
+        }
+        Ok(())
+    }
+}
