@@ -18,6 +18,81 @@ impl SqlState {
     pub const INTERNAL: Self = Self(*b"XX000");
     pub const CORRUPT: Self = Self(*b"XX001");
 
+    pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
+    pub const CARDINALITY_VIOLATION: Self = Self(*b"21000");
+    pub const DATA_EXCEPTION: Self = Self(*b"22000");
+    pub const STRING_TOO_LONG: Self = Self(*b"22001");
+    pub const OUT_OF_RANGE: Self = Self(*b"22003");
+    pub const NULL_NOT_ALLOWED: Self = Self(*b"22004");
+    pub const INVALID_DATETIME: Self = Self(*b"22007");
+    pub const DATETIME_OVERFLOW: Self = Self(*b"22008");
+    pub const INVALID_ZONE_OFFSET: Self = Self(*b"22009");
+    pub const INVALID_ESCAPE_USE: Self = Self(*b"2200C");
+    pub const SEQUENCE_EXHAUSTED: Self = Self(*b"2200H");
+    pub const SUBSTRING_ERROR: Self = Self(*b"22011");
+    pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
+    pub const INTERVAL_FIELD_OVERFLOW: Self = Self(*b"22015");
+    pub const INVALID_REGEX: Self = Self(*b"2201B");
+    pub const INVALID_LOGARITHM: Self = Self(*b"2201E");
+    pub const INVALID_POWER: Self = Self(*b"2201F");
+    pub const INVALID_LIMIT: Self = Self(*b"2201W");
+    pub const INVALID_OFFSET: Self = Self(*b"2201X");
+    pub const INVALID_ENCODING: Self = Self(*b"22021");
+    pub const INVALID_PARAMETER: Self = Self(*b"22023");
+    pub const INVALID_ESCAPE_SEQUENCE: Self = Self(*b"22025");
+    pub const ARRAY_SUBSCRIPT_ERROR: Self = Self(*b"2202E");
+    pub const INVALID_TEXT: Self = Self(*b"22P02");
+    pub const INVALID_BINARY: Self = Self(*b"22P03");
+    pub const BAD_COPY_FORMAT: Self = Self(*b"22P04");
+    pub const UNTRANSLATABLE_CHARACTER: Self = Self(*b"22P05");
+    pub const NOT_NULL_VIOLATION: Self = Self(*b"23502");
+    pub const FOREIGN_KEY_VIOLATION: Self = Self(*b"23503");
+    pub const UNIQUE_VIOLATION: Self = Self(*b"23505");
+    pub const CHECK_VIOLATION: Self = Self(*b"23514");
+    pub const ACTIVE_TRANSACTION: Self = Self(*b"25001");
+    pub const READ_ONLY_TRANSACTION: Self = Self(*b"25006");
+    pub const NO_ACTIVE_TRANSACTION: Self = Self(*b"25P01");
+    pub const FAILED_TRANSACTION: Self = Self(*b"25P02");
+    pub const UNKNOWN_STATEMENT: Self = Self(*b"26000");
+    pub const INVALID_AUTHORIZATION: Self = Self(*b"28000");
+    pub const INVALID_PASSWORD: Self = Self(*b"28P01");
+    pub const DEPENDENT_OBJECTS: Self = Self(*b"2BP01");
+    pub const UNKNOWN_PORTAL: Self = Self(*b"34000");
+    pub const UNKNOWN_SAVEPOINT: Self = Self(*b"3B001");
+    pub const UNKNOWN_SCHEMA: Self = Self(*b"3F000");
+    pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");
+    pub const SYNTAX_ERROR: Self = Self(*b"42601");
+    pub const DUPLICATE_COLUMN: Self = Self(*b"42701");
+    pub const AMBIGUOUS_COLUMN: Self = Self(*b"42702");
+    pub const UNDEFINED_COLUMN: Self = Self(*b"42703");
+    pub const UNDEFINED_OBJECT: Self = Self(*b"42704");
+    pub const DUPLICATE_OBJECT: Self = Self(*b"42710");
+    pub const DUPLICATE_ALIAS: Self = Self(*b"42712");
+    pub const AMBIGUOUS_FUNCTION: Self = Self(*b"42725");
+    pub const GROUPING_ERROR: Self = Self(*b"42803");
+    pub const DATATYPE_MISMATCH: Self = Self(*b"42804");
+    pub const WRONG_OBJECT_TYPE: Self = Self(*b"42809");
+    pub const INVALID_FOREIGN_KEY: Self = Self(*b"42830");
+    pub const CANNOT_COERCE: Self = Self(*b"42846");
+    pub const UNDEFINED_FUNCTION: Self = Self(*b"42883");
+    pub const GENERATED_ALWAYS: Self = Self(*b"428C9");
+    pub const UNDEFINED_TABLE: Self = Self(*b"42P01");
+    pub const UNDEFINED_PARAMETER: Self = Self(*b"42P02");
+    pub const DUPLICATE_PORTAL: Self = Self(*b"42P03");
+    pub const DUPLICATE_DATABASE: Self = Self(*b"42P04");
+    pub const DUPLICATE_STATEMENT: Self = Self(*b"42P05");
+    pub const DUPLICATE_SCHEMA: Self = Self(*b"42P06");
+    pub const DUPLICATE_TABLE: Self = Self(*b"42P07");
+    pub const INVALID_COLUMN_REFERENCE: Self = Self(*b"42P10");
+    pub const INVALID_TABLE_DEFINITION: Self = Self(*b"42P16");
+    pub const INVALID_OBJECT_DEFINITION: Self = Self(*b"42P17");
+    pub const INDETERMINATE_DATATYPE: Self = Self(*b"42P18");
+    pub const WINDOWING_ERROR: Self = Self(*b"42P20");
+    pub const TOO_MANY_CONNECTIONS: Self = Self(*b"53300");
+    pub const TOO_COMPLEX: Self = Self(*b"54001");
+    pub const TOO_MANY_ARGUMENTS: Self = Self(*b"54023");
+    pub const WRONG_OBJECT_STATE: Self = Self(*b"55000");
+
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).unwrap_or("XX000")
     }
@@ -35,15 +110,63 @@ pub struct SqlError {
     pub state: SqlState,
     pub message: String,
     pub hint: Option<String>,
+    /// Boxed because few errors have any, and every `Result` pays for the size.
+    pub details: Option<Box<Details>>,
+}
+
+/// The optional fields of an error message.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Details {
+    pub detail: Option<String>,
+    pub constraint: Option<String>,
+    pub table: Option<String>,
+    pub column: Option<String>,
+    /// In characters of the query text, counted from 1.
+    pub position: Option<u32>,
+}
+
+pub type Result<T, E = SqlError> = std::result::Result<T, E>;
+
+/// Returns the error with the named [`SqlState`] and a formatted message.
+#[macro_export]
+macro_rules! fail {
+    ($state:ident, $($message:tt)+) => {
+        return Err($crate::SqlError::new($crate::SqlState::$state, format!($($message)+)))
+    };
 }
 
 impl SqlError {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self { state, message: message.into(), hint: None }
+        Self { state, message: message.into(), hint: None, details: None }
     }
 
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }
+    }
+
+    pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
+        self.details.get_or_insert_default().detail = Some(detail.into());
+        self
+    }
+
+    pub fn with_constraint(mut self, constraint: impl Into<String>) -> Self {
+        self.details.get_or_insert_default().constraint = Some(constraint.into());
+        self
+    }
+
+    pub fn with_table(mut self, table: impl Into<String>) -> Self {
+        self.details.get_or_insert_default().table = Some(table.into());
+        self
+    }
+
+    pub fn with_column(mut self, column: impl Into<String>) -> Self {
+        self.details.get_or_insert_default().column = Some(column.into());
+        self
+    }
+
+    pub fn with_position(mut self, position: u32) -> Self {
+        self.details.get_or_insert_default().position = Some(position);
+        self
     }
 
     /// The refusal that we give where we cannot give PostgreSQL's answer.

@@ -1,5 +1,34 @@
 //! PostgreSQL's types, values, functions and errors, with no SQL text and no storage engine.
+//!
+//! Everything here gives PostgreSQL 15's answer and SQLSTATE (collation C, UTF-8), or refuses with
+//! 0A000. An answer depends only on the arguments and an [`Env`], so a statement can be replayed.
+//!
+//! A [`Value`] does not know its [`Type`]: statements are typed before they run, and the type is
+//! handed in beside the value. To type an expression, ask [`operator`], [`function`],
+//! [`aggregate`] or [`set_function`] for the overload that PostgreSQL would pick, then [`cast`]
+//! each argument to the type that the overload wants. A literal or parameter of type
+//! [`Type::Unknown`] is read with [`Type::parse_text`] instead.
 
+mod aggregates;
+mod cast;
+mod cell;
+mod codec;
+mod env;
 mod error;
+mod functions;
+mod resolve;
+mod routine;
+mod time;
+mod types;
+mod value;
 
-pub use error::{SqlError, SqlState};
+pub use aggregates::{Accumulator, Aggregate, aggregate, is_aggregate};
+pub use cast::{Coercion, can_cast, cast, common_type};
+pub use cell::{Cell, Collation};
+pub use env::Env;
+pub use error::{Details, Result, SqlError, SqlState};
+pub use functions::{function, is_set_function, operator, set_function};
+pub use routine::{Function, Native, Routine, Rows, SetFunction, Volatility};
+pub use time::Zone;
+pub use types::{Category, Type, Typmod};
+pub use value::Value;

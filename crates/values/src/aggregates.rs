@@ -1,0 +1,103 @@
+//! Aggregates, over groups and over moving window frames.
+
+use std::{collections::VecDeque, sync::LazyLock};
+
+use crate::{
+    Env, Native, Result, Routine, Type, Value,
+    resolve::Table,
+    routine::{Call, parse_symbol},
+};
+
+/// An aggregate's running state.
+pub trait Fold: Send {
+    fn step(&mut self, row: &Call) -> Result<()>;
+    fn value(&self, result: Type) -> Result<Value>;
+}
+
+type Start = fn() -> Box<dyn Fold>;
+pub type Aggregate = Routine<Start>;
+
+/// `count(*)` is `count` with no arguments.
+pub fn aggregate(name: &str, args: &[Type]) -> Result<Aggregate> {
+    AGGREGATES.resolve(name, args)
+}
+
+pub fn is_aggregate(name: &str) -> bool {
+    AGGREGATES.contains(name)
+}
+
+impl Aggregate {
+    /// For a group, or a frame that only grows.
+    pub fn start(&self) -> Accumulator {
+        Accumulator { fold: (self.body)(), frame: None, stale: false }
+    }
+
+    /// For a frame that rows also leave. It keeps them, and folds them again after any has left:
+    /// subtracting would not restore a float's rounding, a numeric's scale or a minimum.
+    pub fn start_moving(&self) -> Accumulator {
+        Accumulator { frame: Some(VecDeque::new()), ..self.start() }
+    }
+
+    pub fn step(&self, accumulator: &mut Accumulator, row: &[Value], env: &Env) -> Result<()> {
+        if let Some(frame) = &mut accumulator.frame {
+            frame.push_back(row.to_vec());
+        }
+        if accumulator.stale { Ok(()) } else { self.fold(&mut *accumulator.fold, row, env) }
+    }
+
+    /// The answer for the rows so far. More may follow.
+    pub fn value(&self, accumulator: &mut Accumulator, env: &Env) -> Result<Value> {
+        if std::mem::take(&mut accumulator.stale) {
+            accumulator.fold = (self.body)();
+            for row in accumulator.frame.iter().flatten() {
+                self.fold(&mut *accumulator.fold, row, env)?;
+            }
+        }
+        accumulator.fold.value(self.result)
+    }
+
+    fn fold(&self, fold: &mut dyn Fold, row: &[Value], env: &Env) -> Result<()> {
+        self.bind(row, env).map_or(Ok(()), |row| fold.step(&row))
+    }
+
+    pub fn from_symbol(symbol: &str) -> Option<Self> {
+        let (name, types, _) = parse_symbol(symbol)?;
+        aggregate(name, &types).ok()
+    }
+}
+
+/// One group's or frame's progress through an [`Aggregate`].
+pub struct Accumulator {
+    fold: Box<dyn Fold>,
+    frame: Option<VecDeque<Vec<Value>>>,
+    /// Whether `fold` still counts rows that have left the frame.
+    stale: bool,
+}
+
+impl Accumulator {
+    /// Takes the oldest row out of a moving frame.
+    pub fn remove_oldest(&mut self) {
+        self.frame.as_mut().expect("only a moving frame loses rows").pop_front();
+        self.stale = true;
+    }
+}
+
+// FOLDS
+static AGGREGATES: LazyLock<Table<Start>> = LazyLock::new(|| {
+    Table::build(&[|table| {
+        table.add("count() -> int8", || Box::new(Count(0))).native(Native::Aggregate);
+        table.add("count(any) -> int8", || Box::new(Count(0))).native(Native::Aggregate);
+    }])
+});
+
+struct Count(i64);
+
+impl Fold for Count {
+    fn step(&mut self, _: &Call) -> Result<()> {
+        self.0 += 1;
+        Ok(())
+    }
+    fn value(&self, _: Type) -> Result<Value> {
+        Ok(self.0.into())
+    }
+}

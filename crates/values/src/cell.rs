@@ -1,0 +1,100 @@
+//! How values are held in SQLite.
+//!
+//! What must hold: SQLite's own comparison of two cells, under the type's [`Collation`], is
+//! [`Type::compare`] of their values. Then its sorting, grouping, DISTINCT, joins and indexes are
+//! PostgreSQL's without our help. Types that have several spellings of one value (1.0 and 1.00,
+//! `1 day` and `24:00`) keep the spelling as text and get a collation that sees through it.
+//! Cells are a stored format: changing one changes what existing databases mean.
+
+use std::{borrow::Cow, cmp::Ordering};
+
+use crate::{Env, Result, Type, Value, fail};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Cell<'a> {
+    Null,
+    Integer(i64),
+    Real(f64),
+    Text(Cow<'a, str>),
+    Blob(&'a [u8]),
+}
+
+impl Type {
+    /// The column type in a STRICT table. Floats are `ANY`, since SQLite has no NaN and we hold it as
+    /// text, which sorts after every number as NaN should.
+    pub fn storage(self) -> &'static str {
+        match self {
+            Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid => "INTEGER",
+            Self::Date | Self::Time | Self::Timestamp | Self::Timestamptz => "INTEGER",
+            Self::Float4 | Self::Float8 => "ANY",
+            Self::Bytea | Self::Uuid => "BLOB",
+            _ => "TEXT",
+        }
+    }
+
+    /// What SQLite must be told wherever it compares, sorts, groups or indexes this type.
+    pub fn collation(self) -> Option<Collation> {
+        let needed =
+            matches!(self, Self::Numeric | Self::Bpchar | Self::Interval | Self::Jsonb | Self::Array(_));
+        (needed && self.is_ordered()).then_some(Collation(self))
+    }
+
+    #[inline]
+    pub fn to_cell(self, value: &Value) -> Cell<'_> {
+        match value {
+            Value::Null => Cell::Null,
+            Value::Bool(value) => Cell::Integer(i64::from(*value)),
+            Value::Int(value) => Cell::Integer(*value),
+            Value::Float(value) if value.is_nan() => Cell::Text("NaN".into()),
+            Value::Float(value) => Cell::Real(*value),
+            Value::Text(text) => Cell::Text(text.into()),
+            Value::Bytes(bytes) => Cell::Blob(bytes),
+            _ => Cell::Text(self.to_text(value, &Env::default()).into()),
+        }
+    }
+
+    #[inline]
+    pub fn from_cell(self, cell: Cell<'_>) -> Result<Value> {
+        Ok(match (self, cell) {
+            (_, Cell::Null) => Value::Null,
+            (Self::Bool, Cell::Integer(value)) => Value::Bool(value != 0),
+            (_, Cell::Integer(value)) if self.storage() == "INTEGER" => Value::Int(value),
+            (Self::Float4 | Self::Float8, Cell::Real(value)) => Value::Float(value),
+            (Self::Float4 | Self::Float8, Cell::Integer(value)) => Value::Float(value as f64),
+            (Self::Bytea, Cell::Blob(bytes)) => Value::Bytes(bytes.into()),
+            (Self::Uuid, Cell::Blob(bytes)) if bytes.len() == 16 => Value::Bytes(bytes.into()),
+            (Self::Text | Self::Varchar | Self::Json | Self::Jsonb, Cell::Text(text)) => {
+                Value::Text(text.into())
+            }
+            (_, Cell::Text(text)) => self.parse_text(&text, &Env::default())?,
+            (_, cell) => fail!(INTERNAL, "{cell:?} does not hold a value of type {self}"),
+        })
+    }
+}
+
+/// An order on the text cells of one type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Collation(Type);
+
+impl Collation {
+    pub fn all() -> impl Iterator<Item = Self> {
+        Type::all().filter_map(Type::collation)
+    }
+
+    /// A plain identifier. The `sqlite3` shell knows `decimal`, so it can query exported databases.
+    pub fn name(self) -> Cow<'static, str> {
+        match self.0 {
+            Type::Numeric => "decimal".into(),
+            Type::Array(element) => format!("{}_array", element.name()).into(),
+            other => other.name().into(),
+        }
+    }
+
+    pub fn compare(self, left: &str, right: &str) -> Ordering {
+        let read = |text: &str| self.0.from_cell(Cell::Text(text.into())).unwrap_or_default();
+        match self.0 {
+            _ if left == right => Ordering::Equal,
+            other => other.compare(&read(left), &read(right)),
+        }
+    }
+}

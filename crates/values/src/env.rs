@@ -1,0 +1,36 @@
+//! All that an answer may depend on besides its arguments.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::Zone;
+
+/// Made afresh for each run of a statement, so that a replay draws the same random numbers.
+/// The default, which is enough for output and constants, is UTC at the start of 1970.
+#[derive(Debug, Default)]
+pub struct Env {
+    /// `now()`, in microseconds since 1970.
+    pub transaction_time: i64,
+    /// `statement_timestamp()` and `clock_timestamp()`, likewise.
+    pub statement_time: i64,
+    pub zone: Zone,
+    seed: u128,
+    draws: AtomicU64,
+}
+
+impl Env {
+    /// All 128 bits of the seed should be random: two statements with the same seed get the same
+    /// uuids, and with 64 bits that happens within a day at 100,000 statements a second.
+    pub fn new(transaction_time: i64, statement_time: i64, zone: Zone, seed: u128) -> Self {
+        Self { transaction_time, statement_time, zone, seed, draws: AtomicU64::new(0) }
+    }
+
+    /// The next 128 random bits.
+    pub fn draw(&self) -> u128 {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.seed.to_le_bytes());
+        hasher.update(&self.draws.fetch_add(1, Ordering::Relaxed).to_le_bytes());
+        let mut bits = [0; 16];
+        hasher.finalize_xof().fill(&mut bits);
+        u128::from_le_bytes(bits)
+    }
+}

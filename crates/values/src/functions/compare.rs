@@ -1,0 +1,60 @@
+//! The six comparison operators for every ordered type, and `greatest` and `least`.
+
+use std::cmp::Ordering;
+
+use super::Scalars;
+use crate::{
+    Native, Result, Type, Value, fail,
+    routine::{Call, Scalar},
+};
+
+pub fn add(table: &mut Scalars) {
+    let operators: [(&str, Scalar); 6] = [
+        ("=", |call| test(call, Ordering::is_eq)),
+        ("<>", |call| test(call, Ordering::is_ne)),
+        ("<", |call| test(call, Ordering::is_lt)),
+        ("<=", |call| test(call, Ordering::is_le)),
+        (">", |call| test(call, Ordering::is_gt)),
+        (">=", |call| test(call, Ordering::is_ge)),
+    ];
+    // Within each of these groups, the cells of different types compare as they are.
+    let groups: [&[&str]; 3] = [&["int2", "int4", "int8"], &["float4", "float8"], &["name", "text"]];
+    let singles =
+        "bool oid numeric bpchar \"char\" bytea uuid date time timestamp timestamptz interval jsonb anyarray";
+    let mixed =
+        groups.iter().flat_map(|group| group.iter().flat_map(|&a| group.iter().map(move |&b| (a, b))));
+    for (left, right) in mixed.chain(singles.split(' ').map(|ty| (ty, ty))) {
+        for (name, body) in operators {
+            table.add(&format!("{name}({left}, {right}) -> bool"), body).native(Native::Comparison);
+        }
+    }
+
+    table
+        .add("greatest(anycompatible...) -> anycompatible", |call| extreme(call, Ordering::Greater))
+        .takes_nulls();
+    table.add("least(anycompatible...) -> anycompatible", |call| extreme(call, Ordering::Less)).takes_nulls();
+    table.add("num_nulls(any...) -> int4", |call| Ok(count(call, true))).takes_nulls();
+    table.add("num_nonnulls(any...) -> int4", |call| Ok(count(call, false))).takes_nulls();
+}
+
+fn test(call: &Call, holds: fn(Ordering) -> bool) -> Result<Value> {
+    Ok(holds(ordered(call.types[0])?.compare(&call[0], &call[1])).into())
+}
+
+pub fn ordered(ty: Type) -> Result<Type> {
+    if !ty.is_ordered() {
+        fail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {ty}");
+    }
+    Ok(ty)
+}
+
+/// Of equal values, the first wins.
+fn extreme(call: &Call, wanted: Ordering) -> Result<Value> {
+    let ty = ordered(call.result)?;
+    let values = call.iter().filter(|value| !value.is_null());
+    Ok(values.reduce(|best, next| if ty.compare(next, best) == wanted { next } else { best }).cloned().into())
+}
+
+fn count(call: &Call, nulls: bool) -> Value {
+    Value::Int(call.iter().filter(|value| value.is_null() == nulls).count() as i64)
+}

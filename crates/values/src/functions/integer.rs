@@ -1,0 +1,88 @@
+//! Integer arithmetic. It is done in 64 bits and checked against the result's type, and it never
+//! allocates unless it fails.
+
+use super::Scalars;
+use crate::{
+    Result, SqlError, SqlState, Type, Value, fail,
+    routine::{Call, Scalar},
+};
+
+pub fn add(table: &mut Scalars) {
+    let arithmetic: [(&str, Scalar); 4] = [
+        ("+", |call| fit(call.result, call[0].int().checked_add(call[1].int()))),
+        ("-", |call| fit(call.result, call[0].int().checked_sub(call[1].int()))),
+        ("*", |call| fit(call.result, call[0].int().checked_mul(call[1].int()))),
+        ("/", |call| fit(call.result, call[0].int().checked_div(divisor(call)?))),
+    ];
+    let types = ["int2", "int4", "int8"];
+    for ty in types {
+        for other in types {
+            for (name, body) in arithmetic {
+                table.add(&format!("{name}({ty}, {other}) -> {}", ty.max(other)), body);
+            }
+        }
+        for name in ["%", "mod"] {
+            table.add(&format!("{name}({ty}, {ty}) -> {ty}"), |call| {
+                Ok(call[0].int().wrapping_rem(divisor(call)?).into())
+            });
+        }
+        for name in ["@", "abs"] {
+            table.add(&format!("{name}({ty}) -> {ty}"), |call| fit(call.result, call[0].int().checked_abs()));
+        }
+        table.add(&format!("-({ty}) -> {ty}"), |call| fit(call.result, call[0].int().checked_neg()));
+        table.add(&format!("+({ty}) -> {ty}"), |call| Ok(call[0].clone()));
+        table.add(&format!("~({ty}) -> {ty}"), |call| Ok((!call[0].int()).into()));
+        table.add(&format!("&({ty}, {ty}) -> {ty}"), |call| Ok((call[0].int() & call[1].int()).into()));
+        table.add(&format!("|({ty}, {ty}) -> {ty}"), |call| Ok((call[0].int() | call[1].int()).into()));
+        table.add(&format!("#({ty}, {ty}) -> {ty}"), |call| Ok((call[0].int() ^ call[1].int()).into()));
+        table.add(&format!("<<({ty}, int4) -> {ty}"), |call| Ok(shift(call, i64::wrapping_shl)));
+        table.add(&format!(">>({ty}, int4) -> {ty}"), |call| Ok(shift(call, i64::wrapping_shr)));
+    }
+    for ty in ["int4", "int8"] {
+        table.add(&format!("gcd({ty}, {ty}) -> {ty}"), |call| fit(call.result, gcd(call).try_into().ok()));
+        table.add(&format!("lcm({ty}, {ty}) -> {ty}"), |call| {
+            let product = u128::from(call[0].int().unsigned_abs()) * u128::from(call[1].int().unsigned_abs());
+            fit(call.result, (product / u128::from(gcd(call).max(1))).try_into().ok())
+        });
+    }
+    table.add("to_hex(int4) -> text", |call| Ok(format!("{:x}", call[0].int() as i32).into()));
+    table.add("to_hex(int8) -> text", |call| Ok(format!("{:x}", call[0].int()).into()));
+}
+
+/// The value, if there is one and the integer type holds it.
+#[inline]
+pub fn fit(ty: Type, value: Option<i64>) -> Result<Value> {
+    match (ty, value) {
+        (Type::Int8, Some(value)) => Ok(Value::Int(value)),
+        (Type::Int4, Some(value)) if i32::try_from(value).is_ok() => Ok(Value::Int(value)),
+        (Type::Int2, Some(value)) if i16::try_from(value).is_ok() => Ok(Value::Int(value)),
+        (Type::Oid, Some(value)) if u32::try_from(value).is_ok() => Ok(Value::Int(value)),
+        _ => fail!(OUT_OF_RANGE, "{ty} out of range"),
+    }
+}
+
+pub fn division_by_zero() -> SqlError {
+    SqlError::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+}
+
+fn divisor(call: &Call) -> Result<i64> {
+    Some(call[1].int()).filter(|&divisor| divisor != 0).ok_or_else(division_by_zero)
+}
+
+/// Shifts wrap, as the processor's do, and a smallint is shifted as an integer.
+fn shift(call: &Call, shift: fn(i64, u32) -> i64) -> Value {
+    let (value, bits) = (call[0].int(), call[1].int() as u32);
+    Value::Int(match call.result {
+        Type::Int2 => (shift(value, bits % 32) as i16).into(),
+        Type::Int4 => (shift(value, bits % 32) as i32).into(),
+        _ => shift(value, bits),
+    })
+}
+
+fn gcd(call: &Call) -> u64 {
+    let (mut a, mut b) = (call[0].int().unsigned_abs(), call[1].int().unsigned_abs());
+    while b != 0 {
+        (a, b) = (b, a % b);
+    }
+    a
+}

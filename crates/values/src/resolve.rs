@@ -1,0 +1,271 @@
+//! Tables of overloads, and PostgreSQL's rules for picking one.
+//!
+//! The rules are those of "Type Conversion" in its manual. They only give its choice if we know all
+//! of its candidates, so an overload that we do not implement is still declared, and refused if picked.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    Category, Coercion, Native, Result, Routine, SqlError, SqlState, Type, Typmod, Volatility, can_cast,
+    common_type, fail,
+};
+
+/// PostgreSQL's limit.
+const MAX_ARGUMENTS: usize = 100;
+
+/// What an overload declares for an argument or its result.
+#[derive(Clone, Copy, PartialEq)]
+enum Slot {
+    Is(Type),
+    /// Takes any type as it comes.
+    Any,
+    /// `Element`, `NonArray` and `Array` slots must all agree on one element type.
+    Element,
+    NonArray,
+    Array,
+    /// These need only have a common element type.
+    Compatible,
+    CompatibleArray,
+}
+
+impl Slot {
+    fn parse(name: &str) -> Self {
+        match name {
+            "any" => Self::Any,
+            "anyelement" => Self::Element,
+            "anynonarray" => Self::NonArray,
+            "anyarray" => Self::Array,
+            "anycompatible" => Self::Compatible,
+            "anycompatiblearray" => Self::CompatibleArray,
+            _ => Self::Is(Type::from_name(name).unwrap_or_else(|| panic!("{name} is not a type"))),
+        }
+    }
+
+    fn category(self) -> Category {
+        if let Self::Is(ty) = self { ty.category() } else { Category::Pseudo }
+    }
+
+    fn is_preferred(self) -> bool {
+        matches!(self, Self::Is(ty) if ty.is_preferred())
+    }
+}
+
+pub(crate) struct Overload<Body> {
+    slots: Vec<Slot>,
+    /// Whether the last slot may repeat.
+    variadic: bool,
+    result: Slot,
+    strict: bool,
+    volatility: Volatility,
+    native: Option<Native>,
+    body: Option<Body>,
+}
+
+impl<Body> Overload<Body> {
+    /// The body wants to see NULL arguments.
+    pub fn takes_nulls(&mut self) -> &mut Self {
+        self.strict = false;
+        self
+    }
+
+    pub fn stable(&mut self) -> &mut Self {
+        self.volatility = Volatility::Stable;
+        self
+    }
+
+    pub fn volatile(&mut self) {
+        self.volatility = Volatility::Volatile;
+    }
+
+    pub fn native(&mut self, native: Native) {
+        self.native = Some(native);
+    }
+
+    fn slot(&self, index: usize) -> Slot {
+        self.slots[index.min(self.slots.len() - 1)]
+    }
+
+    fn takes(&self, count: usize) -> bool {
+        count == self.slots.len() || self.variadic && count > self.slots.len()
+    }
+
+    /// None if the arguments do not fit. Otherwise the element type that its polymorphic slots stand
+    /// for, which is `Unknown` if nothing says.
+    fn unify(&self, args: &[Type]) -> Option<Type> {
+        let mut elements = Vec::new();
+        for (index, &arg) in args.iter().enumerate().filter(|(_, arg)| **arg != Type::Unknown) {
+            match self.slot(index) {
+                Slot::Is(ty) if can_cast(arg, ty, Coercion::Implicit) => {}
+                Slot::Is(_) => return None,
+                Slot::Any => {}
+                Slot::NonArray if arg.is_array() => return None,
+                Slot::Element | Slot::NonArray | Slot::Compatible => elements.push(arg),
+                Slot::Array | Slot::CompatibleArray => elements.push(arg.element()?),
+            }
+        }
+        if self.slots.iter().any(|slot| matches!(slot, Slot::Compatible | Slot::CompatibleArray)) {
+            return common_type("function", &elements).ok();
+        }
+        let first = elements.first().copied().unwrap_or(Type::Unknown);
+        elements.iter().all(|&element| element == first).then_some(first)
+    }
+}
+
+pub(crate) struct Table<Body>(BTreeMap<String, Vec<Overload<Body>>>);
+
+impl<Body: Copy> Table<Body> {
+    pub fn build(parts: &[fn(&mut Self)]) -> Self {
+        let mut table = Self(BTreeMap::new());
+        parts.iter().for_each(|part| part(&mut table));
+        table
+    }
+
+    /// Adds a strict, immutable overload, declared as in `concat_ws(text, any...) -> text`.
+    pub fn add(&mut self, signature: &str, body: Body) -> &mut Overload<Body> {
+        self.declare(signature, Some(body))
+    }
+
+    /// Declares an overload that PostgreSQL has and we lack.
+    pub fn refuse(&mut self, signature: &str) {
+        self.declare(signature, None);
+    }
+
+    fn declare(&mut self, signature: &str, body: Option<Body>) -> &mut Overload<Body> {
+        let (name, rest) = signature.split_once('(').expect("a signature has arguments");
+        let (list, result) = rest.split_once(") -> ").expect("a signature has a result");
+        self.0.entry(name.into()).or_default().push_mut(Overload {
+            slots: list.trim_end_matches("...").split_terminator(", ").map(Slot::parse).collect(),
+            variadic: list.ends_with("..."),
+            result: Slot::parse(result),
+            strict: true,
+            volatility: Volatility::Immutable,
+            native: None,
+            body,
+        })
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.contains_key(name)
+    }
+
+    pub fn resolve(&'static self, name: &str, args: &[Type]) -> Result<Routine<Body>> {
+        if args.len() > MAX_ARGUMENTS {
+            fail!(TOO_MANY_ARGUMENTS, "cannot pass more than {MAX_ARGUMENTS} arguments to a function");
+        }
+        let Some((name, overloads)) = self.0.get_key_value(name) else { return Err(missing(name, args)) };
+        let overload = pick(name, overloads, args)?;
+        let Some(body) = overload.body else { return Err(refusal(name, args)) };
+        let element = overload.unify(args).expect("the overload was picked because it fits");
+        let concrete = |slot, given| match slot {
+            Slot::Is(ty) => Ok(ty),
+            Slot::Any => Ok(if given == Type::Unknown { Type::Text } else { given }),
+            _ if element == Type::Unknown => {
+                fail!(
+                    DATATYPE_MISMATCH,
+                    "could not determine polymorphic type because input has type unknown"
+                )
+            }
+            Slot::Element | Slot::NonArray | Slot::Compatible => Ok(element),
+            Slot::Array | Slot::CompatibleArray => element.array().ok_or_else(|| refusal(name, args)),
+        };
+        Ok(Routine {
+            name,
+            args: (0..args.len()).map(|at| concrete(overload.slot(at), args[at])).collect::<Result<_>>()?,
+            result: concrete(overload.result, Type::Unknown)?,
+            typmod: Typmod::NONE,
+            strict: overload.strict,
+            volatility: overload.volatility,
+            native: overload.native,
+            body,
+        })
+    }
+}
+
+fn pick<'a, Body>(name: &str, overloads: &'a [Overload<Body>], args: &[Type]) -> Result<&'a Overload<Body>> {
+    let candidates = overloads.iter().filter(|overload| overload.takes(args.len()));
+    // An operator's one unknown argument is first assumed to be like the other.
+    let assumed = match *args {
+        [Type::Unknown, known] | [known, Type::Unknown] if is_operator(name) => &[known, known],
+        _ => args,
+    };
+    let exact = |overload: &Overload<Body>, args: &[Type], at: usize| overload.slot(at) == Slot::Is(args[at]);
+    if let Some(overload) = candidates.clone().find(|o| (0..args.len()).all(|at| exact(o, assumed, at))) {
+        return Ok(overload);
+    }
+    let mut candidates: Vec<_> = candidates.filter(|overload| overload.unify(args).is_some()).collect();
+    if candidates.is_empty() {
+        return Err(missing(name, args));
+    }
+
+    let (unknown, known): (Vec<_>, Vec<_>) = (0..args.len()).partition(|&at| args[at] == Type::Unknown);
+    keep_best(&mut candidates, |overload| known.iter().filter(|&&at| exact(overload, args, at)).count());
+    keep_best(&mut candidates, |overload| {
+        let preferred =
+            |at| overload.slot(at).is_preferred() && overload.slot(at).category() == args[at].category();
+        known.iter().filter(|&&at| exact(overload, args, at) || preferred(at)).count()
+    });
+    let leanings: Option<Vec<_>> = unknown.iter().map(|&at| leaning(&candidates, at)).collect();
+    if let Some(leanings) = leanings {
+        keep_best(&mut candidates, |overload| {
+            unknown.iter().zip(&leanings).all(|(&at, &(category, preferred))| {
+                overload.slot(at).category() == category && (!preferred || overload.slot(at).is_preferred())
+            })
+        });
+    }
+    if let Some(&first) = known.first()
+        && known.iter().all(|&at| args[at] == args[first])
+    {
+        keep_best(&mut candidates, |overload| overload.unify(&vec![args[first]; args.len()]).is_some());
+    }
+    match candidates[..] {
+        [overload] => Ok(overload),
+        _ => Err(mismatch(SqlState::AMBIGUOUS_FUNCTION, "is not unique", name, args)),
+    }
+}
+
+fn keep_best<T: Copy, Score: Ord>(candidates: &mut Vec<T>, score: impl Fn(T) -> Score) {
+    let best = candidates.iter().map(|&candidate| score(candidate)).max();
+    candidates.retain(|&candidate| Some(score(candidate)) == best);
+}
+
+/// The category in which an unknown argument is taken, and whether a candidate wants its preferred type.
+fn leaning<Body>(candidates: &[&Overload<Body>], at: usize) -> Option<(Category, bool)> {
+    let slots = || candidates.iter().map(|overload| overload.slot(at));
+    let first = slots().next()?.category();
+    let category = if slots().any(|slot| slot.category() == Category::String) {
+        Category::String
+    } else {
+        slots().all(|slot| slot.category() == first).then_some(first)?
+    };
+    Some((category, slots().any(|slot| slot.category() == category && slot.is_preferred())))
+}
+
+fn is_operator(name: &str) -> bool {
+    name.starts_with(|first| "+-*/<>=~!@#%^&|`?".contains(first))
+}
+
+fn describe(name: &str, args: &[Type]) -> String {
+    match args {
+        [left, right] if is_operator(name) => format!("{left} {name} {right}"),
+        [right] if is_operator(name) => format!("{name} {right}"),
+        _ => format!("{name}({})", args.iter().map(Type::to_string).collect::<Vec<_>>().join(", ")),
+    }
+}
+
+fn mismatch(state: SqlState, problem: &str, name: &str, args: &[Type]) -> SqlError {
+    let call = describe(name, args);
+    let message = if is_operator(name) {
+        format!("operator {problem}: {call}")
+    } else {
+        format!("function {call} {problem}")
+    };
+    SqlError::new(state, message).with_hint("You might need to add explicit type casts.")
+}
+
+fn missing(name: &str, args: &[Type]) -> SqlError {
+    mismatch(SqlState::UNDEFINED_FUNCTION, "does not exist", name, args)
+}
+
+fn refusal(name: &str, args: &[Type]) -> SqlError {
+    SqlError::unsupported(describe(name, args), "docs/sql.md lists the functions and operators that work.")
+}

@@ -1,0 +1,133 @@
+//! An overload that has been picked for given argument types, ready to run.
+
+use std::ops::Deref;
+
+use crate::{Coercion, Env, Result, Type, Typmod, Value, cast, functions};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Volatility {
+    /// Depends on the arguments alone, so it may be folded, or used in an index.
+    Immutable,
+    /// Also depends on the time or the zone.
+    Stable,
+    /// Draws random numbers.
+    Volatile,
+}
+
+/// A way for SQLite to give the same answer without calling us, and so to use its indexes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Native {
+    /// The result's cell is the argument's.
+    Identity,
+    /// The comparison operator of the same name, under the first argument's collation.
+    Comparison,
+    /// The aggregate of the same name (count, min or max), under the argument's collation.
+    Aggregate,
+}
+
+/// What is common to functions, aggregates and set-returning functions.
+#[derive(Clone, Debug)]
+pub struct Routine<Body> {
+    pub name: &'static str,
+    /// The types that the arguments must be cast to, implicitly. None of them is `Unknown`.
+    pub args: Vec<Type>,
+    pub result: Type,
+    /// The modifier that a cast applies.
+    pub typmod: Typmod,
+    /// Whether a NULL argument gives NULL, no rows, or a row that an aggregate skips. The routine sees
+    /// to that itself.
+    pub strict: bool,
+    pub volatility: Volatility,
+    pub native: Option<Native>,
+    pub(crate) body: Body,
+}
+
+pub(crate) type Scalar = fn(&Call) -> Result<Value>;
+pub(crate) type Generator = fn(&Call) -> Result<Rows>;
+
+/// A function, operator or cast.
+pub type Function = Routine<Scalar>;
+/// A function that returns a set of rows of one column.
+pub type SetFunction = Routine<Generator>;
+pub type Rows = Box<dyn Iterator<Item = Result<Value>> + Send>;
+
+/// What a routine's body is given. It dereferences to the arguments.
+pub struct Call<'a> {
+    pub(crate) args: &'a [Value],
+    pub(crate) types: &'a [Type],
+    pub(crate) result: Type,
+    pub(crate) typmod: Typmod,
+    pub(crate) env: &'a Env,
+}
+
+impl Deref for Call<'_> {
+    type Target = [Value];
+
+    fn deref(&self) -> &[Value] {
+        self.args
+    }
+}
+
+impl<Body> Routine<Body> {
+    /// A name that is the same in every release, and so may be stored in a schema: `+(int8,int8)`,
+    /// or `cast(int4,numeric,786438)`. `from_symbol` turns it back.
+    pub fn symbol(&self) -> String {
+        let spell = |ty: &Type| match ty {
+            Type::Char | Type::Array(Type::Char) => ty.to_string().replace('"', "'"),
+            _ => format!("{}{}", ty.name(), if ty.is_array() { "[]" } else { "" }),
+        };
+        let mut parts: Vec<_> = self.args.iter().map(spell).collect();
+        if matches!(self.name, cast::EXPLICIT | cast::ASSIGNMENT) {
+            parts.extend([spell(&self.result), self.typmod.0.to_string()]);
+        }
+        format!("{}({})", self.name, parts.join(","))
+    }
+
+    /// None if the routine is strict and an argument is NULL.
+    #[inline]
+    pub(crate) fn bind<'a>(&'a self, args: &'a [Value], env: &'a Env) -> Option<Call<'a>> {
+        assert_eq!(args.len(), self.args.len(), "wrong number of arguments for {}", self.name);
+        let call = Call { args, types: &self.args, result: self.result, typmod: self.typmod, env };
+        (!self.strict || !args.iter().any(Value::is_null)).then_some(call)
+    }
+}
+
+/// A symbol's name and types, and a cast's modifier.
+pub(crate) fn parse_symbol(symbol: &str) -> Option<(&str, Vec<Type>, Option<Typmod>)> {
+    let (name, list) = symbol.strip_suffix(')')?.split_once('(')?;
+    let mut parts: Vec<_> = list.split_terminator(',').collect();
+    let typmod = parts.last().and_then(|last| last.parse().ok()).map(Typmod);
+    parts.truncate(parts.len() - usize::from(typmod.is_some()));
+    let types = parts.iter().map(|part| Type::from_name(&part.replace('\'', "\""))).collect::<Option<_>>()?;
+    Some((name, types, typmod))
+}
+
+impl Function {
+    #[inline]
+    pub fn call(&self, args: &[Value], env: &Env) -> Result<Value> {
+        self.bind(args, env).map_or(Ok(Value::Null), |call| (self.body)(&call))
+    }
+
+    pub fn from_symbol(symbol: &str) -> Option<Self> {
+        let (name, types, typmod) = parse_symbol(symbol)?;
+        match (name, types.as_slice(), typmod) {
+            (cast::EXPLICIT, &[from, to], Some(typmod)) => cast(from, to, typmod, Coercion::Explicit).ok(),
+            (cast::ASSIGNMENT, &[from, to], Some(typmod)) => {
+                cast(from, to, typmod, Coercion::Assignment).ok()
+            }
+            _ => functions::SCALARS.resolve(name, &types).ok(),
+        }
+    }
+}
+
+impl SetFunction {
+    pub fn call(&self, args: &[Value], env: &Env) -> Result<Rows> {
+        self.bind(args, env)
+            .map_or_else(|| Ok(Box::new(std::iter::empty()) as Rows), |call| (self.body)(&call))
+    }
+
+    pub fn from_symbol(symbol: &str) -> Option<Self> {
+        let (name, types, _) = parse_symbol(symbol)?;
+        functions::set_function(name, &types).ok()
+    }
+}

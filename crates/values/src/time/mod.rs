@@ -1,0 +1,2 @@
+mod zone;
+pub use zone::Zone;

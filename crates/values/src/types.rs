@@ -1,0 +1,282 @@
+//! The types that we know, under PostgreSQL's names and object ids.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Result, SqlError, fail};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(into = "u32", try_from = "u32")]
+pub enum Type {
+    /// A quoted literal, NULL or parameter whose context has not yet given it a type.
+    Unknown,
+    Void,
+    Bool,
+    Int2,
+    Int4,
+    Int8,
+    Oid,
+    Numeric,
+    Float4,
+    Float8,
+    Text,
+    Varchar,
+    /// `char(n)`: padded with blanks, which comparisons ignore.
+    Bpchar,
+    Name,
+    /// The catalog's one-byte `"char"`.
+    Char,
+    Bytea,
+    Uuid,
+    Date,
+    Time,
+    Timestamp,
+    Timestamptz,
+    Interval,
+    Json,
+    Jsonb,
+    /// One dimension, counted from 1. Make one with [`Type::array`].
+    Array(&'static Type),
+}
+
+/// The groups within which PostgreSQL looks for a common type. The discriminant is `typcategory`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Category {
+    Array = b'A',
+    Boolean = b'B',
+    DateTime = b'D',
+    Number = b'N',
+    Pseudo = b'P',
+    String = b'S',
+    Timespan = b'T',
+    User = b'U',
+    Unknown = b'X',
+    Internal = b'Z',
+}
+
+struct Facts {
+    ty: Type,
+    oid: u32,
+    /// Zero if there are no arrays of it.
+    array_oid: u32,
+    length: i16,
+    category: Category,
+    name: &'static str,
+    sql_name: &'static str,
+}
+
+macro_rules! facts {
+    ($($ty:ident $oid:literal $array_oid:literal $length:literal $category:ident $name:literal $sql_name:literal;)+) => {
+        static SCALARS: &[Facts] = &[$(Facts {
+            ty: Type::$ty,
+            oid: $oid,
+            array_oid: $array_oid,
+            length: $length,
+            category: Category::$category,
+            name: $name,
+            sql_name: $sql_name,
+        }),+];
+    };
+}
+
+facts! {
+    Int8         20 1016  8 Number   "int8"        "bigint";
+    Int4         23 1007  4 Number   "int4"        "integer";
+    Text         25 1009 -1 String   "text"        "text";
+    Bool         16 1000  1 Boolean  "bool"        "boolean";
+    Unknown     705    0 -2 Unknown  "unknown"     "unknown";
+    Int2         21 1005  2 Number   "int2"        "smallint";
+    Numeric    1700 1231 -1 Number   "numeric"     "numeric";
+    Varchar    1043 1015 -1 String   "varchar"     "character varying";
+    Timestamptz 1184 1185 8 DateTime "timestamptz" "timestamp with time zone";
+    Timestamp  1114 1115  8 DateTime "timestamp"   "timestamp without time zone";
+    Date       1082 1182  4 DateTime "date"        "date";
+    Time       1083 1183  8 DateTime "time"        "time without time zone";
+    Interval   1186 1187 16 Timespan "interval"    "interval";
+    Uuid       2950 2951 16 User     "uuid"        "uuid";
+    Float8      701 1022  8 Number   "float8"      "double precision";
+    Float4      700 1021  4 Number   "float4"      "real";
+    Bpchar     1042 1014 -1 String   "bpchar"      "character";
+    Bytea        17 1001 -1 User     "bytea"       "bytea";
+    Jsonb      3802 3807 -1 User     "jsonb"       "jsonb";
+    Json        114  199 -1 User     "json"        "json";
+    Oid          26 1028  4 Number   "oid"         "oid";
+    Name         19 1003 64 String   "name"        "name";
+    Char         18 1002  1 Internal "char"        "\"char\"";
+    Void       2278    0  4 Pseudo   "void"        "void";
+}
+
+impl Type {
+    /// Every type but the arrays.
+    pub fn scalars() -> impl Iterator<Item = Self> {
+        SCALARS.iter().map(|facts| facts.ty)
+    }
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        Self::scalars().chain(Self::scalars().filter_map(Self::array))
+    }
+
+    /// For an array, its element's.
+    fn facts(self) -> &'static Facts {
+        let scalar = self.element().unwrap_or(self);
+        SCALARS.iter().find(|facts| facts.ty == scalar).expect("arrays do not nest")
+    }
+
+    pub fn oid(self) -> u32 {
+        if self.is_array() { self.facts().array_oid } else { self.facts().oid }
+    }
+
+    pub fn from_oid(oid: u32) -> Option<Self> {
+        let facts = SCALARS.iter().find(|facts| facts.oid == oid || facts.array_oid == oid)?;
+        if facts.oid == oid { Some(facts.ty) } else { facts.ty.array() }
+    }
+
+    /// The catalog's name, such as `int4`. An array has its element's, which is also what a column
+    /// made by a cast is called. `Display` gives the name in messages, such as `integer[]`.
+    pub fn name(self) -> &'static str {
+        self.facts().name
+    }
+
+    /// Takes the lower-case name in the catalog or in SQL, without modifiers, perhaps ending in `[]`.
+    /// `char` is SQL's, and the catalog's is `"char"` with its quotes.
+    pub fn from_name(name: &str) -> Option<Self> {
+        if let Some(element) = name.strip_suffix("[]").or_else(|| name.strip_prefix('_')) {
+            return Self::from_name(element.trim_end_matches("[]"))?.array();
+        }
+        match name {
+            "int" => Some(Self::Int4),
+            "decimal" | "dec" => Some(Self::Numeric),
+            "float" => Some(Self::Float8),
+            "char" => Some(Self::Bpchar),
+            "char varying" => Some(Self::Varchar),
+            _ => SCALARS.iter().find(|facts| facts.name == name || facts.sql_name == name).map(|f| f.ty),
+        }
+    }
+
+    /// `typlen`: the size in bytes, or negative if it varies.
+    pub fn length(self) -> i16 {
+        if self.is_array() { -1 } else { self.facts().length }
+    }
+
+    pub fn category(self) -> Category {
+        if self.is_array() { Category::Array } else { self.facts().category }
+    }
+
+    /// Whether it wins ties within its category.
+    pub fn is_preferred(self) -> bool {
+        matches!(
+            self,
+            Self::Bool | Self::Float8 | Self::Oid | Self::Text | Self::Timestamptz | Self::Interval
+        )
+    }
+
+    /// The type of arrays of this one. None for arrays, `Unknown` and `Void`.
+    pub fn array(self) -> Option<Self> {
+        let facts = self.facts();
+        (!self.is_array() && facts.array_oid != 0).then_some(Self::Array(&facts.ty))
+    }
+
+    pub fn element(self) -> Option<Self> {
+        if let Self::Array(element) = self { Some(*element) } else { None }
+    }
+
+    pub fn is_array(self) -> bool {
+        matches!(self, Self::Array(_))
+    }
+
+    pub fn is_integer(self) -> bool {
+        matches!(self, Self::Int2 | Self::Int4 | Self::Int8)
+    }
+
+    /// The modifier for the numbers in brackets after the type's name. SQL's bare `char` is `char(1)`,
+    /// which is for the caller to say.
+    pub fn typmod(self, numbers: &[i64]) -> Result<Typmod> {
+        const MAX_LENGTH: i64 = 10 * 1024 * 1024;
+        let name = self.name();
+        let modifier = match (self.element().unwrap_or(self), numbers) {
+            (_, []) => -1,
+            (Self::Varchar | Self::Bpchar, &[length @ 1..=MAX_LENGTH]) => length + 4,
+            (Self::Varchar | Self::Bpchar, _) => {
+                fail!(INVALID_PARAMETER, "length for type {name} must be between 1 and {MAX_LENGTH}")
+            }
+            (Self::Numeric, &[precision]) => return self.typmod(&[precision, 0]),
+            (Self::Numeric, &[precision @ 1..=1000, scale @ -1000..=1000]) => {
+                (precision << 16 | scale & 0x7ff) + 4
+            }
+            (Self::Numeric, _) => fail!(INVALID_PARAMETER, "invalid NUMERIC type modifier"),
+            (Self::Time | Self::Timestamp | Self::Timestamptz, &[digits @ (0..)]) => digits.min(6),
+            (Self::Interval, &[digits @ (0..)]) => 0x7fff << 16 | digits.min(6),
+            _ => fail!(SYNTAX_ERROR, "type modifier is not allowed for type \"{name}\""),
+        };
+        Ok(Typmod(modifier as i32))
+    }
+
+    /// As `format_type` writes it: `numeric(12,2)`.
+    pub fn format(self, typmod: Typmod) -> String {
+        match self {
+            Self::Array(element) => format!("{}[]", element.format(typmod)),
+            _ if typmod == Typmod::NONE => self.to_string(),
+            Self::Varchar | Self::Bpchar => format!("{self}({})", typmod.length()),
+            Self::Numeric => format!("numeric({},{})", typmod.precision(), typmod.scale()),
+            Self::Interval => format!("interval({})", typmod.second_digits()),
+            _ => self.to_string().replacen(" with", &format!("({}) with", typmod.second_digits()), 1),
+        }
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{}", self.facts().sql_name, if self.is_array() { "[]" } else { "" })
+    }
+}
+
+impl From<Type> for u32 {
+    fn from(ty: Type) -> Self {
+        ty.oid()
+    }
+}
+
+impl TryFrom<u32> for Type {
+    type Error = SqlError;
+
+    fn try_from(oid: u32) -> Result<Self> {
+        Self::from_oid(oid).ok_or_else(|| {
+            SqlError::unsupported(format_args!("the type with OID {oid}"), "Send the value as text.")
+        })
+    }
+}
+
+/// A type's length, precision or scale, packed as in `atttypmod` and on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Typmod(pub i32);
+
+impl Typmod {
+    pub const NONE: Self = Self(-1);
+
+    /// Of `varchar(n)` or `char(n)`.
+    pub fn length(self) -> usize {
+        (self.0 - 4).max(0) as usize
+    }
+
+    /// Of `numeric(precision, scale)`.
+    pub fn precision(self) -> i32 {
+        (self.0 - 4) >> 16
+    }
+
+    pub fn scale(self) -> i32 {
+        (((self.0 - 4) & 0x7ff) ^ 0x400) - 0x400
+    }
+
+    /// The digits that a time, timestamp or interval keeps after the point.
+    pub fn second_digits(self) -> u32 {
+        (self.0 & 0xffff).min(6) as u32
+    }
+}
+
+impl Default for Typmod {
+    fn default() -> Self {
+        Self::NONE
+    }
+}
