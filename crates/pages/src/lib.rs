@@ -1,11 +1,61 @@
 //! A versioned page store under SQLite: images, deltas, snapshots, caches and the VFS.
-#![allow(unused_variables)]
+#![allow(unused_variables, dead_code)]
+
+mod delta;
+mod dirty;
+mod image;
+mod page;
+mod vfs;
 
 use std::{path::PathBuf, sync::Arc};
 
 use bucket::{Bucket, envelope::Corrupt};
 use bytes::Bytes;
+pub use fetch::{Held, Miss};
 use host::Host;
+pub use image::Image;
+pub use page::PAGE_SIZE;
+pub use vfs::{Connection, MAX_WRITTEN_BYTES, OnMiss, ReadFailure};
+
+mod snapshot {
+    use crate::page::Page;
+    pub struct Snapshot {
+        pub generation: crate::image::Generation,
+    }
+    #[derive(Default)]
+    pub struct Cursor {}
+    impl Snapshot {
+        pub fn cached(&self, number: u32, cursor: &mut Cursor) -> Option<Page> {
+            todo!()
+        }
+        pub fn key(&self) -> String {
+            todo!()
+        }
+    }
+}
+mod fetch {
+    use crate::{page::Page, *};
+    #[derive(Debug)]
+    pub struct Miss {}
+    #[derive(Default)]
+    pub struct Held {}
+    #[derive(Default)]
+    pub struct Trail {}
+    impl Trail {
+        pub fn pass(&mut self, page: &Page) {}
+        pub fn miss(&self, number: u32) -> Miss {
+            todo!()
+        }
+    }
+    impl Image {
+        pub async fn fetch(&self, miss: Miss, held: &mut Held) -> Result<(), PageError> {
+            todo!()
+        }
+        pub(crate) fn fetch_blocking(&self, miss: Miss, held: &mut Held) -> Result<Page, ReadFailure> {
+            todo!()
+        }
+    }
+}
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PageError {
@@ -14,58 +64,6 @@ pub enum PageError {
     Missing(String),
     #[error(transparent)]
     Corrupt(#[from] Corrupt),
-}
-
-/// One immutable version of a database file: a snapshot, and the pages changed since. Cloning is
-/// cheap, and a clone keeps its snapshot's objects from being collected.
-#[derive(Clone)]
-pub struct Image;
-
-impl Image {
-    /// A file of no pages: a database that does not exist.
-    pub fn empty() -> Self {
-        todo!()
-    }
-    pub fn is_empty(&self) -> bool {
-        todo!()
-    }
-    /// The descendant of this image that has no pages.
-    pub fn truncated(&self) -> Image {
-        todo!()
-    }
-    /// The byte ranges that turn `ancestor` into this image. Empty if and only if nothing changed.
-    pub fn delta_from(&self, ancestor: &Image) -> Bytes {
-        todo!()
-    }
-    /// Replays a delta in place. Reads nothing: pages that are not at hand are patched when fetched.
-    pub fn apply(&mut self, delta: &[u8]) -> Result<(), Corrupt> {
-        todo!()
-    }
-    /// Memory held by changes that its snapshot lacks. O(1).
-    pub fn dirty_bytes(&self) -> usize {
-        todo!()
-    }
-    /// Fetches what a run missed, reading ahead if it looks like a scan, and adds it to `held`.
-    pub async fn fetch(&self, miss: Miss, held: &mut Held) -> Result<(), PageError> {
-        todo!()
-    }
-}
-
-/// Pages that a run needed and that were not in memory.
-#[derive(Debug)]
-pub struct Miss;
-
-/// Pages kept in memory for one transaction's next attempt, so that it makes progress. Bounded.
-#[derive(Default)]
-pub struct Held;
-
-/// What a read does when its page is not in memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OnMiss {
-    /// Stop the run and report a [`Miss`].
-    Stop,
-    /// Block this thread until the page is here. For long runs on offloaded threads.
-    Wait,
 }
 
 /// Orders a shard's snapshots: by their writer's epoch, then by its own count.
@@ -143,41 +141,6 @@ impl Published {
     /// The same content as `image`, a descendant of the published image (or that image itself),
     /// standing on this snapshot, so that the changes it holds can leave memory.
     pub fn rebase(&self, image: &Image) -> Image {
-        todo!()
-    }
-}
-
-/// A SQLite connection whose file is whichever image it is given. Its prepared statements stay
-/// valid across images, of any shard, that have the same schema and root pages.
-pub struct Connection;
-
-impl Connection {
-    pub fn open() -> rusqlite::Result<Self> {
-        todo!()
-    }
-    pub fn sqlite(&self) -> &rusqlite::Connection {
-        todo!()
-    }
-    /// Call between SQLite transactions.
-    pub fn attach(&self, image: &Image, on_miss: OnMiss) {
-        todo!()
-    }
-    /// Lets go of the file: the image with whatever SQLite committed, or why a read failed, in
-    /// which case nothing that SQLite said since `attach` may be believed.
-    pub fn detach(&self) -> Result<Image, ReadFailure> {
-        todo!()
-    }
-}
-
-#[derive(Debug)]
-pub enum ReadFailure {
-    Miss(Miss),
-    Failed(PageError),
-}
-
-impl Image {
-    /// SQLite's 100-byte file header, always at hand. `None` for an empty image.
-    pub fn header(&self) -> Option<[u8; 100]> {
         todo!()
     }
 }

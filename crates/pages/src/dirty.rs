@@ -1,0 +1,142 @@
+//! The pages that an image has changed since its snapshot, as a persistent trie.
+//!
+//! A busy shard keeps thousands of versions, each a few pages from the last, so versions share
+//! all but the paths to those pages. The trie branches on a page number's low bits first and stops
+//! as soon as the page is alone, so its depth follows the number of dirty pages and not the size of
+//! the file. Every slot is stamped with the newest generation below it, so that finding what
+//! changed since an ancestor visits nothing else.
+
+use std::sync::{Arc, Weak};
+
+use host::Map;
+
+use crate::{
+    delta::Patched,
+    image::Generation,
+    page::{Page, PageNumber},
+};
+
+/// Copying a node touches every child's reference count, which favours narrow nodes.
+const BITS: u32 = 3;
+const WIDTH: usize = 1 << BITS;
+
+#[derive(Clone)]
+pub enum Content {
+    Whole(Page),
+    Patched(Arc<Patched>),
+}
+
+#[derive(Clone, Default)]
+enum Slot {
+    #[default]
+    Empty,
+    Leaf(Generation, PageNumber, Content),
+    Branch(Generation, Arc<Node>),
+}
+
+#[derive(Clone, Default)]
+struct Node {
+    len: usize,
+    slots: [Slot; WIDTH],
+}
+
+#[derive(Clone, Default)]
+pub struct Dirty(Slot);
+
+/// What became of the nodes already pruned, so that versions that shared a node share its
+/// successor too. The weak references keep addresses from being reused, and no pages alive.
+#[derive(Default)]
+pub struct Pruned(Map<usize, (Weak<Node>, Weak<Node>)>);
+
+impl Dirty {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn get(&self, number: PageNumber) -> Option<&Content> {
+        let (mut slot, mut path) = (&self.0, number as usize);
+        loop {
+            match slot {
+                Slot::Empty => return None,
+                Slot::Leaf(_, found, content) => return (*found == number).then_some(content),
+                Slot::Branch(_, node) => (slot, path) = (&node.slots[path % WIDTH], path >> BITS),
+            }
+        }
+    }
+
+    /// `generation` is at least that of every page already here.
+    pub fn insert(&mut self, generation: Generation, number: PageNumber, content: Content) {
+        self.0.insert(0, generation, number, content);
+    }
+
+    /// The pages written after `generation`, in order.
+    pub fn since(&self, generation: Generation) -> Vec<(PageNumber, &Content)> {
+        let mut found = Vec::with_capacity(8);
+        self.0.collect(generation, &mut found);
+        found.sort_unstable_by_key(|(number, _)| *number);
+        found
+    }
+
+    /// Only the pages written after `generation`. Use one `pruned` for one generation.
+    pub fn after(&self, generation: Generation, pruned: &mut Pruned) -> Dirty {
+        Dirty(self.0.after(generation, pruned))
+    }
+}
+
+impl Slot {
+    fn len(&self) -> usize {
+        match self {
+            Slot::Empty => 0,
+            Slot::Leaf(..) => 1,
+            Slot::Branch(_, node) => node.len,
+        }
+    }
+
+    /// Returns whether the page is new here.
+    fn insert(&mut self, shift: u32, generation: Generation, number: PageNumber, content: Content) -> bool {
+        let way = |number: PageNumber| (number >> shift) as usize % WIDTH;
+        if let Slot::Leaf(_, other, _) = *self
+            && other != number
+        {
+            let mut node = Node { len: 1, ..Node::default() };
+            node.slots[way(other)] = std::mem::take(self);
+            *self = Slot::Branch(generation, Arc::new(node));
+        }
+        let Slot::Branch(newest, node) = self else {
+            return matches!(std::mem::replace(self, Slot::Leaf(generation, number, content)), Slot::Empty);
+        };
+        *newest = generation;
+        let node = Arc::make_mut(node);
+        let added = node.slots[way(number)].insert(shift + BITS, generation, number, content);
+        node.len += usize::from(added);
+        added
+    }
+
+    fn collect<'a>(&'a self, since: Generation, found: &mut Vec<(PageNumber, &'a Content)>) {
+        match self {
+            Slot::Leaf(written, number, content) if *written > since => found.push((*number, content)),
+            Slot::Branch(newest, node) if *newest > since => {
+                node.slots.iter().for_each(|slot| slot.collect(since, found));
+            }
+            _ => {}
+        }
+    }
+
+    fn after(&self, generation: Generation, pruned: &mut Pruned) -> Slot {
+        match self {
+            Slot::Leaf(written, ..) if *written > generation => self.clone(),
+            Slot::Branch(newest, node) if *newest > generation => {
+                let address = Arc::as_ptr(node).addr();
+                let known = pruned.0.get(&address).and_then(|(_, successor)| successor.upgrade());
+                let successor = known.unwrap_or_else(|| {
+                    let slots = node.slots.each_ref().map(|slot| slot.after(generation, pruned));
+                    let successor = Arc::new(Node { len: slots.iter().map(Slot::len).sum(), slots });
+                    pruned.0.insert(address, (Arc::downgrade(node), Arc::downgrade(&successor)));
+                    successor
+                });
+                Slot::Branch(*newest, successor)
+            }
+            _ => Slot::Empty,
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Images: immutable versions of a database file.
+//!
+//! One rule keeps growing, shrinking and dropping simple: **a page is written whenever it comes
+//! into the file**, with zeros if SQLite skipped it. So nothing left beyond the end, in the dirty
+//! pages or in a snapshot, can ever be read again, and a truncation is only a smaller page count.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+use bucket::envelope::Corrupt;
+use bytes::Bytes;
+
+use crate::{
+    PageError,
+    delta::{self, Delta, Encoder, Patch, Patched},
+    dirty::{Content, Dirty, Pruned},
+    page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, ZEROS},
+    snapshot::{Cursor, Snapshot},
+};
+
+/// Names an image's content within this process, and grows from ancestor to descendant. Unlike
+/// SQLite's change counter it is not reused after a rewind. It is compared and never stored, so
+/// simulations that share the counter still replay exactly.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Generation(u64);
+
+impl Generation {
+    pub fn next() -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(1);
+        Self(NEXT.fetch_add(1, Ordering::Relaxed))
+    }
+}
+
+/// One immutable version of a database file: a snapshot, and the pages changed since. Cloning is
+/// cheap, and a clone keeps its snapshot's objects from being collected.
+#[derive(Clone)]
+pub struct Image(pub(crate) Arc<Version>);
+
+/// An image's content, which can be changed until it is shared.
+#[derive(Clone)]
+pub(crate) struct Version {
+    pub generation: Generation,
+    pub page_count: u32,
+    pub header: Header,
+    pub dirty: Dirty,
+    pub base: Option<Arc<Snapshot>>,
+}
+
+impl Image {
+    /// A file of no pages: a database that does not exist.
+    pub fn empty() -> Self {
+        Version::empty(Generation::default()).into()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.page_count == 0
+    }
+
+    /// The length of the file, in pages of [`PAGE_SIZE`] bytes.
+    pub fn page_count(&self) -> u32 {
+        self.0.page_count
+    }
+
+    /// SQLite's 100-byte file header, always at hand. `None` for an empty image.
+    pub fn header(&self) -> Option<[u8; HEADER_SIZE]> {
+        (!self.is_empty()).then_some(self.0.header)
+    }
+
+    /// Memory held by changes that its snapshot lacks. O(1).
+    pub fn dirty_bytes(&self) -> usize {
+        self.0.dirty.len() * PAGE_SIZE
+    }
+
+    /// The descendant of this image that has no pages.
+    pub fn truncated(&self) -> Image {
+        Version::empty(Generation::next()).into()
+    }
+
+    /// The byte ranges that turn `ancestor` into this image. Empty if nothing changed.
+    ///
+    /// A page whose old content has left memory since it was written is sent whole. This image
+    /// must not have been rebased on a snapshot that is later than `ancestor`.
+    pub fn delta_from(&self, ancestor: &Image) -> Bytes {
+        let (old, new) = (&*ancestor.0, &*self.0);
+        if old.generation == new.generation {
+            return Bytes::new();
+        }
+        assert!(old.generation < new.generation, "a delta is taken from an ancestor");
+        let based_on = new.base.as_ref().map_or(Generation::default(), |base| base.generation);
+        assert!(based_on <= old.generation, "the changes since the ancestor have left memory");
+
+        let mut delta = Encoder::new(old.page_count, new.page_count);
+        if old.header != new.header {
+            delta.compare(delta::HEADER, Some(&old.header), &new.header);
+        }
+        let mut cursor = Cursor::default();
+        for (number, content) in new.changed_since(old.generation) {
+            match content {
+                Content::Patched(patched) => delta.repeat(number, patched),
+                Content::Whole(page) if number > old.page_count => {
+                    delta.compare(number, Some(&ZEROS[..]), &page[..]);
+                }
+                Content::Whole(page) => {
+                    let before = old.at_hand(number, &mut cursor).ok().flatten();
+                    if before.as_ref() != Some(page) {
+                        delta.compare(number, before.as_ref().map(|before| &before[..]), &page[..]);
+                    }
+                }
+            }
+        }
+        delta.finish().into()
+    }
+
+    /// Replays a delta in place. Reads nothing: pages that are not at hand are patched, and
+    /// checked, when fetched. After an error the image is as it was.
+    pub fn apply(&mut self, delta: &[u8]) -> Result<(), Corrupt> {
+        if delta.is_empty() {
+            return Ok(());
+        }
+        let corrupt = |problem: String| Corrupt::new("(a delta)", problem);
+        let misfit = |number| corrupt(format!("it was made for another version of page {number}"));
+        let delta = Delta::parse(delta).ok_or_else(|| corrupt("it is malformed".into()))?;
+        if delta.pages_before != self.0.page_count {
+            let (expected, found) = (delta.pages_before, self.0.page_count);
+            return Err(corrupt(format!("it was made for a file of {expected} pages, not {found}")));
+        }
+        let (mut header, mut pages, mut cursor) = (self.0.header, Vec::new(), Cursor::default());
+        for patch in delta.patches {
+            if patch.number != delta::HEADER {
+                pages.push((
+                    patch.number,
+                    self.0.patched(patch, &mut cursor).ok_or_else(|| misfit(patch.number))?,
+                ));
+            } else if !patch.apply(&mut header) {
+                return Err(misfit(1));
+            }
+        }
+
+        let generation = Generation::next();
+        if delta.pages_after == 0 {
+            *self = Version::empty(generation).into();
+            return Ok(());
+        }
+        let version = Arc::make_mut(&mut self.0);
+        (version.generation, version.page_count, version.header) = (generation, delta.pages_after, header);
+        for (number, content) in pages {
+            version.dirty.insert(generation, number, content);
+        }
+        Ok(())
+    }
+
+    /// The same content, without the dirty pages that `snapshot` holds.
+    pub(crate) fn standing_on(&self, snapshot: &Arc<Snapshot>, pruned: &mut Pruned) -> Image {
+        let dirty = self.0.dirty.after(snapshot.generation, pruned);
+        Version { dirty, base: Some(snapshot.clone()), ..*self.0 }.into()
+    }
+}
+
+impl From<Version> for Image {
+    fn from(version: Version) -> Self {
+        Self(Arc::new(version))
+    }
+}
+
+impl std::fmt::Debug for Image {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "Image({} pages, {} dirty)", self.0.page_count, self.0.dirty.len())
+    }
+}
+
+impl Version {
+    pub fn empty(generation: Generation) -> Self {
+        Self { generation, page_count: 0, header: [0; HEADER_SIZE], dirty: Dirty::default(), base: None }
+    }
+
+    /// The start of a descendant.
+    pub fn successor(&self) -> Version {
+        Version { generation: Generation::next(), ..self.clone() }
+    }
+
+    pub fn write(&mut self, number: PageNumber, page: Page) {
+        for skipped in self.page_count.saturating_add(1)..number {
+            self.dirty.insert(self.generation, skipped, Content::Whole(ZEROS.clone()));
+        }
+        self.page_count = self.page_count.max(number);
+        self.dirty.insert(self.generation, number, Content::Whole(page));
+    }
+
+    /// In order, and only those still in the file.
+    pub fn changed_since(&self, generation: Generation) -> Vec<(PageNumber, &Content)> {
+        let mut changed = self.dirty.since(generation);
+        changed.retain(|(number, _)| *number <= self.page_count);
+        changed
+    }
+
+    /// A page of the file, if that takes no I/O.
+    pub fn at_hand(&self, number: PageNumber, cursor: &mut Cursor) -> Result<Option<Page>, PageError> {
+        if let Some(page) = self.own(number) {
+            return Ok(Some(page.clone()));
+        }
+        self.base().cached(number, cursor).map(|stored| self.on_top_of(number, stored)).transpose()
+    }
+
+    /// A page that needs nothing from the snapshot.
+    pub fn own(&self, number: PageNumber) -> Option<&Page> {
+        match self.dirty.get(number)? {
+            Content::Whole(page) => Some(page),
+            Content::Patched(patched) => patched.resolved(),
+        }
+    }
+
+    /// A page that is not [our own](Self::own), given the snapshot's.
+    pub fn on_top_of(&self, number: PageNumber, stored: Page) -> Result<Page, PageError> {
+        let Some(Content::Patched(patched)) = self.dirty.get(number) else { return Ok(stored) };
+        patched.resolve(number, &stored).ok_or_else(|| {
+            let problem = format!("the log's changes to page {number} were made for another version of it");
+            Corrupt::new(&self.base().key(), problem).into()
+        })
+    }
+
+    pub fn base(&self) -> &Arc<Snapshot> {
+        self.base.as_ref().expect("a page that is not dirty is in the snapshot")
+    }
+
+    /// `None` if the patch does not fit.
+    fn patched(&self, patch: Patch, cursor: &mut Cursor) -> Option<Content> {
+        if patch.number > self.page_count || patch.replaces_page() {
+            return patch.applied_to(&ZEROS).map(Content::Whole);
+        }
+        if let Some(old) = self.at_hand(patch.number, cursor).ok()? {
+            return patch.applied_to(&old).map(Content::Whole);
+        }
+        let earlier = match self.dirty.get(patch.number) {
+            Some(Content::Patched(earlier)) => Some(&**earlier),
+            _ => None,
+        };
+        Some(Content::Patched(Arc::new(Patched::new(earlier, patch))))
+    }
+}

@@ -1,0 +1,281 @@
+//! The database file as one connection sees it: an image, and the draft of its successor.
+//!
+//! SQLite decides what it may keep between transactions from two counters in the header. Both
+//! repeat across shards and after a rewind, so neither is stored. The file makes them up instead:
+//! the change counter from image generations, and the schema cookie from schema fingerprints.
+
+use std::ops::Range;
+
+use crate::{
+    Image, OnMiss, ReadFailure,
+    fetch::{Held, Trail},
+    image::{Generation, Version},
+    page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, copy_of, number_at},
+    snapshot::Cursor,
+};
+
+/// How much one transaction may write. Its journal can take as much again.
+pub const MAX_WRITTEN_BYTES: usize = 256 << 20;
+
+/// What SQLite reads on taking its lock, dropping its page cache unless they are as it left them.
+const CHANGE_MARK: Range<usize> = 24..40;
+/// No real header has this many free pages in a file of the same length.
+const IMPOSSIBLE_MARK: [u8; 16] = [0xaa; 16];
+const CHANGE_COUNTER: usize = 24;
+const SCHEMA_COOKIE: usize = 40;
+const USER_VERSION: usize = 60;
+const APPLICATION_ID: usize = 68;
+const VERSION_VALID_FOR: usize = 92;
+
+pub enum Refusal {
+    /// The reason waits for [`File::detach`].
+    Unreadable,
+    PastTheEnd,
+    TooLarge,
+    Misaligned,
+}
+
+/// A transaction's writes so far.
+struct Draft {
+    version: Version,
+    written: usize,
+    /// The cookie that SQLite wrote.
+    cookie: u32,
+}
+
+/// What lasts from attach to detach.
+struct Attachment {
+    image: Image,
+    on_miss: OnMiss,
+    draft: Option<Draft>,
+    failure: Option<ReadFailure>,
+    cursor: Cursor,
+    trail: Trail,
+    held: Held,
+}
+
+#[derive(Default)]
+pub struct File {
+    attachment: Option<Attachment>,
+    locked: bool,
+    /// Pages that SQLite reads in place.
+    lent: Vec<Page>,
+    /// The image that SQLite's page cache is true of, and the mark that it expects.
+    cached: Option<Generation>,
+    mark: [u8; 16],
+    /// The fingerprint of the schema that SQLite has loaded, and the cookie that stands for it.
+    schema: Option<u64>,
+    cookie: u32,
+}
+
+/// `None` if the header has none, and so nothing is known about the schema.
+fn fingerprint(header: &Header) -> Option<u64> {
+    let halves = (number_at(header, APPLICATION_ID)?, number_at(header, USER_VERSION)?);
+    (halves != (0, 0)).then_some(u64::from(halves.0) << 32 | u64::from(halves.1))
+}
+
+fn set_number(header: &mut [u8], offset: usize, value: u32) {
+    header[offset..offset + 4].copy_from_slice(&value.to_be_bytes());
+}
+
+impl File {
+    /// Returns whether SQLite must forget the schema that it has loaded.
+    pub fn attach(&mut self, image: &Image, on_miss: OnMiss) -> bool {
+        assert!(!self.locked, "an image is attached between transactions");
+        let schema = fingerprint(&image.0.header);
+        let same = self.cached == Some(image.0.generation) || (schema.is_some() && schema == self.schema);
+        if !same {
+            // Zero is the cookie of an empty file.
+            self.cookie = self.cookie.checked_add(1).unwrap_or(1);
+            (self.schema, self.cached) = (schema, None);
+        }
+        self.attachment = Some(Attachment {
+            image: image.clone(),
+            on_miss,
+            draft: None,
+            failure: None,
+            cursor: Cursor::default(),
+            trail: Trail::default(),
+            held: Held::default(),
+        });
+        !same
+    }
+
+    pub fn detach(&mut self) -> Result<Image, ReadFailure> {
+        assert!(!self.locked, "an image is detached between transactions");
+        let attachment = self.attachment.take().expect("an image is attached");
+        match attachment.failure {
+            None => Ok(attachment.image),
+            Some(failure) => {
+                self.cached = None;
+                Err(failure)
+            }
+        }
+    }
+
+    pub fn is_locked(&self) -> bool {
+        self.locked
+    }
+
+    pub fn lock(&mut self) {
+        self.locked = true;
+        if self.attachment.is_none() {
+            // SQLite is about to see an empty file, and may load its schema.
+            (self.schema, self.cached) = (None, None);
+        }
+    }
+
+    /// SQLite has left its write transaction, so whatever it did not commit is void.
+    pub fn unlock(&mut self, still_reading: bool) {
+        self.locked = still_reading;
+        if let Some(attachment) = &mut self.attachment
+            && attachment.draft.take().is_some()
+        {
+            self.cached = None;
+        }
+    }
+
+    pub fn len(&self) -> u64 {
+        let pages = self.attachment.as_ref().map_or(0, |attachment| attachment.current().page_count);
+        u64::from(pages) * PAGE_SIZE as u64
+    }
+
+    pub fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<(), Refusal> {
+        if (offset, buffer.len()) == (CHANGE_MARK.start as u64, CHANGE_MARK.len()) {
+            let image = self.attachment.as_ref().map(|attachment| &attachment.image);
+            let generation = image.filter(|image| !image.is_empty()).map(|image| image.0.generation);
+            let unchanged = generation.is_some() && generation == self.cached;
+            buffer.copy_from_slice(if unchanged { &self.mark } else { &IMPOSSIBLE_MARK });
+            self.cached = generation;
+            return Ok(());
+        }
+        if offset >= self.len() {
+            buffer.fill(0);
+            return Err(Refusal::PastTheEnd);
+        }
+        let (number, attachment) = (whole_page(offset, buffer.len())?, self.attachment.as_mut());
+        let attachment = attachment.expect("a file with pages is attached");
+        let page = attachment.read(number)?;
+        buffer.copy_from_slice(&page[..]);
+        if number == 1 {
+            buffer[..HEADER_SIZE].copy_from_slice(&attachment.current().header);
+            let cookie = attachment.draft.as_ref().map_or(self.cookie, |draft| draft.cookie);
+            set_number(buffer, SCHEMA_COOKIE, cookie);
+            self.mark.copy_from_slice(&buffer[CHANGE_MARK]);
+        }
+        Ok(())
+    }
+
+    /// A page that stays where it is until it is [given back](Self::give_back). With `None`, SQLite
+    /// falls back on reading.
+    pub fn lend(&mut self, offset: u64, length: usize) -> Option<*const u8> {
+        let number = whole_page(offset, length).ok().filter(|&number| number > 1 && offset < self.len())?;
+        let page = self.attachment.as_mut()?.at_hand(number).ok()??;
+        let address = page.as_ptr();
+        self.lent.push(page);
+        Some(address)
+    }
+
+    pub fn give_back(&mut self, address: *const u8) {
+        if let Some(index) = self.lent.iter().rposition(|page| page.as_ptr() == address) {
+            self.lent.swap_remove(index);
+        }
+    }
+
+    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Refusal> {
+        let number = whole_page(offset, bytes.len())?;
+        let attachment = self.attachment.as_mut().ok_or(Refusal::Misaligned)?;
+        let skip = if number == 1 { HEADER_SIZE } else { 0 };
+        if number == 1 {
+            self.mark.copy_from_slice(&bytes[CHANGE_MARK]);
+            let mut header: Header = *bytes.first_chunk().expect("a whole page");
+            let cookie = number_at(&header, SCHEMA_COOKIE).expect("within the header");
+            for counter in [CHANGE_COUNTER, VERSION_VALID_FOR, SCHEMA_COOKIE] {
+                set_number(&mut header, counter, 1);
+            }
+            if header != attachment.current().header || cookie != self.cookie || attachment.draft.is_some() {
+                let draft = attachment.draft(self.cookie);
+                (draft.version.header, draft.cookie) = (header, cookie);
+            }
+        }
+        let page_count = attachment.current().page_count;
+        let old = if number <= page_count { attachment.at_hand(number).ok().flatten() } else { None };
+        if old.is_some_and(|old| old[skip..] == bytes[skip..]) {
+            return Ok(());
+        }
+        let before = attachment.image.0.clone();
+        let draft = attachment.draft(self.cookie);
+        // A page counts once, however often SQLite spills it or rolls it back.
+        let counted = match (draft.version.own(number), before.own(number)) {
+            (Some(now), Some(then)) => !Page::ptr_eq(now, then),
+            (now, _) => now.is_some(),
+        };
+        let written = draft.written + number.saturating_sub(page_count).max(u32::from(!counted)) as usize;
+        if written * PAGE_SIZE > MAX_WRITTEN_BYTES {
+            return Err(Refusal::TooLarge);
+        }
+        let mut page = copy_of(bytes);
+        if number == 1 {
+            Page::make_mut(&mut page)[..HEADER_SIZE].fill(0);
+        }
+        draft.written = written;
+        draft.version.write(number, page);
+        Ok(())
+    }
+
+    pub fn truncate(&mut self, length: u64) {
+        if length < self.len() {
+            let attachment = self.attachment.as_mut().expect("a file with pages is attached");
+            attachment.draft(self.cookie).version.page_count = (length / PAGE_SIZE as u64) as u32;
+        }
+    }
+
+    pub fn commit(&mut self) {
+        let Some(attachment) = &mut self.attachment else { return };
+        let Some(draft) = attachment.draft.take() else { return };
+        let schema = fingerprint(&draft.version.header);
+        // A schema that changed under an unchanged fingerprint can be trusted on no other image.
+        let vouched = draft.cookie == self.cookie || schema != fingerprint(&attachment.image.0.header);
+        (self.schema, self.cookie) = (schema.filter(|_| vouched), draft.cookie);
+        self.cached = Some(draft.version.generation);
+        attachment.image = draft.version.into();
+    }
+}
+
+/// SQLite is told that it may not read or write less than a page.
+fn whole_page(offset: u64, length: usize) -> Result<PageNumber, Refusal> {
+    let aligned = length == PAGE_SIZE && offset.is_multiple_of(PAGE_SIZE as u64);
+    PageNumber::try_from(offset / PAGE_SIZE as u64 + 1).ok().filter(|_| aligned).ok_or(Refusal::Misaligned)
+}
+
+impl Attachment {
+    fn current(&self) -> &Version {
+        self.draft.as_ref().map_or(&self.image.0, |draft| &draft.version)
+    }
+
+    fn draft(&mut self, cookie: u32) -> &mut Draft {
+        self.draft.get_or_insert_with(|| Draft { version: self.image.0.successor(), written: 0, cookie })
+    }
+
+    fn at_hand(&mut self, number: PageNumber) -> Result<Option<Page>, crate::PageError> {
+        let version = self.draft.as_ref().map_or(&*self.image.0, |draft| &draft.version);
+        let page = version.at_hand(number, &mut self.cursor)?;
+        Ok(page.inspect(|page| self.trail.pass(page)))
+    }
+
+    fn read(&mut self, number: PageNumber) -> Result<Page, Refusal> {
+        let failure = match self.at_hand(number) {
+            Ok(Some(page)) => return Ok(page),
+            Ok(None) if self.on_miss == OnMiss::Wait && self.failure.is_none() => {
+                match self.image.fetch_blocking(self.trail.miss(number), &mut self.held) {
+                    Ok(page) => return Ok(page),
+                    Err(failure) => failure,
+                }
+            }
+            Ok(None) => ReadFailure::Miss(self.trail.miss(number)),
+            Err(error) => ReadFailure::Failed(error),
+        };
+        self.failure.get_or_insert(failure);
+        Err(Refusal::Unreadable)
+    }
+}

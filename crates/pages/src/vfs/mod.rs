@@ -1,0 +1,108 @@
+//! SQLite connections whose file is an image.
+//!
+//! A connection belongs to no shard. It is given an image for one transaction, and keeps between
+//! transactions exactly what is still true: its page cache if the image is the one it last saw or
+//! made, and its schema and prepared statements if the image has the same schema fingerprint.
+#![allow(unsafe_code)]
+
+mod file;
+mod glue;
+mod scratch;
+
+pub use file::MAX_WRITTEN_BYTES;
+use rusqlite::OpenFlags;
+
+use self::file::File;
+use crate::{Image, Miss, PageError};
+
+/// The journal is what undoes a failed statement. In exclusive locking mode SQLite would never ask
+/// whether the file has changed. Any `mmap_size` lets it read our pages in place. Temporary files
+/// go through the VFS, which bounds them.
+const SETTINGS: &str = "
+    PRAGMA journal_mode = MEMORY;
+    PRAGMA locking_mode = NORMAL;
+    PRAGMA synchronous = OFF;
+    PRAGMA mmap_size = 4096;
+    PRAGMA temp_store = FILE;";
+
+/// What a read does when its page is not in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnMiss {
+    /// Stop the run and report a [`Miss`].
+    Stop,
+    /// Block this thread until the page is here. For long runs on offloaded threads.
+    Wait,
+}
+
+#[derive(Debug)]
+pub enum ReadFailure {
+    Miss(Miss),
+    Failed(PageError),
+}
+
+/// A SQLite connection whose file is whichever image it is given.
+///
+/// Its prepared statements stay valid across images, of any shard, that have the same
+/// *fingerprint*: the header's `user_version` and `application_id`. Whoever changes a schema or its
+/// root pages must change the fingerprint in the same transaction, or leave both fields zero, in
+/// which case the schema is loaded afresh for each image.
+pub struct Connection {
+    sqlite: rusqlite::Connection,
+    /// Owned by `sqlite`.
+    file: *mut File,
+}
+
+// SAFETY: the file is `Send`, is reached only through this connection, and moves with it.
+unsafe impl Send for Connection where File: Send {}
+
+impl Connection {
+    pub fn open() -> rusqlite::Result<Self> {
+        glue::register();
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
+            | OpenFlags::SQLITE_OPEN_CREATE
+            | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let name = glue::NAME.to_str().expect("ASCII");
+        let sqlite = rusqlite::Connection::open_with_flags_and_vfs(name, flags, glue::NAME)?;
+        sqlite.execute_batch(SETTINGS)?;
+        // ATTACH could name another VFS, and through it a real file.
+        sqlite.set_limit(rusqlite::limits::Limit::SQLITE_LIMIT_ATTACHED, 0)?;
+        Ok(Self { file: glue::main_file(&sqlite), sqlite })
+    }
+
+    pub fn sqlite(&self) -> &rusqlite::Connection {
+        &self.sqlite
+    }
+
+    /// Call between SQLite transactions.
+    pub fn attach(&self, image: &Image, on_miss: OnMiss) {
+        self.end_transaction();
+        if self.with_file(|file| file.attach(image, on_miss)) {
+            // The new cookie stops any statement from running on the old schema, so an authorizer
+            // may refuse this. It only keeps statements from being prepared against it.
+            let _ = self.sqlite.execute_batch("PRAGMA writable_schema = RESET");
+        }
+    }
+
+    /// Lets go of the file: the image with whatever SQLite committed, or why a read failed, in
+    /// which case nothing that SQLite said since `attach` may be believed. A transaction that is
+    /// still open is rolled back.
+    pub fn detach(&self) -> Result<Image, ReadFailure> {
+        self.end_transaction();
+        self.with_file(File::detach)
+    }
+
+    fn end_transaction(&self) {
+        if self.with_file(|file| file.is_locked()) {
+            glue::reset_statements(&self.sqlite);
+        }
+        if !self.sqlite.is_autocommit() {
+            // Even a rollback that fails ends the transaction, and the file asserts that it did.
+            let _ = self.sqlite.execute_batch("ROLLBACK");
+        }
+    }
+
+    fn with_file<T>(&self, work: impl FnOnce(&mut File) -> T) -> T {
+        // SAFETY: the connection is not `Sync`, and `work` never calls SQLite, so this is the only borrow.
+        work(unsafe { &mut *self.file })
+    }
+}
