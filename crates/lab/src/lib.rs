@@ -1,5 +1,6 @@
 //! The local bucket, local clusters, workloads and checkers. They see nodes only from outside.
 
 pub mod client;
+pub mod plot;
 pub mod postgres;
 pub mod units;
