@@ -1,0 +1,318 @@
+//! Hand-made histories: each check can fail, and its innocent twin passes.
+
+use std::time::Duration;
+
+use lab::{
+    client::Style,
+    history::{
+        Action::{self, *},
+        Anomaly::{self, *},
+        Answer::{self, *},
+        Findings, History, OPENING_CENTS,
+        Outcome::{self, *},
+        Row, Step, Table, Transaction, Value, WriteId, check,
+    },
+};
+
+const X: Row = Row { database: 0, table: Table::Lists, key: 0 };
+const Y: Row = Row { database: 1, table: Table::Lists, key: 0 };
+const ALICE: Row = Row { database: 0, table: Table::Accounts, key: 0 };
+const BOB: Row = Row { database: 1, table: Table::Accounts, key: 0 };
+const KEY: Row = Row { database: 0, table: Table::Payments, key: 7 };
+
+/// Transactions are numbered from 1, so the write `201` is step 1 of the second.
+#[derive(Default)]
+struct Story(History);
+
+fn story() -> Story {
+    Story::default()
+}
+
+impl Story {
+    fn tell(mut self, seconds: (u64, u64), outcome: Outcome, steps: &[(Action, Answer)]) -> Self {
+        self.0.transactions.push(Transaction {
+            id: self.0.transactions.len() as u64 + 1,
+            node: 0,
+            style: Style::Text,
+            start: Duration::from_secs(seconds.0),
+            end: Duration::from_secs(seconds.1),
+            steps: steps.iter().cloned().map(|(action, answer)| Step { action, answer }).collect(),
+            outcome,
+        });
+        self
+    }
+
+    fn interactively(mut self) -> Self {
+        self.0.transactions.last_mut().unwrap().style = Style::Stepwise;
+        self
+    }
+
+    fn ends_with(mut self, row: Row, writes: &[u64]) -> Self {
+        self.0.read_back.rows.push((row, value(writes)));
+        self
+    }
+
+    fn ends_with_balance(mut self, row: Row, writes: &[u64], change: i64) -> Self {
+        self.0.read_back.rows.push((row, Value { cents: Some(OPENING_CENTS + change), ..value(writes) }));
+        self
+    }
+
+    #[track_caller]
+    fn shows(&self, anomalies: &[Anomaly]) -> Findings {
+        let findings = check(&self.0);
+        assert_eq!(Vec::from_iter(findings.anomalies.keys().copied()), anomalies, "{findings}");
+        findings
+    }
+
+    #[track_caller]
+    fn passes(&self) {
+        self.shows(&[]);
+    }
+}
+
+fn value(writes: &[u64]) -> Value {
+    Value { length: writes.len(), tail: writes.iter().copied().map(WriteId).collect(), cents: None }
+}
+
+fn read(row: Row, writes: &[u64]) -> (Action, Answer) {
+    (Read(row), Holds(value(writes)))
+}
+
+fn balance(row: Row, writes: &[u64], change: i64) -> (Action, Answer) {
+    (Read(row), Holds(Value { cents: Some(OPENING_CENTS + change), ..value(writes) }))
+}
+
+fn append(row: Row) -> (Action, Answer) {
+    (Append(row), Done)
+}
+
+/// A payment of 600 cents from Alice to Bob, as the first transaction.
+fn paid(seconds: (u64, u64)) -> Story {
+    story()
+        .tell(seconds, Committed, &[(Claim(KEY), Done), (Move(ALICE, -600), Done), (Move(BOB, 600), Done)])
+        .ends_with(KEY, &[100])
+        .ends_with_balance(ALICE, &[101], -600)
+        .ends_with_balance(BOB, &[102], 600)
+}
+
+#[test]
+fn an_acknowledged_write_must_survive() {
+    story().tell((0, 1), Committed, &[append(X)]).ends_with(X, &[100]).passes();
+    story().tell((0, 1), Committed, &[append(X)]).shows(&[LostWrite]);
+}
+
+#[test]
+fn a_write_must_not_be_applied_twice() {
+    story().tell((0, 1), Committed, &[append(X)]).ends_with(X, &[100, 100]).shows(&[DoubledWrite]);
+}
+
+#[test]
+fn an_idempotency_key_admits_one_payment() {
+    paid((0, 1)).tell((0, 1), Committed, &[(Claim(KEY), Done)]).shows(&[DoubledWrite]);
+}
+
+#[test]
+fn nothing_may_be_invented_or_reordered() {
+    story().ends_with(X, &[100]).shows(&[WrongContents]);
+    story()
+        .tell((0, 1), Committed, &[append(X), append(X)])
+        .ends_with(X, &[101, 100])
+        .shows(&[WrongContents]);
+}
+
+#[test]
+fn balances_must_match_their_entries() {
+    paid((0, 1)).passes();
+    story().ends_with_balance(ALICE, &[], 5).shows(&[WrongContents, MoneyNotConserved]);
+    story()
+        .tell((0, 1), Committed, &[(Move(ALICE, -1001), Done), (Move(BOB, 1001), Done)])
+        .ends_with_balance(ALICE, &[100], -1001)
+        .ends_with_balance(BOB, &[101], 1001)
+        .shows(&[WrongContents]);
+}
+
+#[test]
+fn what_did_not_commit_must_leave_no_trace() {
+    for outcome in [Refused, Rejected, RolledBack] {
+        story().tell((0, 1), outcome.clone(), &[append(X)]).passes();
+        story().tell((0, 1), outcome, &[append(X)]).ends_with(X, &[100]).shows(&[AbortedWrite]);
+    }
+}
+
+#[test]
+fn a_savepoint_undoes_what_followed_it() {
+    let steps =
+        [append(X), (Savepoint, Done), append(X), read(X, &[100, 102]), (Undo, Done), read(X, &[100])];
+    story().tell((0, 1), Committed, &steps).ends_with(X, &[100]).passes();
+    story().tell((0, 1), Committed, &steps).ends_with(X, &[100, 102]).shows(&[AbortedWrite]);
+}
+
+#[test]
+fn an_unknown_outcome_is_whole_or_absent() {
+    let unknown = || story().tell((0, 1), Unknown, &[(Append(X), Silence), (Append(Y), Silence)]);
+    unknown().passes();
+    unknown().ends_with(X, &[100]).ends_with(Y, &[101]).passes();
+    unknown().ends_with(X, &[100]).shows(&[TornTransaction]);
+}
+
+#[test]
+fn an_unknown_outcome_may_commit_after_its_client_gave_up() {
+    story()
+        .tell((0, 1), Unknown, &[(Append(X), Silence), (Extend(Y), Silence)])
+        .tell((2, 3), Committed, &[read(X, &[])])
+        .ends_with(X, &[100])
+        .passes();
+}
+
+#[test]
+fn nobody_may_see_a_write_that_does_not_survive() {
+    for outcome in [Refused, Unknown] {
+        let written = story().tell((0, 1), outcome, &[append(X)]);
+        written.tell((0, 1), RolledBack, &[read(X, &[100])]).shows(&[AbortedRead]);
+    }
+}
+
+#[test]
+fn nobody_may_see_a_transaction_half_done() {
+    story()
+        .tell((0, 1), Committed, &[append(X), append(X)])
+        .tell((0, 1), Committed, &[read(X, &[100])])
+        .ends_with(X, &[100, 101])
+        .shows(&[IntermediateRead]);
+}
+
+#[test]
+fn a_read_must_match_a_version() {
+    let two = || story().tell((0, 1), Committed, &[append(X)]).tell((0, 1), Committed, &[append(X)]);
+    two().tell((0, 1), Committed, &[read(X, &[200])]).ends_with(X, &[100, 200]).shows(&[WrongRead]);
+    paid((0, 1)).tell((2, 3), Committed, &[balance(BOB, &[102], 599)]).shows(&[WrongRead]);
+}
+
+#[test]
+fn a_transaction_sees_its_own_past_and_not_its_future() {
+    story().tell((0, 1), Committed, &[append(X), read(X, &[])]).ends_with(X, &[100]).shows(&[WrongRead]);
+    story().tell((0, 1), Committed, &[read(X, &[101]), append(X)]).ends_with(X, &[101]).shows(&[WrongRead]);
+}
+
+#[test]
+fn writes_must_agree_on_one_order() {
+    let both = [append(X), append(Y)];
+    let race = || story().tell((0, 1), Committed, &both).tell((0, 1), Committed, &both);
+    race().ends_with(X, &[200, 100]).ends_with(Y, &[201, 101]).passes();
+    race().ends_with(X, &[100, 200]).ends_with(Y, &[201, 101]).shows(&[Cycle]);
+}
+
+#[test]
+fn write_skew_is_a_cycle() {
+    story()
+        .tell((0, 1), Committed, &[read(X, &[]), append(Y)])
+        .tell((0, 1), Committed, &[read(Y, &[]), append(X)])
+        .ends_with(X, &[201])
+        .ends_with(Y, &[101])
+        .shows(&[Cycle]);
+}
+
+#[test]
+fn half_a_payment_must_not_be_read_even_before_a_rollback() {
+    for outcome in [Committed, RolledBack, Refused] {
+        paid((0, 1))
+            .tell((0, 1), outcome, &[balance(ALICE, &[], 0), balance(BOB, &[102], 600)])
+            .shows(&[Cycle]);
+    }
+}
+
+#[test]
+fn a_read_begun_after_an_acknowledgment_sees_the_write() {
+    paid((0, 2)).tell((1, 3), Committed, &[balance(BOB, &[], 0)]).passes();
+    paid((0, 1)).tell((2, 3), Committed, &[balance(BOB, &[], 0)]).shows(&[RealTimeCycle]);
+}
+
+#[test]
+fn a_later_reader_must_not_see_an_earlier_state() {
+    paid((0, 9))
+        .tell((1, 2), RolledBack, &[balance(ALICE, &[101], -600)])
+        .tell((3, 4), Committed, &[balance(BOB, &[], 0)])
+        .shows(&[RealTimeCycle]);
+}
+
+#[test]
+fn a_duplicate_key_means_already_paid() {
+    for answer in [(Claim(KEY), Duplicate), (ClaimIfFree(KEY), NoRows)] {
+        let answer = [answer];
+        paid((0, 9)).tell((1, 2), Rejected, &answer).passes();
+        paid((3, 9)).tell((1, 2), Rejected, &answer).shows(&[RealTimeCycle]);
+        let lost = story().tell((0, 9), Unknown, &[(Claim(KEY), Silence)]);
+        lost.tell((1, 2), Rejected, &answer).shows(&[FalseImplication]);
+    }
+}
+
+#[test]
+fn a_failed_check_means_that_the_money_was_short() {
+    let overdraft = [(Move(ALICE, -500), Overdrawn)];
+    paid((0, 9)).tell((1, 2), Rejected, &overdraft).passes();
+    paid((3, 9)).tell((1, 2), Rejected, &overdraft).shows(&[FalseImplication]);
+    paid((0, 1)).tell((2, 3), Rejected, &[(Move(BOB, -1500), Overdrawn)]).shows(&[FalseImplication]);
+}
+
+#[test]
+fn a_retried_payment_hears_duplicate_key_before_insufficient_funds() {
+    let retry = [(Claim(KEY), Done), (Move(ALICE, -600), Overdrawn)];
+    paid((0, 9)).tell((1, 2), Rejected, &retry).shows(&[Cycle]);
+}
+
+#[test]
+fn zero_rows_must_be_true_but_only_commit_vouches_for_a_count() {
+    let written = || story().tell((0, 1), Committed, &[append(X)]).ends_with(X, &[100]);
+    written().tell((2, 3), RolledBack, &[(Extend(X), NoRows)]).interactively().shows(&[RealTimeCycle]);
+    story().tell((2, 3), RolledBack, &[(Extend(X), Done)]).interactively().passes();
+    story().tell((2, 3), Committed, &[(Extend(X), Done)]).ends_with(X, &[100]).shows(&[FalseImplication]);
+}
+
+#[test]
+fn strange_errors_and_unreadable_databases_are_violations() {
+    story().tell((0, 1), Unexpected("XX000".into()), &[append(X)]).shows(&[UnexpectedError]);
+    let mut unreadable = story().tell((0, 1), Committed, &[append(X)]);
+    unreadable.0.read_back.unreadable.push((0, "40001".into()));
+    unreadable.shows(&[Unreadable]);
+}
+
+#[test]
+fn a_database_serves_again_within_30_seconds() {
+    let outage = |until| {
+        let served = story().tell((0, 1), Committed, &[read(X, &[])]);
+        served.tell((10, 11), Refused, &[append(X)]).tell((until, until), Committed, &[read(X, &[])])
+    };
+    assert_eq!(outage(40).shows(&[]).outages[0].length(), Duration::from_secs(30));
+    outage(41).shows(&[LongOutage]);
+
+    for (until, anomalies) in [(100, &[][..]), (101, &[LongOutage])] {
+        let mut bucket_down = outage(until);
+        bucket_down.0.excused.push(Duration::from_secs(12)..Duration::from_secs(70));
+        bucket_down.shows(anomalies);
+    }
+}
+
+#[test]
+fn one_stale_read_among_a_million_transactions_is_shown_as_two() {
+    let mut long = story();
+    for round in 0..100_000 {
+        let (row, mut writes) = (Row { key: round, ..X }, Vec::new());
+        for second in (round * 10..).step_by(2).take(5) {
+            writes.push((second + 1) * 100);
+            long = long.tell((second * 2, second * 2 + 1), Committed, &[append(row)]);
+            long = long.tell((second * 2 + 2, second * 2 + 3), Committed, &[read(row, &writes)]);
+        }
+        long = long.ends_with(row, &writes);
+    }
+    let stale = long.tell((1_500_000, 1_500_001), Committed, &[read(Row { key: 70_000, ..X }, &[])]);
+    let findings = stale.shows(&[RealTimeCycle]);
+    assert_eq!(findings.violations[0].witnesses.len(), 2, "{findings}");
+}
+
+#[test]
+fn a_saved_history_loads_unchanged() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let history = paid((0, 1)).tell((2, 3), Refused, &[balance(BOB, &[102], 600)]).0;
+    history.save(file.path()).unwrap();
+    assert_eq!(History::load(file.path()).unwrap(), history);
+}
