@@ -10,6 +10,7 @@ mod latency;
 mod memory;
 mod pace;
 mod probe;
+mod s3;
 
 use std::ops::Range;
 
@@ -18,6 +19,7 @@ pub use client::Bucket;
 use futures::future::BoxFuture;
 pub use latency::Latency;
 pub use memory::MemoryStore;
+pub use s3::S3Store;
 
 /// The most keys that S3 lists, or deletes, in one request.
 pub const KEYS_PER_REQUEST: usize = 1000;

@@ -1,5 +1,6 @@
 //! The command line: one module per command, and what every command needs from its process.
 
+mod dev;
 mod process;
 
 use std::process::ExitCode;
@@ -17,11 +18,19 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Start a local bucket and several nodes
+    Dev(dev::Args),
+    /// Serve a local S3-compatible bucket, with S3's latency and limits
+    Bucket(lab::bucket::Args),
+}
 
 impl Command {
     async fn run(self) -> anyhow::Result<()> {
-        match self {}
+        match self {
+            Self::Dev(args) => dev::run(args).await,
+            Self::Bucket(args) => lab::bucket::run(args).await,
+        }
     }
 }
 

@@ -1,6 +1,8 @@
 //! The local bucket, local clusters, workloads and checkers. They see nodes only from outside.
 
+pub mod bucket;
 pub mod client;
+pub mod cluster;
 pub mod history;
 pub mod plot;
 pub mod postgres;

@@ -1,0 +1,133 @@
+//! The local bucket: an S3-compatible server that is as slow as S3, and fails on request.
+//!
+//! Nodes reach it exactly as they would reach S3. Every bucket name exists, and any credentials
+//! are accepted: the access key id only tells clients apart, so that one can be given [`Faults`].
+//! Beside S3's paths it serves `GET /_stats`, and `PUT` and `DELETE /_faults`; see [`Control`].
+
+mod control;
+mod faults;
+mod http;
+mod limits;
+mod objects;
+mod s3;
+mod segment;
+
+use std::{
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+pub use ::bucket::Latency;
+use anyhow::Context;
+pub use control::{Control, Stats};
+pub use faults::{Faults, Outage};
+use parking_lot::{Mutex, RwLock};
+use tokio::task::JoinSet;
+
+use self::{faults::Switchboard, limits::Limits, objects::Objects};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// The address to serve on. Anyone who can reach it can read and write everything
+    #[arg(long, env = "BUCKETBOUND_LISTEN", default_value = "127.0.0.1:9000", value_name = "ADDR")]
+    pub listen: String,
+    /// Where objects are kept
+    #[arg(long, env = "BUCKETBOUND_DIR")]
+    pub dir: PathBuf,
+    /// How long each request takes; 0 for no delay
+    #[arg(long, env = "BUCKETBOUND_LATENCY", default_value = "20-80ms")]
+    pub latency: Latency,
+    /// Path segments in the cluster's prefix. Request limits apply to each segment below them
+    #[arg(long, env = "BUCKETBOUND_PREFIX_DEPTH", default_value_t = 1, value_name = "SEGMENTS")]
+    pub prefix_depth: usize,
+    /// Do not hold each prefix to S3's 3,500 writes and 5,500 reads a second
+    #[arg(long, env = "BUCKETBOUND_NO_LIMITS")]
+    pub no_limits: bool,
+}
+
+impl Args {
+    /// A bucket on any free port of this machine.
+    pub fn new(dir: impl Into<PathBuf>, latency: Latency) -> Self {
+        Self { listen: "127.0.0.1:0".into(), dir: dir.into(), latency, prefix_depth: 1, no_limits: false }
+    }
+}
+
+/// Serves until the process is ended. Every answered write is already in its file by then.
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let server = Server::start(args).await?;
+    let Stats { objects, bytes, .. } = server.state.stats();
+    tracing::info!(url = server.url(), objects, bytes, "the bucket is open");
+    std::future::pending().await
+}
+
+/// A local bucket inside this process. It stops when dropped.
+pub struct Server {
+    address: SocketAddr,
+    state: Arc<State>,
+    _tasks: JoinSet<()>,
+}
+
+struct State {
+    objects: Objects,
+    latency: Latency,
+    limits: Option<Limits>,
+    faults: RwLock<Switchboard>,
+    requests: Mutex<Stats>,
+}
+
+impl State {
+    fn stats(&self) -> Stats {
+        let (objects, bytes) = self.objects.totals();
+        Stats { objects, bytes, ..*self.requests.lock() }
+    }
+}
+
+impl Server {
+    pub async fn start(args: Args) -> anyhow::Result<Self> {
+        let Args { listen, dir, latency, prefix_depth, no_limits } = args;
+        let state = Arc::new(State {
+            objects: Objects::open(&dir).with_context(|| format!("cannot open {}", dir.display()))?,
+            latency,
+            limits: (!no_limits).then(|| Limits::new(prefix_depth)),
+            faults: RwLock::default(),
+            requests: Mutex::default(),
+        });
+        let listener = http::listen(&listen).await.with_context(|| format!("cannot listen on {listen}"))?;
+        let address = listener.local_addr()?;
+        let mut tasks = JoinSet::new();
+        tasks.spawn(http::serve(listener, state.clone()));
+        tasks.spawn(reclaim_space(Arc::downgrade(&state)));
+        Ok(Self { address, state, _tasks: tasks })
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    pub fn control(&self) -> Control {
+        Control::new(&self.url())
+    }
+}
+
+async fn reclaim_space(state: Weak<State>) {
+    while let Some(state) = state.upgrade() {
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || state.objects.reclaim()).await {
+            tracing::warn!(%error, "cannot reclaim the space of deleted objects");
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// The `AWS_*` variables with which `client` reaches the local bucket at `url`.
+pub fn variables(url: &str, client: &str) -> [(String, String); 5] {
+    [
+        ("AWS_ENDPOINT_URL", url),
+        ("AWS_ACCESS_KEY_ID", client),
+        ("AWS_SECRET_ACCESS_KEY", "not-a-secret"),
+        ("AWS_REGION", "us-east-1"),
+        ("AWS_ALLOW_HTTP", "true"),
+    ]
+    .map(|(name, value)| (name.to_owned(), value.to_owned()))
+}

@@ -1,0 +1,210 @@
+//! Child processes that can be killed, paused and started again, and never outlive us.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    net::SocketAddr,
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    process::{ExitStatus, Stdio},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, bail};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::{
+    net::TcpStream,
+    sync::SetOnce,
+    time::{sleep, timeout},
+};
+
+const START_LIMIT: Duration = Duration::from_secs(120);
+
+/// A process group that is killed when this is dropped, or when we die, however we die.
+///
+/// Its leader is a shell that waits for the end of a pipe that only we hold. Being in another
+/// group also spares the children a terminal's Ctrl-C, so that we can stop them in order.
+pub(super) struct Family {
+    leader: std::process::Child,
+}
+
+impl Family {
+    pub fn new() -> anyhow::Result<Arc<Self>> {
+        let mut shell = std::process::Command::new("/bin/sh");
+        shell.args(["-c", "trap '' HUP TERM; read _; kill -s KILL 0"]).process_group(0);
+        let leader = shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+        Ok(Arc::new(Self { leader: leader.context("cannot start /bin/sh")? }))
+    }
+}
+
+impl Drop for Family {
+    fn drop(&mut self) {
+        // Waiting closes the pipe first.
+        let _ = self.leader.wait();
+    }
+}
+
+/// All that it takes to start a process.
+pub struct Launch {
+    pub argv: Vec<String>,
+    /// Added to our own variables, of which it gets all but `AWS_*`.
+    pub env: BTreeMap<String, String>,
+    /// Its output, appended to by each of its lives.
+    pub log: PathBuf,
+    /// It is ready once this accepts connections.
+    pub address: SocketAddr,
+}
+
+pub struct Process {
+    pub launch: Launch,
+    family: Arc<Family>,
+    life: Mutex<Life>,
+}
+
+#[derive(Clone)]
+struct Life {
+    pid: u32,
+    exit: Arc<SetOnce<ExitStatus>>,
+}
+
+impl Process {
+    pub(super) fn spawn(family: Arc<Family>, launch: Launch) -> anyhow::Result<Self> {
+        Ok(Self { life: Mutex::new(launch.spawn(&family)?), launch, family })
+    }
+
+    /// Of its latest life.
+    pub fn pid(&self) -> u32 {
+        self.life.lock().pid
+    }
+
+    /// `None` while it is running or paused.
+    pub fn exit_status(&self) -> Option<ExitStatus> {
+        self.life.lock().exit.get().copied()
+    }
+
+    pub async fn exited(&self) -> ExitStatus {
+        let exit = self.life.lock().exit.clone();
+        *exit.wait().await
+    }
+
+    /// Waits until it accepts connections. Fails, with the end of its log, if it exits first.
+    pub async fn ready(&self) -> anyhow::Result<()> {
+        let accepts = async {
+            while TcpStream::connect(self.launch.address).await.is_err() {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let problem = tokio::select! {
+            biased;
+            status = self.exited() => format!("ended ({status})"),
+            accepted = timeout(START_LIMIT, accepts) => match accepted {
+                Ok(()) => return Ok(()),
+                Err(_) => format!("accepted no connection in {START_LIMIT:?}"),
+            },
+        };
+        bail!(
+            "`{}` {problem}. {} ends:\n{}",
+            self.launch.argv.join(" "),
+            self.launch.log.display(),
+            self.log_tail()
+        )
+    }
+
+    /// The last lines that it wrote.
+    pub fn log_tail(&self) -> String {
+        let log = fs::read(&self.launch.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(15)..].join("\n")
+    }
+
+    /// `kill -9`. Returns when it is gone.
+    pub async fn kill(&self) {
+        self.signal(Signal::KILL);
+        self.exited().await;
+    }
+
+    /// Sends SIGTERM and waits for the exit, killing it if that takes longer than `patience`.
+    pub async fn terminate(&self, patience: Duration) -> ExitStatus {
+        self.signal(Signal::TERM);
+        self.resume();
+        if timeout(patience, self.exited()).await.is_err() {
+            self.signal(Signal::KILL);
+        }
+        self.exited().await
+    }
+
+    pub fn pause(&self) {
+        self.signal(Signal::STOP);
+    }
+
+    pub fn resume(&self) {
+        self.signal(Signal::CONT);
+    }
+
+    /// Kills it if need be, and starts it again without waiting until it is [ready](Self::ready).
+    pub async fn respawn(&self) -> anyhow::Result<()> {
+        self.kill().await;
+        *self.life.lock() = self.launch.spawn(&self.family)?;
+        Ok(())
+    }
+
+    /// Of its latest life, which must not have ended.
+    pub fn usage(&self) -> anyhow::Result<Usage> {
+        Usage::of(self.pid())
+    }
+
+    fn signal(&self, signal: Signal) {
+        let life = self.life.lock();
+        if let (None, Some(pid)) = (life.exit.get(), Pid::from_raw(life.pid as i32)) {
+            // It can only fail because the process has just ended.
+            let _ = kill_process(pid, signal);
+        }
+    }
+}
+
+impl Launch {
+    fn spawn(&self, family: &Family) -> anyhow::Result<Life> {
+        let log = File::options().create(true).append(true).open(&self.log);
+        let log = log.with_context(|| format!("cannot write {}", self.log.display()))?;
+        // A developer's own AWS settings must never point a test cluster at a real bucket.
+        let inherited = std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"AWS_"));
+        let mut command = tokio::process::Command::new(&self.argv[0]);
+        command.args(&self.argv[1..]).env_clear().envs(inherited).envs(&self.env);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command.process_group(family.leader.id() as i32);
+        let mut child = command.spawn().with_context(|| format!("cannot start {}", self.argv[0]))?;
+
+        let life = Life { pid: child.id().expect("not yet waited for"), exit: Arc::default() };
+        let exit = life.exit.clone();
+        tokio::spawn(async move { exit.set(child.wait().await.expect("it is our child")) });
+        Ok(life)
+    }
+}
+
+/// What a process has used, read from Linux's `/proc`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// User and system time, over all its threads.
+    pub cpu: Duration,
+    pub resident_bytes: u64,
+}
+
+impl Usage {
+    pub fn of(pid: u32) -> anyhow::Result<Self> {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat"));
+        let stat = stat.with_context(|| format!("cannot read the usage of process {pid}"))?;
+        // Numbered as in proc(5), where the second field is a name that may have spaces in it.
+        let field = |number: usize| {
+            let text = stat.rsplit_once(") ").and_then(|(_, fields)| fields.split(' ').nth(number - 3));
+            text.and_then(|text| text.parse::<u64>().ok()).context("/proc has an unknown format")
+        };
+        Ok(Self {
+            cpu: Duration::from_secs(field(14)? + field(15)?)
+                / rustix::param::clock_ticks_per_second() as u32,
+            resident_bytes: field(24)? * rustix::param::page_size() as u64,
+        })
+    }
+}
