@@ -1,7 +1,5 @@
 //! Retries and resends, against a store that misbehaves on cue, on a clock that skips idle time.
 
-#![allow(clippy::disallowed_methods, reason = "this file is the machine")]
-
 use std::{
     future::pending,
     ops::Range,
