@@ -1,8 +1,15 @@
 //! Which casts PostgreSQL allows where, and what they do.
 
+use num_traits::ToPrimitive;
+
 use crate::{
-    Category, Function, Native, Result, Type, Typmod, Value, Volatility, fail, functions::integer,
+    Category, Env, Function, Native, Result, Type, Typmod, Value, Volatility,
+    error::check_size,
+    fail,
+    functions::{float, integer},
+    json,
     routine::Call,
+    time::{self, DAY},
 };
 
 pub(crate) const EXPLICIT: &str = "cast";
@@ -102,11 +109,103 @@ pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
     }
 }
 
-// CONVERT
-fn run(call: &Call, _explicit: bool) -> Result<Value> {
-    let _ = call.typmod;
-    match (call.types[0], call.result) {
-        (from, to) if from.is_integer() && to.is_integer() => integer::fit(to, Some(call[0].int())),
-        (from, to) => to.parse_text(&from.to_text(&call[0], call.env), call.env),
+fn run(call: &Call, explicit: bool) -> Result<Value> {
+    let value = convert(&call[0], call.types[0], call.result, call.env)?;
+    if call.typmod == Typmod::NONE { Ok(value) } else { constrain(value, call.result, call.typmod, explicit) }
+}
+
+/// Does a cast that [`can_cast`] allows, without a modifier.
+pub(crate) fn convert(value: &Value, from: Type, to: Type, env: &Env) -> Result<Value> {
+    use Type::*;
+    if from == to || value.is_null() {
+        return Ok(value.clone());
     }
+    Ok(match (from, to) {
+        (Int2 | Int4, Oid) => i64::from(value.int() as u32).into(),
+        (Oid, Int4) => (value.int() as i32).into(),
+        (Int2 | Int4 | Int8 | Oid, Int2 | Int4 | Int8 | Oid) => integer::fit(to, Some(value.int()))?,
+        (Int2 | Int4 | Int8, Numeric) => crate::Numeric::from(value.int()).into(),
+        (Int2 | Int4 | Int8, Float4) => f64::from(value.int() as f32).into(),
+        (Int2 | Int4 | Int8, Float8) => (value.int() as f64).into(),
+        (Numeric, Int2 | Int4 | Int8) => integer::fit(to, value.numeric().to_i64()?)?,
+        (Float4 | Float8, Int2 | Int4 | Int8) => integer::fit(to, value.float().round_ties_even().to_i64())?,
+        (Float4 | Float8, Numeric) => crate::Numeric::from_float(value.float(), from)?.into(),
+        (Float4 | Float8, Float4 | Float8) => {
+            float::fit(to, value.float(), value.float().is_infinite(), value.float() == 0.0)?
+        }
+        (Int4, Bool) => (value.int() != 0).into(),
+        (Bool, Int4) => i64::from(value.bool()).into(),
+        (Bool, Text | Varchar | Bpchar) => value.bool().to_string().into(),
+        (Char, Int4) => i64::from(value.text().bytes().next().unwrap_or(0)).into(),
+        (Int4, Char) => match i8::try_from(value.int()) {
+            Ok(byte) => to.parse_text(String::from(char::from(byte as u8)).trim_matches('\0'), env)?,
+            Err(_) => fail!(OUT_OF_RANGE, "\"char\" out of range"),
+        },
+        (Bpchar, Text | Varchar | Name) => to.parse_text(value.text().trim_end_matches(' '), env)?,
+
+        (Date, Timestamp | Timestamptz) => {
+            time::zone_of(to, env).to_instant(time::date_and_time(value.int(), 0)?)?.into()
+        }
+        (Timestamp, Timestamptz) => env.zone.to_instant(value.int())?.into(),
+        (Timestamp | Timestamptz, Date | Timestamp) if !time::is_finite(value.int()) => value.clone(),
+        (Timestamp | Timestamptz, Time) if !time::is_finite(value.int()) => Value::Null,
+        (Timestamp | Timestamptz, Date) => {
+            time::zone_of(from, env).to_local(value.int()).div_euclid(DAY).into()
+        }
+        (Timestamp | Timestamptz, Time) => {
+            time::zone_of(from, env).to_local(value.int()).rem_euclid(DAY).into()
+        }
+        (Timestamptz, Timestamp) => time::check_timestamp(env.zone.to_local(value.int()).into())?.into(),
+        (Time, Interval) => crate::Interval { micros: value.int(), months: 0, days: 0 }.into(),
+        (Interval, Time) => value.interval().micros.rem_euclid(DAY).into(),
+
+        (Jsonb, Bool | Int2 | Int4 | Int8 | Numeric | Float4 | Float8) => {
+            match json::Json::parse(value.text())? {
+                json::Json::Bool(value) if to == Bool => value.into(),
+                json::Json::Number(number) if to != Bool => convert(&number.into(), Numeric, to, env)?,
+                _ => fail!(INVALID_PARAMETER, "cannot cast this kind of jsonb to type {to}"),
+            }
+        }
+        (Array(from), Array(to)) => Value::Array(
+            value.array().iter().map(|item| convert(item, *from, *to, env)).collect::<Result<_>>()?,
+        ),
+        _ => to.parse_text(&from.to_text(value, env), env)?,
+    })
+}
+
+/// Applies a modifier. Only an explicit cast may cut anything but blanks from a string.
+fn constrain(value: Value, ty: Type, typmod: Typmod, explicit: bool) -> Result<Value> {
+    Ok(match value {
+        Value::Text(mut text) => {
+            if let Some((end, _)) = text.char_indices().nth(typmod.length()) {
+                if !explicit && text[end..].contains(|c| c != ' ') {
+                    fail!(STRING_TOO_LONG, "value too long for type {}", ty.format(typmod));
+                }
+                text.truncate(end);
+            } else if ty == Type::Bpchar {
+                text.extend(std::iter::repeat_n(' ', typmod.length() - text.chars().count()));
+            }
+            text.into()
+        }
+        Value::Numeric(number) => number.constrain(typmod)?.into(),
+        Value::Int(micros) => time::round_micros(micros, typmod.second_digits()).into(),
+        Value::Interval(interval) => crate::Interval {
+            micros: time::round_micros(interval.micros, typmod.second_digits()),
+            ..interval
+        }
+        .into(),
+        Value::Array(items) => {
+            let element = ty.element().expect("an array has an array type");
+            if element == Type::Bpchar {
+                check_size(items.len() * typmod.length())?;
+            }
+            Value::Array(
+                items
+                    .into_iter()
+                    .map(|item| constrain(item, element, typmod, explicit))
+                    .collect::<Result<_>>()?,
+            )
+        }
+        other => other,
+    })
 }

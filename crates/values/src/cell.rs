@@ -8,7 +8,7 @@
 
 use std::{borrow::Cow, cmp::Ordering};
 
-use crate::{Env, Result, Type, Value, fail};
+use crate::{Env, Result, Type, Value, fail, numeric};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Cell<'a> {
@@ -94,6 +94,7 @@ impl Collation {
         let read = |text: &str| self.0.from_cell(Cell::Text(text.into())).unwrap_or_default();
         match self.0 {
             _ if left == right => Ordering::Equal,
+            Type::Numeric => numeric::compare_spellings(left, right),
             other => other.compare(&read(left), &read(right)),
         }
     }

@@ -174,3 +174,19 @@ impl SqlError {
         Self::new(SqlState::NOT_SUPPORTED, format!("{what} is not supported")).with_hint(hint)
     }
 }
+
+pub(crate) fn division_by_zero() -> SqlError {
+    SqlError::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+}
+
+/// The most bytes that a function's result may have. PostgreSQL stops at 1 GiB, but here a node is
+/// shared by many merchants and must outlive `repeat('x', 1000000000)` from each.
+const MAX_RESULT_BYTES: usize = 64 << 20;
+
+/// To be asked before making a value that may be much larger than the arguments.
+pub(crate) fn check_size(bytes: usize) -> Result<()> {
+    if bytes > MAX_RESULT_BYTES {
+        fail!(LIMIT_EXCEEDED, "requested length too large");
+    }
+    Ok(())
+}

@@ -12,6 +12,9 @@ use crate::{
 
 /// PostgreSQL's limit.
 const MAX_ARGUMENTS: usize = 100;
+/// The names of PostgreSQL's functions and operators. One that we lack is refused, and any other
+/// name is a mistake.
+const BUILTINS: &str = include_str!("builtins.txt");
 
 /// What an overload declares for an argument or its result.
 #[derive(Clone, Copy, PartialEq)]
@@ -52,6 +55,8 @@ impl Slot {
 
 pub(crate) struct Overload<Body> {
     slots: Vec<Slot>,
+    /// How many slots must be given.
+    required: usize,
     /// Whether the last slot may repeat.
     variadic: bool,
     result: Slot,
@@ -73,6 +78,13 @@ impl<Body> Overload<Body> {
         self
     }
 
+    /// For families of overloads in which some depend on the time zone.
+    pub fn stable_if(&mut self, stable: bool) {
+        if stable {
+            self.stable();
+        }
+    }
+
     pub fn volatile(&mut self) {
         self.volatility = Volatility::Volatile;
     }
@@ -86,7 +98,7 @@ impl<Body> Overload<Body> {
     }
 
     fn takes(&self, count: usize) -> bool {
-        count == self.slots.len() || self.variadic && count > self.slots.len()
+        count >= self.required && (self.variadic || count <= self.slots.len())
     }
 
     /// None if the arguments do not fit. Otherwise the element type that its polymorphic slots stand
@@ -111,16 +123,21 @@ impl<Body> Overload<Body> {
     }
 }
 
-pub(crate) struct Table<Body>(BTreeMap<String, Vec<Overload<Body>>>);
+pub(crate) struct Table<Body> {
+    overloads: Vec<Overload<Body>>,
+    names: BTreeMap<String, Vec<usize>>,
+}
 
 impl<Body: Copy> Table<Body> {
     pub fn build(parts: &[fn(&mut Self)]) -> Self {
-        let mut table = Self(BTreeMap::new());
+        let mut table = Self { overloads: Vec::new(), names: BTreeMap::new() };
         parts.iter().for_each(|part| part(&mut table));
         table
     }
 
-    /// Adds a strict, immutable overload, declared as in `concat_ws(text, any...) -> text`.
+    /// Adds a strict, immutable overload, declared much as in PostgreSQL's manual. Several names may
+    /// share it, and its last arguments may be left out or repeat: `substr substring(text, int4[, int4])
+    /// -> text`, `concat(any...) -> text`.
     pub fn add(&mut self, signature: &str, body: Body) -> &mut Overload<Body> {
         self.declare(signature, Some(body))
     }
@@ -131,11 +148,17 @@ impl<Body: Copy> Table<Body> {
     }
 
     fn declare(&mut self, signature: &str, body: Option<Body>) -> &mut Overload<Body> {
-        let (name, rest) = signature.split_once('(').expect("a signature has arguments");
+        let (names, rest) = signature.split_once('(').expect("a signature has arguments");
         let (list, result) = rest.split_once(") -> ").expect("a signature has a result");
-        self.0.entry(name.into()).or_default().push_mut(Overload {
-            slots: list.trim_end_matches("...").split_terminator(", ").map(Slot::parse).collect(),
-            variadic: list.ends_with("..."),
+        for name in names.split(' ') {
+            self.names.entry(name.into()).or_default().push(self.overloads.len());
+        }
+        let list = list.replace("[]", "*");
+        let types = || list.split([',', ' ', '[', ']', '.']).filter(|ty| !ty.is_empty());
+        self.overloads.push_mut(Overload {
+            slots: types().map(|ty| Slot::parse(&ty.replace('*', "[]"))).collect(),
+            required: types().count() - list.matches('[').count(),
+            variadic: list.contains("..."),
             result: Slot::parse(result),
             strict: true,
             volatility: Volatility::Immutable,
@@ -145,15 +168,19 @@ impl<Body: Copy> Table<Body> {
     }
 
     pub fn contains(&self, name: &str) -> bool {
-        self.0.contains_key(name)
+        self.names.contains_key(name)
     }
 
     pub fn resolve(&'static self, name: &str, args: &[Type]) -> Result<Routine<Body>> {
-        if args.len() > MAX_ARGUMENTS {
+        if args.len() > MAX_ARGUMENTS && !matches!(name, "array" | "greatest" | "least") {
             fail!(TOO_MANY_ARGUMENTS, "cannot pass more than {MAX_ARGUMENTS} arguments to a function");
         }
-        let Some((name, overloads)) = self.0.get_key_value(name) else { return Err(missing(name, args)) };
-        let overload = pick(name, overloads, args)?;
+        let Some((name, indexes)) = self.names.get_key_value(name) else {
+            let builtin = BUILTINS.split_whitespace().any(|builtin| builtin == name);
+            return Err(if builtin { refusal(name, args) } else { missing(name, args) });
+        };
+        let overloads: Vec<_> = indexes.iter().map(|&at| &self.overloads[at]).collect();
+        let overload = pick(name, &overloads, args)?;
         let Some(body) = overload.body else { return Err(refusal(name, args)) };
         let element = overload.unify(args).expect("the overload was picked because it fits");
         let concrete = |slot, given| match slot {
@@ -181,8 +208,8 @@ impl<Body: Copy> Table<Body> {
     }
 }
 
-fn pick<'a, Body>(name: &str, overloads: &'a [Overload<Body>], args: &[Type]) -> Result<&'a Overload<Body>> {
-    let candidates = overloads.iter().filter(|overload| overload.takes(args.len()));
+fn pick<'a, Body>(name: &str, overloads: &[&'a Overload<Body>], args: &[Type]) -> Result<&'a Overload<Body>> {
+    let candidates = overloads.iter().copied().filter(|overload| overload.takes(args.len()));
     // An operator's one unknown argument is first assumed to be like the other.
     let assumed = match *args {
         [Type::Unknown, known] | [known, Type::Unknown] if is_operator(name) => &[known, known],

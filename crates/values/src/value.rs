@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Type;
+use crate::{Interval, Numeric, Type, json::Json};
 
 /// `==` asks whether two values are written the same. SQL's equality is [`Type::compare`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,8 @@ pub enum Value {
     Int(i64),
     /// A `real` is held widened.
     Float(f64),
+    Numeric(Numeric),
+    Interval(Interval),
     /// Any string type, an unknown literal, json, or jsonb in its canonical form.
     Text(String),
     /// A bytea or uuid.
@@ -43,9 +45,23 @@ impl Value {
         bool: Self::Bool(value) => *value, bool;
         int: Self::Int(value) => *value, i64;
         float: Self::Float(value) => *value, f64;
+        numeric: Self::Numeric(value) => value, &Numeric;
+        interval: Self::Interval(value) => *value, Interval;
         text: Self::Text(value) => value, &str;
         bytes: Self::Bytes(value) => value, &[u8];
         array: Self::Array(value) => value, &[Value];
+    }
+
+    /// Roughly the bytes that it takes in memory.
+    pub fn size(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Text(text) => text.len(),
+                Self::Bytes(bytes) => bytes.len(),
+                Self::Numeric(Numeric::Finite(decimal)) => decimal.size(),
+                Self::Array(items) => items.iter().map(Self::size).sum(),
+                _ => 0,
+            }
     }
 
     pub fn is_null(&self) -> bool {
@@ -68,6 +84,8 @@ conversions! {
     i32 => Int,
     i64 => Int,
     f64 => Float,
+    Numeric => Numeric,
+    Interval => Interval,
     String => Text,
     &str => Text,
     Vec<u8> => Bytes,
@@ -95,7 +113,14 @@ impl Type {
             (Value::Float(left), _) => {
                 left.partial_cmp(&right.float()).unwrap_or(left.is_nan().cmp(&right.float().is_nan()))
             }
+            (Value::Numeric(left), _) => left.compare(right.numeric()),
+            (Value::Interval(left), _) => left.span().cmp(&right.interval().span()),
             (Value::Text(left), _) => match self {
+                Self::Jsonb => {
+                    let [left, right] =
+                        [left, right.text()].map(|text| Json::parse(text).unwrap_or(Json::Null));
+                    left.compare(&right)
+                }
                 Self::Bpchar => left.trim_end_matches(' ').cmp(right.text().trim_end_matches(' ')),
                 _ => left.as_str().cmp(right.text()),
             },

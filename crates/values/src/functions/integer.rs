@@ -3,7 +3,9 @@
 
 use super::Scalars;
 use crate::{
-    Result, SqlError, SqlState, Type, Value, fail,
+    Result, Type, Value,
+    error::division_by_zero,
+    fail,
     routine::{Call, Scalar},
 };
 
@@ -21,14 +23,10 @@ pub fn add(table: &mut Scalars) {
                 table.add(&format!("{name}({ty}, {other}) -> {}", ty.max(other)), body);
             }
         }
-        for name in ["%", "mod"] {
-            table.add(&format!("{name}({ty}, {ty}) -> {ty}"), |call| {
-                Ok(call[0].int().wrapping_rem(divisor(call)?).into())
-            });
-        }
-        for name in ["@", "abs"] {
-            table.add(&format!("{name}({ty}) -> {ty}"), |call| fit(call.result, call[0].int().checked_abs()));
-        }
+        table.add(&format!("% mod({ty}, {ty}) -> {ty}"), |call| {
+            Ok(call[0].int().wrapping_rem(divisor(call)?).into())
+        });
+        table.add(&format!("@ abs({ty}) -> {ty}"), |call| fit(call.result, call[0].int().checked_abs()));
         table.add(&format!("-({ty}) -> {ty}"), |call| fit(call.result, call[0].int().checked_neg()));
         table.add(&format!("+({ty}) -> {ty}"), |call| Ok(call[0].clone()));
         table.add(&format!("~({ty}) -> {ty}"), |call| Ok((!call[0].int()).into()));
@@ -59,10 +57,6 @@ pub fn fit(ty: Type, value: Option<i64>) -> Result<Value> {
         (Type::Oid, Some(value)) if u32::try_from(value).is_ok() => Ok(Value::Int(value)),
         _ => fail!(OUT_OF_RANGE, "{ty} out of range"),
     }
-}
-
-pub fn division_by_zero() -> SqlError {
-    SqlError::new(SqlState::DIVISION_BY_ZERO, "division by zero")
 }
 
 fn divisor(call: &Call) -> Result<i64> {

@@ -16,40 +16,56 @@
 //! `subscript(a, i)` for `a[i]`, `slice(a, i, j)` for `a[i:j]`, and `current_date()`,
 //! `localtimestamp()` and `localtime()`.
 
-mod compare;
+mod array;
+mod bytes;
+pub(crate) mod compare;
+pub(crate) mod float;
 pub(crate) mod integer;
+mod json;
+mod number_template;
+mod numeric;
+mod pattern;
+mod quoting;
+mod regex;
+mod series;
+mod text;
+mod time;
 
 use std::sync::LazyLock;
 
+pub use quoting::quote_identifier;
+
 use crate::{
-    Function, Result, SetFunction, Type,
+    Function, Result, Rows, SetFunction, Type, Value,
     resolve::Table,
     routine::{Generator, Scalar},
 };
 
 type Scalars = Table<Scalar>;
+type Generators = Table<Generator>;
 
 pub(crate) static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
-    Table::build(&[compare::add, integer::add, |table| {
-        table.add("||(text, text) -> text", |call| Ok([call[0].text(), call[1].text()].concat().into()));
-        table
-            .add("now() -> timestamptz", |call| Ok((call.env.transaction_time - 946_684_800_000_000).into()))
-            .stable();
-        table
-            .add("random() -> float8", |call| {
-                Ok(((call.env.draw() >> 75) as f64 / (1u64 << 53) as f64).into())
-            })
-            .volatile();
-        table.refuse("to_number(text, text) -> numeric");
-    }])
+    Table::build(&[
+        array::add,
+        bytes::add,
+        compare::add,
+        float::add,
+        integer::add,
+        json::add,
+        number_template::add,
+        numeric::add,
+        pattern::add,
+        quoting::add,
+        text::add,
+        time::add,
+    ])
 });
-static GENERATORS: LazyLock<Table<Generator>> = LazyLock::new(|| {
-    Table::build(&[|table| {
-        table.add("generate_series(int4, int4) -> int4", |call| {
-            Ok(Box::new((call[0].int()..=call[1].int()).map(|n| Ok(n.into()))))
-        });
-    }])
-});
+static GENERATORS: LazyLock<Generators> =
+    LazyLock::new(|| Table::build(&[array::add_generators, json::add_generators, series::add_generators]));
+
+fn rows(values: impl IntoIterator<Item: Into<Value>, IntoIter: Send + 'static>) -> Rows {
+    Box::new(values.into_iter().map(|value| Ok(value.into())))
+}
 
 /// A prefix operator has no `left`.
 pub fn operator(name: &str, left: Option<Type>, right: Type) -> Result<Function> {

@@ -1,9 +1,12 @@
 //! Aggregates, over groups and over moving window frames.
 
+mod numbers;
+mod values;
+
 use std::{collections::VecDeque, sync::LazyLock};
 
 use crate::{
-    Env, Native, Result, Routine, Type, Value,
+    Env, Result, Routine, Type, Value,
     resolve::Table,
     routine::{Call, parse_symbol},
 };
@@ -15,7 +18,14 @@ pub trait Fold: Send {
 }
 
 type Start = fn() -> Box<dyn Fold>;
+type Aggregates = Table<Start>;
 pub type Aggregate = Routine<Start>;
+
+static AGGREGATES: LazyLock<Aggregates> = LazyLock::new(|| Table::build(&[numbers::add, values::add]));
+
+fn start<State: Fold + Default + 'static>() -> Box<dyn Fold> {
+    Box::<State>::default()
+}
 
 /// `count(*)` is `count` with no arguments.
 pub fn aggregate(name: &str, args: &[Type]) -> Result<Aggregate> {
@@ -79,25 +89,5 @@ impl Accumulator {
     pub fn remove_oldest(&mut self) {
         self.frame.as_mut().expect("only a moving frame loses rows").pop_front();
         self.stale = true;
-    }
-}
-
-// FOLDS
-static AGGREGATES: LazyLock<Table<Start>> = LazyLock::new(|| {
-    Table::build(&[|table| {
-        table.add("count() -> int8", || Box::new(Count(0))).native(Native::Aggregate);
-        table.add("count(any) -> int8", || Box::new(Count(0))).native(Native::Aggregate);
-    }])
-});
-
-struct Count(i64);
-
-impl Fold for Count {
-    fn step(&mut self, _: &Call) -> Result<()> {
-        self.0 += 1;
-        Ok(())
-    }
-    fn value(&self, _: Type) -> Result<Value> {
-        Ok(self.0.into())
     }
 }

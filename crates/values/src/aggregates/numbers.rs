@@ -1,0 +1,137 @@
+//! Sums, averages and variances. Those of integers and NUMERIC are exact until the last division.
+
+use super::{Aggregates, Fold, start};
+use crate::{
+    Decimal, Env, Numeric, Result, Type, Value,
+    cast::convert,
+    functions::{float, integer},
+    routine::Call,
+};
+
+pub fn add(table: &mut Aggregates) {
+    for (ty, sum) in [("int2", "int8"), ("int4", "int8"), ("int8", "numeric")] {
+        table.add(&format!("sum({ty}) -> {sum}"), start::<IntegerSum<false>>);
+        table.add(&format!("avg({ty}) -> numeric"), start::<IntegerSum<true>>);
+    }
+    for ty in ["numeric", "float4", "float8", "interval"] {
+        table.add(&format!("sum({ty}) -> {ty}"), start::<Sum<false>>);
+        table.add(&format!("avg({ty}) -> {}", ty.replace("float4", "float8")), start::<Sum<true>>);
+    }
+    for ty in ["int2", "int4", "int8", "numeric", "float4", "float8"] {
+        let result = if ty.starts_with("float") { "float8" } else { "numeric" };
+        table.add(&format!("variance var_samp({ty}) -> {result}"), || Spread::start(true, false));
+        table.add(&format!("var_pop({ty}) -> {result}"), || Spread::start(false, false));
+        table.add(&format!("stddev stddev_samp({ty}) -> {result}"), || Spread::start(true, true));
+        table.add(&format!("stddev_pop({ty}) -> {result}"), || Spread::start(false, true));
+    }
+}
+
+#[derive(Default)]
+struct IntegerSum<const AVERAGE: bool> {
+    total: i128,
+    count: i64,
+}
+
+impl<const AVERAGE: bool> Fold for IntegerSum<AVERAGE> {
+    fn step(&mut self, row: &Call) -> Result<()> {
+        self.total += i128::from(row[0].int());
+        self.count += 1;
+        Ok(())
+    }
+
+    fn value(&self, result: Type) -> Result<Value> {
+        let total = || Numeric::Finite(Decimal::new(self.total, 0));
+        match result {
+            _ if self.count == 0 => Ok(Value::Null),
+            Type::Int8 => integer::fit(result, self.total.try_into().ok()),
+            _ if AVERAGE => total().divide(&self.count.into()).map(Value::from),
+            _ => Ok(total().into()),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Sum<const AVERAGE: bool> {
+    total: Value,
+    count: i64,
+}
+
+impl<const AVERAGE: bool> Fold for Sum<AVERAGE> {
+    fn step(&mut self, row: &Call) -> Result<()> {
+        self.total = match (&self.total, &row[0]) {
+            (Value::Numeric(total), next) => total.add(next.numeric())?.into(),
+            (Value::Interval(total), next) => total.add(1, next.interval())?.into(),
+            (Value::Float(total), next) => float::sum(row.result, *total, next.float())?,
+            (_, Value::Float(first)) if AVERAGE => (0.0 + first).into(),
+            (_, first) => first.clone(),
+        };
+        self.count += 1;
+        Ok(())
+    }
+
+    fn value(&self, _: Type) -> Result<Value> {
+        Ok(match &self.total {
+            Value::Numeric(total) if AVERAGE => total.divide(&self.count.into())?.into(),
+            Value::Interval(total) if AVERAGE => total.scale(|part| part / self.count as f64)?.into(),
+            Value::Float(total) if AVERAGE => (total / self.count as f64).into(),
+            total => total.clone(),
+        })
+    }
+}
+
+/// The variance of a sample or a population, or its root.
+struct Spread {
+    sample: bool,
+    root: bool,
+    count: i64,
+    /// The sum, and the sum of squares.
+    exact: [Numeric; 2],
+    /// The sum, and the sum of squared deviations, by the method of Youngs and Cramer.
+    float: [f64; 2],
+}
+
+impl Spread {
+    fn start(sample: bool, root: bool) -> Box<dyn Fold> {
+        Box::new(Self { sample, root, count: 0, exact: [0.into(), 0.into()], float: [0.0; 2] })
+    }
+}
+
+impl Fold for Spread {
+    fn step(&mut self, row: &Call) -> Result<()> {
+        self.count += 1;
+        let Value::Float(x) = row[0] else {
+            let x = convert(&row[0], row.types[0], Type::Numeric, &Env::default())?;
+            self.exact =
+                [self.exact[0].add(x.numeric())?, self.exact[1].add(&x.numeric().multiply(x.numeric())?)?];
+            return Ok(());
+        };
+        let (count, sum) = (self.count as f64, float::sum(Type::Float8, self.float[0], x)?.float());
+        let deviation = x * count - sum;
+        let squares = match self.count {
+            _ if !sum.is_finite() => f64::NAN,
+            1 => 0.0,
+            _ => self.float[1] + deviation * deviation / (count * (count - 1.0)),
+        };
+        self.float = [sum, float::fit(Type::Float8, squares, false, true)?.float()];
+        Ok(())
+    }
+
+    fn value(&self, result: Type) -> Result<Value> {
+        let freedom = self.count - i64::from(self.sample);
+        if freedom <= 0 {
+            return Ok(Value::Null);
+        }
+        if result == Type::Float8 {
+            let variance = self.float[1] / freedom as f64;
+            return Ok(if self.root { variance.sqrt() } else { variance }.into());
+        }
+        let ([sum, squares], count) = (&self.exact, Numeric::from(self.count));
+        let numerator = squares.multiply(&count)?.subtract(&sum.multiply(sum)?)?;
+        if numerator.likeness() <= 0.0 {
+            return Ok(Numeric::from(0).into());
+        }
+        let variance = numerator.divide(&count.multiply(&freedom.into())?)?;
+        Ok(if self.root { variance.map(|variance| variance.sqrt(variance.scale()))? } else { variance }
+            .into())
+    }
+}

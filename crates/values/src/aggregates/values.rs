@@ -1,0 +1,155 @@
+//! Aggregates that count values, pick one, or gather them all.
+
+use std::cmp::Ordering;
+
+use super::{Aggregates, Fold, start};
+use crate::{
+    Native, Result, Type, Value, error::check_size, functions::compare::ordered, json, routine::Call,
+};
+
+pub fn add(table: &mut Aggregates) {
+    table.add("count([any]) -> int8", start::<Count>).native(Native::Aggregate);
+
+    // Of equal values SQLite keeps the first, which only matters where they can be spelt differently.
+    for ty in "int2 int4 int8 oid text date time timestamp timestamptz".split(' ') {
+        table.add(&format!("min({ty}) -> {ty}"), || reduce(least)).native(Native::Aggregate);
+        table.add(&format!("max({ty}) -> {ty}"), || reduce(greatest)).native(Native::Aggregate);
+    }
+    for ty in "numeric float4 float8 interval bpchar anyarray".split(' ') {
+        table.add(&format!("min({ty}) -> {ty}"), || reduce(least));
+        table.add(&format!("max({ty}) -> {ty}"), || reduce(greatest));
+    }
+    table.add("bool_and every(bool) -> bool", || reduce(least));
+    table.add("bool_or(bool) -> bool", || reduce(greatest));
+    for ty in ["int2", "int4", "int8"] {
+        table.add(&format!("bit_and({ty}) -> {ty}"), || {
+            reduce(|so_far, row| Ok((so_far.int() & row[0].int()).into()))
+        });
+        table.add(&format!("bit_or({ty}) -> {ty}"), || {
+            reduce(|so_far, row| Ok((so_far.int() | row[0].int()).into()))
+        });
+    }
+
+    table.add("string_agg(text, text) -> text", start::<Joined>).takes_nulls();
+    table.refuse("string_agg(bytea, bytea) -> bytea");
+    table.add("array_agg(anynonarray) -> anyarray", start::<Gathered>).takes_nulls();
+    table.refuse("array_agg(anyarray) -> anyarray");
+    for ty in ["json", "jsonb"] {
+        table.add(&format!("{ty}_agg(anyelement) -> {ty}"), start::<Document>).takes_nulls().stable();
+        table.add(&format!("{ty}_object_agg(any, any) -> {ty}"), start::<Document>).takes_nulls().stable();
+    }
+}
+
+#[derive(Default)]
+struct Count(i64);
+
+impl Fold for Count {
+    fn step(&mut self, _: &Call) -> Result<()> {
+        self.0 += 1;
+        Ok(())
+    }
+
+    fn value(&self, _: Type) -> Result<Value> {
+        Ok(self.0.into())
+    }
+}
+
+type Combine = fn(Value, &Call) -> Result<Value>;
+
+/// Starts with the first value, and combines each later one with what it has.
+struct Reduce(Value, Combine);
+
+fn reduce(combine: Combine) -> Box<dyn Fold> {
+    Box::new(Reduce(Value::Null, combine))
+}
+
+impl Fold for Reduce {
+    fn step(&mut self, row: &Call) -> Result<()> {
+        self.0 = if self.0.is_null() { row[0].clone() } else { self.1(std::mem::take(&mut self.0), row)? };
+        Ok(())
+    }
+
+    fn value(&self, _: Type) -> Result<Value> {
+        Ok(self.0.clone())
+    }
+}
+
+fn least(best: Value, row: &Call) -> Result<Value> {
+    extreme(best, row, Ordering::Less)
+}
+
+fn greatest(best: Value, row: &Call) -> Result<Value> {
+    extreme(best, row, Ordering::Greater)
+}
+
+/// Of equal values PostgreSQL keeps the last, except for `char(n)`.
+fn extreme(best: Value, row: &Call, wanted: Ordering) -> Result<Value> {
+    let order = ordered(row.result)?.compare(&best, &row[0]);
+    Ok(if order == wanted || order.is_eq() && row.result == Type::Bpchar { best } else { row[0].clone() })
+}
+
+#[derive(Default)]
+struct Joined(Option<String>);
+
+impl Fold for Joined {
+    fn step(&mut self, row: &Call) -> Result<()> {
+        let Value::Text(text) = &row[0] else { return Ok(()) };
+        if let (Some(joined), Value::Text(separator)) = (&mut self.0, &row[1]) {
+            joined.push_str(separator);
+        }
+        let joined = self.0.get_or_insert_default();
+        joined.push_str(text);
+        check_size(joined.len())
+    }
+
+    fn value(&self, _: Type) -> Result<Value> {
+        Ok(self.0.clone().into())
+    }
+}
+
+#[derive(Default)]
+struct Gathered {
+    items: Vec<Value>,
+    bytes: usize,
+}
+
+impl Fold for Gathered {
+    fn step(&mut self, row: &Call) -> Result<()> {
+        self.items.push(row[0].clone());
+        self.bytes += row[0].size();
+        check_size(self.bytes)
+    }
+
+    fn value(&self, _: Type) -> Result<Value> {
+        Ok((!self.items.is_empty()).then(|| self.items.clone()).into())
+    }
+}
+
+/// A JSON array or object, as yet without its closing bracket. The spacing is PostgreSQL's.
+#[derive(Default)]
+struct Document(String);
+
+impl Fold for Document {
+    fn step(&mut self, row: &Call) -> Result<()> {
+        let last = row.len() - 1;
+        self.0 += match (self.0.is_empty(), &row[..]) {
+            (true, [_]) => "[",
+            (true, _) => "{ ",
+            (false, [Value::Array(_)]) => ", \n ",
+            (false, _) => ", ",
+        };
+        if last == 1 {
+            self.0 += &(json::encode_key(row.types[0], &row[0], row.env)? + " : ");
+        }
+        self.0 += &json::encode(row.types[last], &row[last], row.env);
+        check_size(self.0.len())
+    }
+
+    fn value(&self, result: Type) -> Result<Value> {
+        match self.0.as_bytes().first() {
+            None => Ok(Value::Null),
+            Some(b'[') => json::document(result, format!("{}]", self.0)),
+            Some(_) => json::document(result, format!("{} }}", self.0)),
+        }
+    }
+}

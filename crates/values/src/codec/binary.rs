@@ -1,0 +1,167 @@
+//! The binary format.
+
+use bytes::BufMut;
+
+use super::array::unsupported_shape;
+use crate::{Env, Interval, Numeric, Result, Type, Value, fail, time};
+
+const JSONB_VERSION: u8 = 1;
+
+/// The bytes of a value that are still to be read.
+pub struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    fn take(&mut self, length: usize) -> Result<&'a [u8]> {
+        match self.0.split_off(..length) {
+            Some(taken) => Ok(taken),
+            None => fail!(PROTOCOL_VIOLATION, "insufficient data left in message"),
+        }
+    }
+
+    fn rest(&mut self) -> &'a [u8] {
+        std::mem::take(&mut self.0)
+    }
+
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        Ok(self.take(N)?.try_into().expect("N bytes were taken"))
+    }
+
+    fn i32(&mut self) -> Result<i32> {
+        self.array().map(i32::from_be_bytes)
+    }
+
+    fn i64(&mut self) -> Result<i64> {
+        self.array().map(i64::from_be_bytes)
+    }
+}
+
+impl Type {
+    pub fn read_binary(self, bytes: &[u8], env: &Env) -> Result<Value> {
+        let mut reader = Reader(bytes);
+        let value = match self {
+            Self::Bool => (reader.array()? != [0]).into(),
+            Self::Int2 => Value::Int(i16::from_be_bytes(reader.array()?).into()),
+            Self::Int4 => reader.i32()?.into(),
+            Self::Int8 => reader.i64()?.into(),
+            Self::Oid => Value::Int(u32::from_be_bytes(reader.array()?).into()),
+            Self::Float4 => Value::Float(f32::from_be_bytes(reader.array()?).into()),
+            Self::Float8 => f64::from_be_bytes(reader.array()?).into(),
+            Self::Numeric => Numeric::read(&mut reader)?.into(),
+            Self::Char => match reader.array()? {
+                [0] => "".into(),
+                byte => self.read_text(&byte, env)?,
+            },
+            Self::Bytea => reader.rest().to_vec().into(),
+            Self::Uuid => reader.take(16)?.to_vec().into(),
+            Self::Date => Value::Int(match reader.i32()? {
+                i32::MIN => i64::MIN,
+                i32::MAX => i64::MAX,
+                days => time::check_date(days.into())?,
+            }),
+            Self::Time => match reader.i64()? {
+                micros @ 0..=time::DAY => micros.into(),
+                _ => return Err(time::out_of_range("time")),
+            },
+            Self::Timestamp | Self::Timestamptz => match reader.i64()? {
+                micros if time::is_finite(micros) => time::check_timestamp(micros.into())?.into(),
+                infinity => infinity.into(),
+            },
+            Self::Interval => {
+                Interval { micros: reader.i64()?, days: reader.i32()?, months: reader.i32()? }.into()
+            }
+            Self::Jsonb => match reader.array()? {
+                [JSONB_VERSION] => self.read_text(reader.rest(), env)?,
+                [version] => fail!(INTERNAL, "unsupported jsonb version number {version}"),
+            },
+            Self::Array(element) => read_array(*element, &mut reader, env)?.into(),
+            Self::Unknown
+            | Self::Void
+            | Self::Text
+            | Self::Varchar
+            | Self::Bpchar
+            | Self::Name
+            | Self::Json => self.read_text(reader.rest(), env)?,
+        };
+        if !reader.0.is_empty() {
+            fail!(INVALID_BINARY, "incorrect binary data format for type {self}");
+        }
+        Ok(value)
+    }
+
+    /// Appends the binary format, without a length. NULL appends nothing.
+    pub fn write_binary(self, value: &Value, out: &mut impl BufMut) {
+        match (self, value) {
+            (_, Value::Null) => {}
+            (_, Value::Bool(value)) => out.put_u8(u8::from(*value)),
+            (Self::Date, Value::Int(days)) => {
+                out.put_i32((*days).clamp(i32::MIN.into(), i32::MAX.into()) as i32)
+            }
+            (_, Value::Int(value)) => out.put_int(*value, self.length() as usize),
+            (Self::Float4, Value::Float(value)) => out.put_f32(*value as f32),
+            (_, Value::Float(value)) => out.put_f64(*value),
+            (_, Value::Numeric(value)) => value.write(out),
+            (_, Value::Interval(interval)) => {
+                out.put_i64(interval.micros);
+                out.put_i32(interval.days);
+                out.put_i32(interval.months);
+            }
+            (Self::Char, Value::Text(text)) => out.put_u8(text.bytes().next().unwrap_or(0)),
+            (Self::Jsonb, Value::Text(text)) => {
+                out.put_u8(JSONB_VERSION);
+                out.put_slice(text.as_bytes());
+            }
+            (_, Value::Text(text)) => out.put_slice(text.as_bytes()),
+            (_, Value::Bytes(bytes)) => out.put_slice(bytes),
+            (_, Value::Array(items)) => {
+                write_array(self.element().expect("an array has an array type"), items, out)
+            }
+        }
+    }
+}
+
+fn read_array(element: Type, reader: &mut Reader, env: &Env) -> Result<Vec<Value>> {
+    let (dimensions, flags, oid) = (reader.i32()?, reader.i32()?, reader.i32()? as u32);
+    if dimensions < 0 || !matches!(flags, 0 | 1) {
+        fail!(INVALID_BINARY, "invalid array header");
+    }
+    if oid != element.oid() {
+        fail!(DATATYPE_MISMATCH, "binary data has array element type {oid} instead of expected {element}");
+    }
+    let count = match dimensions {
+        0 => 0,
+        1 => match (reader.i32()?, reader.i32()?) {
+            (count @ 0.., 1) | (count @ 0, _) => count,
+            _ => return Err(unsupported_shape()),
+        },
+        _ => return Err(unsupported_shape()),
+    };
+    // Nothing is reserved on the word of `count`: the items must really be there.
+    let mut items = Vec::new();
+    for _ in 0..count {
+        items.push(match reader.i32()? {
+            -1 => Value::Null,
+            length if length as usize > reader.0.len() => {
+                fail!(INVALID_BINARY, "insufficient data left in message")
+            }
+            length => element.read_binary(reader.take(length as usize)?, env)?,
+        });
+    }
+    Ok(items)
+}
+
+fn write_array(element: Type, items: &[Value], out: &mut impl BufMut) {
+    out.put_i32(i32::from(!items.is_empty()));
+    out.put_i32(i32::from(items.iter().any(Value::is_null)));
+    out.put_u32(element.oid());
+    if !items.is_empty() {
+        out.put_i32(items.len() as i32);
+        out.put_i32(1);
+    }
+    let mut bytes = Vec::new();
+    for item in items {
+        bytes.clear();
+        element.write_binary(item, &mut bytes);
+        out.put_i32(if item.is_null() { -1 } else { bytes.len() as i32 });
+        out.put_slice(&bytes);
+    }
+}

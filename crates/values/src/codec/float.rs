@@ -1,0 +1,61 @@
+//! Floats as text.
+
+use super::{invalid_text, trim};
+use crate::{Numeric, Result, SqlError, Type, fail};
+
+fn read(ty: Type, text: &str) -> Option<f64> {
+    if ty == Type::Float4 { text.parse::<f32>().ok().map(f64::from) } else { text.parse().ok() }
+}
+
+pub fn parse(ty: Type, input: &str) -> Result<f64> {
+    let text = trim(input);
+    let Some(value) = read(ty, text) else {
+        if text.contains("0x") || text.contains("0X") {
+            return Err(SqlError::unsupported("a hexadecimal float", "Write it in decimal."));
+        }
+        return Err(invalid_text(ty, input));
+    };
+    let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
+    if (value.is_infinite() || value == 0.0) && mantissa.contains(|c| matches!(c, '1'..='9')) {
+        fail!(OUT_OF_RANGE, "\"{input}\" is out of range for type {ty}");
+    }
+    Ok(if value.is_nan() { f64::NAN } else { value })
+}
+
+/// The fewest digits that read back as the same float, with an exponent if it is large or small.
+pub fn spell(ty: Type, value: f64) -> String {
+    if !value.is_finite() {
+        return Numeric::from_likeness(value).to_string();
+    }
+    let (shortest, plain_digits) = if ty == Type::Float4 {
+        (format!("{:e}", value as f32), f32::DIGITS)
+    } else {
+        (format!("{value:e}"), f64::DIGITS)
+    };
+    let fewest = shortest.bytes().take_while(|&byte| byte != b'e').filter(u8::is_ascii_digit).count();
+    let mut candidates = (fewest - 1..17).map(|precision| format!("{value:.precision$e}"));
+    let scientific = candidates.find(|text| is_strictly_nearest(ty, value, text)).unwrap_or(shortest);
+    let (mantissa, exponent) = scientific.split_once('e').expect("it was written with an exponent");
+    match exponent.parse::<i32>().expect("an exponent is a number") {
+        _ if value == 0.0 => mantissa.into(),
+        exponent if (-4..plain_digits as i32).contains(&exponent) => plain(&scientific),
+        exponent => format!("{mantissa}e{exponent:+03}"),
+    }
+}
+
+fn plain(scientific: &str) -> String {
+    Numeric::parse(scientific).expect("a float is spelt like a decimal").to_string()
+}
+
+/// Rust also accepts digits that lie exactly between two floats and read back by rounding to even, and
+/// writes 1e23 where PostgreSQL writes 9.999999999999999e+22. That takes floats at least 2 apart.
+fn is_strictly_nearest(ty: Type, value: f64, text: &str) -> bool {
+    let sparse_from = 1u64 << if ty == Type::Float4 { f32::MANTISSA_DIGITS } else { f64::MANTISSA_DIGITS };
+    if value.abs() < sparse_from as f64 {
+        return read(ty, text) == Some(value);
+    }
+    ["0.5", "-0.5"].into_iter().all(|nudge| {
+        let nudged = Numeric::parse(text).and_then(|number| number.add(&Numeric::parse(nudge)?));
+        nudged.is_ok_and(|nudged| read(ty, &nudged.to_string()) == Some(value))
+    })
+}

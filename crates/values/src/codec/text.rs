@@ -1,0 +1,139 @@
+//! The text format.
+
+use std::{io::Write, num::IntErrorKind};
+
+use bytes::BufMut;
+
+use super::{array, float, invalid_text, trim, utf8};
+use crate::{Env, Interval, Numeric, Result, SqlError, Type, Value, fail, functions::integer, json, time};
+
+const MAX_NAME_BYTES: usize = 63;
+
+impl Type {
+    /// The type's input function.
+    pub fn parse_text(self, text: &str, env: &Env) -> Result<Value> {
+        Ok(match self {
+            Self::Unknown | Self::Text | Self::Varchar | Self::Bpchar => text.into(),
+            Self::Void => "".into(),
+            Self::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
+            Self::Char => match text.chars().next() {
+                Some(first) if !first.is_ascii() || first == '\\' && text.len() == 4 => {
+                    return Err(SqlError::unsupported("a \"char\" beyond ASCII", "Use text."));
+                }
+                first => String::from_iter(first).into(),
+            },
+            Self::Bool => parse_bool(text).ok_or_else(|| invalid_text(self, text))?.into(),
+            Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid => parse_integer(self, text)?,
+            Self::Numeric => Numeric::parse(text)?.into(),
+            Self::Float4 | Self::Float8 => float::parse(self, text)?.into(),
+            Self::Bytea => parse_bytea(text)?.into(),
+            Self::Uuid => parse_uuid(text).ok_or_else(|| invalid_text(self, text))?.into(),
+            Self::Date | Self::Time | Self::Timestamp | Self::Timestamptz => {
+                time::input::parse(self, text, env)?.into()
+            }
+            Self::Interval => Interval::parse(text)?.into(),
+            Self::Json => json::validate(text).map(|()| text)?.into(),
+            Self::Jsonb => json::Json::parse(text)?.into_value()?,
+            Self::Array(element) => array::parse(*element, text, env)?.into(),
+        })
+    }
+
+    /// As [`Type::parse_text`], for bytes from a client, which must be UTF-8 without a zero byte.
+    pub fn read_text(self, bytes: &[u8], env: &Env) -> Result<Value> {
+        self.parse_text(utf8(bytes)?, env)
+    }
+
+    /// Appends the type's output. NULL appends nothing. Only the zone of `env` is used.
+    pub fn write_text(self, value: &Value, env: &Env, out: &mut impl BufMut) {
+        match value {
+            Value::Text(text) => out.put_slice(text.as_bytes()),
+            Value::Int(value) if self.is_integer() => {
+                write!(out.writer(), "{value}").expect("the buffer grows")
+            }
+            _ => out.put_slice(self.to_text(value, env).as_bytes()),
+        }
+    }
+
+    pub fn to_text(self, value: &Value, env: &Env) -> String {
+        match value {
+            Value::Null => String::new(),
+            Value::Bool(value) => if *value { "t" } else { "f" }.into(),
+            Value::Int(value) if self.is_integer() || self == Self::Oid => value.to_string(),
+            Value::Int(moment) => time::output::text(self, *moment, &env.zone),
+            Value::Float(value) => float::spell(self, *value),
+            Value::Numeric(value) => value.to_string(),
+            Value::Interval(value) => value.to_string(),
+            Value::Text(text) => text.clone(),
+            Value::Bytes(bytes) if self == Self::Uuid => {
+                [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-")
+            }
+            Value::Bytes(bytes) => format!("\\x{}", hex::encode(bytes)),
+            Value::Array(items) => {
+                array::spell(self.element().expect("an array has an array type"), items, env)
+            }
+        }
+    }
+}
+
+/// Any start of a word will do that is not also the start of its opposite.
+fn parse_bool(text: &str) -> Option<bool> {
+    let text = trim(text).to_ascii_lowercase();
+    let starts = |words: [&str; 4]| words.iter().any(|word| word.starts_with(&text));
+    let (truth, falsehood) = (starts(["true", "yes", "on", "1"]), starts(["false", "no", "off", "0"]));
+    (truth != falsehood).then_some(truth)
+}
+
+fn parse_integer(ty: Type, text: &str) -> Result<Value> {
+    let trimmed = trim(text);
+    // Too many digits are out of range whatever follows them.
+    let end =
+        trimmed.bytes().skip(1).position(|byte| !byte.is_ascii_digit()).map_or(trimmed.len(), |at| at + 1);
+    let value = match trimmed.get(..end).unwrap_or_default().parse::<i64>().map_err(|error| *error.kind()) {
+        Ok(negative @ -0x8000_0000..0) if ty == Type::Oid => Some(negative + (1 << 32)),
+        Ok(value) => Some(value),
+        Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => None,
+        Err(_) => return Err(invalid_text(ty, text)),
+    };
+    match integer::fit(ty, value) {
+        Ok(value) if end == trimmed.len() => Ok(value),
+        Err(_) if end == trimmed.len() || ty != Type::Oid => {
+            fail!(OUT_OF_RANGE, "value \"{text}\" is out of range for type {ty}")
+        }
+        _ => Err(invalid_text(ty, text)),
+    }
+}
+
+/// `\x` and hex digits, or bytes as they are with octal escapes.
+pub fn parse_bytea(text: &str) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    if let Some(digits) = text.strip_prefix("\\x") {
+        for run in digits.split([' ', '\t', '\n', '\r']) {
+            match hex::decode(run) {
+                Ok(decoded) => bytes.extend(decoded),
+                Err(cause) => fail!(INVALID_PARAMETER, "invalid hexadecimal data: {cause}"),
+            }
+        }
+        return Ok(bytes);
+    }
+    let mut rest = text.as_bytes();
+    loop {
+        let (byte, length) = match *rest {
+            [] => return Ok(bytes),
+            [b'\\', b'\\', ..] => (b'\\', 2),
+            [b'\\', high @ b'0'..=b'3', middle @ b'0'..=b'7', low @ b'0'..=b'7', ..] => {
+                ((high & 7) << 6 | (middle & 7) << 3 | low & 7, 4)
+            }
+            [b'\\', ..] => fail!(INVALID_TEXT, "invalid input syntax for type bytea"),
+            [byte, ..] => (byte, 1),
+        };
+        bytes.push(byte);
+        rest = &rest[length..];
+    }
+}
+
+/// 32 hex digits, perhaps in braces, with a hyphen allowed after any four.
+fn parse_uuid(text: &str) -> Option<Vec<u8>> {
+    let text = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or(text);
+    let grouped = text.split('-').all(|group| !group.is_empty() && group.len() % 4 == 0);
+    hex::decode(text.replace('-', "")).ok().filter(|bytes| grouped && bytes.len() == 16)
+}

@@ -1,0 +1,127 @@
+//! The functions and operators of arrays.
+
+use super::{Generators, Scalars, compare::ordered, rows, text};
+use crate::{Result, Type, Value, error::check_size, routine::Call};
+
+pub fn add(table: &mut Scalars) {
+    table.add("array(anycompatible...) -> anycompatiblearray", |call| bounded(call.to_vec())).takes_nulls();
+    table.add("subscript(anyarray, int4) -> anyelement", |call| {
+        Ok(call[0].array().get((call[1].int() - 1) as usize).cloned().into())
+    });
+    table.add("slice(anyarray, int4, int4) -> anyarray", |call| {
+        let (start, end) = ((call[1].int() - 1).max(0) as usize, call[2].int().max(0) as usize);
+        Ok(Value::Array(call[0].array().iter().take(end).skip(start).cloned().collect()))
+    });
+    table.add("cardinality(anyarray) -> int4", |call| Ok((call[0].array().len() as i64).into()));
+    table.add("array_length array_upper(anyarray, int4) -> int4", |call| Ok(extent(call).into()));
+    table.add("array_lower(anyarray, int4) -> int4", |call| Ok(extent(call).map(|_| 1).into()));
+    table.add("array_ndims(anyarray) -> int4", |call| Ok(extent(call).map(|_| 1).into()));
+
+    for signature in [
+        "|| array_cat(anycompatiblearray, anycompatiblearray)",
+        "|| array_append(anycompatiblearray, anycompatible)",
+        "|| array_prepend(anycompatible, anycompatiblearray)",
+    ] {
+        table.add(&format!("{signature} -> anycompatiblearray"), concatenate).takes_nulls();
+    }
+    table.add("@>(anyarray, anyarray) -> bool", |call| Ok(found(call, 1, 0)?.all(|found| found).into()));
+    table.add("<@(anyarray, anyarray) -> bool", |call| Ok(found(call, 0, 1)?.all(|found| found).into()));
+    table.add("&&(anyarray, anyarray) -> bool", |call| Ok(found(call, 0, 1)?.any(|found| found).into()));
+    table
+        .add("array_position(anycompatiblearray, anycompatible) -> int4", |call| {
+            let Value::Array(items) = &call[0] else { return Ok(Value::Null) };
+            let element = ordered(call.types[1])?;
+            Ok(items
+                .iter()
+                .position(|item| element.compare(item, &call[1]).is_eq())
+                .map(|at| at as i64 + 1)
+                .into())
+        })
+        .takes_nulls();
+    table.refuse("array_position(anycompatiblearray, anycompatible, int4) -> int4");
+    table
+        .add("array_remove(anycompatiblearray, anycompatible) -> anycompatiblearray", |call| {
+            let Value::Array(items) = &call[0] else { return Ok(Value::Null) };
+            let element = ordered(call.types[1])?;
+            Ok(Value::Array(
+                items.iter().filter(|item| element.compare(item, &call[1]).is_ne()).cloned().collect(),
+            ))
+        })
+        .takes_nulls();
+
+    table
+        .add("array_to_string(anyarray, text[, text]) -> text", |call| {
+            let (Value::Array(items), Value::Text(separator)) = (&call[0], &call[1]) else {
+                return Ok(Value::Null);
+            };
+            let spell = |item: &Value| match (item, call.get(2)) {
+                (Value::Null, Some(Value::Text(null))) => Some(null.clone()),
+                (Value::Null, _) => None,
+                _ => Some(element(call).to_text(item, call.env)),
+            };
+            text::join(items.iter().filter_map(spell), separator)
+        })
+        .takes_nulls()
+        .stable();
+    table.add("string_to_array(text, text[, text]) -> text[]", string_to_array).takes_nulls();
+}
+
+pub fn add_generators(table: &mut Generators) {
+    table.add("unnest(anyarray) -> anyelement", |call| Ok(rows(call[0].array().to_vec())));
+    table.add("generate_subscripts(anyarray, int4) -> int4", |call| Ok(rows(1..=extent(call).unwrap_or(0))));
+    table.refuse("generate_subscripts(anyarray, int4, bool) -> int4");
+}
+
+fn element(call: &Call) -> Type {
+    call.types[0].element().expect("the first argument is an array")
+}
+
+fn bounded(items: Vec<Value>) -> Result<Value> {
+    check_size(items.iter().map(Value::size).sum())?;
+    Ok(items.into())
+}
+
+/// The length along the dimension asked for. An empty array has no dimensions.
+fn extent(call: &Call) -> Option<i64> {
+    Some(call[0].array().len() as i64)
+        .filter(|&length| length > 0 && call.get(1).is_none_or(|dimension| dimension.int() == 1))
+}
+
+fn concatenate(call: &Call) -> Result<Value> {
+    let parts = [0, 1].map(|at| match &call[at] {
+        Value::Array(items) => Some(items.as_slice()),
+        Value::Null if call.types[at].is_array() => None,
+        item => Some(std::slice::from_ref(item)),
+    });
+    if parts == [None, None] {
+        Ok(Value::Null)
+    } else {
+        bounded(parts.map(Option::unwrap_or_default).concat())
+    }
+}
+
+/// For each item of one argument, whether the other has it. NULL is never found.
+fn found<'a>(call: &'a Call, items: usize, among: usize) -> Result<impl Iterator<Item = bool> + 'a> {
+    let element = ordered(element(call))?;
+    let mut sorted: Vec<_> = call[among].array().iter().filter(|item| !item.is_null()).collect();
+    sorted.sort_by(|left, right| element.compare(left, right));
+    Ok(call[items]
+        .array()
+        .iter()
+        .map(move |item| sorted.binary_search_by(|other| element.compare(other, item)).is_ok()))
+}
+
+fn string_to_array(call: &Call) -> Result<Value> {
+    let Value::Text(text) = &call[0] else { return Ok(Value::Null) };
+    let parts: &mut dyn Iterator<Item = &str> = match &call[1] {
+        _ if text.is_empty() => &mut std::iter::empty(),
+        Value::Text(separator) => &mut text::split(text, separator),
+        _ => &mut text.matches(|_| true),
+    };
+    let mut items = Vec::new();
+    for part in parts.map(Value::from) {
+        check_size(items.len() * size_of::<Value>())?;
+        items.push(if Some(&part) == call.get(2) { Value::Null } else { part });
+    }
+    Ok(items.into())
+}

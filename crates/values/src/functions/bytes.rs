@@ -1,0 +1,111 @@
+//! Byte strings, their encodings and digests, and random uuids.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use sha2::{Digest, Sha256, Sha512};
+
+use super::{Scalars, text};
+use crate::{
+    Result, SqlError, Value,
+    codec::{parse_bytea, utf8},
+    error::check_size,
+    fail,
+    routine::Call,
+};
+
+pub fn add(table: &mut Scalars) {
+    table.add("||(bytea, bytea) -> bytea", |call| {
+        check_size(call[0].bytes().len() + call[1].bytes().len())?;
+        Ok([call[0].bytes(), call[1].bytes()].concat().into())
+    });
+    table.add("length octet_length(bytea) -> int4", |call| Ok((call[0].bytes().len() as i64).into()));
+    table.add("substr substring(bytea, int4[, int4]) -> bytea", |call| {
+        let (bytes, window) = (call[0].bytes(), text::window(call)?);
+        let [start, end] = [window.start, window.end].map(|at| at.clamp(0, bytes.len() as i64) as usize);
+        Ok(bytes[start..end].to_vec().into())
+    });
+    table.add("get_byte(bytea, int4) -> int4", |call| match call[0].bytes().get(call[1].int() as usize) {
+        Some(&byte) => Ok(i64::from(byte).into()),
+        None => fail!(ARRAY_SUBSCRIPT_ERROR, "index {} out of valid range", call[1].int()),
+    });
+    table.refuse("length(bytea, name) -> int4");
+    table.refuse("position(bytea, bytea) -> int4");
+    table.refuse("btrim ltrim rtrim like_escape(bytea, bytea) -> bytea");
+    table.refuse("overlay(bytea, bytea, int4[, int4]) -> bytea");
+    table.refuse("~~ !~~(bytea, bytea) -> bool");
+
+    table.add("encode(bytea, text) -> text", encode);
+    table.add("decode(text, text) -> bytea", decode);
+    table
+        .add("convert_to(text, name) -> bytea", |call| {
+            only_utf8(call).map(|()| call[0].text().as_bytes().to_vec().into())
+        })
+        .stable();
+    table
+        .add("convert_from(bytea, name) -> text", |call| {
+            only_utf8(call).and(utf8(call[0].bytes())).map(Value::from)
+        })
+        .stable();
+
+    table.add("md5(text) -> text", |call| Ok(hex::encode(*md5::compute(call[0].text())).into()));
+    table.add("md5(bytea) -> text", |call| Ok(hex::encode(*md5::compute(call[0].bytes())).into()));
+    table.add("sha256(bytea) -> bytea", |call| Ok(Sha256::digest(call[0].bytes()).to_vec().into()));
+    table.add("sha512(bytea) -> bytea", |call| Ok(Sha512::digest(call[0].bytes()).to_vec().into()));
+    table
+        .add("gen_random_uuid() -> uuid", |call| {
+            let mut bytes = call.env.draw().to_be_bytes();
+            // Version 4, variant 1.
+            bytes[6] = bytes[6] & 0x0f | 0x40;
+            bytes[8] = bytes[8] & 0x3f | 0x80;
+            Ok(bytes.to_vec().into())
+        })
+        .volatile();
+}
+
+fn only_utf8(call: &Call) -> Result<()> {
+    match call[1].text() {
+        name if name.replace('-', "").eq_ignore_ascii_case("utf8") => Ok(()),
+        name => Err(SqlError::unsupported(format_args!("the encoding \"{name}\""), "Use UTF8.")),
+    }
+}
+
+fn encode(call: &Call) -> Result<Value> {
+    /// What fills a line of 76 characters.
+    const BASE64_LINE: usize = 57;
+    let bytes = call[0].bytes();
+    check_size(bytes.len())?;
+    match &*call[1].text().to_ascii_lowercase() {
+        "hex" => Ok(hex::encode(bytes).into()),
+        "base64" => {
+            let line = |chunk: &[u8]| {
+                BASE64_STANDARD.encode(chunk) + if chunk.len() == BASE64_LINE { "\n" } else { "" }
+            };
+            text::join(bytes.chunks(BASE64_LINE).map(line), "")
+        }
+        "escape" => {
+            let escape = |&byte: &u8| match byte {
+                b'\\' => "\\\\".into(),
+                1..0x80 => char::from(byte).to_string(),
+                _ => format!("\\{byte:03o}"),
+            };
+            text::join(bytes.iter().map(escape), "")
+        }
+        other => fail!(INVALID_PARAMETER, "unrecognized encoding: \"{other}\""),
+    }
+}
+
+fn decode(call: &Call) -> Result<Value> {
+    let text = call[0].text();
+    match &*call[1].text().to_ascii_lowercase() {
+        "hex" => parse_bytea(&format!("\\x{text}")).map(Value::from),
+        "escape" if text.starts_with("\\x") => fail!(INVALID_TEXT, "invalid input syntax for type bytea"),
+        "escape" => parse_bytea(text).map(Value::from),
+        "base64" => match BASE64_STANDARD.decode(text.replace([' ', '\t', '\n', '\r'], "")) {
+            Ok(bytes) => Ok(bytes.into()),
+            Err(_) if text.contains('=') => {
+                Err(SqlError::unsupported("this padding in base64", "Pad only at the end."))
+            }
+            Err(cause) => fail!(INVALID_PARAMETER, "invalid base64: {cause}"),
+        },
+        other => fail!(INVALID_PARAMETER, "unrecognized encoding: \"{other}\""),
+    }
+}

@@ -1,0 +1,266 @@
+//! The functions and operators of `json` and `jsonb`.
+
+use super::{Generators, Scalars, rows};
+use crate::{
+    Result, Type, Value, fail,
+    json::{self, Json, Key, Level},
+    routine::Call,
+};
+
+pub fn add(table: &mut Scalars) {
+    for ty in ["json", "jsonb"] {
+        for (arrow, hash, suffix, result) in [("->", "#>", "", ty), ("->>", "#>>", "_text", "text")] {
+            table.add(&format!("{arrow}({ty}, text) -> {result}"), |call| {
+                output(call.result, member(Level::of(call[0].text())?, call[1].text()))
+            });
+            table.add(&format!("{arrow}({ty}, int4) -> {result}"), |call| {
+                let level = match Level::of(call[0].text())? {
+                    // PostgreSQL holds a lone scalar as an array of one, and it shows.
+                    Level::Scalar(scalar) if call.types[0] == Type::Jsonb => Level::Array(vec![scalar]),
+                    level => level,
+                };
+                output(call.result, item(level, call[1].int()))
+            });
+            table.add(&format!("{hash}({ty}, text[]) -> {result}"), |call| follow(call, call[1].array()));
+            table.add(&format!("{ty}_extract_path{suffix}({ty}, text...) -> {result}"), |call| {
+                follow(call, &call[1..])
+            });
+        }
+        table.add(&format!("{ty}_typeof({ty}) -> text"), |call| Ok(kind(call[0].text()).into()));
+        table.add(&format!("{ty}_array_length({ty}) -> int4"), |call| Ok((items(call)?.len() as i64).into()));
+        table
+            .add(&format!("to_{ty}(anyelement) -> {ty}"), |call| json::document(call.result, encode(call, 0)))
+            .stable();
+        table
+            .add(&format!("{ty}_build_array([any...]) -> {ty}"), |call| {
+                let items: Vec<_> = (0..call.len()).map(|at| encode(call, at)).collect();
+                json::document(call.result, format!("[{}]", items.join(", ")))
+            })
+            .takes_nulls()
+            .stable();
+        table.add(&format!("{ty}_build_object([any...]) -> {ty}"), build_object).takes_nulls().stable();
+    }
+    table
+        .add("array_to_json(anyarray) -> json", |call| json::document(call.result, encode(call, 0)))
+        .stable();
+    table.refuse("array_to_json(anyarray, bool) -> json");
+
+    table.add("@>(jsonb, jsonb) -> bool", |call| Ok(parse(call, 0)?.contains(&parse(call, 1)?).into()));
+    table.add("<@(jsonb, jsonb) -> bool", |call| Ok(parse(call, 1)?.contains(&parse(call, 0)?).into()));
+    table.add("? jsonb_exists(jsonb, text) -> bool", |call| Ok(has(&parse(call, 0)?, call[1].text()).into()));
+    table.add("?|(jsonb, text[]) -> bool", |call| {
+        parse(call, 0).map(|json| keys(call).any(|key| has(&json, key)).into())
+    });
+    table.add("?&(jsonb, text[]) -> bool", |call| {
+        parse(call, 0).map(|json| keys(call).all(|key| has(&json, key)).into())
+    });
+
+    table.add("||(jsonb, jsonb) -> jsonb", concatenate);
+    table.add("-(jsonb, text) -> jsonb", |call| without_keys(call, &[call[1].text()]));
+    table.add("-(jsonb, text[]) -> jsonb", |call| without_keys(call, &keys(call).collect::<Vec<_>>()));
+    table.add("-(jsonb, int4) -> jsonb", |call| {
+        let Json::Array(mut items) = parse(call, 0)? else {
+            fail!(INVALID_PARAMETER, "only an array has items to delete")
+        };
+        position(call[1].int(), items.len()).map(|at| items.remove(at));
+        Json::Array(items).into_value()
+    });
+    table.add("#-(jsonb, text[]) -> jsonb", |call| edit(call, Edit::Remove));
+    table.add("jsonb_set(jsonb, text[], jsonb[, bool]) -> jsonb", |call| {
+        edit(call, Edit::Set { to: parse(call, 2)?, create: call.get(3).is_none_or(Value::bool) })
+    });
+    table.add("jsonb_strip_nulls(jsonb) -> jsonb", |call| {
+        let mut json = parse(call, 0)?;
+        strip_nulls(&mut json);
+        json.into_value()
+    });
+}
+
+pub fn add_generators(table: &mut Generators) {
+    for ty in ["json", "jsonb"] {
+        for (suffix, result) in [("", ty), ("_text", "text")] {
+            table.add(&format!("{ty}_array_elements{suffix}({ty}) -> {result}"), |call| {
+                Ok(rows(
+                    items(call)?
+                        .into_iter()
+                        .map(|item| output(call.result, Some(item)))
+                        .collect::<Result<Vec<_>>>()?,
+                ))
+            });
+        }
+        table.add(&format!("{ty}_object_keys({ty}) -> text"), |call| match Level::of(call[0].text())? {
+            Level::Object(members) => Ok(rows(members.into_iter().map(|(key, _)| key).collect::<Vec<_>>())),
+            _ => fail!(INVALID_PARAMETER, "only an object has keys"),
+        });
+    }
+}
+
+fn parse(call: &Call, at: usize) -> Result<Json> {
+    Json::parse(call[at].text())
+}
+
+fn encode(call: &Call, at: usize) -> String {
+    json::encode(call.types[at], &call[at], call.env)
+}
+
+fn kind(text: &str) -> &'static str {
+    match text.trim_start().as_bytes().first() {
+        Some(b'{') => "object",
+        Some(b'[') => "array",
+        Some(b'"') => "string",
+        Some(b't' | b'f') => "boolean",
+        Some(b'n') => "null",
+        _ => "number",
+    }
+}
+
+/// Part of a document as the result. As text, a string loses its quotes and null is NULL.
+fn output(result: Type, part: Option<&str>) -> Result<Value> {
+    match (result, part.map(str::trim)) {
+        (Type::Text, Some("null")) => Ok(Value::Null),
+        (Type::Text, Some(quoted)) if quoted.starts_with('"') => json::unquote(quoted).map(Value::from),
+        (_, part) => Ok(part.into()),
+    }
+}
+
+fn member<'a>(level: Level<'a>, key: &str) -> Option<&'a str> {
+    let Level::Object(members) = level else { return None };
+    members.into_iter().rfind(|(name, _)| name == key).map(|(_, value)| value)
+}
+
+/// A negative index counts from the end.
+fn position(index: i64, length: usize) -> Option<usize> {
+    usize::try_from(if index < 0 { index + length as i64 } else { index }).ok().filter(|&at| at < length)
+}
+
+fn item(level: Level<'_>, index: i64) -> Option<&str> {
+    let Level::Array(items) = level else { return None };
+    position(index, items.len()).map(|at| items[at])
+}
+
+fn items<'a>(call: &'a Call) -> Result<Vec<&'a str>> {
+    match Level::of(call[0].text())? {
+        Level::Array(items) => Ok(items),
+        _ => fail!(INVALID_PARAMETER, "expected a JSON array, not this {}", kind(call[0].text())),
+    }
+}
+
+fn index(step: &str) -> Option<i64> {
+    step.trim_start().parse::<i32>().ok().map(i64::from)
+}
+
+fn follow(call: &Call, path: &[Value]) -> Result<Value> {
+    let mut part = Some(call[0].text());
+    for step in path {
+        let (Some(text), Value::Text(step)) = (part, step) else { return Ok(Value::Null) };
+        part = match Level::of(text)? {
+            level @ Level::Array(_) => index(step).and_then(|index| item(level, index)),
+            level => member(level, step),
+        };
+    }
+    output(call.result, part)
+}
+
+fn build_object(call: &Call) -> Result<Value> {
+    if !call.len().is_multiple_of(2) {
+        fail!(INVALID_PARAMETER, "argument list must have even number of elements");
+    }
+    let member = |at| {
+        Ok(format!("{} : {}", json::encode_key(call.types[at], &call[at], call.env)?, encode(call, at + 1)))
+    };
+    let members: Vec<_> = (0..call.len()).step_by(2).map(member).collect::<Result<_>>()?;
+    json::document(call.result, format!("{{{}}}", members.join(", ")))
+}
+
+fn keys<'a>(call: &'a Call) -> impl Iterator<Item = &'a str> {
+    call[1].array().iter().filter(|key| !key.is_null()).map(Value::text)
+}
+
+fn has(json: &Json, key: &str) -> bool {
+    match json {
+        Json::Object(members) => members.contains_key(&key.into()),
+        _ => json.contains(&Json::String(key.into())),
+    }
+}
+
+fn concatenate(call: &Call) -> Result<Value> {
+    let as_items = |json| if let Json::Array(items) = json { items } else { vec![json] };
+    match (parse(call, 0)?, parse(call, 1)?) {
+        (Json::Object(left), Json::Object(right)) => Json::Object(left.into_iter().chain(right).collect()),
+        (left, right) => Json::Array(as_items(left).into_iter().chain(as_items(right)).collect()),
+    }
+    .into_value()
+}
+
+fn without_keys(call: &Call, keys: &[&str]) -> Result<Value> {
+    let mut json = parse(call, 0)?;
+    match &mut json {
+        Json::Object(members) => keys.iter().for_each(|&key| drop(members.remove(&key.into()))),
+        Json::Array(items) => {
+            items.retain(|item| !matches!(item, Json::String(text) if keys.contains(&&**text)))
+        }
+        _ => fail!(INVALID_PARAMETER, "cannot delete from scalar"),
+    }
+    json.into_value()
+}
+
+enum Edit {
+    Remove,
+    Set { to: Json, create: bool },
+}
+
+/// Edits the end of a path. If the path leads nowhere, nothing changes.
+fn edit(call: &Call, edit: Edit) -> Result<Value> {
+    let mut json = parse(call, 0)?;
+    let creates = matches!(edit, Edit::Set { create: true, .. });
+    match call[0].text() {
+        _ if json.is_scalar() => fail!(INVALID_PARAMETER, "cannot follow a path in a scalar"),
+        "{}" | "[]" if !creates => {}
+        _ => edit_at(&mut json, call[1].array(), edit)?,
+    }
+    json::document(Type::Jsonb, json.to_string())
+}
+
+fn edit_at(json: &mut Json, path: &[Value], edit: Edit) -> Result<()> {
+    let Some((step, rest)) = path.split_first() else { return Ok(()) };
+    let Value::Text(step) = step else { fail!(NULL_NOT_ALLOWED, "a path element is null") };
+    match json {
+        Json::Object(members) => {
+            let key = Key::from(step.as_str());
+            match (members.get_mut(&key), edit) {
+                (Some(member), edit) if !rest.is_empty() => edit_at(member, rest, edit)?,
+                (Some(_), Edit::Remove) => drop(members.remove(&key)),
+                (Some(member), Edit::Set { to, .. }) => *member = to,
+                (None, Edit::Set { to, create: true }) if rest.is_empty() => drop(members.insert(key, to)),
+                (None, _) => {}
+            }
+        }
+        Json::Array(items) => {
+            let Some(index) = index(step) else {
+                fail!(INVALID_TEXT, "path element is not an integer: \"{step}\"")
+            };
+            match (position(index, items.len()), edit) {
+                (Some(at), edit) if !rest.is_empty() => edit_at(&mut items[at], rest, edit)?,
+                (Some(at), Edit::Remove) => drop(items.remove(at)),
+                (Some(at), Edit::Set { to, .. }) => items[at] = to,
+                (None, Edit::Set { to, create: true }) if rest.is_empty() => {
+                    items.insert(if index < 0 { 0 } else { items.len() }, to)
+                }
+                (None, _) => {}
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn strip_nulls(json: &mut Json) {
+    match json {
+        Json::Array(items) => items.iter_mut().for_each(strip_nulls),
+        Json::Object(members) => {
+            members.retain(|_, member| !matches!(member, Json::Null));
+            members.values_mut().for_each(strip_nulls);
+        }
+        _ => {}
+    }
+}

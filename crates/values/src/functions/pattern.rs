@@ -1,0 +1,178 @@
+//! LIKE, SIMILAR TO, and the functions that take a regular expression.
+
+use super::{Scalars, regex::Pattern, text::lower};
+use crate::{
+    Result, SqlError, Value,
+    error::check_size,
+    fail,
+    routine::{Call, Scalar},
+};
+
+pub fn add(table: &mut Scalars) {
+    let operators: [(&str, Scalar); 8] = [
+        ("~~", |call| Ok(like(call[0].text(), call[1].text(), |c| c)?.into())),
+        ("!~~", |call| Ok((!like(call[0].text(), call[1].text(), |c| c)?).into())),
+        ("~~*", |call| Ok(like(call[0].text(), call[1].text(), lower)?.into())),
+        ("!~~*", |call| Ok((!like(call[0].text(), call[1].text(), lower)?).into())),
+        ("~", |call| Ok(is_match(call, "")?.into())),
+        ("!~", |call| Ok((!is_match(call, "")?).into())),
+        ("~*", |call| Ok(is_match(call, "i")?.into())),
+        ("!~*", |call| Ok((!is_match(call, "i")?).into())),
+    ];
+    for ty in ["text", "name", "bpchar"] {
+        for (name, body) in operators {
+            table.add(&format!("{name}({ty}, text) -> bool"), body);
+        }
+    }
+    table.add("like_escape(text, text) -> text", like_escape);
+    table.add("similar_to_escape(text[, text]) -> text", similar_to_regex);
+
+    table.add("regexp_like(text, text[, text]) -> bool", |call| Ok(is_match(call, flags(call, 2))?.into()));
+    table.add("substring(text, text) -> text", |call| {
+        Ok(first_groups(call, "")?.map_or(Value::Null, |mut groups| groups.swap_remove(0)))
+    });
+    table.add("regexp_match(text, text[, text]) -> text[]", |call| {
+        Ok(first_groups(call, flags(call, 2))?.into())
+    });
+    table.add("regexp_replace(text, text, text[, text]) -> text", replace);
+    table.refuse("substring(text, text, text) -> text");
+    table.refuse("regexp_replace(text, text, text, int4[, int4][, text]) -> text");
+}
+
+/// Goes back only to the latest `%`, so the time is at most the product of the lengths.
+fn like(text: &str, pattern: &str, fold: fn(char) -> char) -> Result<bool> {
+    let (mut text, mut pattern) = (text.chars(), pattern.chars());
+    let mut latest = None;
+    loop {
+        let matched = match pattern.next() {
+            Some('%') => {
+                latest = Some((text.clone(), pattern.clone()));
+                continue;
+            }
+            None if text.as_str().is_empty() => return Ok(true),
+            Some(_) if text.as_str().is_empty() => return Ok(false),
+            None => false,
+            Some('_') => text.next().is_some(),
+            Some('\\') => match pattern.next() {
+                Some(c) => text.next().map(fold) == Some(fold(c)),
+                None => fail!(INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character"),
+            },
+            Some(c) => text.next().map(fold) == Some(fold(c)),
+        };
+        if !matched {
+            let Some((skipped, rest)) = &mut latest else { return Ok(false) };
+            skipped.next();
+            (text, pattern) = (skipped.clone(), rest.clone());
+        }
+    }
+}
+
+fn escape_character(call: &Call) -> Result<Option<char>> {
+    let mut chars = call.get(1).map_or("\\", Value::text).chars();
+    match (chars.next(), chars.next()) {
+        (escape, None) => Ok(escape),
+        _ => fail!(INVALID_ESCAPE_SEQUENCE, "invalid escape string"),
+    }
+}
+
+/// The same pattern, with a backslash as its escape.
+fn like_escape(call: &Call) -> Result<Value> {
+    let escape = escape_character(call)?;
+    let mut out = String::new();
+    let mut chars = call[0].text().chars();
+    while let Some(c) = chars.next() {
+        match c {
+            _ if Some(c) == escape => out.extend(Some('\\').into_iter().chain(chars.next())),
+            '\\' => out += "\\\\",
+            _ => out.push(c),
+        }
+    }
+    check_size(out.len()).map(|()| out.into())
+}
+
+fn similar_to_regex(call: &Call) -> Result<Value> {
+    let escape = escape_character(call)?;
+    let refusal =
+        || SqlError::unsupported("this SIMILAR TO pattern", "Use LIKE, or a regular expression with ~.");
+    let mut out = String::from("^(?:");
+    let mut in_class = false;
+    let mut chars = call[0].text().chars();
+    while let Some(c) = chars.next() {
+        match c {
+            _ if Some(c) == escape => {
+                out.extend(['\\', chars.next().filter(|&c| c != '"').ok_or_else(refusal)?])
+            }
+            '[' if in_class || chars.as_str().trim_start_matches('^').starts_with(']') => {
+                return Err(refusal());
+            }
+            '[' | ']' => {
+                in_class = c == '[';
+                out.push(c);
+            }
+            '\\' => out += "\\\\",
+            _ if in_class => out.push(c),
+            '%' => out += ".*",
+            '_' => out.push('.'),
+            '(' => out += "(?:",
+            '.' | '^' | '$' => out.extend(['\\', c]),
+            _ => out.push(c),
+        }
+    }
+    check_size(out.len()).map(|()| (out + ")$").into())
+}
+
+fn flags<'a>(call: &'a Call, at: usize) -> &'a str {
+    call.get(at).map_or("", Value::text)
+}
+
+fn is_match(call: &Call, flags: &str) -> Result<bool> {
+    Ok(Pattern::compile(call[1].text(), flags)?.is_match(call[0].text()))
+}
+
+/// The groups of the first match, or the match itself if the pattern has none.
+fn first_groups(call: &Call, flags: &str) -> Result<Option<Vec<Value>>> {
+    let text = call[0].text();
+    let groups = Pattern::compile(call[1].text(), flags)?.find(text, 0)?;
+    Ok(groups.map(|groups| {
+        let wanted = &groups[usize::from(groups.len() > 1)..];
+        wanted.iter().map(|group| group.clone().map(|range| &text[range]).into()).collect()
+    }))
+}
+
+fn replace(call: &Call) -> Result<Value> {
+    let (text, flags) = (call[0].text(), flags(call, 3));
+    let pattern = Pattern::compile(call[1].text(), &flags.replace('g', ""))?;
+    let mut out = String::new();
+    let (mut copied, mut from) = (0, 0);
+    while from <= text.len()
+        && let Some(groups) = pattern.find(text, from)?
+    {
+        let whole = groups[0].clone().expect("group 0 is the match");
+        out += &text[copied..whole.start];
+        let mut chars = call[2].text().chars();
+        while let Some(c) = chars.next() {
+            match (c, if c == '\\' { chars.next() } else { None }) {
+                (_, Some('&')) => out += &text[whole.clone()],
+                (_, Some(digit @ '1'..='9')) => {
+                    out.extend(
+                        groups
+                            .get(digit as usize - '0' as usize)
+                            .cloned()
+                            .flatten()
+                            .map(|group| &text[group]),
+                    );
+                }
+                (_, Some('\\') | None) => out.push(c),
+                (_, Some(other)) => out.extend([c, other]),
+            }
+            check_size(out.len())?;
+        }
+        copied = whole.end;
+        if !flags.contains('g') {
+            break;
+        }
+        from = copied
+            + if whole.is_empty() { text[copied..].chars().next().map_or(1, char::len_utf8) } else { 0 };
+    }
+    Ok((out + &text[copied..]).into())
+}

@@ -1,0 +1,169 @@
+//! PostgreSQL's regular expressions on an engine that runs in linear time.
+//!
+//! Only syntax that means the same in both is let through. The two also choose differently among
+//! matches, PostgreSQL the longest and the engine the first alternative, so where the place of a match
+//! matters we find both and refuse if they differ.
+
+use std::{cell::RefCell, collections::VecDeque, ops::Range, rc::Rc, str::Chars};
+
+use regex_automata::{Anchored, Input, MatchKind, meta::Regex};
+
+use crate::{Result, SqlError, fail};
+
+const MAX_COMPILED_BYTES: usize = 1 << 20;
+const MAX_PATTERN_BYTES: usize = 1 << 16;
+const CACHED_PATTERNS: usize = 8;
+
+thread_local! {
+    /// A statement matches the same few patterns against every row.
+    static RECENT: RefCell<VecDeque<Rc<Pattern>>> = const { RefCell::new(VecDeque::new()) };
+}
+
+pub struct Pattern {
+    source: String,
+    ignore_case: bool,
+    /// Whether it has a quantifier such as `*?`, whose choice PostgreSQL makes in its own way.
+    lazy: bool,
+    first: Regex,
+    longest: Regex,
+}
+
+/// Where the match is, and then each group.
+pub type Groups = Vec<Option<Range<usize>>>;
+
+fn refusal(source: &str) -> SqlError {
+    let hint =
+        "Do without back references, look-around, lazy quantifiers, and alternatives that start alike.";
+    SqlError::unsupported(format_args!("the regular expression \"{source}\""), hint)
+}
+
+impl Pattern {
+    pub fn compile(source: &str, flags: &str) -> Result<Rc<Self>> {
+        let ignore_case = match flags {
+            "" | "c" => false,
+            "i" => true,
+            _ if flags.chars().all(|flag| "bceimnpqstwx".contains(flag)) => {
+                return Err(SqlError::unsupported(
+                    format_args!("the option \"{flags}\""),
+                    "Use only i and g.",
+                ));
+            }
+            _ => fail!(INVALID_PARAMETER, "invalid regular expression option: \"{flags}\""),
+        };
+        let same = |pattern: &&Rc<Self>| pattern.source == source && pattern.ignore_case == ignore_case;
+        if let Some(pattern) = RECENT.with_borrow(|recent| recent.iter().find(same).cloned()) {
+            return Ok(pattern);
+        }
+        let (translated, lazy) =
+            translate(source).filter(|_| source.len() <= MAX_PATTERN_BYTES).ok_or_else(|| refusal(source))?;
+        let translated = format!("(?s{}){translated}", if ignore_case { "i" } else { "" });
+        let build = |kind| {
+            let config = Regex::config().match_kind(kind).nfa_size_limit(Some(MAX_COMPILED_BYTES));
+            Regex::builder().configure(config).build(&translated).map_err(|_| refusal(source))
+        };
+        let (first, longest) = (build(MatchKind::LeftmostFirst)?, build(MatchKind::All)?);
+        let pattern = Rc::new(Self { source: source.into(), ignore_case, lazy, first, longest });
+        RECENT.with_borrow_mut(|recent| {
+            recent.push_front(pattern.clone());
+            recent.truncate(CACHED_PATTERNS);
+        });
+        Ok(pattern)
+    }
+
+    pub fn is_match(&self, text: &str) -> bool {
+        self.first.is_match(text)
+    }
+
+    pub fn find(&self, text: &str, from: usize) -> Result<Option<Groups>> {
+        let mut captures = self.first.create_captures();
+        self.first.captures(Input::new(text).range(from..), &mut captures);
+        let Some(found) = captures.get_match() else { return Ok(None) };
+        let longest = self.longest.find(Input::new(text).range(found.start()..).anchored(Anchored::Yes));
+        if self.lazy || longest != Some(found) {
+            return Err(refusal(&self.source));
+        }
+        Ok(Some(captures.iter().map(|group| group.map(|span| span.range())).collect()))
+    }
+}
+
+/// The pattern in the engine's syntax, and whether it is lazy anywhere.
+fn translate(source: &str) -> Option<(String, bool)> {
+    let mut out = String::new();
+    let mut chars = source.chars();
+    let (mut lazy, mut after_atom) = (false, false);
+    while let Some(c) = chars.next() {
+        match c {
+            '*' | '+' | '?' | '{' if !after_atom => return None,
+            '{' => {
+                let (bounds, rest) = chars.as_str().split_once('}')?;
+                let valid = |bound: &str| {
+                    bound.bytes().all(|byte| byte.is_ascii_digit()) && bound.parse::<u8>().is_ok()
+                };
+                bounds.split_terminator(',').all(valid).then_some(())?;
+                out += &format!("{{{bounds}}}");
+                chars = rest.chars();
+            }
+            '(' if eat(&mut chars, "?:") => out += "(?:",
+            '[' => out += &class(&mut chars)?,
+            '\\' if eat(&mut chars, "y") => out += "\\b",
+            '\\' => out += &escape(chars.next()?)?,
+            '*' | '+' | '?' | '(' | ')' | '|' | '^' | '$' | '.' => out.push(c),
+            _ => out += &literal(c),
+        }
+        lazy |= "*+?{".contains(c) && eat(&mut chars, "?");
+        after_atom = !"*+?{(|^$".contains(c) && !out.ends_with("\\b");
+    }
+    Some((out, lazy))
+}
+
+fn eat(chars: &mut Chars, text: &str) -> bool {
+    chars.as_str().strip_prefix(text).map(|rest| *chars = rest.chars()).is_some()
+}
+
+fn literal(c: char) -> String {
+    format!("\\x{{{:x}}}", c as u32)
+}
+
+fn escape(c: char) -> Option<String> {
+    Some(match c {
+        'd' => "[0-9]".into(),
+        'D' => "[^0-9]".into(),
+        's' | 'S' | 'w' | 'W' | 'n' | 'r' | 't' => format!("\\{c}"),
+        _ if c.is_alphanumeric() => return None,
+        _ => literal(c),
+    })
+}
+
+/// What follows `[`.
+fn class(chars: &mut Chars) -> Option<String> {
+    const NAMED: [(&str, &str); 6] = [
+        (":digit:]", "0-9"),
+        (":alpha:]", "\\p{Alphabetic}"),
+        (":alnum:]", "\\p{Alphabetic}0-9"),
+        (":upper:]", "\\p{Uppercase}"),
+        (":lower:]", "\\p{Lowercase}"),
+        (":space:]", "\\s"),
+    ];
+    let mut out = String::from(if eat(chars, "^") { "[^" } else { "[" });
+    let start = out.len();
+    // A hyphen makes a range only between two plain characters.
+    let mut may_start_range = false;
+    loop {
+        let first = out.len() == start;
+        match chars.next()? {
+            ']' if !first => return Some(out + "]"),
+            '[' => out += NAMED.iter().find(|(name, _)| eat(chars, name))?.1,
+            '\\' => out += &escape(chars.next()?)?,
+            '-' if !first && !chars.as_str().starts_with(']') => {
+                let end = chars.next().filter(|&end| may_start_range && end != '[' && end != '\\')?;
+                out += &format!("-{}", literal(end));
+            }
+            c => {
+                out += &literal(c);
+                may_start_range = true;
+                continue;
+            }
+        }
+        may_start_range = false;
+    }
+}

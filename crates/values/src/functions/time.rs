@@ -1,0 +1,279 @@
+//! The functions and operators of dates, times and intervals.
+
+use super::Scalars;
+use crate::{
+    Interval, Numeric, Result, Type, Value, Zone,
+    cast::convert,
+    error::division_by_zero,
+    fail,
+    routine::Call,
+    time::{
+        Civil, DAY, HOUR, MINUTE, SECOND, UNIX_EPOCH, check_date, check_timestamp, date_and_time, fields,
+        input::time_of_day, is_finite, now, out_of_range, template, zone_of,
+    },
+};
+
+pub fn add(table: &mut Scalars) {
+    clocks(table);
+    arithmetic(table);
+    parts(table);
+    makers(table);
+}
+
+fn clocks(table: &mut Scalars) {
+    for signature in [
+        "now transaction_timestamp current_timestamp() -> timestamptz",
+        "localtimestamp() -> timestamp",
+        "current_date() -> date",
+        "localtime() -> time",
+    ] {
+        table
+            .add(signature, |call| convert(&now(call.env).into(), Type::Timestamptz, call.result, call.env))
+            .stable();
+    }
+    table
+        .add("statement_timestamp clock_timestamp() -> timestamptz", |call| {
+            Ok((call.env.statement_time + UNIX_EPOCH).into())
+        })
+        .stable();
+}
+
+fn arithmetic(table: &mut Scalars) {
+    table.add("+(date, int4) -> date", |call| add_days(call[0].int(), call[1].int()));
+    table.add("+(int4, date) -> date", |call| add_days(call[1].int(), call[0].int()));
+    table.add("-(date, int4) -> date", |call| add_days(call[0].int(), -call[1].int()));
+    table.add("-(date, date) -> int4", |call| match (call[0].int(), call[1].int()) {
+        (end, start) if is_finite(end) && is_finite(start) => Ok((end - start).into()),
+        _ => fail!(DATETIME_OVERFLOW, "cannot subtract infinite dates"),
+    });
+    table.add("+(date, time) -> timestamp", |call| Ok(date_and_time(call[0].int(), call[1].int())?.into()));
+    table.add("+(time, date) -> timestamp", |call| Ok(date_and_time(call[1].int(), call[0].int())?.into()));
+
+    for (ty, result) in
+        [("date", "timestamp"), ("timestamp", "timestamp"), ("timestamptz", "timestamptz"), ("time", "time")]
+    {
+        let zoned = ty == "timestamptz";
+        table
+            .add(&format!("+({ty}, interval) -> {result}"), |call| shift(call, 0, call[1].interval()))
+            .stable_if(zoned);
+        table
+            .add(&format!("+(interval, {ty}) -> {result}"), |call| shift(call, 1, call[0].interval()))
+            .stable_if(zoned);
+        table
+            .add(&format!("-({ty}, interval) -> {result}"), |call| {
+                shift(call, 0, call[1].interval().negate()?)
+            })
+            .stable_if(zoned);
+    }
+    table.add("-(time, time) -> interval", |call| {
+        Ok(Interval { micros: call[0].int() - call[1].int(), months: 0, days: 0 }.into())
+    });
+    for ty in ["timestamp", "timestamptz"] {
+        table.add(&format!("-({ty}, {ty}) -> interval"), |call| {
+            Ok(Interval::between(call[0].int(), call[1].int())?.into())
+        });
+        table.add(&format!("age({ty}, {ty}) -> interval"), |call| {
+            Ok(Interval::age(call[0].int(), call[1].int(), zone(call, 0))?.into())
+        });
+        table
+            .add(&format!("age({ty}) -> interval"), |call| {
+                let midnight = call.types[0].parse_text("today", call.env)?;
+                Ok(Interval::age(midnight.int(), call[0].int(), zone(call, 0))?.into())
+            })
+            .stable();
+        table.add(&format!("date_bin(interval, {ty}, {ty}) -> {ty}"), date_bin);
+    }
+
+    table.add("-(interval) -> interval", |call| Ok(call[0].interval().negate()?.into()));
+    table.add("+(interval, interval) -> interval", |call| {
+        Ok(call[0].interval().add(1, call[1].interval())?.into())
+    });
+    table.add("-(interval, interval) -> interval", |call| {
+        Ok(call[0].interval().add(-1, call[1].interval())?.into())
+    });
+    table.add("*(interval, float8) -> interval", |call| {
+        Ok(call[0].interval().scale(|part| part * call[1].float())?.into())
+    });
+    table.add("*(float8, interval) -> interval", |call| {
+        Ok(call[1].interval().scale(|part| part * call[0].float())?.into())
+    });
+    table.add("/(interval, float8) -> interval", |call| match call[1].float() {
+        0.0 => Err(division_by_zero()),
+        divisor => Ok(call[0].interval().scale(|part| part / divisor)?.into()),
+    });
+    table.add("justify_hours(interval) -> interval", |call| Ok(call[0].interval().justify_hours()?.into()));
+    table.add("justify_days(interval) -> interval", |call| Ok(call[0].interval().justify_days()?.into()));
+    table.add("justify_interval(interval) -> interval", |call| Ok(call[0].interval().justify()?.into()));
+}
+
+fn parts(table: &mut Scalars) {
+    for ty in ["date", "time", "timestamp", "timestamptz", "interval"] {
+        table.add(&format!("extract(text, {ty}) -> numeric"), extract).stable_if(ty == "timestamptz");
+        table.add(&format!("date_part(text, {ty}) -> float8"), extract).stable_if(ty == "timestamptz");
+    }
+    for ty in ["date", "timestamp", "timestamptz"] {
+        table.add(&format!("isfinite({ty}) -> bool"), |call| Ok(is_finite(call[0].int()).into()));
+    }
+    table.add("isfinite(interval) -> bool", |_| Ok(true.into()));
+    for ty in ["timestamp", "timestamptz"] {
+        table
+            .add(&format!("date_trunc(text, {ty}) -> {ty}"), |call| truncate(call, zone(call, 1)))
+            .stable_if(ty == "timestamptz");
+        table
+            .add(&format!("date({ty}) -> date"), |call| {
+                convert(&call[0], call.types[0], Type::Date, call.env)
+            })
+            .stable_if(ty == "timestamptz");
+        table
+            .add(&format!("to_char({ty}, text) -> text"), |call| match (call[0].int(), call[1].text()) {
+                (moment, pattern) if is_finite(moment) && !pattern.is_empty() => {
+                    Ok(template::format(pattern, moment, zone(call, 0))?.into())
+                }
+                _ => Ok(Value::Null),
+            })
+            .stable();
+    }
+    table.add("date(date) -> date", |call| Ok(call[0].clone()));
+    table.add("date(text) -> date", |call| Type::Date.parse_text(call[0].text(), call.env)).stable();
+    table.add("date_trunc(text, timestamptz, text) -> timestamptz", |call| {
+        if is_finite(call[1].int()) {
+            truncate(call, &Zone::mentioned(call[2].text())?)
+        } else {
+            Ok(call[1].clone())
+        }
+    });
+    table.add("date_trunc(text, interval) -> interval", |call| {
+        Ok(fields::truncate_interval(call[0].text(), call[1].interval())?.into())
+    });
+    table.refuse("to_char(interval, text) -> text");
+
+    table.add("timezone(text, timestamp) -> timestamptz", |call| at_time_zone(call, Zone::to_instant));
+    table.add("timezone(text, timestamptz) -> timestamp", |call| {
+        at_time_zone(call, |zone, instant| check_timestamp(zone.to_local(instant).into()))
+    });
+    table.refuse("timezone(interval, timestamp) -> timestamptz");
+    table.refuse("timezone(interval, timestamptz) -> timestamp");
+    table.refuse("timezone(text, time) -> time");
+    table.refuse("timezone(interval, time) -> time");
+}
+
+fn makers(table: &mut Scalars) {
+    table.add("make_date(int4, int4, int4) -> date", |call| Ok(make_date(call)?.into()));
+    table.add("make_time(int4, int4, float8) -> time", |call| Ok(make_time(call)?.into()));
+    table.add("make_timestamp(int4, int4, int4, int4, int4, float8) -> timestamp", |call| {
+        Ok(make_timestamp(call)?.into())
+    });
+    table
+        .add("make_timestamptz(int4, int4, int4, int4, int4, float8) -> timestamptz", |call| {
+            Ok(call.env.zone.to_instant(make_timestamp(call)?)?.into())
+        })
+        .stable();
+    table.refuse("make_timestamptz(int4, int4, int4, int4, int4, float8, text) -> timestamptz");
+    table.add(
+        "make_interval([int4][, int4][, int4][, int4][, int4][, int4][, float8]) -> interval",
+        |call| {
+            let [years, months, weeks, days, hours, minutes] =
+                [0, 1, 2, 3, 4, 5].map(|at| i128::from(call.get(at).map_or(0, Value::int)));
+            let micros = (call.get(6).map_or(0.0, Value::float) * 1e6).round_ties_even();
+            if micros.is_nan() || micros.abs() > i64::MAX as f64 {
+                return Err(out_of_range("interval"));
+            }
+            let micros = hours * i128::from(HOUR) + minutes * i128::from(MINUTE) + micros as i128;
+            Ok(Interval::checked([years * 12 + months, weeks * 7 + days, micros])?.into())
+        },
+    );
+    table.add("to_timestamp(float8) -> timestamptz", |call| match call[0].float() {
+        f64::INFINITY => Ok(i64::MAX.into()),
+        f64::NEG_INFINITY => Ok(i64::MIN.into()),
+        seconds if seconds.is_nan() => Err(out_of_range("timestamp")),
+        seconds => {
+            Ok(check_timestamp(((seconds + (UNIX_EPOCH / SECOND) as f64) * 1e6).round_ties_even() as i128)?
+                .into())
+        }
+    });
+    table
+        .add("to_date(text, text) -> date", |call| {
+            Ok(template::parse(call[1].text(), call[0].text())?.0.into())
+        })
+        .stable();
+    table
+        .add("to_timestamp(text, text) -> timestamptz", |call| {
+            let (days, time) = template::parse(call[1].text(), call[0].text())?;
+            Ok(call.env.zone.to_instant(date_and_time(days, time)?)?.into())
+        })
+        .stable();
+}
+
+fn zone<'a>(call: &Call<'a>, at: usize) -> &'a Zone {
+    zone_of(call.types[at], call.env)
+}
+
+fn add_days(date: i64, days: i64) -> Result<Value> {
+    Ok(if is_finite(date) { check_date(date + days)? } else { date }.into())
+}
+
+/// Moves the argument at `at` by an interval.
+fn shift(call: &Call, at: usize, interval: Interval) -> Result<Value> {
+    let moment = call[at].int();
+    Ok(Value::Int(match call.types[at] {
+        Type::Time => (moment + interval.micros % DAY).rem_euclid(DAY),
+        Type::Date => interval.after(date_and_time(moment, 0)?, &Zone::UTC)?,
+        _ => interval.after(moment, zone(call, at))?,
+    }))
+}
+
+fn date_bin(call: &Call) -> Result<Value> {
+    let (stride, moment, origin) = (call[0].interval(), call[1].int(), call[2].int());
+    match stride.span() {
+        _ if !is_finite(moment) => Ok(moment.into()),
+        _ if !is_finite(origin) => Err(out_of_range("origin")),
+        _ if stride.months != 0 => {
+            fail!(NOT_SUPPORTED, "timestamps cannot be binned into intervals containing months or years")
+        }
+        span if span <= 0 || span > i64::MAX.into() => Err(out_of_range("stride")),
+        span => Ok(check_timestamp(
+            i128::from(moment) - (i128::from(moment) - i128::from(origin)).rem_euclid(span),
+        )?
+        .into()),
+    }
+}
+
+fn extract(call: &Call) -> Result<Value> {
+    let name = call[0].text();
+    let field: Option<Numeric> = match (call.types[1], call.result) {
+        (Type::Interval, _) => Some(fields::extract_from_interval(name, call[1].interval())?),
+        (Type::Date, Type::Float8) => {
+            fields::extract(name, Type::Timestamp, date_and_time(call[1].int(), 0)?, &Zone::UTC)?
+        }
+        (ty, _) => fields::extract(name, ty, call[1].int(), zone(call, 1))?,
+    };
+    convert(&field.into(), Type::Numeric, call.result, call.env)
+}
+
+fn truncate(call: &Call, zone: &Zone) -> Result<Value> {
+    Ok(fields::truncate(call[0].text(), call.result, call[1].int(), zone)?.into())
+}
+
+fn at_time_zone(call: &Call, translate: fn(&Zone, i64) -> Result<i64>) -> Result<Value> {
+    let moment = call[1].int();
+    Ok(if is_finite(moment) { translate(&Zone::mentioned(call[0].text())?, moment)? } else { moment }.into())
+}
+
+/// A negative year is BC.
+fn make_date(args: &[Value]) -> Result<i64> {
+    let year = args[0].int();
+    let civil =
+        Civil::checked(year + i64::from(year < 0), args[1].int(), args[2].int()).filter(|_| year != 0);
+    check_date(civil.ok_or_else(|| out_of_range("date field value"))?.to_days())
+}
+
+fn make_time(args: &[Value]) -> Result<i64> {
+    let micros =
+        Some((args[2].float() * 1e6).round_ties_even()).filter(|micros| (0.0..=60e6).contains(micros));
+    let time = micros.and_then(|micros| time_of_day([args[0].int(), args[1].int(), 0, micros as i64], None));
+    time.ok_or_else(|| out_of_range("time field value"))
+}
+
+fn make_timestamp(args: &[Value]) -> Result<i64> {
+    date_and_time(make_date(args)?, make_time(&args[3..])?)
+}

@@ -1,0 +1,121 @@
+//! NUMERIC as text and in the binary format.
+
+use std::{cmp::Ordering, fmt, num::IntErrorKind};
+
+use bytes::BufMut;
+use num_bigint::BigInt;
+
+use super::{Decimal, MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, overflow};
+use crate::{
+    Result, Type,
+    codec::{Reader, invalid_text, trim},
+    fail,
+};
+
+const POSITIVE: u16 = 0x0000;
+const NEGATIVE: u16 = 0x4000;
+const NAN: u16 = 0xc000;
+const INFINITY: u16 = 0xd000;
+const MINUS_INFINITY: u16 = 0xf000;
+
+impl Numeric {
+    pub fn parse(input: &str) -> Result<Self> {
+        let invalid = || invalid_text(Type::Numeric, input);
+        let text = trim(input);
+        let negative = text.starts_with('-');
+        let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
+        if text.eq_ignore_ascii_case("nan") {
+            return Ok(Self::NaN);
+        }
+        if unsigned.eq_ignore_ascii_case("inf") || unsigned.eq_ignore_ascii_case("infinity") {
+            return Ok(Self::Infinite { negative });
+        }
+        let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
+        let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        let digits = [whole, fraction].concat();
+        if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Err(invalid());
+        }
+        let exponent = match trim(exponent).parse::<i32>().map_err(|error| *error.kind()) {
+            Ok(exponent) if exponent.unsigned_abs() < 1 << 30 => i64::from(exponent),
+            Ok(_) | Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => return Err(overflow()),
+            Err(_) => return Err(invalid()),
+        };
+        // The size is checked before anything of that size is made.
+        let digits = digits.trim_start_matches('0');
+        let scale = fraction.len() as i64 - exponent;
+        let scale = if digits.is_empty() { scale.max(0) } else { scale };
+        if scale > MAX_SCALE.into() || digits.len() as i64 - scale > MAX_WHOLE_DIGITS.into() {
+            return Err(overflow());
+        }
+        let magnitude =
+            digits.parse::<u64>().map_or_else(|_| digits.parse().unwrap_or_default(), BigInt::from);
+        Ok(Self::Finite(Decimal::new(if negative { -magnitude } else { magnitude }, scale as i32)))
+    }
+
+    pub(crate) fn read(reader: &mut Reader) -> Result<Self> {
+        let count = u16::from_be_bytes(reader.array()?);
+        let weight = i16::from_be_bytes(reader.array()?);
+        let sign = u16::from_be_bytes(reader.array()?);
+        let scale = i32::from(u16::from_be_bytes(reader.array()?));
+        let mut digits = String::from(if sign == NEGATIVE { "-0" } else { "0" });
+        for _ in 0..count {
+            match u16::from_be_bytes(reader.array()?) {
+                digit @ 0..10_000 => digits += &format!("{digit:04}"),
+                _ => fail!(INVALID_BINARY, "invalid digit in external \"numeric\" value"),
+            }
+        }
+        match sign {
+            _ if scale > MAX_SCALE => fail!(INVALID_BINARY, "invalid scale in external \"numeric\" value"),
+            NAN => Ok(Self::NaN),
+            INFINITY | MINUS_INFINITY => Ok(Self::Infinite { negative: sign == MINUS_INFINITY }),
+            POSITIVE | NEGATIVE => {
+                let unscaled: BigInt = digits.parse().expect("it is made of digits");
+                Self::checked(
+                    Decimal::new(unscaled, 4 * (i32::from(count) - i32::from(weight) - 1)).truncate(scale),
+                )
+            }
+            _ => fail!(INVALID_BINARY, "invalid sign in external \"numeric\" value"),
+        }
+    }
+
+    pub(crate) fn write(&self, out: &mut impl BufMut) {
+        let (weight, digits) = self.finite().map(Decimal::base_10000).unwrap_or_default();
+        // PostgreSQL's infinities carry a scale of 32, by an accident of their header's bits.
+        let (sign, scale) = match self {
+            Self::Finite(decimal) => (if decimal.is_negative() { NEGATIVE } else { POSITIVE }, decimal.scale),
+            Self::Infinite { negative } => (if *negative { MINUS_INFINITY } else { INFINITY }, 32),
+            Self::NaN => (NAN, 0),
+        };
+        for field in [digits.len() as u16, weight as u16, sign, scale as u16] {
+            out.put_u16(field);
+        }
+        digits.into_iter().for_each(|digit| out.put_i16(digit));
+    }
+}
+
+impl fmt::Display for Numeric {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Finite(decimal) => decimal.fmt(f),
+            Self::Infinite { negative } => f.write_str(if *negative { "-Infinity" } else { "Infinity" }),
+            Self::NaN => f.write_str("NaN"),
+        }
+    }
+}
+
+/// Orders two numerics by what `Display` wrote, without parsing them: an index calls this at every step.
+pub fn compare_spellings(left: &str, right: &str) -> Ordering {
+    fn magnitude(text: &str) -> (usize, &str, &str) {
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        // "Infinity" and "NaN" count as longer than any number, and happen to be in alphabetical order.
+        let length = if text.starts_with(['I', 'N']) { usize::MAX } else { whole.len() };
+        (length, whole, fraction.trim_end_matches('0'))
+    }
+    match (left.strip_prefix('-'), right.strip_prefix('-')) {
+        (None, None) => magnitude(left).cmp(&magnitude(right)),
+        (Some(left), Some(right)) => magnitude(right).cmp(&magnitude(left)),
+        (Some(_), None) => Ordering::Less,
+        (None, Some(_)) => Ordering::Greater,
+    }
+}

@@ -1,0 +1,212 @@
+//! Finite decimals of any size: an integer, and how many of its digits follow the point.
+//!
+//! Addition, subtraction and multiplication are exact. Whatever must round takes the scale to round
+//! to, and rounds halves away from zero.
+
+use std::{cmp::Ordering, fmt, ops};
+
+use num_bigint::BigInt;
+use num_traits::{Signed, ToPrimitive, Zero};
+use serde::{Deserialize, Serialize};
+
+/// `==` tells 1.0 from 1.00, and [`Decimal::compare`] does not.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Decimal {
+    pub(super) unscaled: BigInt,
+    /// Never negative.
+    pub(super) scale: i32,
+}
+
+fn power_of_ten(exponent: i32) -> BigInt {
+    let exponent = exponent.unsigned_abs();
+    10u64.checked_pow(exponent).map_or_else(|| BigInt::from(10).pow(exponent), BigInt::from)
+}
+
+fn divide_rounding(dividend: &BigInt, divisor: &BigInt) -> BigInt {
+    let half = divisor.abs() / 2 * dividend.signum();
+    (dividend + half) / divisor
+}
+
+impl Decimal {
+    /// `unscaled` times ten to the `-scale`.
+    pub fn new(unscaled: impl Into<BigInt>, scale: i32) -> Self {
+        let unscaled = unscaled.into();
+        if scale < 0 {
+            Self { unscaled: unscaled * power_of_ten(scale), scale: 0 }
+        } else {
+            Self { unscaled, scale }
+        }
+    }
+
+    pub fn scale(&self) -> i32 {
+        self.scale
+    }
+
+    /// Roughly its bytes as text, which is the larger of its forms.
+    pub(crate) fn size(&self) -> usize {
+        (self.unscaled.bits() as usize / 3).max(self.scale as usize)
+    }
+
+    pub fn is_zero(&self) -> bool {
+        self.unscaled.is_zero()
+    }
+
+    pub fn is_negative(&self) -> bool {
+        self.unscaled.is_negative()
+    }
+
+    pub fn abs(&self) -> Self {
+        Self::new(self.unscaled.abs(), self.scale)
+    }
+
+    /// The unscaled integer for a scale that is at least its own.
+    fn widened(&self, scale: i32) -> BigInt {
+        if scale == self.scale {
+            self.unscaled.clone()
+        } else {
+            &self.unscaled * power_of_ten(scale - self.scale)
+        }
+    }
+
+    pub fn compare(&self, other: &Self) -> Ordering {
+        if self.scale == other.scale {
+            self.unscaled.cmp(&other.unscaled)
+        } else {
+            (self - other).unscaled.cmp(&BigInt::ZERO)
+        }
+    }
+
+    /// A negative scale rounds to tens, hundreds and so on.
+    pub fn round(&self, scale: i32) -> Self {
+        self.rescale(scale, divide_rounding)
+    }
+
+    pub fn truncate(&self, scale: i32) -> Self {
+        self.rescale(scale, |dividend, divisor| dividend / divisor)
+    }
+
+    fn rescale(&self, scale: i32, divide: fn(&BigInt, &BigInt) -> BigInt) -> Self {
+        if scale >= self.scale {
+            return Self::new(self.widened(scale), scale);
+        }
+        Self::new(divide(&self.unscaled, &power_of_ten(self.scale - scale)), scale)
+    }
+
+    pub fn floor(&self) -> Self {
+        let whole = self.truncate(0);
+        if whole.compare(self).is_gt() { &whole - &Self::from(1) } else { whole }
+    }
+
+    pub fn is_integer(&self) -> bool {
+        self.truncate(0).compare(self).is_eq()
+    }
+
+    /// Without zeros at the end of its fraction.
+    pub fn trim(&self) -> Self {
+        let zeros = self.digits().bytes().rev().take_while(|&digit| digit == b'0').count() as i32;
+        self.truncate(if self.is_zero() { 0 } else { (self.scale - zeros).max(0) })
+    }
+
+    /// The divisor must not be zero, here and in the next two.
+    pub fn divide(&self, divisor: &Self, scale: i32) -> Self {
+        let shift = (self.scale - scale).max(divisor.scale);
+        Self::new(divide_rounding(&self.widened(shift + scale), &divisor.widened(shift)), scale)
+    }
+
+    pub fn divide_whole(&self, divisor: &Self) -> Self {
+        let scale = self.scale.max(divisor.scale);
+        Self::new(self.widened(scale) / divisor.widened(scale), 0)
+    }
+
+    pub fn remainder(&self, divisor: &Self) -> Self {
+        self - &(&self.divide_whole(divisor) * divisor)
+    }
+
+    /// It must not be negative.
+    pub fn sqrt(&self, scale: i32) -> Self {
+        Self::new(self.truncate(2 * (scale + 1)).unscaled.sqrt(), scale + 1).round(scale)
+    }
+
+    pub(super) fn digits(&self) -> String {
+        let magnitude = self.unscaled.magnitude();
+        magnitude.to_u64().map_or_else(|| magnitude.to_string(), |small| small.to_string())
+    }
+
+    /// The power of ten of the first digit. It means nothing for zero.
+    pub fn exponent(&self) -> i32 {
+        self.digits().len() as i32 - self.scale - 1
+    }
+
+    /// As PostgreSQL holds it: the power of 10,000 of the first digit in that base, and the digits,
+    /// with no zero at either end. Its binary format and its choices of scale are made from these.
+    pub(super) fn base_10000(&self) -> (i32, Vec<i16>) {
+        if self.is_zero() {
+            return (0, Vec::new());
+        }
+        let exponent = self.exponent();
+        let padding = std::iter::repeat_n(b'0', 3 - exponent.rem_euclid(4) as usize);
+        let digits: Vec<_> = padding.chain(self.digits().trim_end_matches('0').bytes()).collect();
+        let group = |chunk: &[u8]| {
+            chunk.iter().zip([1000, 100, 10, 1]).map(|(d, unit)| i16::from(d - b'0') * unit).sum()
+        };
+        (exponent.div_euclid(4), digits.chunks(4).map(group).collect())
+    }
+
+    /// Rounded, if it fits.
+    pub fn to_i64(&self) -> Option<i64> {
+        self.round(0).unscaled.to_i64()
+    }
+
+    pub fn to_f64(&self) -> f64 {
+        self.to_string().parse().expect("a decimal is spelt like a float")
+    }
+}
+
+impl From<i64> for Decimal {
+    fn from(value: i64) -> Self {
+        Self::new(value, 0)
+    }
+}
+
+impl ops::Add for &Decimal {
+    type Output = Decimal;
+
+    fn add(self, other: Self) -> Decimal {
+        let scale = self.scale.max(other.scale);
+        Decimal::new(self.widened(scale) + other.widened(scale), scale)
+    }
+}
+
+impl ops::Sub for &Decimal {
+    type Output = Decimal;
+
+    fn sub(self, other: Self) -> Decimal {
+        let scale = self.scale.max(other.scale);
+        Decimal::new(self.widened(scale) - other.widened(scale), scale)
+    }
+}
+
+impl ops::Mul for &Decimal {
+    type Output = Decimal;
+
+    fn mul(self, other: Self) -> Decimal {
+        Decimal::new(&self.unscaled * &other.unscaled, self.scale + other.scale)
+    }
+}
+
+impl ops::Neg for &Decimal {
+    type Output = Decimal;
+
+    fn neg(self) -> Decimal {
+        Decimal::new(-&self.unscaled, self.scale)
+    }
+}
+
+impl fmt::Display for Decimal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (digits, scale) = (self.digits(), self.scale as usize);
+        let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
+        write!(f, "{}{whole:0>1}", if self.is_negative() { "-" } else { "" })?;
+        if scale > 0 { write!(f, ".{fraction:0>scale$}") } else { Ok(()) }
+    }
+}

@@ -1,0 +1,216 @@
+//! Reading dates, times and timestamps.
+//!
+//! PostgreSQL makes something of nearly any arrangement of numbers and words. We read the ISO forms and
+//! the usual written ones. Other text is an error if it could be nothing, and otherwise refused.
+
+use super::{
+    Civil, DAY, HOUR, MINUTE, SECOND, UNIX_EPOCH, Zone, calendar::MONTHS, check_date, check_timestamp, now,
+    scanner::Scanner, zone_of,
+};
+use crate::{Env, Result, SqlError, SqlState, Type, codec::trim, fail};
+
+/// What was written, before any check of its ranges.
+#[derive(Default)]
+struct Written<'a> {
+    date: Option<Civil>,
+    before_christ: bool,
+    clock: Option<[i64; 4]>,
+    afternoon: Option<bool>,
+    /// The sign, hours, minutes and seconds.
+    offset: Option<[i64; 4]>,
+    zone: Option<&'a str>,
+}
+
+pub fn parse(ty: Type, input: &str, env: &Env) -> Result<i64> {
+    let text = trim(input);
+    if let Some(moment) = special(ty, text, env) {
+        return moment;
+    }
+    let written = scan(text)
+        .filter(|written| if ty == Type::Time { written.clock.is_some() } else { written.date.is_some() });
+    let Some(written) = written else { return Err(unreadable(ty, input)) };
+    let overflow = || {
+        SqlError::new(SqlState::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{input}\""))
+    };
+
+    let time = time_of_day(written.clock.unwrap_or_default(), written.afternoon).ok_or_else(overflow)?;
+    let offset = match written.offset {
+        Some([sign, hours @ ..16, minutes @ ..60, seconds @ ..60]) => {
+            Some(sign * (hours * HOUR + minutes * MINUTE + seconds * SECOND))
+        }
+        Some(_) => fail!(INVALID_ZONE_OFFSET, "time zone displacement out of range: \"{input}\""),
+        None => None,
+    };
+    let zone = written.zone.map(Zone::mentioned).transpose()?;
+    let Some(Civil { year, month, day }) = written.date else {
+        // A region's offset depends on the date.
+        return if written.zone.is_some_and(|name| name.len() > 4) {
+            Err(unreadable(ty, input))
+        } else {
+            Ok(time)
+        };
+    };
+    let date = Civil::checked(if written.before_christ { 1 - year } else { year }, month, day);
+    let days = date.filter(|_| year > 0).ok_or_else(overflow)?.to_days();
+    let local = i128::from(days) * i128::from(DAY) + i128::from(time);
+    match ty {
+        Type::Time => Ok(time),
+        Type::Date => check_date(days),
+        Type::Timestamp => check_timestamp(local),
+        _ => {
+            let offset =
+                offset.unwrap_or_else(|| zone.as_ref().unwrap_or(&env.zone).offset_for(local as i64));
+            check_timestamp(local - i128::from(offset))
+        }
+    }
+}
+
+/// Up to and including 24:00:00. A leap second spills into the next minute.
+pub fn time_of_day([hours, minutes, seconds, micros]: [i64; 4], afternoon: Option<bool>) -> Option<i64> {
+    let hours = match afternoon {
+        Some(_) if hours > 12 => return None,
+        Some(afternoon) => hours % 12 + 12 * i64::from(afternoon),
+        None => hours,
+    };
+    let valid = (0..=24).contains(&hours) && (0..60).contains(&minutes) && (0..=60).contains(&seconds);
+    valid.then(|| hours * HOUR + minutes * MINUTE + seconds * SECOND + micros).filter(|&time| time <= DAY)
+}
+
+const SPECIALS: [&str; 8] =
+    ["now", "today", "tomorrow", "yesterday", "epoch", "infinity", "-infinity", "allballs"];
+
+fn special(ty: Type, text: &str, env: &Env) -> Option<Result<i64>> {
+    let word = *SPECIALS.iter().find(|word| word.eq_ignore_ascii_case(text))?;
+    let clock = env.zone.to_local(now(env));
+    let midnight = clock - clock.rem_euclid(DAY);
+    let local = match (word, ty) {
+        ("now", Type::Time) => return Some(Ok(clock - midnight)),
+        ("allballs", Type::Time) => return Some(Ok(0)),
+        ("allballs", _) | (_, Type::Time) => return Some(Err(invalid(ty, text))),
+        ("infinity", _) => return Some(Ok(i64::MAX)),
+        ("-infinity", _) => return Some(Ok(i64::MIN)),
+        ("now", Type::Timestamptz) => return Some(Ok(now(env))),
+        ("epoch", Type::Timestamptz) => return Some(Ok(UNIX_EPOCH)),
+        ("now", _) => clock,
+        ("epoch", _) => UNIX_EPOCH,
+        ("tomorrow", _) => midnight + DAY,
+        ("yesterday", _) => midnight - DAY,
+        _ => midnight,
+    };
+    Some(if ty == Type::Date { Ok(local.div_euclid(DAY)) } else { zone_of(ty, env).to_instant(local) })
+}
+
+pub(super) fn invalid(ty: Type, text: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_DATETIME, format!("invalid input syntax for type {ty}: \"{text}\""))
+}
+
+fn unreadable(ty: Type, text: &str) -> SqlError {
+    let lower = text.to_ascii_lowercase();
+    if !text.contains(|c: char| c.is_ascii_digit() || c == '/')
+        && !SPECIALS.iter().any(|word| lower.contains(word))
+    {
+        return invalid(ty, text);
+    }
+    SqlError::unsupported(
+        format_args!("the spelling \"{text}\" for type {ty}"),
+        "Write it as in 2026-01-31 23:59:59+00.",
+    )
+}
+
+fn scan(text: &str) -> Option<Written<'_>> {
+    let mut scanner = Scanner::new(text);
+    let mut written = Written {
+        date: scanner.attempt(numeric_date).or_else(|| scanner.attempt(worded_date)),
+        ..Written::default()
+    };
+    written.clock = scanner.attempt(|scanner| {
+        (written.date.is_none() || scanner.eat("T") || scanner.spaces()).then(|| scanner.clock())?
+    });
+    while !scanner.is_done() {
+        let apart = scanner.spaces() || written.clock.is_some();
+        let zoned = written.offset.is_some() || written.zone.is_some();
+        if apart
+            && !zoned
+            && let Some(sign) = scanner.sign()
+        {
+            written.offset = Some(offset(&mut scanner, sign)?);
+            continue;
+        }
+        let word = scanner.take_while(|c| !c.is_ascii_whitespace());
+        match &*word.to_ascii_lowercase() {
+            _ if !apart => return None,
+            "bc" if written.date.is_some() && !written.before_christ => written.before_christ = true,
+            half @ ("am" | "pm") if written.clock.is_some() && written.afternoon.is_none() => {
+                written.afternoon = Some(half == "pm")
+            }
+            _ if !zoned && word.starts_with(|c: char| c.is_ascii_alphabetic()) => written.zone = Some(word),
+            _ => return None,
+        }
+    }
+    Some(written)
+}
+
+/// `2026-01-31`, `20260131` or `1/31/2026`.
+fn numeric_date(scanner: &mut Scanner) -> Option<Civil> {
+    let digits = scanner.digits();
+    let first: i64 = digits.parse().ok()?;
+    let Some(separator) = ["-", "/"].into_iter().find(|separator| scanner.eat(separator)) else {
+        return (digits.len() == 8).then_some(Civil {
+            year: first / 10_000,
+            month: first / 100 % 100,
+            day: first % 100,
+        });
+    };
+    let second = short_number(scanner)?;
+    scanner.expect(separator)?;
+    if digits.len() > 2 {
+        Some(Civil { year: first, month: second, day: short_number(scanner)? })
+    } else {
+        Some(Civil { month: first, day: second, year: full_year(scanner)? })
+    }
+}
+
+/// `January 31, 2026`, `31 Jan 2026` or `31-Jan-2026`.
+fn worded_date(scanner: &mut Scanner) -> Option<Civil> {
+    let Some(day) = scanner.attempt(short_number) else {
+        let month = month(scanner)?;
+        let day = scanner.spaces().then(|| short_number(scanner))??;
+        (scanner.eat(",") | scanner.spaces()).then_some(())?;
+        return Some(Civil { month, day, year: full_year(scanner)? });
+    };
+    let separator = ["-", " "].into_iter().find(|separator| scanner.eat(separator))?;
+    let month = month(scanner)?;
+    scanner.expect(separator)?;
+    Some(Civil { month, day, year: full_year(scanner)? })
+}
+
+fn month(scanner: &mut Scanner) -> Option<i64> {
+    let word = scanner.word();
+    MONTHS
+        .iter()
+        .zip(1..)
+        .find(|(name, _)| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word))
+        .map(|(_, month)| month)
+}
+
+fn short_number(scanner: &mut Scanner) -> Option<i64> {
+    Some(scanner.digits()).filter(|digits| digits.len() <= 2)?.parse().ok()
+}
+
+fn full_year(scanner: &mut Scanner) -> Option<i64> {
+    Some(scanner.digits()).filter(|digits| digits.len() == 4)?.parse().ok()
+}
+
+/// What follows the sign in `+05`, `+0530` or `+05:30:00`.
+fn offset(scanner: &mut Scanner, sign: i64) -> Option<[i64; 4]> {
+    let digits = scanner.digits();
+    let first = digits.parse().ok()?;
+    if !scanner.eat(":") {
+        return Some(if digits.len() > 2 {
+            [sign, first / 100, first % 100, 0]
+        } else {
+            [sign, first, 0, 0]
+        });
+    }
+    Some([sign, first, scanner.number()?, if scanner.eat(":") { scanner.number()? } else { 0 }])
+}
