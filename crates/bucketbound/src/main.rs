@@ -1,5 +1,6 @@
 //! The command line: one module per command, and what every command needs from its process.
 
+mod bench;
 mod dev;
 mod process;
 
@@ -23,12 +24,16 @@ enum Command {
     Dev(dev::Args),
     /// Serve a local S3-compatible bucket, with S3's latency and limits
     Bucket(lab::bucket::Args),
+    /// Load and run the month-end workload, and check every answer
+    #[command(args_override_self = true)]
+    Bench(Box<bench::Args>),
 }
 
 impl Command {
     async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Dev(args) => dev::run(args).await,
+            Self::Bench(args) => bench::run(*args).await,
             Self::Bucket(args) => lab::bucket::run(args).await,
         }
     }

@@ -1,5 +1,6 @@
 //! The local bucket, local clusters, workloads and checkers. They see nodes only from outside.
 
+pub mod bench;
 pub mod bucket;
 pub mod client;
 pub mod cluster;

@@ -114,6 +114,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         self.broken
     }
 
+    pub fn in_transaction(&self) -> bool {
+        self.in_transaction
+    }
+
     /// Runs the statements as one transaction. In the styles that send it whole they may start with
     /// BEGIN and end with COMMIT, but need not. Afterwards no transaction is open.
     pub async fn transaction(

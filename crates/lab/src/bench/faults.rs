@@ -1,0 +1,140 @@
+//! Harms local nodes on schedule, and measures who had to wait for how long.
+
+use std::{
+    ops::Range,
+    str::FromStr,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use parking_lot::RwLock;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    Bench,
+    report::{FaultReport, Tick},
+    stage::Stage,
+    workload::Job,
+};
+use crate::{cluster::Cache, units::duration};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    harm: Harm,
+    at: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    Kill,
+    Pause(Duration),
+    Restart,
+}
+
+impl FromStr for Fault {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (harm, times) = text.split_once('@').unwrap_or_default();
+        let (harm, at) = match (harm, times.split_once('+')) {
+            ("kill", None) => (Harm::Kill, times),
+            ("restart", None) => (Harm::Restart, times),
+            ("pause", Some((at, length))) => (Harm::Pause(duration(length)?), at),
+            _ => return Err("expected kill@20s, pause@20s+25s or restart@20s".into()),
+        };
+        Ok(Self { harm, at: duration(at)? })
+    }
+}
+
+pub async fn inject(bench: &Bench, stage: &Stage) -> Result<()> {
+    let faults = stage.options.trouble.fault.iter().enumerate().map(async |(index, fault)| {
+        let nodes = bench.target.cluster().context("faults need --nodes")?.nodes();
+        let node = &nodes[index % nodes.len()];
+        sleep_until(stage.measured.start + fault.at).await;
+        let owned = bench.owned_by(node.index).await;
+        let (outage_micros, stall_micros) = Default::default();
+        let since = Instant::now();
+        let watch = Watch { harm: fault.harm, node: node.index, owned, since, outage_micros, stall_micros };
+        stage.outages.0.write().push(watch);
+        match fault.harm {
+            Harm::Kill => node.kill().await,
+            Harm::Pause(length) => {
+                node.pause();
+                sleep(length).await;
+                node.resume();
+            }
+            Harm::Restart => {
+                node.terminate(Duration::from_secs(60)).await;
+                node.restart(Cache::Kept).await?;
+            }
+        }
+        anyhow::Ok(())
+    });
+    try_join_all(faults).await.map(drop)
+}
+
+/// The faults so far. A transaction's wait is put down to the latest.
+#[derive(Default)]
+pub struct Outages(RwLock<Vec<Watch>>);
+
+struct Watch {
+    harm: Harm,
+    node: usize,
+    /// For each merchant, whether the node owned it. `None` if the node would not say.
+    owned: Option<Vec<bool>>,
+    since: Instant,
+    outage_micros: AtomicU64,
+    stall_micros: AtomicU64,
+}
+
+impl Outages {
+    pub fn is_victim(&self, node: usize) -> bool {
+        self.0.read().last().is_some_and(|watch| watch.node == node)
+    }
+
+    /// A client that talks to the victim itself waits for its own timeout, which says nothing about
+    /// the database that it asked for.
+    pub fn note(&self, job: &Job, life: Range<Instant>, through_victim: bool) {
+        let watches = self.0.read();
+        let Some(watch) = watches.last() else { return };
+        let waited = (life.end - life.start.max(watch.since)).as_micros() as u64;
+        if watch.owned.as_ref().is_none_or(|owned| job.touches(|merchant| owned[merchant])) {
+            watch.outage_micros.fetch_max(waited, Relaxed);
+        } else if !through_victim {
+            watch.stall_micros.fetch_max(waited, Relaxed);
+        }
+    }
+
+    pub fn reports(&self, stage: &Stage, timeline: &[Tick]) -> Vec<FaultReport> {
+        let watches = self.0.read();
+        let limit_ms = stage.options.traffic.limit.as_secs_f64() * 1000.0;
+        let seconds = |micros: &AtomicU64| micros.load(Relaxed) as f64 / 1e6;
+        let report = |(index, watch): (usize, &Watch)| {
+            let second = stage.second(watch.since);
+            let next = watches.get(index + 1).map_or(f64::MAX, |next| stage.second(next.since));
+            let after: Vec<_> =
+                timeline.iter().filter(|tick| (second..next).contains(&tick.second)).collect();
+            let is_bad = |tick: &&Tick| tick.worst_p99_ms >= limit_ms || tick.committed_per_second == 0.0;
+            let (harm, length) = match watch.harm {
+                Harm::Kill => ("kill", Duration::ZERO),
+                Harm::Pause(length) => ("pause", length),
+                Harm::Restart => ("restart", Duration::ZERO),
+            };
+            FaultReport {
+                what: format!("{harm} node {}", watch.node),
+                second,
+                length_seconds: length.as_secs_f64(),
+                databases: watch.owned.as_ref().map(|owned| owned.iter().filter(|owned| **owned).count()),
+                outage_seconds: seconds(&watch.outage_micros),
+                stall_seconds: watch.owned.as_ref().map(|_| seconds(&watch.stall_micros)),
+                recovery_seconds: match after.iter().rposition(is_bad) {
+                    None => Some(0.0),
+                    Some(last_bad) => (last_bad + 1 < after.len()).then(|| after[last_bad].second - second),
+                },
+            }
+        };
+        watches.iter().enumerate().map(report).collect()
+    }
+}

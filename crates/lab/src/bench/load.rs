@@ -1,0 +1,125 @@
+//! The billing schema, and the data that a run starts with.
+
+use std::{fmt::Write, ops::Range, sync::Arc};
+
+use anyhow::Result;
+
+use super::{
+    ledger::{AccountId, Ledger, OPENING_CENTS},
+    pool::{Dialect, Pool},
+};
+
+/// The indexes cover the sums that reads ask for, so a read costs about the same late in a run.
+const SCHEMA: &str = "
+    CREATE TABLE {db}.customers (
+        id BIGINT PRIMARY KEY,
+        name TEXT NOT NULL,
+        email TEXT NOT NULL,
+        billed BIGINT NOT NULL CHECK (billed >= 0));
+    CREATE TABLE {db}.balances (
+        account BIGINT PRIMARY KEY,
+        cents BIGINT NOT NULL CHECK (cents >= 0));
+    CREATE TABLE {db}.invoices (
+        id BIGINT PRIMARY KEY,
+        key TEXT NOT NULL UNIQUE,
+        customer BIGINT NOT NULL REFERENCES {db}.customers (id),
+        total BIGINT NOT NULL CHECK (total > 0),
+        paid BOOLEAN NOT NULL DEFAULT false);
+    CREATE INDEX invoices_by_customer ON {db}.invoices (customer, id, total);
+    CREATE TABLE {db}.line_items (
+        invoice BIGINT NOT NULL REFERENCES {db}.invoices (id),
+        item SMALLINT NOT NULL,
+        description TEXT NOT NULL,
+        quantity INTEGER NOT NULL CHECK (quantity > 0),
+        cents BIGINT NOT NULL,
+        PRIMARY KEY (invoice, item));
+    CREATE TABLE {db}.payments (
+        key TEXT NOT NULL,
+        leg SMALLINT NOT NULL,
+        account BIGINT NOT NULL,
+        invoice BIGINT,
+        cents BIGINT NOT NULL,
+        PRIMARY KEY (key, leg));
+    CREATE INDEX payments_by_account ON {db}.payments (account, cents);";
+
+/// About 150 KB of SQL.
+const ROWS_PER_TRANSACTION: i64 = 3_000;
+
+/// Most merchants take two transactions: one creates the database, one its tables and rows.
+pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>) -> Result<()> {
+    let batches = |merchant: usize| {
+        let customers = ledger.merchants[merchant].numbers.end * i64::from(ledger.generators);
+        ledger.batches(0..customers, ROWS_PER_TRANSACTION).map(move |numbers| (merchant, numbers))
+    };
+    let merchants = 0..ledger.merchants.len();
+    let first = merchants.clone().flat_map(|merchant| batches(merchant).take(1)).collect();
+    let rest = merchants.flat_map(|merchant| batches(merchant).skip(1)).collect();
+    for (label, batches) in [("Creating merchants", first), ("Loading large merchants", rest)] {
+        let task = |(merchant, numbers)| load_batch(pool.clone(), ledger.clone(), merchant, numbers);
+        pool.for_each(label, batches, task).await?;
+    }
+
+    // A column per generator lets each audit its own part of the one contended row.
+    let platform = ledger.platform();
+    let columns: String =
+        (0..ledger.generators).map(|n| format!(", cents_{n} BIGINT NOT NULL DEFAULT 0")).collect();
+    let fees = format!(
+        "CREATE TABLE {platform}.fees (id INTEGER PRIMARY KEY{columns}); INSERT INTO {platform}.fees (id) VALUES (1)"
+    );
+    create_database(pool, &platform, &fees).await
+}
+
+pub async fn create_database(pool: &Arc<Pool>, name: &str, contents: &str) -> Result<()> {
+    let noun = match pool.servers().dialect {
+        Dialect::Bucketbound => "DATABASE",
+        Dialect::Postgres(_) => "SCHEMA",
+    };
+    pool.insist(&format!("CREATE {noun} {name}")).await?;
+    pool.insist(contents).await?;
+    Ok(())
+}
+
+async fn load_batch(
+    pool: Arc<Pool>,
+    ledger: Arc<Ledger>,
+    merchant: usize,
+    numbers: Range<i64>,
+) -> Result<()> {
+    let database = &ledger.merchants[merchant].database;
+    let rows = inserts(&ledger, merchant, numbers.clone())?;
+    if numbers.start == 0 {
+        create_database(&pool, database, &(SCHEMA.replace("{db}", database) + &rows)).await
+    } else {
+        pool.insist(&rows).await.map(drop)
+    }
+}
+
+fn inserts(ledger: &Ledger, merchant: usize, numbers: Range<i64>) -> Result<String> {
+    let [mut customers, mut balances, mut invoices, mut line_items] = [const { String::new() }; 4];
+    for number in numbers {
+        let mut billed = 0;
+        for invoice in ledger.loaded_invoices(number) {
+            let total = ledger.invoice_total(invoice);
+            billed += total;
+            write!(invoices, ",({invoice},'{}',{number},{total},false)", ledger.key(invoice))?;
+            for (index, item) in ledger.line_items(invoice).enumerate() {
+                write!(
+                    line_items,
+                    ",({invoice},{index},'{}',{},{})",
+                    item.description, item.quantity, item.cents
+                )?;
+            }
+        }
+        let name = ledger.customer_name(AccountId { merchant, number });
+        write!(customers, ",({number},'{name}','billing-{number}@example.com',{billed})")?;
+        write!(balances, ",({number},{OPENING_CENTS})")?;
+    }
+    let database = &ledger.merchants[merchant].database;
+    let tables = [
+        ("customers", customers),
+        ("balances", balances),
+        ("invoices", invoices),
+        ("line_items", line_items),
+    ];
+    Ok(tables.map(|(table, rows)| format!("INSERT INTO {database}.{table} VALUES {}", &rows[1..])).join(";"))
+}

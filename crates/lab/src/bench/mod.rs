@@ -1,0 +1,150 @@
+//! The month-end workload: loads merchants, bills them, pays between them, and checks every answer.
+//!
+//! A figure counts only if the answers behind it were right, so measuring and checking are one
+//! thing here. The [`ledger`] knows what was sent and acknowledged; [`read`] and [`write`] hold each
+//! answer against it as it arrives, and [`audit`] holds every row against it at the end. A [`stage`]
+//! offers one rate through several [`lane`]s. All of it speaks only SQL, so it runs against
+//! PostgreSQL just the same.
+
+mod audit;
+mod faults;
+mod lane;
+mod ledger;
+mod load;
+mod meter;
+mod noise;
+mod options;
+mod pool;
+mod read;
+pub mod report;
+mod rival;
+mod stage;
+mod target;
+mod workload;
+mod write;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::SmallRng};
+
+use self::{
+    ledger::Ledger,
+    pool::{Dialect, Pool},
+    report::{Report, StageReport, Tick},
+    target::Target,
+};
+pub use self::{options::Options, workload::Kind};
+use crate::{bucket::Faults, cluster::Cluster};
+
+/// A system with the merchants loaded. Whatever it started ends when it is dropped.
+pub struct Bench {
+    options: Arc<Options>,
+    ledger: Arc<Ledger>,
+    target: Target,
+    load_time: Duration,
+    /// One for each lane of each stage.
+    seeds: Mutex<SmallRng>,
+    stopped: Arc<AtomicBool>,
+}
+
+impl Bench {
+    pub async fn start(options: Options) -> Result<Self> {
+        let Options { data, trouble, .. } = &options;
+        let seed = data.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let shared = !options.target.addresses.is_empty() || options.target.dir.is_some();
+        let prefix = data.prefix.clone().unwrap_or(if shared { format!("m{seed:x}_") } else { "m".into() });
+        let ledger = Arc::new(Ledger::new(data, seed, prefix));
+        check(&options, &ledger)?;
+        let target = Target::start(&options).await?;
+
+        let started = Instant::now();
+        let pool = Pool::open(&target.servers, target.bulk_connections(&options)).await?;
+        if data.generator.is_none() {
+            load::load(&pool, &ledger).await?;
+        }
+        if trouble.runaway || trouble.flood > 0 {
+            noise::load(&pool, &ledger).await?;
+        }
+        let load_time = started.elapsed();
+        if trouble.cold {
+            target.restart_cold().await?;
+        }
+        if let (Some(percent), Some(cluster)) = (trouble.slow_tail, target.cluster()) {
+            cluster.set_faults(None, Faults { slow: percent / 100.0, ..Faults::default() }).await?;
+        }
+        let seeds = Mutex::new(SmallRng::seed_from_u64(seed ^ u64::from(ledger.generator) << 32));
+        Ok(Self { options: Arc::new(options), ledger, target, load_time, seeds, stopped: Arc::default() })
+    }
+
+    /// Says what was loaded into what.
+    pub fn describe(&self) -> String {
+        let Ledger { merchants, seed, .. } = &*self.ledger;
+        let (system, seconds) = (self.target.describe(), self.load_time.as_secs_f64());
+        format!("{system}: {} merchants ready in {seconds:.1} s, seed {seed}", merchants.len())
+    }
+
+    /// The local cluster, if this started one.
+    pub fn cluster(&self) -> Option<&Cluster> {
+        self.target.cluster()
+    }
+
+    /// Offers one rate, or with `None` runs a closed loop, and waits for the last answer.
+    pub async fn stage(&self, rate: Option<u32>, mut observe: impl FnMut(&Tick)) -> Result<StageReport> {
+        stage::run(self, rate, &mut observe).await
+    }
+
+    /// Ends the current stage early.
+    pub fn stop(&self) {
+        self.stopped.store(true, Relaxed);
+    }
+
+    /// Audits the books. The report's violations say whether everything was right.
+    pub async fn finish(&self, stages: Vec<StageReport>) -> Result<Report> {
+        if self.options.trouble.cold {
+            self.target.restart_cold().await?;
+        }
+        let pool = Pool::open(&self.target.servers, self.target.bulk_connections(&self.options)).await?;
+        let audit = audit::audit(&pool, &self.ledger).await?;
+        Ok(Report {
+            system: self.target.describe(),
+            seed: self.ledger.seed,
+            merchants: self.options.data.merchants,
+            load_seconds: self.load_time.as_secs_f64(),
+            stages,
+            audit,
+            violations: self.ledger.violations(),
+        })
+    }
+
+    /// For each merchant, whether this node owns its database.
+    async fn owned_by(&self, _node: usize) -> Option<Vec<bool>> {
+        let Dialect::Bucketbound = self.target.servers.dialect else { return None };
+        None
+    }
+}
+
+impl Drop for Bench {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// What the flags cannot check one by one.
+fn check(Options { data, traffic, trouble, .. }: &Options, ledger: &Ledger) -> Result<()> {
+    ensure!((0.0..=2.0).contains(&data.zipf), "--zipf must be from 0 to 2");
+    ensure!(ledger.generator < data.generators, "--generator must be less than --generators");
+    ensure!(trouble.wave < data.merchants, "--wave must leave some merchants active");
+    ensure!(!traffic.tick.is_zero() && !traffic.duration.is_zero(), "--tick and --duration cannot be zero");
+    let active = &ledger.merchants[..(data.merchants - trouble.wave) as usize];
+    let accounts: usize = active.iter().map(|merchant| merchant.numbers.clone().count()).sum();
+    ensure!(accounts >= traffic.parties.into(), "too few --customers for so many --parties");
+    Ok(())
+}

@@ -1,0 +1,259 @@
+//! Every choice of a run. The defaults are the month-end workload.
+
+use std::{ffi::OsString, path::PathBuf, str::FromStr, time::Duration};
+
+use clap::{Args, Parser, ValueEnum, value_parser};
+
+use super::faults::Fault;
+use crate::{bucket::Latency, client::Style, units::duration};
+
+#[derive(Clone, Debug, Parser)]
+#[command(args_override_self = true, about = None, long_about = None)]
+pub struct Options {
+    #[command(flatten)]
+    pub target: TargetOptions,
+    #[command(flatten)]
+    pub data: DataOptions,
+    #[command(flatten)]
+    pub traffic: TrafficOptions,
+    #[command(flatten)]
+    pub clients: ClientOptions,
+    #[command(flatten)]
+    pub trouble: TroubleOptions,
+}
+
+impl Options {
+    /// From flags as one would type them after `bucketbound bench`, without quoting.
+    pub fn from_flags(flags: &str) -> Result<Self, clap::Error> {
+        Self::try_parse_from(["bench"].into_iter().chain(flags.split_whitespace()).map(OsString::from))
+    }
+
+    /// One for each stage. `None` is a closed loop.
+    pub fn rates(&self) -> Vec<Option<u32>> {
+        match &self.traffic.rate[..] {
+            _ if self.data.load_only => Vec::new(),
+            [] => vec![None],
+            rates => rates.iter().copied().map(Some).collect(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "What to run against")]
+#[command(group = clap::ArgGroup::new("system").required(true))]
+pub struct TargetOptions {
+    /// Running nodes, or a running PostgreSQL
+    #[arg(
+        long,
+        env = "BUCKETBOUND_ADDRESSES",
+        group = "system",
+        value_delimiter = ',',
+        value_name = "HOST:PORT"
+    )]
+    pub addresses: Vec<String>,
+    /// Start a local bucket and this many nodes
+    #[arg(long, env = "BUCKETBOUND_NODES", group = "system", value_parser = value_parser!(u16).range(1..))]
+    pub nodes: Option<u16>,
+    /// Start a local, tuned PostgreSQL whose every WAL flush takes --latency
+    #[arg(long, env = "BUCKETBOUND_POSTGRES", group = "system")]
+    pub postgres: bool,
+    /// How long the local bucket takes to answer
+    #[arg(long, env = "BUCKETBOUND_LATENCY", default_value = "20-80ms")]
+    pub latency: Latency,
+    /// More flags for the local nodes, such as "--memory 2GiB"
+    #[arg(long, env = "BUCKETBOUND_NODE_FLAGS", allow_hyphen_values = true, value_name = "FLAGS")]
+    pub node_flags: Option<String>,
+    /// Take the local nodes from another build [default: this one]
+    #[arg(long, env = "BUCKETBOUND_BINARY", value_name = "PATH")]
+    pub binary: Option<PathBuf>,
+    /// Keep the local cluster's data and logs here [default: a temporary directory]
+    #[arg(long, env = "BUCKETBOUND_DIR")]
+    pub dir: Option<PathBuf>,
+    /// The local bucket behind --addresses, to count its requests
+    #[arg(long, env = "BUCKETBOUND_BUCKET_URL", value_name = "URL")]
+    pub bucket_url: Option<String>,
+    /// The role to log in as
+    #[arg(long, env = "BUCKETBOUND_USER", default_value = "postgres")]
+    pub user: String,
+    /// Its password
+    #[arg(long, env = "BUCKETBOUND_PASSWORD", hide_env_values = true)]
+    pub password: Option<String>,
+    /// The isolation level to ask of PostgreSQL
+    #[arg(long, env = "BUCKETBOUND_ISOLATION", default_value = "serializable", value_name = "LEVEL")]
+    pub isolation: Isolation,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Isolation {
+    Serializable,
+    RepeatableRead,
+    /// Too weak for this workload, as the checks will show
+    ReadCommitted,
+}
+
+impl Isolation {
+    pub fn sql(self) -> &'static str {
+        match self {
+            Self::Serializable => "SERIALIZABLE",
+            Self::RepeatableRead => "REPEATABLE READ",
+            Self::ReadCommitted => "READ COMMITTED",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Data")]
+pub struct DataOptions {
+    /// Merchants, with a database each
+    #[arg(long, env = "BUCKETBOUND_MERCHANTS", default_value_t = 40_000, value_parser = value_parser!(u32).range(1..))]
+    pub merchants: u32,
+    /// Skew of traffic and of data over merchants; 0 is even
+    #[arg(long, env = "BUCKETBOUND_ZIPF", default_value_t = 0.8, value_name = "EXPONENT")]
+    pub zipf: f64,
+    /// Customers of all merchants together, per generator [default: 10 a merchant, at least 10,000]
+    #[arg(long, env = "BUCKETBOUND_CUSTOMERS")]
+    pub customers: Option<u32>,
+    /// Invoices that each customer starts with
+    #[arg(long, env = "BUCKETBOUND_HISTORY", default_value_t = 2, value_parser = value_parser!(u32).range(1..))]
+    pub history: u32,
+    /// Decides the data and the traffic [default: a fresh one]
+    #[arg(long, env = "BUCKETBOUND_SEED")]
+    pub seed: Option<u64>,
+    /// What database names start with [default: m, and with --addresses part of the seed]
+    #[arg(long, env = "BUCKETBOUND_PREFIX")]
+    pub prefix: Option<String>,
+    /// Generators that share the data. Give all of them, and the load, the same data flags
+    #[arg(long, env = "BUCKETBOUND_GENERATORS", default_value_t = 1, requires = "seed", value_parser = value_parser!(u32).range(1..))]
+    pub generators: u32,
+    /// Load the data for all generators, and stop
+    #[arg(long, env = "BUCKETBOUND_LOAD_ONLY", requires = "seed")]
+    pub load_only: bool,
+    /// Skip the load, and be this generator (from 0): use and audit its customers only
+    #[arg(
+        long,
+        env = "BUCKETBOUND_GENERATOR",
+        requires = "seed",
+        conflicts_with = "load_only",
+        value_name = "INDEX"
+    )]
+    pub generator: Option<u32>,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Traffic")]
+pub struct TrafficOptions {
+    /// Transactions offered per second; a list runs one after another [default: a closed loop]
+    #[arg(long, env = "BUCKETBOUND_RATE", value_delimiter = ',', action = clap::ArgAction::Set, value_parser = value_parser!(u32).range(1..))]
+    pub rate: Vec<u32>,
+    /// How long to measure each rate
+    #[arg(long, env = "BUCKETBOUND_DURATION", default_value = "60s", value_parser = duration)]
+    pub duration: Duration,
+    /// How long to run each rate before measuring
+    #[arg(long, env = "BUCKETBOUND_WARM_UP", default_value = "10s", value_parser = duration)]
+    pub warm_up: Duration,
+    /// Begin at this Unix time, together with other generators
+    #[arg(long, env = "BUCKETBOUND_START_AT", value_name = "SECONDS")]
+    pub start_at: Option<u64>,
+    /// Shares of reads, local writes and payments
+    #[arg(long, env = "BUCKETBOUND_MIX", default_value = "50/40/10")]
+    pub mix: Mix,
+    /// Databases in one payment: a payer and its payees
+    #[arg(long, env = "BUCKETBOUND_PARTIES", default_value_t = 2, value_parser = value_parser!(u8).range(2..=100))]
+    pub parties: u8,
+    /// Every payment also updates one fee row
+    #[arg(long, env = "BUCKETBOUND_FEE")]
+    pub fee: bool,
+    /// Writes that are delivered twice
+    #[arg(long, env = "BUCKETBOUND_DUPLICATES", default_value_t = 1.0, value_name = "PERCENT")]
+    pub duplicates: f64,
+    /// Payments that would overdraw their account, and must be declined
+    #[arg(long, env = "BUCKETBOUND_OVERDRAFTS", default_value_t = 0.5, value_name = "PERCENT")]
+    pub overdrafts: f64,
+    /// The p99 that each kind of transaction should stay under
+    #[arg(long, env = "BUCKETBOUND_LIMIT", default_value = "250ms", value_parser = duration)]
+    pub limit: Duration,
+    /// One step of the timeline
+    #[arg(long, env = "BUCKETBOUND_TICK", default_value = "1s", value_parser = duration)]
+    pub tick: Duration,
+}
+
+/// Fractions that add up to 1 with the payments'.
+#[derive(Clone, Copy, Debug)]
+pub struct Mix {
+    pub reads: f64,
+    pub writes: f64,
+}
+
+impl FromStr for Mix {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let shares: Result<Vec<f64>, _> =
+            text.split('/').map(|share| share.parse::<u32>().map(f64::from)).collect();
+        match shares.as_deref() {
+            Ok(&[reads, writes, payments]) if reads + writes + payments > 0.0 => {
+                let total = reads + writes + payments;
+                Ok(Self { reads: reads / total, writes: writes / total })
+            }
+            _ => Err("expected three whole numbers, such as 50/40/10"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Clients")]
+pub struct ClientOptions {
+    /// Connections, and in a closed loop clients [default: 0.15 s of the rate, from 256 to 16,000]
+    #[arg(long, env = "BUCKETBOUND_CONNECTIONS", value_parser = value_parser!(u32).range(1..))]
+    pub connections: Option<u32>,
+    /// Threads that generate traffic [default: one per 12,500 transactions a second]
+    #[arg(long, env = "BUCKETBOUND_LANES", value_parser = value_parser!(u32).range(1..))]
+    pub lanes: Option<u32>,
+    /// How a transaction is sent
+    #[arg(long, env = "BUCKETBOUND_STYLE", default_value = "text")]
+    pub style: Style,
+    /// Put BEGIN and COMMIT around transactions that are sent whole
+    #[arg(long, env = "BUCKETBOUND_BEGIN")]
+    pub begin: bool,
+    /// Be interactive: read each total, then write it back, thinking this long after each statement
+    #[arg(long, env = "BUCKETBOUND_THINK", value_parser = duration)]
+    pub think: Option<Duration>,
+    /// How long to wait for one answer before dropping the connection
+    #[arg(long, env = "BUCKETBOUND_TIMEOUT", default_value = "5s", value_parser = duration)]
+    pub timeout: Duration,
+    /// How long after its intended start a transaction may still be tried
+    #[arg(long, env = "BUCKETBOUND_PATIENCE", default_value = "30s", value_parser = duration)]
+    pub patience: Duration,
+    /// Give a transaction up after this many retries [default: only when patience ends]
+    #[arg(long, env = "BUCKETBOUND_RETRIES")]
+    pub retries: Option<u32>,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Trouble, timed from the end of the warm-up")]
+pub struct TroubleOptions {
+    /// Faults for the local nodes in turn: kill@20s, pause@20s+25s, or restart@20s (by SIGTERM)
+    #[arg(long, env = "BUCKETBOUND_FAULT", value_delimiter = ',', conflicts_with_all = ["addresses", "postgres"])]
+    pub fault: Vec<Fault>,
+    /// Requests to the local bucket that take up to a second
+    #[arg(long, env = "BUCKETBOUND_SLOW_TAIL", conflicts_with_all = ["addresses", "postgres"], value_name = "PERCENT")]
+    pub slow_tail: Option<f64>,
+    /// Kill every local node and wipe its cache, after the load and again before the audit
+    #[arg(long, env = "BUCKETBOUND_COLD", conflicts_with_all = ["addresses", "postgres"])]
+    pub cold: bool,
+    /// Keep this many merchants idle, then send each its first request, a third into the run
+    #[arg(long, env = "BUCKETBOUND_WAVE", default_value_t = 0, value_name = "MERCHANTS")]
+    pub wave: u32,
+    /// How long that wave lasts
+    #[arg(long, env = "BUCKETBOUND_WAVE_OVER", default_value = "5s", value_parser = duration)]
+    pub wave_over: Duration,
+    /// Clients that all read one row and write it back, over and over
+    #[arg(long, env = "BUCKETBOUND_CONTENDERS", default_value_t = 0, value_name = "CLIENTS")]
+    pub contenders: u32,
+    /// One more merchant runs an endless query through the middle third of the run, then cancels it
+    #[arg(long, env = "BUCKETBOUND_RUNAWAY")]
+    pub runaway: bool,
+    /// One more merchant sends all it can on this many connections through the middle third
+    #[arg(long, env = "BUCKETBOUND_FLOOD", default_value_t = 0, value_name = "CONNECTIONS")]
+    pub flood: u32,
+}

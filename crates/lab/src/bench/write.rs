@@ -1,0 +1,207 @@
+//! Invoices and payments, and what all the tries of one together say about its fate.
+//!
+//! Each begins by inserting its idempotency key, so a second delivery or a retry of one that did
+//! commit hits a duplicate key and changes nothing. That error is an acknowledgment like any other.
+
+use std::{cell::Cell, fmt::Write as _};
+
+use anyhow::{Result, ensure};
+
+use super::ledger::{AccountId, Fate, Ledger, Leg};
+use crate::client::{Answer, Statement, Value};
+
+pub enum Body {
+    Invoice(AccountId),
+    /// The legs are in account order, as an application that fears deadlocks would send them.
+    Payment {
+        legs: Vec<(AccountId, Leg)>,
+        fee: i64,
+        overdraws: bool,
+    },
+}
+
+pub struct Write {
+    id: i64,
+    body: Body,
+    committed: Cell<bool>,
+    acknowledged: Cell<bool>,
+    in_doubt: Cell<bool>,
+}
+
+impl Write {
+    pub fn begin(ledger: &Ledger, id: i64, body: Body) -> Self {
+        match &body {
+            Body::Invoice(account) => ledger.account(*account).invoice_count.possible += 1,
+            Body::Payment { legs, .. } => {
+                legs.iter().for_each(|(account, _)| ledger.account(*account).leg_count.possible += 1)
+            }
+        }
+        Self { id, body, committed: false.into(), acknowledged: false.into(), in_doubt: false.into() }
+    }
+
+    pub fn touches(&self, merchant: impl Fn(usize) -> bool) -> bool {
+        match &self.body {
+            Body::Invoice(account) => merchant(account.merchant),
+            Body::Payment { legs, .. } => legs.iter().any(|(account, _)| merchant(account.merchant)),
+        }
+    }
+
+    pub fn overdraws(&self) -> bool {
+        matches!(self.body, Body::Payment { overdraws: true, .. })
+    }
+
+    /// What an interactive client asks first: each total that it is about to change.
+    pub fn lookups(&self, ledger: &Ledger) -> Vec<Statement> {
+        let lookup = |account: &AccountId, column: &str, table: &str, key: &str| {
+            let db = ledger.database(*account);
+            Statement::new(format!("SELECT {column} FROM {db}.{table} WHERE {key} = $1")).with(account.number)
+        };
+        match &self.body {
+            Body::Invoice(account) => vec![lookup(account, "billed", "customers", "id")],
+            Body::Payment { legs, .. } => {
+                legs.iter().map(|(account, _)| lookup(account, "cents", "balances", "account")).collect()
+            }
+        }
+    }
+
+    /// Given the totals that the lookups showed, it overwrites them. Given none, it adds to them.
+    pub fn statements(&self, ledger: &Ledger, totals: &[i64]) -> Vec<Statement> {
+        match &self.body {
+            Body::Invoice(account) => self.invoice(ledger, *account, totals.first()),
+            Body::Payment { legs, fee, .. } => self.payment(ledger, legs, *fee, totals),
+        }
+    }
+
+    fn invoice(&self, ledger: &Ledger, account: AccountId, billed: Option<&i64>) -> Vec<Statement> {
+        let db = ledger.database(account);
+        let total = ledger.invoice_total(self.id);
+        let invoice = Statement {
+            sql: format!("INSERT INTO {db}.invoices (id, key, customer, total) VALUES ($1, $2, $3, $4)"),
+            parameters: vec![self.id.into(), ledger.key(self.id).into(), account.number.into(), total.into()],
+        };
+        let mut lines = Statement::new(format!(
+            "INSERT INTO {db}.line_items (invoice, item, description, quantity, cents) VALUES"
+        ));
+        for (index, item) in ledger.line_items(self.id).enumerate() {
+            let (comma, n) = (if index == 0 { "" } else { "," }, index * 5);
+            write!(lines.sql, "{comma} (${}, ${}, ${}, ${}, ${})", n + 1, n + 2, n + 3, n + 4, n + 5)
+                .expect("strings grow");
+            lines = lines
+                .with(self.id)
+                .with(index as i64)
+                .with(item.description)
+                .with(item.quantity)
+                .with(item.cents);
+        }
+        let (sum, billed) = billed.map_or(("billed + ", 0), |billed| ("", *billed));
+        let customer = Statement::new(format!("UPDATE {db}.customers SET billed = {sum}$1 WHERE id = $2"));
+        vec![invoice, lines, customer.with(billed + total).with(account.number)]
+    }
+
+    fn payment(
+        &self,
+        ledger: &Ledger,
+        legs: &[(AccountId, Leg)],
+        fee: i64,
+        totals: &[i64],
+    ) -> Vec<Statement> {
+        let mut statements = Vec::with_capacity(2 * legs.len() + 2);
+        for (index, (account, leg)) in legs.iter().enumerate() {
+            let db = ledger.database(*account);
+            let insert = format!(
+                "INSERT INTO {db}.payments (key, leg, account, invoice, cents) VALUES ($1, $2, $3, $4, $5)"
+            );
+            let insert = Statement::new(insert).with(ledger.key(self.id)).with(i64::from(leg.number));
+            let invoice = leg.invoice.map_or(Value::Null, Value::Integer);
+            statements.push(insert.with(account.number).with(invoice).with(leg.cents));
+
+            let (sum, cents) = totals.get(index).map_or(("cents + ", 0), |cents| ("", *cents));
+            let update =
+                Statement::new(format!("UPDATE {db}.balances SET cents = {sum}$1 WHERE account = $2"));
+            statements.push(update.with(cents + leg.cents).with(account.number));
+            if let Some(invoice) = leg.invoice {
+                let settle = Statement::new(format!("UPDATE {db}.invoices SET paid = true WHERE id = $1"));
+                statements.push(settle.with(invoice));
+            }
+        }
+        if fee > 0 {
+            let (db, n) = (ledger.platform(), ledger.generator);
+            let collect =
+                Statement::new(format!("UPDATE {db}.fees SET cents_{n} = cents_{n} + $1 WHERE id = 1"));
+            statements.push(collect.with(fee));
+        }
+        statements
+    }
+
+    /// One try succeeded with these answers.
+    pub fn committed(&self, ledger: &Ledger, answers: &[Answer]) -> Result<()> {
+        self.acknowledge(ledger);
+        ensure!(!self.committed.replace(true), "committed twice under one idempotency key");
+        ensure!(!self.overdraws(), "overdrew its account");
+        let mut counts = answers.iter().map(Answer::count);
+        let right = match &self.body {
+            Body::Invoice(_) => counts.eq([1, ledger.line_items(self.id).count() as u64, 1].map(Some)),
+            Body::Payment { legs, fee, .. } => {
+                counts.len() == 2 * legs.len() + 1 + usize::from(*fee > 0)
+                    && counts.all(|count| count == Some(1))
+            }
+        };
+        ensure!(right, "wrong row counts");
+        Ok(())
+    }
+
+    /// From now on every read must show it.
+    pub fn acknowledge(&self, ledger: &Ledger) {
+        if self.acknowledged.replace(true) {
+            return;
+        }
+        match &self.body {
+            Body::Invoice(account) => {
+                let mut known = ledger.account(*account);
+                known.invoice_count.acknowledged += 1;
+                known.newest_invoice = known.newest_invoice.max(self.id);
+                ledger.note_written(*account);
+            }
+            Body::Payment { legs, .. } => {
+                for (account, _) in legs {
+                    ledger.account(*account).leg_count.acknowledged += 1;
+                    ledger.note_written(*account);
+                }
+            }
+        }
+    }
+
+    /// One try ended with an unknown outcome.
+    pub fn doubt(&self) {
+        self.in_doubt.set(true);
+    }
+
+    /// Enters its fate in the ledger, once every delivery has ended.
+    pub fn end(self, ledger: &Ledger) {
+        let fate = match (self.acknowledged.get(), self.in_doubt.get()) {
+            (true, _) => Fate::Acknowledged,
+            (false, true) => Fate::Unknown,
+            (false, false) => Fate::Refused,
+        };
+        if fate == Fate::Acknowledged && !self.committed.get() && !self.in_doubt.get() {
+            ledger
+                .violation(format!("{} hit a duplicate key, yet every try was refused", ledger.key(self.id)));
+        }
+        let fate = if self.overdraws() { Fate::Refused } else { fate };
+        let refused = u32::from(fate == Fate::Refused);
+        match self.body {
+            Body::Invoice(account) => {
+                let mut known = ledger.account(account);
+                known.invoice_count.possible -= refused;
+                known.invoices.push((self.id, fate));
+            }
+            Body::Payment { legs, .. } => {
+                for (account, leg) in legs {
+                    let mut known = ledger.account(account);
+                    known.leg_count.possible -= refused;
+                    known.legs.push((leg, fate));
+                }
+            }
+        }
+    }
+}
