@@ -7,11 +7,12 @@
 use std::ops::Range;
 
 use crate::{
-    Image, OnMiss, ReadFailure,
-    fetch::{Held, Trail},
+    Image, Miss, OnMiss, PageError, ReadFailure,
+    fetch::Held,
     image::{Generation, Version},
     page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, copy_of, number_at},
     snapshot::Cursor,
+    trail::Trail,
 };
 
 /// How much one transaction may write. Its journal can take as much again.
@@ -257,22 +258,31 @@ impl Attachment {
         self.draft.get_or_insert_with(|| Draft { version: self.image.0.successor(), written: 0, cookie })
     }
 
-    fn at_hand(&mut self, number: PageNumber) -> Result<Option<Page>, crate::PageError> {
+    fn at_hand(&mut self, number: PageNumber) -> Result<Option<Page>, PageError> {
         let version = self.draft.as_ref().map_or(&*self.image.0, |draft| &draft.version);
         let page = version.at_hand(number, &mut self.cursor)?;
-        Ok(page.inspect(|page| self.trail.pass(page)))
+        Ok(page.inspect(|page| self.trail.pass(number, page)))
+    }
+
+    fn miss(&self, number: PageNumber) -> Miss {
+        let (version, mut cursor) = (self.current(), Cursor::default());
+        self.trail.miss(number, |parent| version.at_hand(parent, &mut cursor).ok().flatten())
     }
 
     fn read(&mut self, number: PageNumber) -> Result<Page, Refusal> {
         let failure = match self.at_hand(number) {
             Ok(Some(page)) => return Ok(page),
             Ok(None) if self.on_miss == OnMiss::Wait && self.failure.is_none() => {
-                match self.image.fetch_blocking(self.trail.miss(number), &mut self.held) {
-                    Ok(page) => return Ok(page),
+                let miss = self.miss(number);
+                match self.image.fetch_blocking(miss, &mut self.held) {
+                    Ok(page) => {
+                        self.trail.pass(number, &page);
+                        return Ok(page);
+                    }
                     Err(failure) => failure,
                 }
             }
-            Ok(None) => ReadFailure::Miss(self.trail.miss(number)),
+            Ok(None) => ReadFailure::Miss(self.miss(number)),
             Err(error) => ReadFailure::Failed(error),
         };
         self.failure.get_or_insert(failure);

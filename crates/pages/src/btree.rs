@@ -1,0 +1,66 @@
+//! Just enough of SQLite's file format to guess which pages will be wanted.
+//!
+//! Any page may be passed in, and a free or overflow page can look like anything, so every answer
+//! is a hint: a wrong one costs a fetch.
+
+use crate::page::{HEADER_SIZE, Header, Page, PageNumber, number_at};
+
+const INDEX_INTERIOR: u8 = 2;
+const TABLE_INTERIOR: u8 = 5;
+const TABLE_LEAF: u8 = 13;
+
+fn start(number: PageNumber) -> usize {
+    if number == 1 { HEADER_SIZE } else { 0 }
+}
+
+pub fn is_interior(number: PageNumber, page: &Page) -> bool {
+    matches!(page[start(number)], INDEX_INTERIOR | TABLE_INTERIOR)
+}
+
+/// Each cell's bytes, and whatever follows them in the page.
+fn cells(number: PageNumber, page: &Page) -> impl Iterator<Item = &[u8]> {
+    let header = &page[start(number)..];
+    let count = u16::from_be_bytes([header[3], header[4]]);
+    let pointers = header[if is_interior(number, page) { 12 } else { 8 }..].as_chunks().0;
+    pointers.iter().take(count.into()).filter_map(|&pointer| page.get(u16::from_be_bytes(pointer).into()..))
+}
+
+/// In key order. None for a leaf.
+pub fn children(number: PageNumber, page: &Page) -> Vec<PageNumber> {
+    if !is_interior(number, page) {
+        return Vec::new();
+    }
+    let last = number_at(&page[..], start(number) + 8);
+    cells(number, page).filter_map(|cell| number_at(cell, 0)).chain(last).collect()
+}
+
+/// The root pages that a leaf of `sqlite_schema` names.
+pub fn roots(number: PageNumber, page: &Page) -> Vec<PageNumber> {
+    if page[start(number)] != TABLE_LEAF {
+        return Vec::new();
+    }
+    cells(number, page).filter_map(root_of_row).collect()
+}
+
+/// The row is three texts, then the root page.
+fn root_of_row(mut cell: &[u8]) -> Option<PageNumber> {
+    let (_length, _rowid) = (varint(&mut cell)?, varint(&mut cell)?);
+    let record = cell;
+    let mut offset = varint(&mut cell)?;
+    for _ in 0..3 {
+        offset += varint(&mut cell)?.checked_sub(13)? / 2;
+    }
+    let width = varint(&mut cell).filter(|width| (1..=4).contains(width))?;
+    Some(record.get(offset..offset + width)?.iter().fold(0, |root, &byte| root << 8 | PageNumber::from(byte)))
+}
+
+/// Gives up on numbers of over five bytes, which no schema row has.
+fn varint(bytes: &mut &[u8]) -> Option<usize> {
+    let length = bytes.iter().take(5).position(|byte| byte & 0x80 == 0)? + 1;
+    Some(bytes.split_off(..length)?.iter().fold(0, |value, byte| value << 7 | usize::from(byte & 0x7f)))
+}
+
+/// The page that the next allocation reads, or 0.
+pub fn first_free_trunk(header: &Header) -> PageNumber {
+    number_at(header, 32).expect("within the header")
+}

@@ -1,0 +1,62 @@
+//! Reading all of an image, for the tools that run beside a cluster.
+
+use std::io;
+
+use futures::{StreamExt, stream};
+use host::Map;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+use crate::{
+    Image, PageError,
+    manifest::Place,
+    page::{HEADER_SIZE, PageNumber},
+};
+
+const BATCH_PAGES: u32 = 2048;
+const PARALLEL_BATCHES: usize = 8;
+
+fn batches(page_count: u32) -> impl Iterator<Item = Vec<PageNumber>> {
+    let batch = move |first: u32| (first..=page_count).take(BATCH_PAGES as usize).collect();
+    (1..=page_count).step_by(BATCH_PAGES as usize).map(batch)
+}
+
+impl Image {
+    /// Writes the image as a plain SQLite file, in bounded memory, checking every byte that it
+    /// reads. If a page cannot be read, the error wraps a [`PageError`].
+    pub async fn export(&self, out: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let image = self.clone();
+        let read = move |numbers: Vec<PageNumber>| {
+            let image = image.clone();
+            async move { image.read(&numbers).await }
+        };
+        let mut batches = stream::iter(batches(self.page_count())).map(read).buffered(PARALLEL_BATCHES);
+        let mut header = self.header();
+        while let Some(pages) = batches.next().await {
+            let mut bytes =
+                pages.map_err(io::Error::other)?.iter().map(|page| &page[..]).collect::<Vec<_>>().concat();
+            if let Some(header) = header.take() {
+                bytes[..HEADER_SIZE].copy_from_slice(&header);
+            }
+            out.write_all(&bytes).await?;
+        }
+        out.flush().await
+    }
+
+    /// Checks that the snapshot under this image has a place for every page, and counts each
+    /// object's live pages rightly. Returns the keys that it needs. Reads no page object.
+    pub async fn audit(&self) -> Result<Vec<String>, PageError> {
+        let Some(snapshot) = &self.0.base else { return Ok(Vec::new()) };
+        let (root, mut live) = (snapshot.root().await?, Map::default());
+        for numbers in batches(snapshot.page_count) {
+            for place in snapshot.places(&root, &numbers).await? {
+                if let Place::Frame(object, _) = place {
+                    *live.entry(object).or_insert(0) += 1;
+                }
+            }
+        }
+        if live != root.objects.iter().map(|object| (object.number, object.live)).collect() {
+            return Err(snapshot.corrupt("its index and its counts of live pages disagree".into()));
+        }
+        Ok(root.needs().map(|object| object.key(&snapshot.shelf.prefix)).chain([snapshot.key()]).collect())
+    }
+}

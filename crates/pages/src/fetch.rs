@@ -1,0 +1,175 @@
+//! Serving a miss: the page itself, and whatever is likely to be asked for next.
+//!
+//! Round trips in a row are what a cold shard costs, so a miss also brings the pages ahead of a
+//! scan, all of a small database, or the neighbourhood of a transaction that keeps missing. All such
+//! guesses share one allowance of memory, and a guess that fails is dropped: only the page that was
+//! needed can give an error.
+
+use std::{collections::VecDeque, ops::Range};
+
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::{
+    Image, Miss, PageError, ReadFailure,
+    cache::{self, Cached, Hold, Key},
+    page::{PAGE_SIZE, Page, PageNumber},
+    snapshot::Snapshot,
+    store::Urgency,
+};
+
+/// Two of the longest read-aheads, and some.
+const MAX_HELD_PAGES: usize = (20 << 20) / PAGE_SIZE;
+/// A transaction that has missed this often is not a few lookups.
+const PATIENT_MISSES: usize = 12;
+/// Read-ahead of up to this many pages is small enough to be served as if demanded.
+const SHORT_READ_PAGES: usize = 64;
+
+/// Pages kept in memory for one transaction's next attempt, so that it makes progress. Bounded.
+#[derive(Default)]
+pub struct Held {
+    holds: VecDeque<(Hold, Option<OwnedSemaphorePermit>)>,
+    pages: usize,
+    misses: usize,
+    overflowed: bool,
+}
+
+impl Held {
+    /// Whether it has had to let go of earlier pages. If so, running again from the start may never
+    /// get further, and the run should [wait](crate::OnMiss::Wait) for its pages instead.
+    pub fn is_full(&self) -> bool {
+        self.overflowed
+    }
+
+    fn add(&mut self, hold: Hold, permit: Option<OwnedSemaphorePermit>) {
+        self.pages += hold.len();
+        self.holds.push_back((hold, permit));
+        while self.pages > MAX_HELD_PAGES {
+            self.pages -= self.holds.pop_front().expect("pages are held").0.len();
+            self.overflowed = true;
+        }
+    }
+}
+
+impl Image {
+    /// Fetches what a run missed, reading ahead if it looks like a scan, and adds it to `held`.
+    pub async fn fetch(&self, miss: Miss, held: &mut Held) -> Result<(), PageError> {
+        if miss.page <= self.page_count() && self.0.own(miss.page).is_none() {
+            self.fetch_page(miss, held).await?;
+        }
+        Ok(())
+    }
+
+    /// Blocks this thread while the host fetches.
+    pub(crate) fn fetch_blocking(&self, miss: Miss, held: &mut Held) -> Result<Page, ReadFailure> {
+        // A run that waits never goes back, so it needs only its last few read-aheads.
+        while held.holds.len() > 2 {
+            held.pages -= held.holds.pop_front().expect("just counted").0.len();
+        }
+        let (done, outcome) = std::sync::mpsc::sync_channel(1);
+        let (image, page, mut taken) = (self.clone(), miss.page, std::mem::take(held));
+        self.0.base().shelf.store.host.spawn(async move {
+            let fetched = image.fetch_page(miss, &mut taken).await;
+            let _ = done.send((fetched, taken));
+        });
+        // The task is dropped only when the machine shuts down.
+        let (fetched, taken) =
+            outcome.recv().map_err(|_| ReadFailure::Miss(Miss { page, ahead: Vec::new() }))?;
+        *held = taken;
+        fetched.map_err(ReadFailure::Failed)
+    }
+
+    async fn fetch_page(&self, miss: Miss, held: &mut Held) -> Result<Page, PageError> {
+        let (base, page) = (self.0.base(), miss.page);
+        let store = &base.shelf.store;
+        store.count(|totals| totals.misses += 1);
+        held.misses += 1;
+
+        let (mut wanted, urgency) = self.guess(miss, held.misses);
+        wanted.retain(|&number| number != page && self.is_stored(number));
+        wanted.truncate(store.read_ahead.available_permits());
+        let permit = store.read_ahead.clone().try_acquire_many_owned(wanted.len() as u32).ok();
+        wanted.truncate(permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits));
+        wanted.push(page);
+        wanted.sort_unstable();
+        wanted.dedup();
+
+        let root = base.root().await?;
+        let mut entries = vec![(Key::index(base.number), Cached::Root(root.clone()))];
+        if let Some(section) = root.section(page).filter(|_| root.place(page).is_none()) {
+            entries.push((Key::index(section.number), Cached::Section(base.section(section).await?)));
+        }
+        held.add(base.shelf.hold(entries), None);
+        if wanted.len() == 1 {
+            self.warm_around(page);
+        }
+        let mut pages = base.load(&root, &wanted, urgency).await.unwrap_or_default();
+        if !pages.iter().any(|(key, _)| key.1 == page) {
+            pages.extend(base.load(&root, &[page], Urgency::Demand).await?);
+        }
+        let stored = pages.iter().find(|(key, _)| key.1 == page).expect("it was demanded").1.clone();
+        let entries = pages.into_iter().map(|(key, page)| (key, Cached::Page(page))).collect();
+        held.add(base.shelf.hold(entries), permit);
+        self.0.on_top_of(page, stored)
+    }
+
+    /// What to fetch along with a transaction's `misses`th miss, likeliest first.
+    fn guess(&self, Miss { page, mut ahead }: Miss, misses: usize) -> (Vec<PageNumber>, Urgency) {
+        let base = self.0.base();
+        let tuning = &base.shelf.store.tuning;
+        if base.page_count <= tuning.small_pages && base.shelf.is_first_miss() {
+            ((1..=base.page_count).collect(), Urgency::Demand)
+        } else if ahead.is_empty() && misses > PATIENT_MISSES {
+            (neighbourhood(base, page).collect(), Urgency::Guess)
+        } else {
+            ahead.truncate(tuning.read_ahead_pages);
+            let urgency = if ahead.len() <= SHORT_READ_PAGES { Urgency::Demand } else { Urgency::Bulk };
+            (ahead, urgency)
+        }
+    }
+
+    /// Warms in the background, as long as that pushes nothing out of the cache.
+    fn warm_around(&self, page: PageNumber) {
+        let base = self.0.base().clone();
+        let store = base.shelf.store.clone();
+        let Ok(permit) = store.warmers.clone().try_acquire_owned() else { return };
+        if cache::has_room(&store.memory) {
+            let wanted: Vec<_> =
+                neighbourhood(&base, page).filter(|&number| self.is_stored(number)).collect();
+            store.host.spawn(async move {
+                if let Ok(root) = base.root().await {
+                    let _ = base.load(&root, &wanted, Urgency::Guess).await;
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    /// Whether reading this page takes the snapshot's.
+    fn is_stored(&self, number: PageNumber) -> bool {
+        (1..=self.page_count()).contains(&number) && self.0.own(number).is_none()
+    }
+
+    /// The pages `numbers`, which are in order, fetching those that are not in memory.
+    pub(crate) async fn read(&self, numbers: &[PageNumber]) -> Result<Vec<Page>, PageError> {
+        // Another thread may resolve a patched page at any moment, so each is looked at once.
+        let own: Vec<_> = numbers.iter().map(|&number| self.0.own(number).cloned()).collect();
+        let wanted: Vec<_> =
+            numbers.iter().zip(&own).filter(|(_, own)| own.is_none()).map(|(&number, _)| number).collect();
+        let mut stored = Vec::new().into_iter();
+        if !wanted.is_empty() {
+            let base = self.0.base();
+            stored = base.load(&*base.root().await?, &wanted, Urgency::Bulk).await?.into_iter();
+        }
+        let mut next_stored = || {
+            let (Key(_, number), page) = stored.next().expect("a bulk load leaves nothing out");
+            self.0.on_top_of(number, page)
+        };
+        own.into_iter().map(|own| own.map_or_else(&mut next_stored, Ok)).collect()
+    }
+}
+
+fn neighbourhood(snapshot: &Snapshot, page: PageNumber) -> Range<PageNumber> {
+    let size = snapshot.shelf.store.tuning.neighbourhood_pages;
+    let start = page - page % size;
+    start..start.saturating_add(size)
+}

@@ -1,0 +1,119 @@
+//! Which frame of which object holds each page.
+//!
+//! Objects hold their pages in order, so neighbours share an entry, and a database that was loaded
+//! or compacted needs about one entry for each frame.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{manifest::ObjectNumber, page::PageNumber};
+
+/// Consecutive pages in one frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Extent {
+    pub first: PageNumber,
+    pub count: u16,
+    pub frame: u16,
+    pub object: ObjectNumber,
+}
+
+impl Extent {
+    pub fn end(&self) -> PageNumber {
+        self.first + PageNumber::from(self.count)
+    }
+
+    fn within(&self, pages: Range<PageNumber>) -> Extent {
+        Extent { first: pages.start, count: pages.len() as u16, ..*self }
+    }
+}
+
+/// Extents in order, none overlapping.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "Vec<Step>", try_from = "Vec<Step>")]
+pub struct Index(Vec<Extent>);
+
+impl Index {
+    pub fn new(mut extents: Vec<Extent>) -> Self {
+        extents.sort_unstable_by_key(|extent| extent.first);
+        assert!(extents.is_sorted_by(|earlier, later| earlier.end() <= later.first), "a page has one place");
+        Self(extents)
+    }
+
+    pub fn extents(&self) -> &[Extent] {
+        &self.0
+    }
+
+    pub fn find(&self, number: PageNumber) -> Option<&Extent> {
+        let after = self.0.partition_point(|extent| extent.first <= number);
+        self.0[..after].last().filter(|extent| number < extent.end())
+    }
+
+    /// This index, except where `newer` has an entry.
+    pub fn under(&self, newer: &Index) -> Index {
+        let mut merged = Vec::with_capacity(self.0.len() + 2 * newer.0.len());
+        let (mut newer, mut covered) = (newer.0.iter().peekable(), 0);
+        for old in &self.0 {
+            covered = covered.max(old.first);
+            while let Some(new) = newer.next_if(|new| new.first < old.end()) {
+                if covered < new.first {
+                    merged.push(old.within(covered..new.first));
+                }
+                merged.push(*new);
+                covered = covered.max(new.end());
+            }
+            if covered < old.end() {
+                merged.push(old.within(covered..old.end()));
+            }
+        }
+        merged.extend(newer);
+        Index(merged)
+    }
+}
+
+/// An extent as stored: relative to the one before, which makes for one-byte numbers.
+#[derive(Serialize, Deserialize)]
+struct Step {
+    gap: u32,
+    count: u16,
+    frame: i16,
+    object: i64,
+}
+
+impl From<Index> for Vec<Step> {
+    fn from(index: Index) -> Self {
+        let mut last = Extent::default();
+        let step = |extent: Extent| {
+            let last = std::mem::replace(&mut last, extent);
+            Step {
+                gap: extent.first - last.end(),
+                count: extent.count,
+                frame: extent.frame.wrapping_sub(last.frame).cast_signed(),
+                object: extent.object.wrapping_sub(last.object).cast_signed(),
+            }
+        };
+        index.0.into_iter().map(step).collect()
+    }
+}
+
+impl TryFrom<Vec<Step>> for Index {
+    type Error = &'static str;
+
+    fn try_from(steps: Vec<Step>) -> Result<Self, Self::Error> {
+        let (mut extents, mut last) = (Vec::with_capacity(steps.len()), Extent::default());
+        for step in steps {
+            let first = last
+                .end()
+                .checked_add(step.gap)
+                .filter(|first| first.checked_add(step.count.into()).is_some());
+            last = Extent {
+                first: first.ok_or("an extent runs past the last possible page")?,
+                count: step.count,
+                frame: last.frame.wrapping_add_signed(step.frame),
+                object: last.object.wrapping_add_signed(step.object),
+            };
+            extents.push(last);
+        }
+        Ok(Index(extents))
+    }
+}

@@ -1,0 +1,222 @@
+//! Working out and uploading the next snapshot, all but its manifest.
+//!
+//! Changed pages ride in the manifest until there are too many. Then they *spill* into objects,
+//! together with what compaction rescues, and the manifest starts again from the warm set.
+//!
+//! Every page has exactly one place, and each object counts the pages that still have theirs in it.
+//! An object leaves the snapshot when that count is zero. Nothing here changes what the archive
+//! knows, so a draft can be abandoned at any await.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bucket::envelope;
+use futures::{StreamExt, stream};
+
+use crate::{
+    Image, PageError,
+    cache::{Cached, Key, Shelf},
+    compact,
+    frame::Packed,
+    image::Generation,
+    index::Index,
+    manifest::{Object, Place, Root, Section},
+    page::{PAGE_SIZE, Page, PageNumber},
+    snapshot::Snapshot,
+    store::Urgency,
+    upload::{Uploader, Uploads},
+    warm,
+};
+
+/// Pages that one thread compresses at a time, and how many threads do.
+const BATCH_PAGES: usize = 1024;
+const PARALLEL_BATCHES: usize = 4;
+
+/// The snapshot before this one, and its root.
+pub type Previous<'a> = (&'a Snapshot, &'a Root);
+
+pub struct Draft<'a> {
+    shelf: &'a Arc<Shelf>,
+    /// It stands on the previous snapshot, if on any.
+    image: &'a Image,
+    /// `None` if nothing of it is kept.
+    previous: Option<Previous<'a>>,
+    pub root: Root,
+    /// Cache entries that the new snapshot has no use for.
+    pub superseded: Vec<Key>,
+}
+
+impl<'a> Draft<'a> {
+    /// Returns once every object that the root names is in the bucket.
+    pub async fn write(
+        shelf: &'a Arc<Shelf>,
+        image: &'a Image,
+        previous: Option<Previous<'a>>,
+        uploads: &mut Uploads,
+        epoch: u64,
+    ) -> Result<Self, PageError> {
+        let (tuning, page_count) = (&shelf.store.tuning, image.page_count());
+        let changed: Vec<_> =
+            image.0.changed_since(Generation::default()).iter().map(|(number, _)| *number).collect();
+        let wide = page_count > tuning.wide_pages || previous.is_some_and(|(_, root)| root.wide);
+        let previous = previous.filter(|_| changed.len() < page_count as usize);
+        let root = previous
+            .map_or(Root::empty(tuning.section_pages, wide), |(_, root)| Root { wide, ..root.clone() });
+        let mut draft = Self { shelf, image, previous, root, superseded: Vec::new() };
+
+        let cut_off = previous.map_or(0, |(snapshot, _)| snapshot.page_count).saturating_sub(page_count);
+        draft.displace(changed.iter().copied().chain((1..=cut_off).map(|past| page_count + past))).await?;
+        let carried = draft.root.inline.iter().copied().filter(|&number| number <= page_count);
+        let mut inline: BTreeSet<_> = carried.chain(changed).collect();
+        let crowded = inline.len() > draft.root.warm.saturating_add(tuning.inline_pages);
+        if crowded || compact::excess(&draft.root, page_count) > 0 {
+            let mut uploader = Uploader::new(shelf, uploads, epoch, wide, draft.root.section_pages);
+            inline = draft.spill(inline, &mut uploader).await?;
+            draft.root.warm = inline.len();
+            uploader.finish().await;
+        }
+        draft.root.inline = inline.into_iter().collect();
+        Ok(draft)
+    }
+
+    /// Notes that pages, given in order, no longer have the place that they had.
+    async fn displace(&mut self, numbers: impl Iterator<Item = PageNumber>) -> Result<(), PageError> {
+        let Some((snapshot, root)) = self.previous else { return Ok(()) };
+        let numbers: Vec<_> = numbers.filter(|&number| number <= snapshot.page_count).collect();
+        for (&number, place) in numbers.iter().zip(snapshot.places(root, &numbers).await?) {
+            if let Place::Frame(object, _) = place {
+                let live = self.root.position(object).map(|position| &mut self.root.objects[position].live);
+                let miscounted = || snapshot.corrupt(format!("it does not count page {number} as live"));
+                *live.filter(|live| **live > 0).ok_or_else(miscounted)? -= 1;
+                self.superseded.push(Key(object, number));
+            }
+        }
+        self.root.objects.retain(|object| object.live > 0);
+        Ok(())
+    }
+
+    /// Uploads the pages that have no place, except for the warm set, which it returns.
+    async fn spill(
+        &mut self,
+        mut placeless: BTreeSet<PageNumber>,
+        uploader: &mut Uploader<'_>,
+    ) -> Result<BTreeSet<PageNumber>, PageError> {
+        let (store, image) = (&self.shelf.store, self.image);
+        let warm = warm::choose(image, store.tuning.warm_pages).await;
+        self.displace(warm.difference(&placeless).copied()).await?;
+        let outgoing: Vec<_> = placeless.difference(&warm).copied().collect();
+        placeless.extend(&warm);
+
+        let batches: Vec<_> =
+            outgoing.chunks(BATCH_PAGES).map(|numbers| compress(self.shelf, image, numbers)).collect();
+        let mut batches = stream::iter(batches).buffered(PARALLEL_BATCHES);
+        while let Some(batch) = batches.next().await {
+            for (packed, page) in batch? {
+                uploader.add(packed, Some(page)).await;
+            }
+        }
+        let victims = compact::victims(&self.root, image.page_count(), outgoing.len(), &store.tuning);
+        self.rescue(victims, &placeless, uploader).await;
+
+        let (objects, extents) = uploader.take_objects().await;
+        self.root.objects.extend(objects);
+        self.root.recent = self.root.recent.under(&Index::new(extents));
+        self.flush_sections(uploader).await?;
+        Ok(warm)
+    }
+
+    /// Moves the live pages out of `victims`. One that cannot be read stays, so that a damaged object
+    /// does not also stop the snapshots, and with them the collection of logs.
+    async fn rescue(
+        &mut self,
+        victims: Vec<Object>,
+        displaced: &BTreeSet<PageNumber>,
+        uploader: &mut Uploader<'_>,
+    ) {
+        let Some(previous) = self.previous else { return };
+        let page_count = self.image.page_count().min(previous.0.page_count);
+        let reads: Vec<_> =
+            victims.iter().map(|victim| survivors(previous, victim, displaced, page_count)).collect();
+        let mut reads = stream::iter(reads).buffered(PARALLEL_BATCHES);
+        for victim in &victims {
+            match reads.next().await.expect("one for each victim") {
+                Ok(survivors) => {
+                    self.shelf.store.count(|totals| totals.pages_compacted += survivors.len() as u64);
+                    for packed in survivors {
+                        let key = Key(victim.number, packed.number);
+                        self.superseded.push(key);
+                        uploader.add(packed, self.shelf.peek_page(key)).await;
+                    }
+                    self.root.objects.retain(|object| object.number != victim.number);
+                }
+                Err(error) => tracing::warn!(%error, "an object cannot be compacted"),
+            }
+        }
+    }
+
+    async fn flush_sections(&mut self, uploader: &mut Uploader<'_>) -> Result<(), PageError> {
+        let store = &self.shelf.store;
+        let (staying, going) = compact::overflow(&self.root, self.image.page_count(), &store.tuning);
+        for extents in going {
+            let position = self.root.section_of(extents[0].first);
+            let old = match (self.previous, self.root.sections.get(&position)) {
+                (Some((snapshot, _)), Some(old)) => {
+                    self.superseded.push(Key::index(old.number));
+                    snapshot.section(old).await?
+                }
+                _ => Arc::default(),
+            };
+            let (nonce, size) = (store.host.random(), size_of_val(old.extents()) + size_of_val(&extents[..]));
+            let encode = move || {
+                let section = Section { nonce, index: old.under(&Index::new(extents)) };
+                (envelope::wrap(&section), section.index)
+            };
+            let (body, index) = store.compute(size, encode).await;
+            let section = uploader.send_section(nonce, body).await;
+            self.shelf.insert(Key::index(section.number), Cached::Section(Arc::new(index)));
+            self.root.sections.insert(position, section);
+        }
+        self.root.recent = Index::new(staying);
+        Ok(())
+    }
+}
+
+async fn compress(
+    shelf: &Shelf,
+    image: &Image,
+    numbers: &[PageNumber],
+) -> Result<Vec<(Packed, Page)>, PageError> {
+    let pages: Vec<_> = numbers.iter().copied().zip(image.read(numbers).await?).collect();
+    let compress =
+        move || pages.into_iter().map(|(number, page)| (Packed::new(number, &page), page)).collect();
+    Ok(shelf.store.compute(numbers.len() * PAGE_SIZE, compress).await)
+}
+
+/// The pages that still have their place in `victim`.
+async fn survivors(
+    (snapshot, root): Previous<'_>,
+    victim: &Object,
+    displaced: &BTreeSet<PageNumber>,
+    page_count: u32,
+) -> Result<Vec<Packed>, PageError> {
+    let stored = snapshot.read_frames(victim, 0..usize::MAX, Urgency::Bulk).await?;
+    let candidates: Vec<_> = stored
+        .iter()
+        .filter(|packed| packed.number <= page_count && !displaced.contains(&packed.number))
+        .collect();
+    let numbers: Vec<_> = candidates.iter().map(|packed| packed.number).collect();
+    let places = snapshot.places(root, &numbers).await?;
+    let here = |place: &Place| matches!(place, Place::Frame(object, _) if *object == victim.number);
+    // Copied, or a few survivors would keep each whole victim in memory until their object is full.
+    let copy = |packed: &Packed| Packed { number: packed.number, bytes: packed.bytes.to_vec().into() };
+    let survivors: Vec<_> = candidates
+        .into_iter()
+        .zip(places)
+        .filter(|(_, place)| here(place))
+        .map(|(packed, _)| copy(packed))
+        .collect();
+    if survivors.len() != victim.live as usize {
+        return Err(snapshot
+            .corrupt(format!("it miscounts the live pages of {}", victim.key(&snapshot.shelf.prefix))));
+    }
+    Ok(survivors)
+}

@@ -1,0 +1,294 @@
+//! Reading the pages of a snapshot, from memory or from further away.
+//!
+//! A [`Snapshot`] is only the address of a manifest. The index and the inline pages are cache
+//! entries like any other and are read again when needed, so an idle shard costs next to nothing.
+
+use std::sync::{Arc, OnceLock};
+
+use bucket::envelope::{self, Corrupt};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{
+    PageError,
+    cache::{Cached, Key, Shelf},
+    frame::{self, FRAME_BYTES, Packed},
+    image::Generation,
+    index::Index,
+    manifest::{Manifest, Object, ObjectNumber, Place, Root, Section, SnapshotName},
+    page::{PAGE_SIZE, Page, PageNumber, copy_of},
+    store::{Request, Urgency},
+};
+
+/// Requests that one caller keeps in flight.
+pub const PARALLEL_READS: usize = 64;
+/// Unwanted frames that one GET reads through rather than become two, and the most that it reads.
+const MAX_GAP_FRAMES: u16 = 4;
+const MAX_READ_FRAMES: u16 = 64;
+/// A run that has read this many pages is a scan, and stops marking pages as used.
+const SCAN_PAGES: u32 = 1024;
+
+pub struct Snapshot {
+    pub shelf: Arc<Shelf>,
+    pub name: SnapshotName,
+    pub nonce: u64,
+    pub number: ObjectNumber,
+    pub bytes: u32,
+    pub page_count: u32,
+    /// That of the image that it holds.
+    pub generation: Generation,
+    /// Set when the next snapshot is published: the cache entries that it has no use for. They stay
+    /// until the last image that stands on this one is gone.
+    pub superseded: OnceLock<Vec<Key>>,
+}
+
+/// What one run remembers between reads of one snapshot.
+#[derive(Default)]
+pub struct Cursor {
+    root: Option<Arc<Root>>,
+    section: Option<(ObjectNumber, Arc<Index>)>,
+    reads: u32,
+}
+
+/// A manifest's root and inline pages, ready for the cache.
+pub struct Contents {
+    pub root: Arc<Root>,
+    pub pages: Vec<Page>,
+}
+
+impl From<Manifest> for Contents {
+    fn from(manifest: Manifest) -> Self {
+        Self { root: Arc::new(manifest.root), pages: manifest.pages.chunks(PAGE_SIZE).map(copy_of).collect() }
+    }
+}
+
+/// Pages that one GET brings.
+struct Run {
+    object: Object,
+    /// In order of both.
+    pages: Vec<(u16, PageNumber)>,
+}
+
+impl Snapshot {
+    pub fn key(&self) -> String {
+        self.name.key(&self.shelf.prefix)
+    }
+
+    pub fn corrupt(&self, problem: String) -> PageError {
+        Corrupt::new(&self.key(), problem).into()
+    }
+
+    pub fn cache_key(&self, number: PageNumber, place: Place) -> Key {
+        match place {
+            Place::Inline => Key(self.number, number),
+            Place::Frame(object, _) => Key(object, number),
+        }
+    }
+
+    /// The page, if it and the way to it are in memory.
+    pub fn cached(&self, number: PageNumber, cursor: &mut Cursor) -> Option<Page> {
+        if cursor.root.is_none() {
+            cursor.root = self.cached_root();
+        }
+        let root = cursor.root.as_ref()?;
+        let place = root.place(number).or_else(|| {
+            let section = root.section(number)?.number;
+            if cursor.section.as_ref().is_none_or(|(known, _)| *known != section) {
+                cursor.section = Some((section, self.cached_section(section)?));
+            }
+            Place::in_index(&cursor.section.as_ref()?.1, number)
+        })?;
+        let key = self.cache_key(number, place);
+        cursor.reads = cursor.reads.saturating_add(1);
+        if cursor.reads > SCAN_PAGES {
+            return self.shelf.peek_page(key);
+        }
+        let Cached::Page(page) = self.shelf.get(key)? else { return None };
+        Some(page)
+    }
+
+    fn cached_root(&self) -> Option<Arc<Root>> {
+        let Cached::Root(root) = self.shelf.get(Key::index(self.number))? else { return None };
+        Some(root)
+    }
+
+    fn cached_section(&self, section: ObjectNumber) -> Option<Arc<Index>> {
+        let Cached::Section(index) = self.shelf.get(Key::index(section))? else { return None };
+        Some(index)
+    }
+
+    pub fn cache(&self, contents: &Contents) {
+        for (&number, page) in contents.root.inline.iter().zip(&contents.pages) {
+            self.shelf.insert(Key(self.number, number), Cached::Page(page.clone()));
+        }
+        self.shelf.insert(Key::index(self.number), Cached::Root(contents.root.clone()));
+    }
+
+    async fn reread(&self) -> Result<Arc<Contents>, PageError> {
+        let nonce = self.nonce;
+        let request =
+            Request { key: self.key(), nonce, range: 0..self.bytes.into(), urgency: Urgency::Demand };
+        let decode = move |key: &str, bytes: &Bytes| match Manifest::decode(key, bytes)? {
+            manifest if manifest.nonce == nonce => Ok(Contents::from(manifest)),
+            // Ours was collected, and an abandoned create of the same name landed afterwards.
+            _ => Err(PageError::Missing(key.to_owned())),
+        };
+        self.shelf.store.read(request, decode).await.inspect(|contents| self.cache(contents))
+    }
+
+    pub async fn root(&self) -> Result<Arc<Root>, PageError> {
+        match self.cached_root() {
+            Some(root) => Ok(root),
+            None => Ok(self.reread().await?.root.clone()),
+        }
+    }
+
+    pub async fn section(&self, section: &Object) -> Result<Arc<Index>, PageError> {
+        if let Some(index) = self.cached_section(section.number) {
+            return Ok(index);
+        }
+        let (key, nonce) = (section.key(&self.shelf.prefix), section.nonce);
+        let request = Request { key, nonce, range: 0..section.bytes.into(), urgency: Urgency::Demand };
+        let decode = move |key: &str, bytes: &Bytes| match envelope::unwrap::<Section>(key, bytes)? {
+            section if section.nonce == nonce => Ok(section.index),
+            _ => Err(Corrupt::new(key, "it is another object").into()),
+        };
+        let index = self.shelf.store.read(request, decode).await?;
+        self.shelf.insert(Key::index(section.number), Cached::Section(index.clone()));
+        Ok(index)
+    }
+
+    /// Where each of `numbers`, which are in order, is stored.
+    pub async fn places(&self, root: &Root, numbers: &[PageNumber]) -> Result<Vec<Place>, PageError> {
+        let by_section = numbers.chunk_by(|one, other| root.section_of(*one) == root.section_of(*other));
+        let lookups: Vec<_> = by_section.map(|numbers| self.places_in_section(root, numbers)).collect();
+        stream::iter(lookups).buffered(PARALLEL_READS).try_concat().await
+    }
+
+    async fn places_in_section(&self, root: &Root, numbers: &[PageNumber]) -> Result<Vec<Place>, PageError> {
+        let section = match root.section(numbers[0]) {
+            Some(section) if numbers.iter().any(|&number| root.place(number).is_none()) => {
+                Some(self.section(section).await?)
+            }
+            _ => None,
+        };
+        let place = |&number| {
+            let place = root.place(number).or_else(|| Place::in_index(section.as_ref()?, number));
+            place.ok_or_else(|| self.corrupt(format!("its index lacks page {number}")))
+        };
+        numbers.iter().map(place).collect()
+    }
+
+    /// The pages `numbers`, which are in order, in that order, leaving them in the cache. A
+    /// [guess](Urgency::Guess) may leave some out.
+    pub async fn load(
+        &self,
+        root: &Root,
+        numbers: &[PageNumber],
+        urgency: Urgency,
+    ) -> Result<Vec<(Key, Page)>, PageError> {
+        let (mut found, mut inline, mut framed) = (Vec::with_capacity(numbers.len()), Vec::new(), Vec::new());
+        for (&number, place) in numbers.iter().zip(self.places(root, numbers).await?) {
+            let key = self.cache_key(number, place);
+            match (self.shelf.peek_page(key), place) {
+                (Some(page), _) => found.push((key, page)),
+                (None, Place::Inline) => inline.push(number),
+                (None, Place::Frame(object, frame)) => framed.push((object, frame, number)),
+            }
+        }
+        let mut runs = self.plan(root, framed)?;
+        if urgency == Urgency::Guess {
+            let worthwhile = self.shelf.store.tuning.frame_pages.min(16);
+            runs.retain(|run| run.pages.len() >= worthwhile);
+            inline.clear();
+        }
+        let reads: Vec<_> = runs.into_iter().map(|run| self.load_run(run, urgency)).collect();
+        let reads = stream::iter(reads).buffer_unordered(PARALLEL_READS).try_concat();
+        let (framed, inline) = futures::future::try_join(reads, self.load_inline(inline)).await?;
+        found.extend(framed.into_iter().chain(inline));
+        found.sort_unstable_by_key(|(Key(_, number), _)| *number);
+        Ok(found)
+    }
+
+    async fn load_inline(&self, numbers: Vec<PageNumber>) -> Result<Vec<(Key, Page)>, PageError> {
+        if numbers.is_empty() {
+            return Ok(Vec::new());
+        }
+        let contents = self.reread().await?;
+        let pages = contents.root.inline.iter().zip(&contents.pages);
+        let wanted = pages.filter(|(number, _)| numbers.binary_search(number).is_ok());
+        Ok(wanted.map(|(&number, page)| (Key(self.number, number), page.clone())).collect())
+    }
+
+    fn plan(
+        &self,
+        root: &Root,
+        mut pages: Vec<(ObjectNumber, u16, PageNumber)>,
+    ) -> Result<Vec<Run>, PageError> {
+        pages.sort_unstable();
+        let mut runs: Vec<Run> = Vec::new();
+        for (object, frame, number) in pages {
+            let near = |run: &&mut Run| {
+                let (first, last) = (run.pages[0].0, run.pages[run.pages.len() - 1].0);
+                run.object.number == object
+                    && frame - last <= MAX_GAP_FRAMES
+                    && frame - first < MAX_READ_FRAMES
+            };
+            if let Some(run) = runs.last_mut().filter(near) {
+                run.pages.push((frame, number));
+            } else {
+                let object = root.position(object).map(|position| root.objects[position]);
+                let object = object.filter(|object| usize::from(frame) * FRAME_BYTES < object.bytes as usize);
+                let object =
+                    object.ok_or_else(|| self.corrupt(format!("it lacks the frame of page {number}")))?;
+                runs.push(Run { object, pages: vec![(frame, number)] });
+            }
+        }
+        Ok(runs)
+    }
+
+    async fn load_run(
+        &self,
+        Run { object, pages }: Run,
+        urgency: Urgency,
+    ) -> Result<Vec<(Key, Page)>, PageError> {
+        let frames = usize::from(pages[0].0)..usize::from(pages[pages.len() - 1].0) + 1;
+        let (stored, shelf) = (self.read_frames(&object, frames, urgency).await?, self.shelf.clone());
+        let size = pages.len() * PAGE_SIZE;
+        let inflate = move |(_, number): (u16, PageNumber)| {
+            let position = stored.binary_search_by_key(&number, |packed| packed.number).ok();
+            let Some(page) = position.and_then(|position| stored[position].inflate()) else {
+                return Err(
+                    Corrupt::new(&object.key(&shelf.prefix), format!("it lacks page {number}")).into()
+                );
+            };
+            shelf.insert(Key(object.number, number), Cached::Page(page.clone()));
+            Ok((Key(object.number, number), page))
+        };
+        self.shelf.store.compute(size, move || pages.into_iter().map(inflate).collect()).await
+    }
+
+    pub async fn read_frames(
+        &self,
+        object: &Object,
+        frames: std::ops::Range<usize>,
+        urgency: Urgency,
+    ) -> Result<Arc<Vec<Packed>>, PageError> {
+        let offset = |frame: usize| frame.saturating_mul(FRAME_BYTES).min(object.bytes as usize) as u64;
+        let (key, nonce, first) = (object.key(&self.shelf.prefix), object.nonce, frames.start);
+        let request = Request { key, nonce, range: offset(first)..offset(frames.end), urgency };
+        let decode = move |key: &str, bytes: &Bytes| {
+            frame::unpack(nonce, first, bytes).map_err(|problem| Corrupt::new(key, problem).into())
+        };
+        self.shelf.store.read(request, decode).await
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        if let Some(Cached::Root(root)) = self.shelf.remove(Key::index(self.number)) {
+            root.inline.iter().for_each(|&number| drop(self.shelf.remove(Key(self.number, number))));
+        }
+        self.superseded.get().into_iter().flatten().for_each(|&key| drop(self.shelf.remove(key)));
+    }
+}

@@ -1,0 +1,238 @@
+//! A node's caches, and the one way by which bytes come from the bucket into them.
+//!
+//! Reads of the same bytes share one request. Reads that a transaction is waiting for have their
+//! own allowance, so scans and compactions queue only behind each other.
+
+use std::{
+    any::Any,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bucket::{Bucket, envelope::Corrupt};
+use bytes::Bytes;
+use host::{Host, Map};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SetOnce};
+
+use crate::{
+    PageError, Tuning,
+    cache::{self, Memory, Shelf},
+    disk::Disk,
+    page::PAGE_SIZE,
+};
+
+/// Requests in flight. One of up to `PERMIT_BYTES` takes one permit, and a larger one several.
+const DEMAND_PERMITS: usize = 1024;
+const BULK_PERMITS: usize = 128;
+const PERMIT_BYTES: u64 = 256 << 10;
+/// Neighbourhoods being warmed at once.
+const WARMERS: usize = 4;
+/// Bytes waiting for the disk. Beyond this, it does without.
+const DISK_BACKLOG_BYTES: usize = 64 << 20;
+/// About 100 us of compression. Less than this is not worth changing threads for.
+const OFFLOAD_BYTES: usize = 128 << 10;
+
+pub struct CacheConfig {
+    pub memory_bytes: usize,
+    /// A folder and its size. Whatever is found there may be stale, corrupt or gone.
+    pub disk: Option<(PathBuf, u64)>,
+}
+
+/// How full the caches are, and totals since the store was made.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct CacheStats {
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    /// Times that a run needed a page that was not in memory.
+    pub misses: u64,
+    pub disk_reads: u64,
+    pub bucket_reads: u64,
+    pub bucket_bytes_read: u64,
+    pub snapshots: u64,
+    pub bucket_bytes_written: u64,
+    /// Unchanged pages that compaction wrote again.
+    pub pages_compacted: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    /// A short transaction is waiting.
+    Demand,
+    /// A scan, a snapshot or an export is.
+    Bulk,
+    /// Nobody is, so only pages that come many to a request are worth having.
+    Guess,
+}
+
+/// Whole frames of a page object, or all of any other object.
+pub(crate) struct Request {
+    pub key: String,
+    pub nonce: u64,
+    pub range: Range<u64>,
+    pub urgency: Urgency,
+}
+
+type Decoded = Result<Arc<dyn Any + Send + Sync>, PageError>;
+type Flights = Map<(u64, Range<u64>), Arc<SetOnce<Decoded>>>;
+
+/// A node's caches, shared by all its shards.
+pub struct PageStore {
+    pub(crate) host: Host,
+    pub(crate) bucket: Bucket,
+    pub(crate) tuning: Tuning,
+    pub(crate) memory: Memory,
+    /// Pages held beside the cache for scans, as permits.
+    pub(crate) read_ahead: Arc<Semaphore>,
+    pub(crate) warmers: Arc<Semaphore>,
+    disk: Option<Arc<Disk>>,
+    disk_backlog: Arc<Semaphore>,
+    demand: Semaphore,
+    bulk: Semaphore,
+    flights: Mutex<Flights>,
+    shelves: AtomicU64,
+    totals: Mutex<CacheStats>,
+}
+
+impl PageStore {
+    pub fn new(host: Host, bucket: Bucket, config: CacheConfig) -> Arc<Self> {
+        Self::with_tuning(host, bucket, config, Tuning::default())
+    }
+
+    pub fn with_tuning(host: Host, bucket: Bucket, config: CacheConfig, tuning: Tuning) -> Arc<Self> {
+        let disk = config.disk.map(|(folder, bytes)| {
+            let disk = Arc::new(Disk::new(bytes));
+            let (opening, worker) = (disk.clone(), host.clone());
+            host.spawn(async move {
+                if let Err(error) = worker.offload(move || opening.open(&folder)).await {
+                    tracing::warn!(%error, "the cache folder cannot be used, so there is no disk cache");
+                }
+            });
+            disk
+        });
+        let read_ahead_pages = config.memory_bytes / 8 / PAGE_SIZE;
+        Arc::new(Self {
+            memory: cache::memory(config.memory_bytes - read_ahead_pages * PAGE_SIZE),
+            read_ahead: Arc::new(Semaphore::new(read_ahead_pages)),
+            warmers: Arc::new(Semaphore::new(WARMERS)),
+            disk,
+            disk_backlog: Arc::new(Semaphore::new(DISK_BACKLOG_BYTES)),
+            demand: Semaphore::new(DEMAND_PERMITS),
+            bulk: Semaphore::new(BULK_PERMITS),
+            flights: Mutex::default(),
+            shelves: AtomicU64::new(0),
+            totals: Mutex::default(),
+            host,
+            bucket,
+            tuning,
+        })
+    }
+
+    pub fn stats(&self) -> CacheStats {
+        let disk_bytes = self.disk.as_ref().map_or(0, |disk| disk.used_bytes());
+        CacheStats { memory_bytes: self.memory.weight(), disk_bytes, ..*self.totals.lock() }
+    }
+
+    pub(crate) fn count(&self, update: impl FnOnce(&mut CacheStats)) {
+        update(&mut self.totals.lock());
+    }
+
+    pub(crate) fn shelf(self: &Arc<Self>, prefix: &str) -> Arc<Shelf> {
+        Arc::new(Shelf::new(self.clone(), prefix, self.shelves.fetch_add(1, Relaxed)))
+    }
+
+    /// Runs work on about `bytes` of data, on another thread if that is many.
+    pub(crate) async fn compute<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes < OFFLOAD_BYTES { work() } else { self.host.offload(work).await }
+    }
+
+    /// Reads from the disk or the bucket. `decode` is given the key and the bytes, and checks them.
+    /// The read goes on if the caller gives up, since others may be waiting for it.
+    pub(crate) async fn read<T: Send + Sync + 'static>(
+        self: &Arc<Self>,
+        request: Request,
+        decode: impl Fn(&str, &Bytes) -> Result<T, PageError> + Clone + Send + Sync + 'static,
+    ) -> Result<Arc<T>, PageError> {
+        let (name, key) = ((request.nonce, request.range.clone()), request.key.clone());
+        let (mut ours, store) = (false, self.clone());
+        let flight = Arc::clone(self.flights.lock().entry(name.clone()).or_insert_with(|| {
+            ours = true;
+            Arc::default()
+        }));
+        if ours {
+            let flight = flight.clone();
+            self.host.spawn(async move {
+                let decoded = store.read_alone(request, decode).await;
+                store.flights.lock().remove(&name);
+                let _ = flight.set(decoded.map(|decoded| Arc::new(decoded) as _));
+            });
+        }
+        let decoded = flight.wait().await.clone()?;
+        decoded.downcast().map_err(|_| Corrupt::new(&key, "another object has its nonce").into())
+    }
+
+    async fn read_alone<T: Send + 'static>(
+        &self,
+        Request { key, nonce, range, urgency }: Request,
+        decode: impl Fn(&str, &Bytes) -> Result<T, PageError> + Clone + Send + 'static,
+    ) -> Result<T, PageError> {
+        let length = range.end - range.start;
+        let allowance = if urgency == Urgency::Demand { &self.demand } else { &self.bulk };
+        let permits = length.div_ceil(PERMIT_BYTES).clamp(1, BULK_PERMITS as u64 / 8);
+        let _permit = allowance.acquire_many(permits as u32).await.expect("never closed");
+
+        if let Some(disk) = self.disk.clone().filter(|disk| disk.has(nonce, &range)) {
+            let (key, range, decode) = (key.clone(), range.clone(), decode.clone());
+            let read = move || decode(&key, &disk.read(nonce, &range)?).ok();
+            if let Some(decoded) = self.host.offload(read).await {
+                self.count(|totals| totals.disk_reads += 1);
+                return Ok(decoded);
+            }
+        }
+        let bytes = self.download(&key, Some(range.clone())).await?;
+        let checked = bytes.clone();
+        let decoded = self.compute(bytes.len(), move || match decode(&key, &checked) {
+            Ok(_) if checked.len() as u64 != length => Err(Corrupt::new(&key, "it is too short").into()),
+            decoded => decoded,
+        });
+        decoded.await.inspect(|_| self.keep_on_disk(nonce, range.start, bytes))
+    }
+
+    pub(crate) async fn download(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, PageError> {
+        let found = match range {
+            Some(range) => self.bucket.get_range(key, range).await,
+            None => self.bucket.get(key).await,
+        };
+        let bytes = found.ok_or_else(|| PageError::Missing(key.to_owned()))?;
+        self.count(|totals| {
+            totals.bucket_reads += 1;
+            totals.bucket_bytes_read += bytes.len() as u64;
+        });
+        Ok(bytes)
+    }
+
+    /// In the background, if the disk is keeping up.
+    pub(crate) fn keep_on_disk(&self, nonce: u64, start: u64, bytes: Bytes) {
+        let Some(disk) = self.disk.clone() else { return };
+        let Ok(permit) = self.disk_backlog.clone().try_acquire_many_owned(bytes.len() as u32) else { return };
+        let host = self.host.clone();
+        self.host.spawn(async move {
+            host.offload(move || disk.write(nonce, start, &bytes)).await;
+            drop(permit);
+        });
+    }
+
+    pub(crate) fn forget_on_disk(&self, nonce: u64, length: u32) {
+        if let Some(disk) = &self.disk {
+            disk.forget(nonce, length.into());
+        }
+    }
+}

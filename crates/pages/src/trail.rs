@@ -1,0 +1,91 @@
+//! Telling a scan from a lookup, at the moment that it misses.
+//!
+//! A run is scanning if it has just read the page beside the one it lacks. "Beside" is by the
+//! parent's order and not by page number, because an index's leaves lie all over the file.
+
+use crate::{
+    btree,
+    page::{Page, PageNumber},
+};
+
+const REMEMBERED: usize = 16;
+/// A lookup reads fewer pages than this, and often ends at a parent's first or last child.
+const LOOKUP_PAGES: usize = 64;
+/// How far ahead a scan reads, as a multiple of what it has read.
+const GROWTH: usize = 3;
+/// No tuning reads further ahead than this.
+const MAX_AHEAD: usize = 8192;
+
+/// Pages that a run needed and that were not in memory.
+pub struct Miss {
+    pub(crate) page: PageNumber,
+    /// What it seems about to read, soonest first.
+    pub(crate) ahead: Vec<PageNumber>,
+}
+
+impl std::fmt::Debug for Miss {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "Miss(page {}, {} ahead)", self.page, self.ahead.len())
+    }
+}
+
+#[derive(Default)]
+struct Ring {
+    numbers: [PageNumber; REMEMBERED],
+    count: usize,
+}
+
+impl Ring {
+    fn push(&mut self, number: PageNumber) {
+        self.numbers[self.count % REMEMBERED] = number;
+        self.count += 1;
+    }
+}
+
+/// The last few pages that a run has read.
+#[derive(Default)]
+pub struct Trail {
+    pages: Ring,
+    parents: Ring,
+}
+
+impl Trail {
+    pub fn pass(&mut self, number: PageNumber, page: &Page) {
+        self.pages.push(number);
+        if btree::is_interior(number, page) {
+            self.parents.push(number);
+        }
+    }
+
+    pub fn miss(&self, page: PageNumber, mut at_hand: impl FnMut(PageNumber) -> Option<Page>) -> Miss {
+        let parents = self.parents.numbers.into_iter().filter(|&parent| parent != 0);
+        let mut families = parents.filter_map(|parent| Some(btree::children(parent, &at_hand(parent)?)));
+        let just_read = |number: &PageNumber| self.pages.numbers.contains(number);
+        let continues =
+            |behind: Option<&PageNumber>| behind.map_or(self.pages.count > LOOKUP_PAGES, just_read);
+        let beyond = |last: PageNumber| (last..PageNumber::MAX).skip(1);
+        let window = (self.pages.count * GROWTH).min(MAX_AHEAD);
+
+        let found =
+            families.find_map(|family| Some((family.iter().position(|&child| child == page)?, family)));
+        let ahead = match &found {
+            Some((position, family)) => {
+                let (before, after) = (&family[..*position], &family[position + 1..]);
+                if continues(before.last()) {
+                    // Leaves in file order were appended, so the next parent's follow them.
+                    let appended = family.len() > 1 && family.is_sorted();
+                    let later = beyond(family[family.len() - 1]).take(if appended { window } else { 0 });
+                    after.iter().copied().chain(later).take(window).collect()
+                } else if continues(after.first()) {
+                    before.iter().rev().copied().take(window).collect()
+                } else {
+                    Vec::new()
+                }
+            }
+            // A long value's pages, or a scan whose parent has been forgotten.
+            None if just_read(&(page - 1)) && page > 1 => beyond(page).take(window).collect(),
+            None => Vec::new(),
+        };
+        Miss { page, ahead }
+    }
+}

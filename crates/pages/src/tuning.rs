@@ -1,0 +1,72 @@
+//! The thresholds of the page store. Sizes are in pages unless they say otherwise.
+
+/// Nodes with different tunings read each other's snapshots.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// Changed pages ride in the manifest, from one snapshot to the next, until there are more
+    /// than this. Until then a snapshot is one PUT.
+    pub inline_pages: usize,
+    /// The pages that every transaction starts from, which also ride in the manifest.
+    pub warm_pages: usize,
+    /// A page object is closed at about this many compressed bytes.
+    pub object_bytes: usize,
+    /// A frame is closed at this many pages, if it is not full first.
+    pub frame_pages: usize,
+    /// Small objects are merged when there are more than this.
+    pub small_objects: usize,
+    /// The page range that one section of the index covers.
+    pub section_pages: u32,
+    /// Index entries that the manifest holds before some move to their sections. Large databases
+    /// get more, or they would rewrite a whole section for a handful.
+    pub recent_extents: usize,
+    /// A database larger than this spreads its objects over several key prefixes.
+    pub wide_pages: u32,
+    /// A database no larger than this is fetched whole at its first miss.
+    pub small_pages: u32,
+    /// The most that one miss reads ahead.
+    pub read_ahead_pages: usize,
+    /// The aligned range around a miss that is warmed while the cache has room.
+    pub neighbourhood_pages: u32,
+    /// An owner lists the bucket for orphans at its first snapshot, at this one, and then sixteen
+    /// times more rarely.
+    pub sweep_snapshots: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            inline_pages: 128,
+            warm_pages: 256,
+            object_bytes: 8 << 20,
+            frame_pages: 1024,
+            small_objects: 8,
+            section_pages: 32 << 10,
+            recent_extents: 4096,
+            wide_pages: 16 << 10,
+            small_pages: 512,
+            read_ahead_pages: 2048,
+            neighbourhood_pages: 1024,
+            sweep_snapshots: 16,
+        }
+    }
+}
+
+impl Tuning {
+    /// Makes a database of a dozen pages behave like a large one, for tests and simulations.
+    pub fn tiny() -> Self {
+        Self {
+            inline_pages: 1,
+            warm_pages: 2,
+            object_bytes: 2 << 10,
+            frame_pages: 2,
+            small_objects: 2,
+            section_pages: 4,
+            recent_extents: 3,
+            wide_pages: 8,
+            small_pages: 4,
+            read_ahead_pages: 8,
+            neighbourhood_pages: 4,
+            sweep_snapshots: 2,
+        }
+    }
+}

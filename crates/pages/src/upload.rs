@@ -1,0 +1,159 @@
+//! Writing the objects of one snapshot, in bounded memory.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+
+use crate::{
+    cache::{Cached, Key, Shelf},
+    frame::{self, Packed},
+    index::Extent,
+    manifest::{LANES, Object, ObjectNumber},
+    page::Page,
+};
+
+const PARALLEL_UPLOADS: usize = 8;
+
+/// What an archive remembers of its uploads, whether or not their snapshot is ever finished.
+#[derive(Default)]
+pub struct Uploads {
+    pub next_number: ObjectNumber,
+    /// The keys sent since the last snapshot was published.
+    pub unpublished: Vec<String>,
+}
+
+impl Uploads {
+    pub fn take_number(&mut self) -> ObjectNumber {
+        self.next_number += 1;
+        self.next_number - 1
+    }
+}
+
+pub struct Uploader<'a> {
+    shelf: &'a Arc<Shelf>,
+    uploads: &'a mut Uploads,
+    epoch: u64,
+    wide: bool,
+    section_pages: u32,
+    /// Pages for the next object, each with its content if that should stay in the cache.
+    waiting: Vec<(Packed, Option<Page>)>,
+    waiting_bytes: usize,
+    in_flight: VecDeque<oneshot::Receiver<()>>,
+    objects: Vec<Object>,
+    extents: Vec<Extent>,
+}
+
+impl<'a> Uploader<'a> {
+    pub fn new(
+        shelf: &'a Arc<Shelf>,
+        uploads: &'a mut Uploads,
+        epoch: u64,
+        wide: bool,
+        section_pages: u32,
+    ) -> Self {
+        let (waiting, in_flight, objects, extents) = Default::default();
+        Self {
+            shelf,
+            uploads,
+            epoch,
+            wide,
+            section_pages,
+            waiting,
+            waiting_bytes: 0,
+            in_flight,
+            objects,
+            extents,
+        }
+    }
+
+    pub async fn add(&mut self, packed: Packed, page: Option<Page>) {
+        self.waiting_bytes += packed.bytes.len();
+        self.waiting.push((packed, page));
+        if self.waiting_bytes >= self.shelf.store.tuning.object_bytes {
+            self.close_object().await;
+        }
+    }
+
+    /// The page objects so far, and where each page went.
+    pub async fn take_objects(&mut self) -> (Vec<Object>, Vec<Extent>) {
+        self.close_object().await;
+        (std::mem::take(&mut self.objects), std::mem::take(&mut self.extents))
+    }
+
+    async fn close_object(&mut self) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        let (mut waiting, bytes) =
+            (std::mem::take(&mut self.waiting), std::mem::take(&mut self.waiting_bytes));
+        let (number, shelf, section_pages) =
+            (self.uploads.take_number(), self.shelf.clone(), self.section_pages);
+        let (nonce, pages) = (shelf.store.host.random(), waiting.len() as u32);
+        let pack = move || {
+            waiting.sort_unstable_by_key(|(packed, _)| packed.number);
+            let (packed, pages): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
+            let (body, frames) = frame::pack(nonce, &packed, shelf.store.tuning.frame_pages);
+            let mut extents: Vec<Extent> = Vec::new();
+            for ((Packed { number: first, .. }, page), frame) in packed.into_iter().zip(pages).zip(frames) {
+                match extents.last_mut() {
+                    Some(last)
+                        if (last.end(), last.frame) == (first, frame) && first % section_pages != 0 =>
+                    {
+                        last.count += 1;
+                    }
+                    _ => extents.push(Extent { first, count: 1, frame, object: number }),
+                }
+                if let Some(page) = page {
+                    shelf.insert(Key(number, first), Cached::Page(page));
+                }
+            }
+            (body, extents)
+        };
+        let (body, extents) = self.shelf.store.compute(bytes, pack).await;
+        let object = self.send(number, nonce, body).await;
+        self.objects.push(Object { pages, live: pages, ..object });
+        self.extents.extend(extents);
+    }
+
+    pub async fn send_section(&mut self, nonce: u64, body: Bytes) -> Object {
+        let number = self.uploads.take_number();
+        self.send(number, nonce, body).await
+    }
+
+    /// Starts the PUT. Nobody else ever writes this key, so it needs no condition.
+    async fn send(&mut self, number: ObjectNumber, nonce: u64, body: Bytes) -> Object {
+        self.drain_to(PARALLEL_UPLOADS - 1).await;
+        let lane = if self.wide { nonce as u8 % LANES } else { 0 };
+        let object =
+            Object { number, epoch: self.epoch, nonce, lane, bytes: body.len() as u32, pages: 0, live: 0 };
+        let (key, store) = (object.key(&self.shelf.prefix), self.shelf.store.clone());
+        self.uploads.unpublished.push(key.clone());
+        store.count(|totals| totals.bucket_bytes_written += body.len() as u64);
+        store.keep_on_disk(nonce, 0, body.clone());
+        let (mut done, stored) = oneshot::channel();
+        self.in_flight.push_back(stored);
+        self.shelf.store.host.spawn(async move {
+            tokio::select! {
+                biased;
+                () = done.closed() => {}
+                () = store.bucket.put(&key, body) => drop(done.send(())),
+            }
+        });
+        object
+    }
+
+    /// Waits until everything sent is in the bucket.
+    pub async fn finish(mut self) {
+        self.drain_to(0).await;
+    }
+
+    async fn drain_to(&mut self, in_flight: usize) {
+        while self.in_flight.len() > in_flight {
+            if self.in_flight.pop_front().expect("just counted").await.is_err() {
+                // The machine is shutting down. A manifest must not follow an object that is not there.
+                std::future::pending::<()>().await;
+            }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! The warm set: the pages that ride in a manifest so that a cold shard does not ask for them.
+//!
+//! A cold transaction pays a round trip for each b-tree level that it lacks, one after another. So
+//! the set is the schema, each tree's right edge, where rows are appended, and as many whole upper
+//! levels as fit. In a 10 GB database that leaves a lookup two levels to fetch out of four.
+
+use std::collections::BTreeSet;
+
+use crate::{
+    Image, PageError, btree,
+    page::{Page, PageNumber},
+};
+
+/// Leaves are taken only from a tree with this few.
+const SMALL_TREE_LEAVES: usize = 4;
+
+struct Walk<'a> {
+    image: &'a Image,
+    chosen: BTreeSet<PageNumber>,
+    limit: usize,
+}
+
+/// At most `limit` pages. A page that cannot be read ends the search, and is left for a reader to report.
+pub async fn choose(image: &Image, limit: usize) -> BTreeSet<PageNumber> {
+    let mut walk = Walk { image, chosen: BTreeSet::new(), limit };
+    if let Err(error) = walk.all().await {
+        tracing::warn!(%error, "a snapshot will have an incomplete warm set");
+    }
+    walk.chosen
+}
+
+impl Walk<'_> {
+    async fn all(&mut self) -> Result<(), PageError> {
+        let (mut level, mut roots) = (vec![1], Vec::new());
+        // The depth is bounded because the pages may be anything, a cycle included.
+        for _ in 0..4 {
+            let pages = self.take(level).await?;
+            roots.extend(pages.iter().flat_map(|(number, page)| btree::roots(*number, page)));
+            level = children_of(&pages);
+        }
+        let roots = self.take(roots).await?;
+        self.take(vec![btree::first_free_trunk(&self.image.0.header)]).await?;
+
+        // Each tree as its lowest chosen level, and how many levels lie below that.
+        let mut trees = Vec::new();
+        for root in roots {
+            trees.push((self.take_right_edge(root.clone()).await?, vec![root]));
+        }
+        while !trees.is_empty() {
+            let mut next: Vec<_> =
+                trees.drain(..).map(|(below, level)| (below, children_of(&level))).collect();
+            next.sort_by_key(|(_, level)| level.len());
+            for (below, level) in next {
+                let wanted = below > 1 || (below == 1 && level.len() <= SMALL_TREE_LEAVES);
+                if wanted && self.chosen.len() + level.len() <= self.limit {
+                    trees.push((below - 1, self.take(level).await?));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the number of levels below `root`.
+    async fn take_right_edge(&mut self, root: (PageNumber, Page)) -> Result<usize, PageError> {
+        let (mut edge, mut below) = (vec![root], 0);
+        while let Some(last) = children_of(&edge).pop().filter(|_| below < self.limit) {
+            (edge, below) = (self.take(vec![last]).await?, below + 1);
+        }
+        Ok(below)
+    }
+
+    /// Chooses and reads as many as there is room for.
+    async fn take(&mut self, mut numbers: Vec<PageNumber>) -> Result<Vec<(PageNumber, Page)>, PageError> {
+        numbers.retain(|number| (1..=self.image.page_count()).contains(number));
+        numbers.truncate(self.limit - self.chosen.len());
+        numbers.sort_unstable();
+        numbers.dedup();
+        let pages = self.image.read(&numbers).await?;
+        self.chosen.extend(&numbers);
+        Ok(numbers.into_iter().zip(pages).collect())
+    }
+}
+
+fn children_of(level: &[(PageNumber, Page)]) -> Vec<PageNumber> {
+    level.iter().flat_map(|(number, page)| btree::children(*number, page)).collect()
+}

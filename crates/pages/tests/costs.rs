@@ -1,0 +1,180 @@
+//! What snapshots and cold shards cost, in requests, round trips and bytes.
+
+mod common;
+
+use common::{PREFIX, ROUND_TRIP, World, exported, rows, table};
+use host::Host;
+use pages::{Connection, Held, OnMiss, PAGE_SIZE, ReadFailure, Tuning};
+
+const MIB: usize = 1 << 20;
+
+/// A world whose one shard has been published, and whose every cache is empty.
+async fn loaded(rows: u32, tuning: Tuning) -> World {
+    let world = World::new(1, tuning);
+    let mut owner = world.open(&world.node(0), 1).await.unwrap();
+    owner.write(&table(rows)).await;
+    owner.publish().await;
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_database_is_one_put_to_publish_and_one_get_to_read() {
+    let world = World::new(1, Tuning::default());
+    let mut owner = world.open(&world.node(MIB), 1).await.unwrap();
+    owner.write(&table(2000)).await;
+    let ((), cost) = world.cost(async { (owner.publish().await, owner.collect().await).0 }).await;
+    assert_eq!((cost.put, cost.get, cost.list), (1, 0, 0));
+
+    let read = async { world.open(&world.node(MIB), 2).await?.ask("SELECT count(v) FROM t").await };
+    let (count, cost) = world.cost(read).await;
+    assert_eq!((count.unwrap().as_str(), cost.get), ("2000", 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_megabyte_comes_whole_at_its_first_miss() {
+    let world = loaded(6000, Tuning::default()).await;
+    let read = async { world.open(&world.node(64 * MIB), 2).await?.ask("PRAGMA integrity_check").await };
+    assert_eq!(world.cost(read).await.1.get, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_uploads_what_changed_and_leaves_it_cached_but_not_dirty() {
+    let world = World::new(1, Tuning::default());
+    let node = world.node(256 * MIB);
+    let mut owner = world.open(&node, 1).await.unwrap();
+    owner.write(&table(200_000)).await;
+    owner.publish().await;
+    let whole = node.stats().bucket_bytes_written;
+    for (changed_rows, puts) in [(10, 1), (250, 2)] {
+        let (before, step) = (node.stats().bucket_bytes_written, 200_000 / changed_rows);
+        owner.write(&format!("UPDATE t SET v = upper(v) WHERE id % {step} = 1")).await;
+        assert_eq!(owner.dirty_bytes(), changed_rows * PAGE_SIZE);
+        let ((), cost) = world.cost(owner.publish()).await;
+        assert_eq!((cost.put, cost.get, owner.dirty_bytes()), (puts, 0, 0));
+        assert!(node.stats().bucket_bytes_written - before < whole / 10);
+    }
+    assert_eq!(owner.ask("PRAGMA integrity_check").await.unwrap(), "ok");
+    assert_eq!(node.stats().misses, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_shard_appends_without_a_miss_and_looks_up_with_one() {
+    let world = loaded(200_000, Tuning::default()).await;
+    let (owner, cost) = world.cost(world.open(&world.node(8 * MIB), 2)).await;
+    let mut owner = owner.unwrap();
+    assert_eq!(cost.round_trips, 1);
+    assert_eq!(world.cost(owner.write("INSERT INTO t (k, v) VALUES (2000000, 'last')")).await.1.get, 0);
+    assert_eq!(world.cost(owner.ask("SELECT k FROM t WHERE id = 77777")).await.1.round_trips, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_read_ahead_in_either_direction_and_through_an_index() {
+    // Without warming, so that only read-ahead can help. The table has 10,000 pages, the index 700.
+    let world = loaded(200_000, Tuning { neighbourhood_pages: 1, ..Tuning::default() }).await;
+    for (scan, most) in [
+        ("SELECT count(v) FROM t", 15),
+        ("SELECT count(v) FROM (SELECT v FROM t ORDER BY id DESC LIMIT 200000)", 40),
+        ("SELECT count(k) FROM t INDEXED BY by_k WHERE k >= 0", 15),
+    ] {
+        let owner = world.open(&world.node(256 * MIB), 2).await.unwrap();
+        let (count, cost) = world.cost(owner.ask(scan)).await;
+        assert_eq!(count.unwrap(), "200000");
+        assert!(cost.round_trips <= most, "{scan}: {cost:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transactions_that_miss_the_same_page_share_one_get() {
+    let world = loaded(20_000, Tuning { neighbourhood_pages: 1, ..Tuning::default() }).await;
+    let owner = world.open(&world.node(8 * MIB), 2).await.unwrap();
+    let lookups = futures::future::join_all((0..50).map(|_| owner.ask("SELECT k FROM t WHERE id = 777")));
+    assert_eq!(world.cost(lookups).await.1.get, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_with_room_is_warmed_around_a_miss() {
+    let world = loaded(20_000, Tuning::default()).await;
+    let owner = world.open(&world.node(64 * MIB), 2).await.unwrap();
+    owner.ask("SELECT k FROM t WHERE id = 777").await.unwrap();
+    world.host.sleep(2 * ROUND_TRIP).await;
+    assert_eq!(world.cost(owner.ask("SELECT k FROM t WHERE id = 12345")).await.1.get, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn steady_updates_keep_bytes_and_objects_bounded() {
+    let tuning =
+        Tuning { object_bytes: 256 << 10, section_pages: 1024, recent_extents: 512, ..Tuning::default() };
+    let world = loaded(100_000, tuning).await;
+    let stored = || world.objects.objects().values().map(|body| body.len()).sum::<usize>();
+    let (live, node) = (stored(), world.node(4 * MIB));
+    let mut owner = world.open(&node, 2).await.unwrap();
+    for round in 0..150 {
+        owner
+            .write(&format!(
+                "UPDATE t SET v = replace(v, substr(v, -1), char(97 + {round} % 26))
+            WHERE id IN (SELECT value * ({round} * 2 + 7919) * 104729 % 100000 FROM json_each('{:?}'))",
+                Vec::from_iter(1..200)
+            ))
+            .await;
+        owner.publish().await;
+        owner.collect().await;
+        assert!(
+            stored() < 2 * live && world.keys().len() < 64,
+            "{} of {live}, {}",
+            stored(),
+            world.keys().len()
+        );
+    }
+    assert!((1..150 * 200 * 2).contains(&node.stats().pages_compacted), "{:?}", node.stats());
+    assert!(node.stats().memory_bytes <= 4 * MIB as u64);
+    assert_eq!(exported(&world.open(&world.node(0), 3).await.unwrap()).await, exported(&owner).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wide_database_uses_several_prefixes_and_keeps_only_manifests_under_its_own() {
+    let world = loaded(2000, Tuning::tiny()).await;
+    let (own, others): (Vec<_>, Vec<_>) = world.keys().into_iter().partition(|key| key.starts_with(PREFIX));
+    assert_eq!(own, [world.listed(PREFIX)[0].key(PREFIX)]);
+    assert!(others.iter().map(|key| &key[..2]).collect::<host::Set<_>>().len() >= 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scan_larger_than_memory_waits_for_its_pages_and_does_not_flush_a_warm_shard() {
+    let world = World::on(Host::real(), std::time::Duration::ZERO, Tuning::default());
+    let node = world.node(16 * MIB);
+    let mut large = world.open(&world.node(0), 1).await.unwrap();
+    large.write(&table(400_000)).await;
+    // On a task of its own, as in a node.
+    let (mut archive, image) = (large.archive, large.tip);
+    let publish =
+        async move { (archive.publish(&image, "".into()).await.map(drop), archive.garbage().await).0 };
+    tokio::spawn(publish).await.unwrap().unwrap();
+    let mut warm = world.open_at(&node, "00/shard/warm/", 1).await.unwrap();
+    warm.write(&table(15_000)).await;
+    warm.publish().await;
+    warm.ask("SELECT count(v) FROM t").await.unwrap();
+
+    let large = world.open(&node, 2).await.unwrap().tip;
+    let scan = world.host.offload(move || {
+        let connection = Connection::open().unwrap();
+        connection.attach(&large, OnMiss::Wait);
+        let count = rows(connection.sqlite(), "SELECT count(v) FROM t").unwrap();
+        connection.detach().map(|_| count).unwrap()
+    });
+    assert_eq!(scan.await, "400000");
+    let misses = node.stats().misses;
+    warm.ask("SELECT count(v) FROM t").await.unwrap();
+    assert_eq!(node.stats().misses, misses);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_outgrows_what_it_may_hold_is_told_so() {
+    let world = loaded(200_000, Tuning::default()).await;
+    let (owner, mut held) = (world.open(&world.node(256 * MIB), 2).await.unwrap(), Held::default());
+    while !held.is_full() {
+        owner.connection.attach(&owner, OnMiss::Stop);
+        rows(owner.connection.sqlite(), "SELECT count(v) FROM t").unwrap_err();
+        let Err(ReadFailure::Miss(miss)) = owner.connection.detach() else { panic!("it fits") };
+        owner.fetch(miss, &mut held).await.unwrap();
+    }
+}
