@@ -26,6 +26,19 @@ pub struct Column {
     pub modifier: i32,
 }
 
+impl Column {
+    /// Tells result types apart, on any node.
+    pub fn fingerprint(columns: &[Column]) -> u64 {
+        let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();
+        for column in columns {
+            hasher.update(&column.oid.to_le_bytes());
+            hasher.update(&column.modifier.to_le_bytes());
+            hasher.update(column.name.as_bytes());
+        }
+        hasher.digest()
+    }
+}
+
 /// The types of a statement's parameters and result columns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Description {
@@ -46,6 +59,7 @@ pub enum Command {
     Analyze,
     Lock,
     Comment,
+    Show,
     Create(Object),
     Alter(Object),
     Drop(Object),
@@ -88,6 +102,7 @@ impl Command {
             Self::Analyze => f.write_str("ANALYZE"),
             Self::Lock => f.write_str("LOCK TABLE"),
             Self::Comment => f.write_str("COMMENT"),
+            Self::Show => f.write_str("SHOW"),
             Self::Create(object) => write!(f, "CREATE {}", object.keyword()),
             Self::Alter(object) => write!(f, "ALTER {}", object.keyword()),
             Self::Drop(object) => write!(f, "DROP {}", object.keyword()),
@@ -120,6 +135,17 @@ impl Answer {
     /// The answer of a statement that returns no rows.
     pub fn counted(command: Command, count: u64) -> Self {
         Self { command, count, columns: None, rows: Bytes::new() }
+    }
+
+    /// An answer that the session makes up itself.
+    pub fn one_row(command: Command, columns: Arc<[Column]>, fields: &[Option<Vec<u8>>]) -> Self {
+        let mut row = Vec::new();
+        for field in fields {
+            row.extend(field.as_ref().map_or(-1, |bytes| bytes.len() as i32).to_be_bytes());
+            row.extend(field.iter().flatten());
+        }
+        let rows = [&(row.len() as u32).to_be_bytes()[..], &row].concat().into();
+        Self { command, count: 1, columns: Some(columns), rows }
     }
 
     pub fn tag(&self) -> impl std::fmt::Display {

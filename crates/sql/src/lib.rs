@@ -2,6 +2,7 @@
 #![allow(unused_variables)]
 
 mod answer;
+pub mod scan;
 mod sequence;
 mod statement;
 

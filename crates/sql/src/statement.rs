@@ -42,6 +42,9 @@ pub struct Statement {
     /// Inside a READ ONLY transaction, where a write is error 25006.
     pub read_only: bool,
     pub result_formats: Formats,
+    /// The [fingerprint](crate::Column::fingerprint) of the columns that the client was told of and
+    /// will decode the rows by. If the statement now has others, it fails before it runs.
+    pub expected_columns: Option<u64>,
     pub(crate) grants: Option<Box<Grants>>,
 }
 
@@ -103,6 +106,7 @@ impl Statement {
             settings: None,
             read_only: false,
             result_formats: Formats::All(Format::Text),
+            expected_columns: None,
             grants: None,
         }
     }

@@ -1,0 +1,264 @@
+//! The statements that a session answers itself: those about transactions, settings and roles.
+
+use values::{Result, SqlError};
+
+use super::{
+    cursor::{self, Cursor},
+    lexer::Kind,
+    role::{self, RoleChange},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Control {
+    Begin {
+        tag: &'static str,
+        modes: Modes,
+    },
+    Commit {
+        chain: bool,
+    },
+    Rollback {
+        chain: bool,
+    },
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    /// No values stands for DEFAULT.
+    Set {
+        name: String,
+        values: Vec<String>,
+        local: bool,
+    },
+    SetTransaction(Modes),
+    SetDefaultModes(Modes),
+    /// `None` stands for ALL, here and below.
+    Reset(Option<String>),
+    Deallocate(Option<String>),
+    Close(Option<String>),
+    Show(String),
+    DiscardAll,
+    /// Lets go of something that no session ever holds here. Only its command tag is left.
+    Nothing(&'static str),
+    /// A SELECT of nothing but session functions.
+    Select(Vec<Call>),
+    Role {
+        tag: &'static str,
+        changes: Vec<RoleChange>,
+    },
+}
+
+/// Every transaction is strictly serializable, so the isolation level is only kept to be shown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Modes {
+    pub isolation: Option<&'static str>,
+    pub read_only: Option<bool>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Call {
+    pub function: SessionFunction,
+    pub operands: Vec<Operand>,
+    pub label: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SessionFunction {
+    SetConfig,
+    CurrentSetting,
+    CurrentDatabase,
+    CurrentSchema,
+    BackendPid,
+    AdvisoryUnlockAll,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operand {
+    Constant(String),
+    /// Counted from 0.
+    Parameter(u16),
+}
+
+/// `None` if the statement is not the session's to answer.
+pub fn parse(cursor: &mut Cursor) -> Result<Option<Control>> {
+    let control = if cursor.eat("begin") {
+        skip_noise(cursor);
+        Control::Begin { tag: "BEGIN", modes: modes(cursor) }
+    } else if cursor.eat_any(&["commit", "end"]) {
+        skip_noise(cursor);
+        Control::Commit { chain: chain(cursor)? }
+    } else if cursor.eat("set") {
+        set(cursor)?
+    } else if cursor.eat_any(&["rollback", "abort"]) {
+        skip_noise(cursor);
+        match cursor.eat_any(&["to savepoint", "to"]) {
+            true => Control::RollbackTo(cursor.name()?),
+            false => Control::Rollback { chain: chain(cursor)? },
+        }
+    } else if cursor.eat("start transaction") {
+        Control::Begin { tag: "START TRANSACTION", modes: modes(cursor) }
+    } else if cursor.eat("savepoint") {
+        Control::Savepoint(cursor.name()?)
+    } else if cursor.eat_any(&["release savepoint", "release"]) {
+        Control::Release(cursor.name()?)
+    } else if cursor.eat("show") {
+        Control::Show(setting_name(cursor)?)
+    } else if cursor.eat("reset") {
+        Control::Reset(all_or(cursor, setting_name)?)
+    } else if cursor.eat_any(&["deallocate prepare", "deallocate"]) {
+        Control::Deallocate(all_or(cursor, Cursor::name)?)
+    } else if cursor.eat("close") {
+        Control::Close(all_or(cursor, Cursor::name)?)
+    } else if cursor.eat("discard all") {
+        Control::DiscardAll
+    } else if cursor.eat("discard plans") {
+        Control::Nothing("DISCARD PLANS")
+    } else if cursor.eat("discard sequences") {
+        Control::Nothing("DISCARD SEQUENCES")
+    } else if cursor.eat_any(&["discard temp", "discard temporary"]) {
+        Control::Nothing("DISCARD TEMP")
+    } else if cursor.eat("unlisten") {
+        if !cursor.eat("*") {
+            cursor.name()?;
+        }
+        Control::Nothing("UNLISTEN")
+    } else if cursor.eat("checkpoint") {
+        Control::Nothing("CHECKPOINT")
+    } else if let Some((tag, changes)) = role::parse(cursor)? {
+        Control::Role { tag, changes }
+    } else {
+        return Ok(None);
+    };
+    cursor.finish().map(|()| Some(control))
+}
+
+fn skip_noise(cursor: &mut Cursor) {
+    cursor.eat_any(&["work", "transaction"]);
+}
+
+fn all_or<'a>(cursor: &mut Cursor<'a>, one: fn(&mut Cursor<'a>) -> Result<String>) -> Result<Option<String>> {
+    if cursor.eat("all") { Ok(None) } else { one(cursor).map(Some) }
+}
+
+fn chain(cursor: &mut Cursor) -> Result<bool> {
+    if cursor.eat("prepared") {
+        return Err(SqlError::unsupported("two-phase commit", "One transaction may span databases."));
+    }
+    Ok(!cursor.eat("and no chain") && cursor.eat("and chain"))
+}
+
+impl Modes {
+    pub const ISOLATION_LEVELS: [&str; 4] =
+        ["serializable", "repeatable read", "read committed", "read uncommitted"];
+}
+
+fn modes(cursor: &mut Cursor) -> Modes {
+    let mut modes = Modes::default();
+    loop {
+        let mut ahead = *cursor;
+        if ahead.eat("isolation level")
+            && let Some(level) = Modes::ISOLATION_LEVELS.into_iter().find(|level| ahead.eat(level))
+        {
+            (*cursor, modes.isolation) = (ahead, Some(level));
+        } else if cursor.eat("read only") {
+            modes.read_only = Some(true);
+        } else if cursor.eat("read write") {
+            modes.read_only = Some(false);
+        } else if !cursor.eat_any(&["deferrable", "not deferrable", ","]) {
+            return modes;
+        }
+    }
+}
+
+fn setting_name(cursor: &mut Cursor) -> Result<String> {
+    let phrases = [
+        ("time zone", "timezone"),
+        ("transaction isolation level", "transaction_isolation"),
+        ("session authorization", "session_authorization"),
+        ("schema", "search_path"),
+        ("names", "client_encoding"),
+    ];
+    if let Some((_, name)) = phrases.iter().find(|(phrase, _)| cursor.eat(phrase)) {
+        return Ok((*name).into());
+    }
+    let mut name = cursor.name()?;
+    while cursor.eat_kind(Kind::Dot) {
+        name.push('.');
+        name.push_str(&cursor.name()?);
+    }
+    name.make_ascii_lowercase();
+    Ok(name)
+}
+
+fn set(cursor: &mut Cursor) -> Result<Control> {
+    if cursor.eat("session characteristics as transaction") {
+        return Ok(Control::SetDefaultModes(modes(cursor)));
+    }
+    let local = cursor.eat("local");
+    let mut ahead = *cursor;
+    if !ahead.eat("session authorization") {
+        cursor.eat("session");
+    }
+    if cursor.eat("transaction") {
+        return Ok(Control::SetTransaction(modes(cursor)));
+    }
+    if cursor.eat("constraints") {
+        return Err(SqlError::unsupported("SET CONSTRAINTS", "Declare the constraint INITIALLY DEFERRED."));
+    }
+    let name = setting_name(cursor)?;
+    cursor.eat_any(&["=", "to"]);
+    let values =
+        if cursor.eat_any(&["default", "local"]) { Vec::new() } else { cursor.list(Cursor::value)? };
+    Ok(Control::Set { name, values, local })
+}
+
+/// The calls of a SELECT that has nothing else in it, if they all ask about the session.
+pub fn session_calls(mut cursor: Cursor) -> Option<Vec<Call>> {
+    cursor.eat("select");
+    let mut calls = Vec::new();
+    loop {
+        calls.push(call(&mut cursor)?);
+        if !cursor.eat_kind(Kind::Comma) {
+            return (cursor.rest.is_empty() && calls.len() <= MAX_CALLS).then_some(calls);
+        }
+    }
+}
+
+/// PostgreSQL's limit on a SELECT's columns.
+const MAX_CALLS: usize = 1664;
+
+fn call(cursor: &mut Cursor) -> Option<Call> {
+    const FUNCTIONS: [(&str, SessionFunction, &[usize]); 6] = [
+        ("set_config", SessionFunction::SetConfig, &[3]),
+        ("current_setting", SessionFunction::CurrentSetting, &[1, 2]),
+        ("current_database", SessionFunction::CurrentDatabase, &[0]),
+        ("current_schema", SessionFunction::CurrentSchema, &[0]),
+        ("pg_backend_pid", SessionFunction::BackendPid, &[0]),
+        ("pg_advisory_unlock_all", SessionFunction::AdvisoryUnlockAll, &[0]),
+    ];
+    cursor.eat("pg_catalog .");
+    let (name, function, arities) = FUNCTIONS.into_iter().find(|(name, ..)| cursor.eat(name))?;
+    let mut operands = Vec::new();
+    if cursor.eat_kind(Kind::Open) {
+        while !cursor.eat_kind(Kind::Close) {
+            (operands.is_empty() || cursor.eat_kind(Kind::Comma)).then_some(())?;
+            operands.push(operand(cursor)?);
+        }
+    } else if function != SessionFunction::CurrentSchema {
+        return None;
+    }
+    let label = if cursor.eat("as") { cursor.name().ok()? } else { name.into() };
+    arities.contains(&operands.len()).then_some(Call { function, operands, label })
+}
+
+fn operand(cursor: &mut Cursor) -> Option<Operand> {
+    let operand = cursor.take(|text, token| match token.kind {
+        Kind::Parameter => token.text(text)[1..].parse::<u16>().ok()?.checked_sub(1).map(Operand::Parameter),
+        Kind::Word(_) => {
+            let word = cursor::name(text, token);
+            (word == "true" || word == "false").then(|| Operand::Constant(word.into()))
+        }
+        _ => cursor::string(text, token).map(|value| Operand::Constant(value.into())),
+    })?;
+    cursor.eat_any(&[":: text", ":: varchar", ":: bool", ":: boolean"]);
+    Some(operand)
+}

@@ -1,0 +1,108 @@
+//! The words that decide where names and literals stand. Words with the same effect share a value.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Keyword {
+    None,
+    Array,
+    As,
+    Copy,
+    Create,
+    Delete,
+    Distinct,
+    Drop,
+    From,
+    Index,
+    Insert,
+    Into,
+    Join,
+    Like,
+    On,
+    Recursive,
+    References,
+    Select,
+    Table,
+    Update,
+    Using,
+    Values,
+    With,
+    /// DATABASE or SCHEMA.
+    Database,
+    /// VIEW or SEQUENCE.
+    Relation,
+    /// A command that is followed by a list of tables.
+    OverTables,
+    /// May stand between a word that announces a table and the table.
+    BeforeTable,
+    /// Ends a list of tables, and a value may follow.
+    Clause,
+    /// Ends a list of tables, and no value follows.
+    EndOfTables,
+    /// A value follows.
+    BeforeValue,
+    /// The numbers in parentheses after it are no values.
+    Sized,
+    /// PRECEDING or FOLLOWING.
+    FrameBound,
+    /// A function that changes the sequence named by its first argument.
+    WritesNamed,
+    /// A function that looks up the relation named by its first argument.
+    ReadsNamed,
+    Regclass,
+    /// Has a value that depends on the database.
+    OfDatabase,
+}
+
+impl Keyword {
+    pub fn of(word: &[u8]) -> Self {
+        let mut buffer = [0; 24];
+        let Some(lower) = buffer.get_mut(..word.len()) else { return Self::None };
+        for (lower, byte) in lower.iter_mut().zip(word) {
+            *lower = byte.to_ascii_lowercase();
+        }
+        match &*lower {
+            b"array" => Self::Array,
+            b"as" => Self::As,
+            b"copy" => Self::Copy,
+            b"create" => Self::Create,
+            b"delete" => Self::Delete,
+            b"distinct" => Self::Distinct,
+            b"drop" => Self::Drop,
+            b"from" => Self::From,
+            b"index" => Self::Index,
+            b"insert" => Self::Insert,
+            b"into" => Self::Into,
+            b"join" => Self::Join,
+            b"like" => Self::Like,
+            b"on" => Self::On,
+            b"recursive" => Self::Recursive,
+            b"references" => Self::References,
+            b"select" => Self::Select,
+            b"table" => Self::Table,
+            b"update" => Self::Update,
+            b"using" => Self::Using,
+            b"values" => Self::Values,
+            b"with" => Self::With,
+            b"database" | b"schema" => Self::Database,
+            b"view" | b"sequence" => Self::Relation,
+            b"truncate" | b"lock" | b"vacuum" | b"analyze" | b"analyse" => Self::OverTables,
+            b"only" | b"lateral" | b"if" | b"not" | b"exists" | b"concurrently" | b"full" | b"freeze"
+            | b"verbose" => Self::BeforeTable,
+            b"where" | b"having" | b"limit" | b"offset" | b"returning" => Self::Clause,
+            b"group" | b"order" | b"fetch" | b"for" | b"union" | b"intersect" | b"except" | b"window"
+            | b"set" | b"do" => Self::EndOfTables,
+            b"and" | b"or" | b"between" | b"when" | b"then" | b"else" | b"ilike" => Self::BeforeValue,
+            b"numeric" | b"decimal" | b"dec" | b"varchar" | b"char" | b"character" | b"varying"
+            | b"bpchar" | b"nchar" | b"timestamp" | b"timestamptz" | b"time" | b"timetz" | b"interval"
+            | b"second" | b"float" | b"bit" | b"varbit" | b"current_timestamp" | b"current_time"
+            | b"localtimestamp" | b"localtime" => Self::Sized,
+            b"preceding" | b"following" => Self::FrameBound,
+            b"nextval" | b"setval" => Self::WritesNamed,
+            b"currval" | b"to_regclass" | b"pg_get_serial_sequence" => Self::ReadsNamed,
+            b"regclass" => Self::Regclass,
+            b"current_database" | b"current_catalog" | b"current_schema" | b"current_schemas"
+            | b"lastval" | b"format_type" | b"obj_description" | b"col_description" => Self::OfDatabase,
+            [b'p', b'g', b'_', ..] => Self::OfDatabase,
+            _ => Self::None,
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The first look at a client's text, on the node that the client is connected to.
+//!
+//! The scanner splits text into statements, picks out those that the session answers itself, and
+//! turns each of the others into a template and the one database that it names. It builds no syntax
+//! tree, because it sees every statement while the parser sees only templates that are new.
+//!
+//! Keeping merchants apart does not rest on it being right. A statement runs on the image of the
+//! one database that it was routed to, so a name that the scanner missed can only be an error there.
+
+mod control;
+mod copy;
+mod cursor;
+mod keyword;
+mod lexer;
+mod names;
+mod role;
+mod template;
+
+use std::sync::Arc;
+
+pub use control::{Call, Control, Modes, Operand, SessionFunction};
+pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
+pub use cursor::identifier_list;
+pub use names::Names;
+pub use role::{Right, RoleChange};
+use values::Result;
+
+use self::{
+    cursor::Cursor,
+    keyword::Keyword,
+    lexer::{Kind, Lexer, Token},
+};
+use crate::{Arguments, Effect};
+
+#[derive(Clone, Debug)]
+pub enum Scanned {
+    Query(Query),
+    Copy(Box<Copy>),
+    Control(Control),
+}
+
+/// A statement for a database's owner to run.
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub template: Arc<str>,
+    /// How many parameters the client must give. The literals are numbered after them.
+    pub parameters: usize,
+    pub literals: Arguments,
+    pub effect: Effect,
+    /// Whether it is anything but a query, an INSERT, an UPDATE or a DELETE.
+    pub may_change_schema: bool,
+    /// CREATE, ALTER or DROP of a database or schema.
+    pub manages_database: bool,
+    pub names: Names,
+}
+
+/// Holds buffers between statements, so that scanning allocates only its results.
+#[derive(Default)]
+pub struct Scanner {
+    tokens: Vec<Token>,
+    walk: names::Walk,
+    template: String,
+}
+
+/// Buffers that a huge statement grew are given back.
+const KEPT_TOKENS: usize = 256;
+
+impl Scanner {
+    /// Appends the statements of `text`, or why each is refused. Empty ones are left out. The client
+    /// has declared `declared` parameters, whether it uses them or not.
+    ///
+    /// Fails if the text cannot even be split, in which case none of it should run.
+    pub fn scan(&mut self, text: &str, declared: usize, statements: &mut Vec<Result<Scanned>>) -> Result<()> {
+        let mut lexer = Lexer::new(text);
+        let outcome = loop {
+            match lexer.next_statement(&mut self.tokens) {
+                Ok(true) => statements.push(self.statement(text, declared)),
+                finished => break finished.map(drop),
+            }
+        };
+        if self.tokens.capacity() > KEPT_TOKENS || self.template.capacity() > 16 * KEPT_TOKENS {
+            *self = Self::default();
+        }
+        outcome
+    }
+
+    fn statement(&mut self, text: &str, declared: usize) -> Result<Scanned> {
+        let mut cursor = Cursor::new(text, &self.tokens);
+        let mut query =
+            |tokens: &[Token]| template::query(text, tokens, declared, &mut self.walk, &mut self.template);
+        match self.tokens[0].kind {
+            Kind::Word(Keyword::Insert | Keyword::Update | Keyword::Delete) => {}
+            Kind::Word(Keyword::Copy) => return Ok(Scanned::Copy(Box::new(copy::parse(cursor, query)?))),
+            Kind::Word(Keyword::Select) => {
+                if let Some(calls) = control::session_calls(cursor) {
+                    return Ok(Scanned::Control(Control::Select(calls)));
+                }
+            }
+            _ => {
+                if let Some(control) = control::parse(&mut cursor)? {
+                    return Ok(Scanned::Control(control));
+                }
+            }
+        }
+        query(&self.tokens).map(Scanned::Query)
+    }
+}

@@ -1,0 +1,352 @@
+//! Which database a statement names.
+//!
+//! `a.b` is a table of database `a` where the grammar wants a table, and a column of `a` anywhere
+//! else. So the walk follows just enough grammar to know where tables stand: after FROM, JOIN, INTO
+//! and their like, and after the commas of such a list, at each depth of parentheses.
+
+use std::sync::Arc;
+
+use values::{Result, SqlError, fail};
+
+use super::{
+    cursor,
+    keyword::Keyword,
+    lexer::{Kind, Token},
+};
+
+/// How a statement refers to databases.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Names {
+    pub qualifier: Option<Arc<str>>,
+    /// It names something in `public`: the database that the client connected to.
+    pub public: bool,
+    /// It names a table without a qualifier, so the search path decides.
+    pub unqualified: bool,
+    /// It reads the catalog, which every database has.
+    pub catalog: bool,
+    /// It reads `pg_database`.
+    pub lists_databases: bool,
+}
+
+impl Names {
+    /// The one database, given the connection's own and the search path's. `None` if the statement
+    /// has the same answer anywhere.
+    pub fn resolve<'a>(&'a self, own: &'a Arc<str>, current: &'a Arc<str>) -> Result<Option<&'a Arc<str>>> {
+        let named =
+            [self.qualifier.as_ref(), self.public.then_some(own), self.unqualified.then_some(current)];
+        let mut named = named.into_iter().flatten();
+        let Some(first) = named.next() else { return Ok(self.catalog.then_some(current)) };
+        match named.find(|other| *other != first) {
+            Some(other) => Err(two_databases(first, other)),
+            None => Ok(Some(first)),
+        }
+    }
+
+    /// Notes a qualifier, and says whether to remove it from the template.
+    pub(super) fn note(&mut self, qualifier: &str) -> Result<bool> {
+        match (qualifier, &self.qualifier) {
+            ("pg_catalog" | "information_schema", _) => {
+                self.catalog = true;
+                return Ok(false);
+            }
+            ("public", _) => self.public = true,
+            (_, Some(earlier)) if **earlier != *qualifier => return Err(two_databases(earlier, qualifier)),
+            (_, Some(_)) => {}
+            (_, None) => self.qualifier = Some(qualifier.into()),
+        }
+        Ok(true)
+    }
+}
+
+fn two_databases(one: &str, other: &str) -> SqlError {
+    SqlError::unsupported(
+        format_args!("a statement over two databases (\"{one}\" and \"{other}\")"),
+        "Use one statement for each database. A transaction may span any number of them.",
+    )
+}
+
+const MAX_DEPTH: usize = 1000;
+const MAX_COMMON_TABLES: usize = 1000;
+
+/// What is known inside one pair of parentheses.
+#[derive(Clone, Copy, Default)]
+struct Frame {
+    /// FROM lists tables here, which it does not in `extract(year FROM t.day)`.
+    is_query: bool,
+    /// A comma is followed by a table.
+    lists_tables: bool,
+    /// A comma is followed by a common table's name.
+    lists_common_tables: bool,
+    recursive: bool,
+    /// The token that names the common table being defined, which is not yet in scope.
+    defining: Option<usize>,
+    /// How many common tables were in scope outside.
+    outer_common_tables: usize,
+    /// Inside `numeric(12, 2)`.
+    is_size: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Wanted {
+    #[default]
+    Nothing,
+    /// A table, a common table, a function or a subquery.
+    Source,
+    Table,
+    CommonTable,
+    Database,
+}
+
+#[derive(Default)]
+pub struct Walk {
+    frame: Frame,
+    outer: Vec<Frame>,
+    /// The tokens that name the common tables in scope.
+    common_tables: Vec<usize>,
+    wanted: Wanted,
+    /// Between CREATE INDEX and its ON.
+    creating_index: bool,
+    pub names: Names,
+    pub writes: bool,
+    pub manages_database: bool,
+}
+
+fn kind_at(tokens: &[Token], index: Option<usize>) -> Option<Kind> {
+    Some(tokens.get(index?)?.kind)
+}
+
+impl Walk {
+    pub fn restart(&mut self) {
+        let (mut outer, mut common_tables) =
+            (std::mem::take(&mut self.outer), std::mem::take(&mut self.common_tables));
+        outer.clear();
+        common_tables.clear();
+        *self = Self { outer, common_tables, ..Self::default() };
+    }
+
+    pub fn allows_values(&self) -> bool {
+        !self.frame.is_size
+    }
+
+    pub fn open(&mut self, after: Option<Kind>) -> Result<()> {
+        if self.outer.len() == MAX_DEPTH {
+            fail!(TOO_COMPLEX, "statement is nested more than {MAX_DEPTH} deep");
+        }
+        self.outer.push(self.frame);
+        self.frame = Frame {
+            lists_tables: self.wanted == Wanted::Source,
+            outer_common_tables: self.common_tables.len(),
+            is_size: after == Some(Kind::Word(Keyword::Sized)),
+            ..Frame::default()
+        };
+        if self.wanted != Wanted::Source {
+            self.wanted = Wanted::Nothing;
+        }
+        Ok(())
+    }
+
+    pub fn close(&mut self, index: usize, tokens: &[Token]) {
+        self.common_tables.truncate(self.frame.outer_common_tables);
+        self.frame = self.outer.pop().unwrap_or_default();
+        // VACUUM's options come before its tables.
+        let ends_options = tokens[0].kind == Kind::Word(Keyword::OverTables)
+            && tokens.get(index + 1).is_some_and(Token::is_name);
+        self.wanted = if ends_options { Wanted::Table } else { Wanted::Nothing };
+    }
+
+    pub fn comma(&mut self) {
+        if self.frame.lists_common_tables {
+            self.common_tables.extend(self.frame.defining.take());
+            self.wanted = Wanted::CommonTable;
+        } else if self.manages_database {
+            self.wanted = Wanted::Database;
+        } else if self.frame.lists_tables {
+            self.wanted = Wanted::Source;
+        }
+    }
+
+    /// Takes in the word or dotted name that starts at `index`. Returns how many tokens it has,
+    /// and how many of those, at its start, name the database and should go.
+    pub fn name(&mut self, text: &str, tokens: &[Token], index: usize) -> Result<(usize, usize)> {
+        let mut length = 1;
+        while let [dot, part, ..] = &tokens[index + length..]
+            && dot.kind == Kind::Dot
+            && (part.is_name() || part.text(text) == "*")
+        {
+            length += 2;
+        }
+        if length == 1
+            && let Kind::Word(keyword) = tokens[index].kind
+            && keyword != Keyword::None
+            && self.keyword(keyword, text, tokens, index)
+        {
+            return Ok((1, 0));
+        }
+        let part = |number: usize| cursor::name(text, &tokens[index + 2 * number]);
+        let is_call = kind_at(tokens, Some(index + length)) == Some(Kind::Open);
+        let wanted = std::mem::take(&mut self.wanted);
+        let parts = length.div_ceil(2);
+        let qualifiers = match wanted {
+            Wanted::Nothing => {
+                self.function(tokens[index + length - 1].kind);
+                parts.saturating_sub(2)
+            }
+            Wanted::CommonTable => {
+                if self.common_tables.len() >= MAX_COMMON_TABLES {
+                    fail!(TOO_COMPLEX, "statement has more than {MAX_COMMON_TABLES} common tables");
+                }
+                match self.frame.recursive {
+                    true => self.common_tables.push(index),
+                    false => self.frame.defining = Some(index),
+                }
+                0
+            }
+            Wanted::Database => {
+                if !self.names.note(&part(0))? {
+                    fail!(INSUFFICIENT_PRIVILEGE, "\"{}\" belongs to the system", part(0));
+                }
+                self.manages_database = true;
+                0
+            }
+            Wanted::Source if is_call => {
+                self.function(tokens[index + length - 1].kind);
+                parts - 1
+            }
+            Wanted::Source | Wanted::Table => {
+                let table = part(parts - 1);
+                let shadowed = wanted == Wanted::Source
+                    && self.common_tables.iter().any(|&common| cursor::name(text, &tokens[common]) == table);
+                self.table(&table, parts > 1, shadowed)?;
+                parts - 1
+            }
+        };
+        let mut removed = 0;
+        for number in 0..qualifiers {
+            // In `m1.public.t`, the first part says whose `public` it is.
+            if number > 0 && part(number) == "public" || self.names.note(&part(number))? {
+                removed = 2 * (number + 1);
+            }
+        }
+        Ok((length, removed))
+    }
+
+    fn table(&mut self, table: &str, qualified: bool, shadowed: bool) -> Result<()> {
+        self.names.lists_databases |= table == "pg_database";
+        match (qualified, shadowed) {
+            (false, false) if table.starts_with("pg_") => self.names.catalog = true,
+            (false, false) => self.names.unqualified = true,
+            // Without its qualifier, the name would mean the common table.
+            (true, true) => {
+                return Err(SqlError::unsupported(
+                    format_args!("a qualified table with the same name as the common table \"{table}\""),
+                    "Give the common table another name.",
+                ));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn function(&mut self, name: Kind) {
+        let Kind::Word(name) = name else { return };
+        self.writes |= name == Keyword::WritesNamed;
+        self.names.catalog |= matches!(
+            name,
+            Keyword::WritesNamed | Keyword::ReadsNamed | Keyword::Regclass | Keyword::OfDatabase
+        );
+    }
+
+    /// Acts on a keyword. False if it is only a name here.
+    fn keyword(&mut self, keyword: Keyword, text: &str, tokens: &[Token], index: usize) -> bool {
+        let before = kind_at(tokens, index.checked_sub(1));
+        let after = kind_at(tokens, Some(index + 1));
+        let starts_statement = matches!(before, None | Some(Kind::Open | Kind::Close))
+            && matches!(after, Some(Kind::Word(_) | Kind::QuotedName));
+        // The few words that lead a definition, as in CREATE OR REPLACE VIEW or COMMENT ON TABLE.
+        let leads_definition = (1..=4).contains(&index)
+            && self.wanted == Wanted::Nothing
+            && !self.frame.is_query
+            && self.outer.is_empty()
+            && !self.creating_index
+            && self.names == Names::default();
+        if before == Some(Kind::Dot) {
+            return false;
+        }
+        match keyword {
+            Keyword::Select | Keyword::Values => self.begin_query(),
+            Keyword::Table if self.wanted == Wanted::Table => {}
+            Keyword::Table | Keyword::Relation | Keyword::Index if leads_definition => {
+                self.creating_index =
+                    keyword == Keyword::Index && tokens[0].kind == Kind::Word(Keyword::Create);
+                self.frame.lists_tables = tokens[0].kind == Kind::Word(Keyword::Drop);
+                self.wanted = if self.creating_index { Wanted::Nothing } else { Wanted::Table };
+            }
+            Keyword::Database if index == 1 && leads_definition => self.wanted = Wanted::Database,
+            // A label may be any word.
+            _ if before == Some(Kind::Word(Keyword::As))
+                && !matches!(keyword, Keyword::With | Keyword::Table) => {}
+            Keyword::Table => {
+                self.begin_query();
+                self.wanted = Wanted::Source;
+            }
+            Keyword::Insert | Keyword::Update | Keyword::Delete if starts_statement => {
+                self.begin_query();
+                self.writes = true;
+                if keyword == Keyword::Update {
+                    self.wanted = Wanted::Table;
+                }
+            }
+            Keyword::Into => {
+                self.writes = true;
+                self.wanted = Wanted::Table;
+            }
+            Keyword::From if before == Some(Kind::Word(Keyword::Delete)) => self.list_tables(Wanted::Table),
+            Keyword::From if self.frame.is_query && before != Some(Kind::Word(Keyword::Distinct)) => {
+                self.list_tables(Wanted::Source);
+            }
+            Keyword::Using if self.frame.lists_tables && after != Some(Kind::Open) => {
+                self.wanted = Wanted::Source
+            }
+            Keyword::Join => self.wanted = Wanted::Source,
+            Keyword::On if self.creating_index => (self.creating_index, self.wanted) = (false, Wanted::Table),
+            Keyword::References => self.wanted = Wanted::Table,
+            Keyword::Like if before == Some(Kind::Open) => self.wanted = Wanted::Table,
+            Keyword::Copy if index == 0 => self.wanted = Wanted::Table,
+            Keyword::OverTables if index == 0 => self.list_tables(Wanted::Table),
+            Keyword::OverTables | Keyword::BeforeTable if self.wanted != Wanted::Nothing => {}
+            Keyword::With if defines_common_table(text, &tokens[index + 1..]) => {
+                self.frame.lists_tables = false;
+                self.frame.lists_common_tables = true;
+                self.wanted = Wanted::CommonTable;
+            }
+            Keyword::Recursive if self.wanted == Wanted::CommonTable => self.frame.recursive = true,
+            Keyword::Clause | Keyword::EndOfTables if self.wanted == Wanted::Nothing => {
+                self.frame.lists_tables = false;
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn list_tables(&mut self, first: Wanted) {
+        self.frame.lists_tables = true;
+        self.wanted = first;
+    }
+
+    fn begin_query(&mut self) {
+        self.common_tables.extend(self.frame.defining.take());
+        self.frame =
+            Frame { is_query: true, outer_common_tables: self.frame.outer_common_tables, ..Frame::default() };
+        self.wanted = Wanted::Nothing;
+    }
+}
+
+/// Whether the tokens after WITH go on as a common table does, and not as WITH TIME ZONE does.
+fn defines_common_table(text: &str, tokens: &[Token]) -> bool {
+    match tokens {
+        [first, ..] if first.kind == Kind::Word(Keyword::Recursive) => true,
+        [name, ..] if name.text(text).eq_ignore_ascii_case("ordinality") => false,
+        [name, next, ..] => name.is_name() && matches!(next.kind, Kind::Open | Kind::Word(Keyword::As)),
+        _ => false,
+    }
+}

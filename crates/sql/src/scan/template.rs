@@ -1,0 +1,189 @@
+//! Writing a statement's template: its text without comments, qualifiers and literals.
+
+use values::{Result, fail};
+
+use super::{
+    Query, cursor,
+    keyword::Keyword,
+    lexer::{Kind, Lexer, Token},
+    names::{Names, Walk},
+};
+use crate::{Arguments, Effect};
+
+/// What the wire protocol can carry.
+const MAX_PARAMETERS: usize = u16::MAX as usize;
+/// Literals beyond this many stay in the text, because SQLite takes 32,766 variables at most.
+const MAX_ARGUMENTS: usize = 30_000;
+
+/// Copies the text in runs, between the places where it changes.
+struct Writer<'a> {
+    text: &'a str,
+    copied_to: usize,
+    template: &'a mut String,
+}
+
+impl Writer<'_> {
+    /// Leaves out `start..end`, and returns the template for whatever goes in its place.
+    fn skip(&mut self, start: usize, end: usize) -> &mut String {
+        self.template.push_str(&self.text[self.copied_to..start]);
+        self.copied_to = end;
+        // Keep `FROM"m1".t` and `LIMIT'1'` from growing together.
+        if self.template.as_bytes().last().is_some_and(|&last| last.is_ascii_alphanumeric() || last >= 0x80)
+            && start != end
+        {
+            self.template.push(' ');
+        }
+        self.template
+    }
+}
+
+pub fn query(
+    text: &str,
+    tokens: &[Token],
+    declared: usize,
+    walk: &mut Walk,
+    template: &mut String,
+) -> Result<Query> {
+    use Keyword::{Delete, Insert, Select, Table, Update, Values, With};
+    let first = tokens[0].kind;
+    let is_data =
+        matches!(first, Kind::Open | Kind::Word(Select | Values | Table | With | Insert | Update | Delete));
+    let parameters = count_parameters(text, tokens)?.max(declared);
+    let mut arguments = parameters;
+    let mut literals = Arguments::default();
+    walk.restart();
+    template.clear();
+    let mut writer = Writer { text, copied_to: tokens[0].start, template };
+
+    let mut index = 0;
+    while let Some(token) = tokens.get(index) {
+        let before = index.checked_sub(1).map(|before| tokens[before]);
+        if let Some(before) = before.filter(|_| token.after_comment) {
+            writer.skip(before.end, token.start).push('\n');
+        }
+        let mut length = 1;
+        match token.kind {
+            Kind::Word(_) | Kind::QuotedName => {
+                let removed;
+                (length, removed) = walk.name(text, tokens, index)?;
+                if removed > 0 {
+                    writer.skip(token.start, tokens[index + removed].start);
+                }
+            }
+            Kind::Open | Kind::OpenBracket => walk.open(before.map(|before| before.kind))?,
+            Kind::Close | Kind::CloseBracket => walk.close(index, tokens),
+            Kind::Comma => walk.comma(),
+            Kind::String if names_relation(tokens, index) => {
+                let inner = &text[token.start + 1..token.end - 1];
+                let qualifier = note_relation(inner, &mut walk.names)?;
+                writer.template.push_str(&text[writer.copied_to..token.start + 1]);
+                writer.copied_to = token.start + 1 + qualifier;
+            }
+            Kind::Number | Kind::String | Kind::EscapedString | Kind::DollarString
+                if is_data
+                    && arguments < MAX_ARGUMENTS
+                    && walk.allows_values()
+                    && stands_as_value(tokens, index) =>
+            {
+                if arguments == parameters {
+                    literals = Arguments::with_capacity(128);
+                }
+                if lift(text, token, &mut literals) {
+                    arguments += 1;
+                    let template = writer.skip(token.start, token.end);
+                    template.push('$');
+                    template.push_str(itoa::Buffer::new().format(arguments));
+                }
+            }
+            _ => {}
+        }
+        index += length;
+    }
+    let end = tokens[tokens.len() - 1].end;
+    writer.skip(end, end);
+
+    let mut names = std::mem::take(&mut walk.names);
+    // A definition always concerns some database, even if we saw no name in it.
+    names.catalog |= !is_data;
+    let effect = match first {
+        Kind::Word(Keyword::Create) if walk.manages_database => Effect::CreateDatabase,
+        _ if is_data && !walk.writes => Effect::Read,
+        _ => Effect::Write,
+    };
+    Ok(Query {
+        template: template.as_str().into(),
+        parameters,
+        literals,
+        effect,
+        may_change_schema: !is_data,
+        manages_database: walk.manages_database,
+        names,
+    })
+}
+
+/// False for a string that only the parser can read.
+fn lift(text: &str, token: &Token, literals: &mut Arguments) -> bool {
+    match (token.kind, cursor::string(text, token)) {
+        (Kind::Number, _) => literals.push_number(token.text(text)),
+        (_, Some(value)) => literals.push_string(&value),
+        (_, None) => return false,
+    }
+    true
+}
+
+fn count_parameters(text: &str, tokens: &[Token]) -> Result<usize> {
+    let mut highest = 0;
+    for token in tokens.iter().filter(|token| token.kind == Kind::Parameter) {
+        match token.text(text)[1..].parse() {
+            Ok(number @ 1..=MAX_PARAMETERS) => highest = highest.max(number),
+            _ => fail!(UNDEFINED_PARAMETER, "there is no parameter {:.20}", token.text(text)),
+        }
+    }
+    Ok(highest)
+}
+
+/// Whether a parameter could stand in this literal's place. After an unknown word it could not:
+/// that word may be a type, as in `DATE '2027-01-31'`.
+fn stands_as_value(tokens: &[Token], index: usize) -> bool {
+    use Keyword::{BeforeValue, Clause, FrameBound, Like, Select};
+    let value_may_follow = index > 0
+        && matches!(
+            tokens[index - 1].kind,
+            Kind::Operator | Kind::Open | Kind::Comma | Kind::Word(Select | Like | Clause | BeforeValue)
+        );
+    let continues = tokens.get(index + 1).is_some_and(|next| {
+        matches!(
+            next.kind,
+            Kind::String | Kind::Number | Kind::Dot | Kind::OpenBracket | Kind::Word(FrameBound)
+        )
+    });
+    let opens_array = index > 1
+        && tokens[index - 1].kind == Kind::OpenBracket
+        && tokens[index - 2].kind == Kind::Word(Keyword::Array);
+    (value_may_follow || opens_array) && !continues
+}
+
+/// Whether this string is a relation's name, as in `nextval('m1.ids')` or `'m1.t'::regclass`.
+fn names_relation(tokens: &[Token], index: usize) -> bool {
+    let is_argument = matches!(&tokens[..index], [.., function, open]
+        if open.kind == Kind::Open && matches!(function.kind, Kind::Word(Keyword::WritesNamed | Keyword::ReadsNamed)));
+    let is_cast = matches!(&tokens[index + 1..], [cast, to, ..]
+        if cast.kind == Kind::Cast && to.kind == Kind::Word(Keyword::Regclass));
+    is_argument || is_cast
+}
+
+/// Notes the database of a relation's name, and returns how many bytes to remove from its start.
+fn note_relation(name: &str, names: &mut Names) -> Result<usize> {
+    let mut tokens = Vec::new();
+    Lexer::new(name).next_statement(&mut tokens).ok();
+    match &tokens[..] {
+        [database, dot, relation] if database.is_name() && dot.kind == Kind::Dot => {
+            Ok(if names.note(&cursor::name(name, database))? { relation.start } else { 0 })
+        }
+        [relation] if relation.is_name() && !cursor::name(name, relation).starts_with("pg_") => {
+            names.unqualified = true;
+            Ok(0)
+        }
+        _ => Ok(0),
+    }
+}
