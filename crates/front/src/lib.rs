@@ -1,13 +1,30 @@
 //! The PostgreSQL wire protocol and a client's session.
-#![allow(unused_variables)]
+//!
+//! A connection is one task. [`startup`] lets the client in, [`link`] reads until the client waits
+//! for an answer, and the [`session`] turns what has arrived into as few [`Backend`] calls as it can:
+//! one, for a transaction that arrived whole. Nothing here knows shards, logs or the bucket.
 
 mod backend;
+mod copy;
+mod link;
+mod registry;
+mod roles;
+mod scram;
+mod session;
+mod settings;
+mod startup;
+mod tls;
+mod watch;
+mod wire;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub use backend::{Backend, Cancel, Ending, Outcome, Routed, Transaction};
 use host::Host;
+pub use tls::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::{link::Link, registry::Registry, roles::Roles, scram::Verifier};
 
 #[derive(Clone, Default)]
 pub struct Config {
@@ -15,21 +32,50 @@ pub struct Config {
     pub password: Option<String>,
     /// Connections beyond this many are refused. `None` for the default.
     pub max_connections: Option<usize>,
+    /// With a certificate, clients that do not ask for TLS are refused.
+    pub tls: Option<Tls>,
 }
 
+const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
+/// How long a draining node waits for a client that is thinking inside a transaction.
+const DRAIN_GRACE: Duration = Duration::from_secs(5);
+
 /// What a node's client connections share.
-pub struct Front;
+pub struct Front {
+    host: Host,
+    administrator: Option<Verifier>,
+    tls: Option<Tls>,
+    registry: Registry,
+    roles: Roles,
+    /// For statements that read no database.
+    engine: Arc<sql::Engine>,
+}
 
 impl Front {
     pub fn new(host: Host, config: Config) -> Arc<Self> {
-        Arc::new(Self)
+        Arc::new(Self {
+            administrator: config.password.as_deref().map(Verifier::of_administrator),
+            tls: config.tls,
+            registry: Registry::new(config.max_connections.unwrap_or(DEFAULT_MAX_CONNECTIONS)),
+            roles: Roles::default(),
+            engine: Arc::default(),
+            host,
+        })
     }
 
     /// Serves one connection to its end.
-    pub async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send, backend: impl Backend) {
-        todo!()
+    pub async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send, mut backend: impl Backend) {
+        // Boxed, so that a connection does not carry the state of its handshake for life.
+        let admitted = Box::pin(startup::admit(self, Link::new(Box::new(stream)), &mut backend)).await;
+        if let Some((link, client)) = admitted {
+            session::serve(self, link, client, backend).await;
+        }
     }
 
-    /// Lets transactions in progress finish and closes every session.
-    pub async fn drain(&self) {}
+    /// Refuses new connections, and closes each session with 57P01 once it is between transactions.
+    /// Returns when all are closed, or when those left have had their time.
+    pub async fn drain(&self) {
+        self.registry.drain(self.host.now() + DRAIN_GRACE);
+        self.host.timeout(2 * DRAIN_GRACE, self.registry.emptied()).await;
+    }
 }

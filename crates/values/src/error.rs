@@ -92,6 +92,10 @@ impl SqlState {
     pub const TOO_COMPLEX: Self = Self(*b"54001");
     pub const TOO_MANY_ARGUMENTS: Self = Self(*b"54023");
     pub const WRONG_OBJECT_STATE: Self = Self(*b"55000");
+    pub const FIXED_SETTING: Self = Self(*b"55P02");
+    pub const IDLE_IN_TRANSACTION: Self = Self(*b"25P03");
+    pub const SHUTTING_DOWN: Self = Self(*b"57P01");
+    pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");
 
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).unwrap_or("XX000")

@@ -1,0 +1,17 @@
+//! COPY's text, CSV and binary formats. Fields pass through as bytes: only the owner knows types.
+
+mod read;
+mod write;
+
+pub use read::Reader;
+use sql::{
+    Format,
+    scan::{CopyFormat, CopyOptions},
+};
+pub use write::write;
+
+const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
+
+pub fn field_format(options: &CopyOptions) -> Format {
+    if options.format == CopyFormat::Binary { Format::Binary } else { Format::Text }
+}

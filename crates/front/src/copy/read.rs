@@ -1,0 +1,220 @@
+//! Rows of COPY FROM STDIN. A client may cut its data anywhere, even inside a field.
+
+use sql::{
+    Arguments,
+    scan::{CopyFormat, CopyOptions},
+};
+use values::{Result, fail};
+
+use super::{BINARY_SIGNATURE, field_format};
+use crate::wire::Fields;
+
+/// Rows are handed on in statements of about this size.
+const BATCH_BYTES: usize = 1 << 20;
+/// All of a COPY is one transaction, and is held in memory until it commits.
+const MAX_BYTES: usize = 256 << 20;
+
+pub struct Reader {
+    options: CopyOptions,
+    /// The columns' types.
+    types: Vec<u32>,
+    /// The start of a row whose end has not come.
+    partial: Vec<u8>,
+    in_quotes: bool,
+    after_escape: bool,
+    header_due: bool,
+    ended: bool,
+    field: Vec<u8>,
+    batch: Arguments,
+    full_batches: Vec<Arguments>,
+    full_bytes: usize,
+    rows: u64,
+}
+
+impl Reader {
+    pub fn new(options: CopyOptions, types: Vec<u32>) -> Self {
+        Self {
+            header_due: options.header || options.format == CopyFormat::Binary,
+            options,
+            types,
+            partial: Vec::new(),
+            in_quotes: false,
+            after_escape: false,
+            ended: false,
+            field: Vec::new(),
+            batch: Arguments::default(),
+            full_batches: Vec::new(),
+            full_bytes: 0,
+            rows: 0,
+        }
+    }
+
+    pub fn read(&mut self, data: &[u8]) -> Result<()> {
+        let mut partial = std::mem::take(&mut self.partial);
+        if self.options.format == CopyFormat::Binary {
+            partial.extend_from_slice(data);
+            let used = self.binary_rows(&partial)?;
+            partial.drain(..used);
+        } else {
+            for &byte in data {
+                if self.ends_line(byte) {
+                    self.line(&partial)?;
+                    partial.clear();
+                } else {
+                    partial.push(byte);
+                }
+            }
+        }
+        self.partial = partial;
+        self.check_size()
+    }
+
+    /// The fields of all rows, in batches of whole rows, and the number of rows.
+    pub fn finish(mut self) -> Result<(Vec<Arguments>, u64)> {
+        let last = std::mem::take(&mut self.partial);
+        match self.options.format {
+            _ if last.is_empty() || self.ended => {}
+            CopyFormat::Binary => fail!(BAD_COPY_FORMAT, "unexpected EOF in COPY data"),
+            _ if self.in_quotes => fail!(BAD_COPY_FORMAT, "unterminated CSV quoted field"),
+            _ => self.line(&last)?,
+        }
+        self.full_batches.push(self.batch);
+        Ok((self.full_batches, self.rows))
+    }
+
+    fn check_size(&self) -> Result<()> {
+        if self.full_bytes + self.partial.len() > MAX_BYTES {
+            fail!(LIMIT_EXCEEDED, "one COPY may hold at most {} MiB", MAX_BYTES >> 20);
+        }
+        Ok(())
+    }
+
+    fn ends_line(&mut self, byte: u8) -> bool {
+        let CopyOptions { quote, escape, format, .. } = self.options;
+        let escaped = std::mem::take(&mut self.after_escape);
+        match format {
+            _ if escaped => return false,
+            CopyFormat::Csv if byte == quote => self.in_quotes = !self.in_quotes,
+            CopyFormat::Csv => self.after_escape = self.in_quotes && byte == escape,
+            _ => self.after_escape = byte == b'\\',
+        }
+        byte == b'\n' && !self.in_quotes
+    }
+
+    fn line(&mut self, line: &[u8]) -> Result<()> {
+        let mut rest = line.strip_suffix(b"\r").unwrap_or(line);
+        self.ended |= rest == b"\\.";
+        if self.ended || std::mem::take(&mut self.header_due) {
+            return Ok(());
+        }
+        for column in 0..self.types.len() {
+            if column > 0 && rest.split_off_first().is_none() {
+                fail!(BAD_COPY_FORMAT, "missing data for column {} in row {}", column + 1, self.rows + 1);
+            }
+            self.field.clear();
+            let length = match self.options.format {
+                CopyFormat::Csv => csv_field(rest, &self.options, &mut self.field),
+                _ => text_field(rest, self.options.delimiter, &mut self.field),
+            };
+            let is_null = rest[..length] == *self.options.null.as_bytes();
+            rest = &rest[length..];
+            self.batch.push_parameter(0, field_format(&self.options), (!is_null).then_some(&self.field));
+        }
+        if !rest.is_empty() {
+            fail!(BAD_COPY_FORMAT, "extra data after last expected column in row {}", self.rows + 1);
+        }
+        self.end_row()
+    }
+
+    /// Takes the whole rows at the start of `data`, and returns their size.
+    fn binary_rows(&mut self, data: &[u8]) -> Result<usize> {
+        let mut rest = Fields(data);
+        if self.header_due {
+            let (Ok(signature), Ok(_flags), Ok(_extension)) =
+                (rest.bytes(BINARY_SIGNATURE.len()), rest.integer(), rest.nullable())
+            else {
+                return Ok(0);
+            };
+            if signature != BINARY_SIGNATURE {
+                fail!(BAD_COPY_FORMAT, "COPY file signature not recognized");
+            }
+            self.header_due = false;
+        }
+        while !self.ended {
+            let mut row = rest;
+            match row.count() {
+                Err(_) => return Ok(data.len() - rest.0.len()),
+                Ok(0xffff) => self.ended = true,
+                Ok(count) if count != self.types.len() => {
+                    fail!(BAD_COPY_FORMAT, "row field count is {count}, expected {}", self.types.len())
+                }
+                Ok(count) => {
+                    let mut ahead = row;
+                    if !(0..count).all(|_| ahead.nullable().is_ok()) {
+                        return Ok(data.len() - rest.0.len());
+                    }
+                    for &oid in &self.types {
+                        self.batch.push_parameter(oid, field_format(&self.options), row.nullable()?);
+                    }
+                    rest = row;
+                    self.end_row()?;
+                }
+            }
+        }
+        Ok(data.len())
+    }
+
+    fn end_row(&mut self) -> Result<()> {
+        self.rows += 1;
+        if self.batch.size_in_bytes() >= BATCH_BYTES {
+            self.full_bytes += self.batch.size_in_bytes();
+            self.full_batches.push(std::mem::take(&mut self.batch));
+        }
+        self.check_size()
+    }
+}
+
+/// Resolves the escapes of the field at the start of `line`, and returns its length there.
+fn text_field(line: &[u8], delimiter: u8, field: &mut Vec<u8>) -> usize {
+    let mut rest = line;
+    loop {
+        let (byte, length) = match *rest {
+            [] => return line.len(),
+            [byte, ..] if byte == delimiter => return line.len() - rest.len(),
+            [b'\\', b'0'..=b'7', ..] => number(rest, 1, 3, 8),
+            [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => number(rest, 2, 2, 16),
+            [b'\\', letter, ..] => {
+                (b"btnvfr".iter().position(|&known| known == letter).map_or(letter, |at| 0x08 + at as u8), 2)
+            }
+            [byte, ..] => (byte, 1),
+        };
+        field.push(byte);
+        rest = &rest[length..];
+    }
+}
+
+/// The byte that up to `most` digits from `start` on spell, and where they end.
+fn number(escape: &[u8], start: usize, most: usize, radix: u32) -> (u8, usize) {
+    let digits = escape[start..].iter().take(most).map_while(|&digit| char::from(digit).to_digit(radix));
+    let (value, end) = digits.fold((0, start), |(value, end), digit| (value * radix + digit, end + 1));
+    (value as u8, end)
+}
+
+fn csv_field(line: &[u8], options: &CopyOptions, field: &mut Vec<u8>) -> usize {
+    let (mut at, mut in_quotes) = (0, false);
+    loop {
+        match line[at..] {
+            [] => return at,
+            [byte, ..] if byte == options.delimiter && !in_quotes => return at,
+            [escape, byte, ..]
+                if in_quotes && escape == options.escape && (byte == options.quote || byte == escape) =>
+            {
+                field.push(byte);
+                at += 1;
+            }
+            [byte, ..] if byte == options.quote => in_quotes = !in_quotes,
+            [byte, ..] => field.push(byte),
+        }
+        at += 1;
+    }
+}

@@ -1,0 +1,165 @@
+//! A connection's bytes. Messages are handed on only up to the last one that the client may be
+//! waiting on (Sync, Flush, Query), so that the session sees a pipeline whole however it was cut
+//! into packets.
+
+use bytes::{Buf, BytesMut};
+use futures::FutureExt;
+use host::Stream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use values::{SqlError, SqlState};
+
+use crate::wire::{Frame, Replies, Severity};
+
+/// Holds a usual transaction. Buffers grow as bytes arrive, never by what a header claims.
+const USUAL_BYTES: usize = 4 << 10;
+/// A buffer that grew beyond this is given back once it is empty.
+const KEPT_BYTES: usize = 64 << 10;
+/// The most that one message, or one pipeline up to its Sync, may hold.
+const MAX_PIPELINE_BYTES: usize = 64 << 20;
+/// The most that a message from a client that has not logged in may hold.
+const MAX_STARTUP_BYTES: usize = 10_000;
+
+/// Why a connection ends.
+pub enum Closed {
+    Quietly,
+    With(SqlError),
+}
+
+impl From<std::io::Error> for Closed {
+    fn from(_: std::io::Error) -> Self {
+        Self::Quietly
+    }
+}
+
+impl From<SqlError> for Closed {
+    fn from(error: SqlError) -> Self {
+        Self::With(error)
+    }
+}
+
+fn bad_length() -> Closed {
+    SqlError::new(SqlState::PROTOCOL_VIOLATION, "invalid message length").into()
+}
+
+pub struct Link<'a> {
+    stream: Box<dyn Stream + 'a>,
+    input: BytesMut,
+    /// Whole messages end here.
+    framed: usize,
+    /// Messages that should be answered now end here.
+    due: usize,
+    grown: bool,
+}
+
+impl<'a> Link<'a> {
+    pub fn new(stream: Box<dyn Stream + 'a>) -> Self {
+        Self { stream, input: BytesMut::new(), framed: 0, due: 0, grown: false }
+    }
+
+    /// For TLS. Nothing is buffered, because startup reads no further than each message's end: no
+    /// plain text can slip into the encrypted session.
+    pub fn into_stream(self) -> Box<dyn Stream + 'a> {
+        self.stream
+    }
+
+    /// The body of a message of the startup phase. Only the first ones have no tag.
+    pub async fn startup_message(&mut self, tag: Option<u8>) -> Result<Vec<u8>, Closed> {
+        if let Some(tag) = tag
+            && self.stream.read_u8().await? != tag
+        {
+            return Err(SqlError::new(SqlState::PROTOCOL_VIOLATION, "expected a SASL response").into());
+        }
+        let length = self.stream.read_u32().await? as usize;
+        if !(4..=MAX_STARTUP_BYTES).contains(&length) {
+            return Err(bad_length());
+        }
+        let mut body = vec![0; length - 4];
+        self.stream.read_exact(&mut body).await?;
+        Ok(body)
+    }
+
+    /// Whole messages, of which the last is one that the client may be waiting on.
+    pub fn due(&self) -> &[u8] {
+        &self.input[..self.due]
+    }
+
+    pub fn consume(&mut self, bytes: usize) {
+        self.input.advance(bytes);
+        self.framed -= bytes;
+        self.due -= bytes;
+        if self.grown && self.input.is_empty() {
+            (self.input, self.grown) = (BytesMut::new(), false);
+        }
+    }
+
+    /// Reads until something is due. Loses nothing if it is dropped.
+    pub async fn receive(&mut self) -> Result<(), Closed> {
+        self.frame()?;
+        while self.due == 0 {
+            self.input.reserve(USUAL_BYTES);
+            if self.stream.read_buf(&mut self.input).await? == 0 {
+                return Err(Closed::Quietly);
+            }
+            // A full buffer may have cut a transaction that has a Sync after each statement.
+            while self.input.len() == self.input.capacity() && self.input.len() < KEPT_BYTES {
+                self.input.reserve(USUAL_BYTES);
+                self.stream.read_buf(&mut self.input).now_or_never().transpose()?;
+            }
+            self.grown |= self.input.len() > KEPT_BYTES;
+            self.frame()?;
+        }
+        Ok(())
+    }
+
+    fn frame(&mut self) -> Result<(), Closed> {
+        while let Some(&[tag, length @ ..]) =
+            self.input[self.framed..].first_chunk::<{ Frame::HEADER_BYTES }>()
+        {
+            let length = u32::from_be_bytes(length) as usize;
+            let end = self.framed + 1 + length;
+            if length < 4 || end > MAX_PIPELINE_BYTES {
+                // What came before it is answered first.
+                return match (self.due, length) {
+                    (1.., _) => Ok(()),
+                    (0, ..4) => Err(bad_length()),
+                    (0, _) => Err(too_long()),
+                };
+            }
+            if end > self.input.len() {
+                break;
+            }
+            self.framed = end;
+            if !matches!(tag, b'P' | b'B' | b'D' | b'E' | b'C') {
+                self.due = end;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn send(&mut self, replies: &mut Replies) -> Result<(), Closed> {
+        if !replies.0.is_empty() {
+            self.stream.write_all(&replies.0).await?;
+            self.stream.flush().await?;
+            replies.0.clear();
+            if replies.0.capacity() > KEPT_BYTES {
+                *replies = Replies::default();
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn close(&mut self, why: Closed) {
+        let mut last = Replies::default();
+        if let Closed::With(error) = why {
+            last.error(Severity::Fatal, &error);
+        }
+        if self.send(&mut last).await.is_ok() {
+            self.stream.shutdown().await.ok();
+        }
+    }
+}
+
+fn too_long() -> Closed {
+    let message = format!("a message or pipeline may hold at most {} MiB", MAX_PIPELINE_BYTES >> 20);
+    SqlError::new(SqlState::LIMIT_EXCEEDED, message).with_hint("Send Sync more often, or use COPY.").into()
+}

@@ -1,0 +1,240 @@
+//! The statements that the session answers itself.
+
+use std::sync::Arc;
+
+use sql::{
+    Answer, Arguments, Column, Command, Format, Source,
+    scan::{Call, Control, Modes, Operand, RoleChange, SessionFunction},
+};
+use values::{Result, SqlError, SqlState, fail};
+
+use super::{Session, pending::Reply, transaction::Status};
+use crate::{
+    Backend, Ending, roles,
+    settings::{self, Settings},
+};
+
+const BOOLEAN: u32 = 16;
+const NAME: u32 = 19;
+const INTEGER: u32 = 23;
+const TEXT: u32 = 25;
+const VOID: u32 = 2278;
+
+pub fn columns(control: &Control) -> Option<Arc<[Column]>> {
+    let column = |name: &str, oid| Column { name: name.into(), oid, modifier: -1 };
+    let of_call = |call: &Call| match call.function {
+        SessionFunction::SetConfig | SessionFunction::CurrentSetting => column(&call.label, TEXT),
+        SessionFunction::CurrentDatabase | SessionFunction::CurrentSchema => column(&call.label, NAME),
+        SessionFunction::BackendPid => column(&call.label, INTEGER),
+        SessionFunction::AdvisoryUnlockAll => column(&call.label, VOID),
+    };
+    match control {
+        Control::Show(name) => Some([column(settings::spelling(name), TEXT)].into()),
+        Control::Select(calls) => Some(calls.iter().map(of_call).collect()),
+        _ => None,
+    }
+}
+
+/// Fills in the types of the parameters that the client did not declare.
+pub fn complete_parameter_types(control: &Control, types: &mut Vec<u32>) {
+    let Control::Select(calls) = control else { return };
+    for call in calls {
+        let switch = if call.function == SessionFunction::SetConfig { 2 } else { 1 };
+        for (place, operand) in call.operands.iter().enumerate() {
+            let &Operand::Parameter(index) = operand else { continue };
+            let index = usize::from(index);
+            types.resize(types.len().max(index + 1), 0);
+            if types[index] == 0 {
+                types[index] = if place == switch { BOOLEAN } else { TEXT };
+            }
+        }
+    }
+}
+
+impl<B: Backend> Session<'_, B> {
+    pub(super) async fn control(
+        &mut self,
+        control: &Control,
+        arguments: &Arguments,
+        reply: Reply,
+    ) -> Result<()> {
+        let tag = match control {
+            Control::Begin { tag, modes } => {
+                self.begin(*modes);
+                tag
+            }
+            Control::Commit { chain } => self.end_block(Ending::Commit, *chain).await?,
+            Control::Rollback { chain } => self.end_block(Ending::Rollback, *chain).await?,
+            Control::Savepoint(name) => self.savepoint(name).await.map(|()| "SAVEPOINT")?,
+            Control::Release(name) => self.release(name).await.map(|()| "RELEASE")?,
+            Control::RollbackTo(name) => self.roll_back_to(name).await.map(|()| "ROLLBACK")?,
+            Control::Set { name, values, local } if values.is_empty() => {
+                self.reset(name, *local).map(|()| "SET")?
+            }
+            Control::Set { name, values, local } => {
+                self.set(name, &values[0], *local, |settings| settings.set(name, values)).map(|()| "SET")?
+            }
+            Control::SetTransaction(modes) => {
+                self.block.set_modes(*modes);
+                "SET"
+            }
+            Control::SetDefaultModes(modes) => self.set_default_modes(*modes).map(|()| "SET")?,
+            Control::Reset(Some(name)) => self.reset(name, false).map(|()| "RESET")?,
+            Control::Reset(None) => self.reset_all().map(|()| "RESET")?,
+            Control::Deallocate(Some(name)) => {
+                self.statements.get(name)?;
+                self.statements.remove(name);
+                "DEALLOCATE"
+            }
+            Control::Deallocate(None) => {
+                self.statements.remove_all_named();
+                "DEALLOCATE ALL"
+            }
+            Control::Close(Some(name)) => {
+                self.portals.get(name)?;
+                self.portals.close(name);
+                "CLOSE CURSOR"
+            }
+            Control::Close(None) => {
+                self.portals.clear();
+                "CLOSE CURSOR ALL"
+            }
+            Control::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
+            Control::Nothing(tag) => tag,
+            Control::Role { tag, changes } => self.change_roles(tag, changes).map(|()| *tag)?,
+            Control::Show(_) | Control::Select(_) => {
+                return self.answer_from_session(control, arguments, reply);
+            }
+        };
+        self.replies.command_complete(tag);
+        Ok(())
+    }
+
+    /// Two settings are the transaction's modes under other names. The others get `change`.
+    fn set(
+        &mut self,
+        name: &str,
+        value: &str,
+        local: bool,
+        change: impl Fn(&mut Settings) -> Result<()>,
+    ) -> Result<()> {
+        match name {
+            "transaction_isolation" => self.block.modes.isolation = Some(settings::isolation(name, value)?),
+            "transaction_read_only" => self.block.modes.read_only = Some(settings::boolean(name, value)?),
+            _ => self.settings.change(local, change)?,
+        }
+        Ok(())
+    }
+
+    fn show(&self, name: &str) -> Result<String> {
+        match (name, self.block.modes.isolation) {
+            ("transaction_isolation", Some(level)) => Ok(level.into()),
+            ("transaction_isolation", None) => self.settings.current.get("default_transaction_isolation"),
+            ("transaction_read_only", _) => Ok(settings::on_or_off(self.is_read_only()).into()),
+            ("all", _) => Err(SqlError::unsupported("SHOW ALL", "Show settings one by one.")),
+            _ => self.settings.current.get(name),
+        }
+    }
+
+    fn reset(&mut self, name: &str, local: bool) -> Result<()> {
+        self.settings.change(local, |settings| settings.reset(name, &self.initial))
+    }
+
+    fn reset_all(&mut self) -> Result<()> {
+        self.settings.change(false, |settings| {
+            settings.clone_from(&self.initial);
+            Ok(())
+        })
+    }
+
+    fn set_default_modes(&mut self, modes: Modes) -> Result<()> {
+        let defaults = [
+            ("default_transaction_isolation", modes.isolation),
+            ("default_transaction_read_only", modes.read_only.map(settings::on_or_off)),
+        ];
+        for (name, value) in defaults.into_iter().filter_map(|(name, value)| Some((name, value?))) {
+            self.settings.change(false, |settings| settings.set_from_text(name, value))?;
+        }
+        Ok(())
+    }
+
+    fn discard_all(&mut self) -> Result<()> {
+        if !matches!(self.block.status, Status::Idle) {
+            fail!(ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+        }
+        self.statements.remove_all_named();
+        self.portals.clear();
+        self.reset_all()
+    }
+
+    fn change_roles(&mut self, tag: &str, changes: &[RoleChange]) -> Result<()> {
+        self.check_access(|access| changes.iter().try_for_each(|change| access.check_change(change)))?;
+        if self.is_read_only() {
+            fail!(READ_ONLY_TRANSACTION, "cannot execute {tag} in a read-only transaction");
+        }
+        for (statement, role) in roles::statements(&self.front.host, changes) {
+            self.defer(statement, Reply::Role(role.into()))?;
+        }
+        Ok(())
+    }
+
+    fn answer_from_session(&mut self, control: &Control, arguments: &Arguments, reply: Reply) -> Result<()> {
+        let (command, fields) = match (control, &reply) {
+            (Control::Show(name), _) => (Command::Show, vec![Some(self.show(name)?.into_bytes())]),
+            (Control::Select(calls), Reply::Rows { formats, .. }) => {
+                let calls = calls.iter().enumerate();
+                let fields = calls.map(|(column, call)| self.call(call, arguments, formats.of(column)));
+                (Command::Select, fields.collect::<Result<_>>()?)
+            }
+            _ => unreachable!("only SHOW and SELECT return rows"),
+        };
+        self.answer(reply, Answer::one_row(command, columns(control).unwrap_or_default(), &fields));
+        Ok(())
+    }
+
+    fn call(&mut self, call: &Call, arguments: &Arguments, format: Format) -> Result<Option<Vec<u8>>> {
+        let operands: Vec<_> =
+            call.operands.iter().map(|it| operand(it, arguments)).collect::<Result<_>>()?;
+        let name = operands.first().map(|name| name.to_ascii_lowercase()).unwrap_or_default();
+        let text = match (call.function, &operands[..]) {
+            (SessionFunction::SetConfig, [_, value, local]) => {
+                let local = settings::boolean("is_local", local)?;
+                self.set(&name, value, local, |settings| settings.set_from_text(&name, value))?;
+                self.show(&name)?
+            }
+            (SessionFunction::CurrentSetting, [_, missing_ok])
+                if settings::boolean("missing_ok", missing_ok)? =>
+            {
+                return Ok(self.show(&name).ok().map(String::into_bytes));
+            }
+            (SessionFunction::SetConfig | SessionFunction::CurrentSetting, _) => self.show(&name)?,
+            (SessionFunction::CurrentDatabase, _) => self.own.to_string(),
+            (SessionFunction::CurrentSchema, _) => {
+                self.settings.current.database.as_deref().unwrap_or("public").into()
+            }
+            (SessionFunction::BackendPid, _) if format == Format::Binary => {
+                return Ok(Some(self.seat.process.to_be_bytes().into()));
+            }
+            (SessionFunction::BackendPid, _) => self.seat.process.to_string(),
+            (SessionFunction::AdvisoryUnlockAll, _) => String::new(),
+        };
+        Ok(Some(text.into_bytes()))
+    }
+}
+
+fn operand<'a>(operand: &'a Operand, arguments: &'a Arguments) -> Result<&'a str> {
+    let argument = match operand {
+        Operand::Constant(text) => return Ok(text),
+        Operand::Parameter(index) => arguments.iter().nth(usize::from(*index)),
+    };
+    match argument.map(|argument| (argument.source, argument.oid, argument.bytes)) {
+        Some((Source::Parameter(Format::Binary), BOOLEAN, Some([byte]))) => {
+            Ok(settings::on_or_off(*byte != 0))
+        }
+        Some((_, _, Some(bytes))) => str::from_utf8(bytes).map_err(|_| {
+            SqlError::new(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"")
+        }),
+        Some((_, _, None)) => Err(SqlError::unsupported("NULL as a setting's name or value", "Use RESET.")),
+        None => fail!(UNDEFINED_PARAMETER, "there is no such parameter"),
+    }
+}

@@ -1,0 +1,382 @@
+//! A client's session: its messages, in order, with PostgreSQL's rules for errors.
+//!
+//! Every trip to the backend costs a bucket round trip, so the session runs ahead. It handles
+//! message after message as if each statement had succeeded, leaving a gap in the replies where the
+//! statement's answer belongs, and calls the backend only when the transaction ends or the input
+//! does. If a statement then turns out to have failed, the session goes back to that message and
+//! carries on from there as PostgreSQL would have. No reply leaves while a gap is open.
+//!
+//! [`pending`] has the gaps and the going back, [`transaction`] the backend calls, [`extended`] the
+//! prepared statements and portals, [`control`] the statements that the session answers itself.
+
+mod control;
+mod copying;
+mod extended;
+mod local;
+mod pending;
+mod prepared;
+mod transaction;
+
+use std::{sync::Arc, time::Duration};
+
+use sql::{
+    Arguments, Format, Formats, Statement,
+    scan::{Query, Scanned, Scanner},
+};
+use values::{Result, SqlError, SqlState, fail};
+
+use self::{
+    copying::CopyIn,
+    pending::{Describe, Pending, Reply},
+    prepared::{Portals, Statements},
+    transaction::{Block, Status},
+};
+use crate::{
+    Backend, Cancel, Ending, Front, Routed,
+    link::{Closed, Link},
+    registry::Seat,
+    roles::Access,
+    settings::{DEFAULT_STATEMENT_TIMEOUT, Scoped, Settings, Values},
+    startup::Client,
+    watch::Watch,
+    wire::{Frame, Replies, Severity},
+};
+
+const TEXT: Formats = Formats::All(Format::Text);
+/// For a client to take its last message.
+const PARTING: Duration = Duration::from_secs(1);
+
+/// Where the session is in its input.
+#[derive(Clone, Copy, Default)]
+struct Position {
+    /// The start of the next message.
+    next: usize,
+    origin: Origin,
+}
+
+/// The kind of message being handled, which decides what follows an error.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Origin {
+    /// The rest of the query is dropped, and the client is told that we are ready.
+    Query,
+    /// The client is told that we are ready.
+    Sync,
+    /// Messages are dropped up to the next Sync.
+    #[default]
+    Extended,
+}
+
+struct Session<'a, B: Backend> {
+    front: &'a Front,
+    backend: B,
+    seat: Seat<'a>,
+    access: Access,
+    /// The database that the client connected to.
+    own: Arc<str>,
+    settings: Scoped,
+    /// What RESET returns to.
+    initial: Arc<Settings>,
+    told: Option<Values>,
+    statements: Statements,
+    portals: Portals,
+    block: Block<B::Transaction>,
+    copying: Option<Box<CopyIn>>,
+
+    position: Position,
+    skipping: bool,
+    pending: Pending,
+    replies: Replies,
+    /// The backend has answered since replies were last sent.
+    waited: bool,
+    /// Why the role's rights could not be checked for these messages.
+    unchecked: Option<SqlError>,
+    closed: Option<Closed>,
+    cancel: Cancel,
+    watch: Watch,
+    scanner: Scanner,
+    scanned: Vec<Result<Scanned>>,
+}
+
+pub async fn serve<'a, B: Backend>(front: &'a Front, mut link: Link<'_>, client: Client<'a>, backend: B) {
+    let mut session = Session::new(front, client, backend);
+    let Err(why) = session.converse(&mut link).await;
+    session.block = Block::default();
+    front.host.timeout(PARTING, link.close(why)).await;
+}
+
+impl<'a, B: Backend> Session<'a, B> {
+    fn new(front: &'a Front, client: Client<'a>, backend: B) -> Self {
+        let initial = Arc::new(client.settings);
+        let cancel = client.seat.line.cancel.lock().clone();
+        Self {
+            front,
+            backend,
+            seat: client.seat,
+            access: client.access,
+            own: client.database,
+            settings: Scoped::new(&initial),
+            initial,
+            told: None,
+            statements: Statements::default(),
+            portals: Portals::default(),
+            block: Block::default(),
+            copying: None,
+            position: Position::default(),
+            skipping: false,
+            pending: Pending::default(),
+            replies: Replies::default(),
+            waited: false,
+            unchecked: None,
+            closed: None,
+            cancel,
+            watch: Watch::new(front.host.clone()),
+            scanner: Scanner::default(),
+            scanned: Vec::new(),
+        }
+    }
+
+    async fn converse(&mut self, link: &mut Link<'_>) -> Result<std::convert::Infallible, Closed> {
+        self.replies.authentication(0, &[]);
+        self.settings.current.report(&mut self.told, &mut self.replies);
+        self.replies.cancel_key(self.seat.process, self.seat.line.secret);
+        self.ready();
+        loop {
+            link.send(&mut self.replies).await?;
+            if let Some(why) = self.closed.take() {
+                return Err(why);
+            }
+            self.receive(link).await?;
+            self.check_role().await?;
+            let used = self.feed(link.due()).await;
+            link.consume(used);
+        }
+    }
+
+    /// Waits for the client, for as long as its timeout and a draining node allow.
+    async fn receive(&mut self, link: &mut Link<'_>) -> Result<(), Closed> {
+        let in_transaction = self.block.is_begun() || self.copying.is_some();
+        let idle_timeout = self.settings.current.idle_timeout.filter(|_| in_transaction);
+        let idle_deadline = idle_timeout.map(|timeout| self.front.host.now() + timeout);
+        loop {
+            let draining = self.front.registry.draining();
+            if draining.is_some_and(|deadline| !in_transaction || self.front.host.now() >= deadline) {
+                let message = "terminating connection because this node is shutting down";
+                return Err(SqlError::new(SqlState::SHUTTING_DOWN, message).into());
+            }
+            tokio::select! {
+                biased;
+                received = link.receive() => break received?,
+                () = self.seat.line.drain.notified() => {}
+                () = self.watch.until(draining.or(idle_deadline)) => if draining.is_none() {
+                    let message = "terminating connection due to idle-in-transaction timeout";
+                    return Err(SqlError::new(SqlState::IDLE_IN_TRANSACTION, message).into());
+                }
+            }
+        }
+        // A cancel request that found the session idle is void.
+        self.renew_cancel();
+        Ok(())
+    }
+
+    fn renew_cancel(&mut self) {
+        if self.cancel.initialized() {
+            self.cancel = Cancel::default();
+            *self.seat.line.cancel.lock() = self.cancel.clone();
+        }
+    }
+
+    async fn check_role(&mut self) -> Result<(), Closed> {
+        let Access::Role(role) = &mut self.access else { return Ok(()) };
+        self.unchecked = None;
+        match Box::pin(self.front.roles.current(&self.front.host, &mut self.backend, role)).await {
+            Ok(Some(current)) => *role = current,
+            Ok(None) => {
+                let message = format!("role \"{}\" has been dropped", role.name);
+                return Err(SqlError::new(SqlState::INVALID_AUTHORIZATION, message).into());
+            }
+            Err(error) => self.unchecked = Some(error),
+        }
+        Ok(())
+    }
+
+    /// Handles whole messages until there are replies to send, and returns how many bytes it took.
+    async fn feed(&mut self, input: &[u8]) -> usize {
+        (self.position.next, self.waited) = (0, false);
+        loop {
+            let handled = match Frame::first(&input[self.position.next..]) {
+                Some(frame) => {
+                    self.position =
+                        Position { next: self.position.next + frame.size(), origin: Origin::Extended };
+                    self.handle(frame, Frame::first(&input[self.position.next..])).await
+                }
+                None if self.pending.is_empty() => return self.position.next,
+                None => self.run_pending().await,
+            };
+            if let Err(error) = handled {
+                Box::pin(self.fail(error)).await;
+            }
+            // An answer should not wait for the next transaction in the pipeline.
+            let worth_sending =
+                self.waited && self.position.origin != Origin::Extended || self.replies.0.len() > 1 << 20;
+            if self.closed.is_some() || worth_sending && self.pending.is_empty() {
+                return self.position.next;
+            }
+        }
+    }
+
+    async fn handle(&mut self, frame: Frame<'_>, next: Option<Frame<'_>>) -> Result<()> {
+        match frame.tag {
+            b'd' | b'c' | b'f' | b'H' | b'S' if self.copying.is_some() => {
+                Box::pin(self.continue_copy(frame)).await
+            }
+            b'S' => {
+                (self.position.origin, self.skipping) = (Origin::Sync, false);
+                self.finish_request().await
+            }
+            b'P' | b'B' | b'D' | b'E' | b'C' | b'Q' | b'F' if self.skipping => Ok(()),
+            b'P' | b'B' | b'D' | b'E' | b'C' | b'Q' | b'F' if self.copying.is_some() => {
+                self.interrupt_copy(frame)
+            }
+            b'P' => self.parse(frame.body, next).await,
+            b'B' => self.bind(frame.body),
+            b'D' => self.describe(frame.body, next).await,
+            b'E' => self.execute(frame.body).await,
+            b'C' => self.close(frame.body),
+            b'Q' => {
+                self.position.origin = Origin::Query;
+                self.query(frame.body.query()?).await
+            }
+            b'F' => {
+                self.position.origin = Origin::Query;
+                Err(SqlError::unsupported("the fast-path function call", "Call the function in a SELECT."))
+            }
+            // Replies are sent when the input ends, and COPY data may trail an error.
+            b'H' | b'd' | b'c' | b'f' => Ok(()),
+            tag => {
+                self.run_pending().await?;
+                let violation = format!("invalid frontend message type {tag}");
+                self.closed = Some(match tag {
+                    b'X' => Closed::Quietly,
+                    _ => SqlError::new(SqlState::PROTOCOL_VIOLATION, violation).into(),
+                });
+                Ok(())
+            }
+        }
+    }
+
+    async fn query(&mut self, text: &str) -> Result<()> {
+        let mut scanned = std::mem::take(&mut self.scanned);
+        self.scanner.scan(text, 0, &mut scanned)?;
+        if let Some(Err(error)) =
+            scanned.iter().find(|it| it.as_ref().is_err_and(|it| it.state == SqlState::SYNTAX_ERROR))
+        {
+            return Err(error.clone());
+        }
+        if scanned.is_empty() {
+            self.replies.empty_query();
+        }
+        let mut statements = scanned.drain(..);
+        while let Some(statement) = statements.next() {
+            self.check_not_failed(statement.as_ref().ok())?;
+            let reply = Reply::rows(Describe::IfAny, TEXT);
+            match statement? {
+                Scanned::Query(Query { parameters: 1.., .. }) => {
+                    fail!(UNDEFINED_PARAMETER, "there is no parameter $1")
+                }
+                Scanned::Query(mut query) => {
+                    let (database, literals) = (self.route(&query)?, std::mem::take(&mut query.literals));
+                    let statement = self.statement(&query, literals, TEXT);
+                    self.submit(database, statement, &query, reply).await?;
+                }
+                Scanned::Control(control) => self.control(&control, &Arguments::default(), reply).await?,
+                Scanned::Copy(copy) => Box::pin(self.copy(&copy, statements.len() == 0)).await?,
+            }
+        }
+        drop(statements);
+        if scanned.capacity() <= 16 {
+            self.scanned = scanned;
+        }
+        if self.copying.is_some() { Ok(()) } else { self.finish_request().await }
+    }
+
+    /// The end of a query or pipeline commits what it did outside BEGIN and COMMIT.
+    async fn finish_request(&mut self) -> Result<()> {
+        if matches!(self.block.status, Status::Idle) {
+            self.end_transaction(Ending::Commit).await?;
+        }
+        self.ready();
+        Ok(())
+    }
+
+    fn ready(&mut self) {
+        self.settings.current.report(&mut self.told, &mut self.replies);
+        self.replies.ready(match self.block.status {
+            Status::Idle => b'I',
+            Status::Open => b'T',
+            Status::Failed(_) => b'E',
+        });
+    }
+
+    /// Reports an error. Statements before it still get their answers, and the client hears the
+    /// first error among them instead, as it would have if they had run at once.
+    async fn fail(&mut self, error: SqlError) {
+        let error = self.answer_without_keeping().await.err().unwrap_or(error);
+        self.replies.error(Severity::Error, &error);
+        self.copying = None;
+        self.abort(error);
+        match self.position.origin {
+            Origin::Query | Origin::Sync => self.ready(),
+            Origin::Extended => self.skipping = true,
+        }
+    }
+
+    /// The database that a statement goes to, if the role may use it so. `None` if it needs none.
+    fn route(&self, query: &Query) -> Result<Option<Arc<str>>> {
+        let current = self.settings.current.database.as_ref().unwrap_or(&self.own);
+        let Some(database) = query.names.resolve(&self.own, current)? else { return Ok(None) };
+        self.check_access(|access| access.check(database, query))?;
+        Ok(Some(database.clone()))
+    }
+
+    fn check_access(&self, check: impl FnOnce(&Access) -> Result<()>) -> Result<()> {
+        self.unchecked.clone().map_or_else(|| check(&self.access), Err)
+    }
+
+    fn statement(&mut self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
+        let mut statement = Statement::new(query.template.clone(), arguments, query.effect);
+        statement.now = self.block.start(&self.front.host);
+        statement.seed = self.front.host.random();
+        statement.settings = self.settings.current.for_statements.clone();
+        statement.read_only = self.is_read_only();
+        statement.result_formats = formats;
+        statement
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.block.modes.read_only.unwrap_or(self.settings.current.read_only)
+    }
+
+    async fn submit(
+        &mut self,
+        database: Option<Arc<str>>,
+        statement: Statement,
+        query: &Query,
+        reply: Reply,
+    ) -> Result<()> {
+        match database {
+            Some(database) => {
+                self.pending.changes_schema |= query.may_change_schema;
+                self.defer(Routed { database, statement }, reply)
+            }
+            None => Box::pin(self.run_locally(statement, reply)).await,
+        }
+    }
+
+    fn time_limit(&self) -> Option<Duration> {
+        let chosen = self.settings.current.statement_timeout;
+        match self.access {
+            Access::Administrator => chosen,
+            Access::Role(_) => Some(chosen.unwrap_or(Duration::MAX).min(DEFAULT_STATEMENT_TIMEOUT)),
+        }
+    }
+}

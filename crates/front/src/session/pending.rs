@@ -1,0 +1,181 @@
+//! Statements that the session has passed but the backend has not answered.
+//!
+//! Each leaves a gap in the replies, and a mark of the session as it was just then. An answer fills
+//! its gap. An error takes the session back to its mark, as if nothing after it had been read.
+
+use std::{sync::Arc, time::Duration};
+
+use sql::{Answer, Formats, scan::CopyOptions};
+use values::{Result, SqlError, fail};
+
+use super::{Position, Session, prepared::Prepared, transaction::Status};
+use crate::{Backend, Outcome, Routed, copy, roles, settings::Values};
+
+/// Each takes some 300 bytes here besides its text and arguments.
+const MAX_STATEMENTS: usize = 250_000;
+/// A short Bind can stand for a long statement, so the limit on input does not bound this.
+const MAX_BYTES: usize = 320 << 20;
+
+/// How a statement's answer is put to the client.
+pub enum Reply {
+    Rows {
+        describe: Describe,
+        formats: Formats,
+        /// The portal that keeps the rows beyond this many.
+        limit: Option<(u64, usize)>,
+    },
+    Copy(Box<CopyOptions>),
+    /// One of several statements behind a command that has its own tag.
+    Silent,
+    /// The same, for a command about this role.
+    Role(Box<str>),
+}
+
+pub enum Describe {
+    No,
+    /// In a simple query, the columns are described if there are any.
+    IfAny,
+    /// The client asked, and will remember what it is told about this statement.
+    Asked(Arc<Prepared>),
+}
+
+impl Reply {
+    pub fn rows(describe: Describe, formats: Formats) -> Self {
+        Self::Rows { describe, formats, limit: None }
+    }
+}
+
+struct Gap {
+    /// Where in the replies it is.
+    at: usize,
+    reply: Reply,
+    mark: Mark,
+}
+
+/// Settings are not here: an error takes them back further, to a savepoint or to BEGIN.
+struct Mark {
+    position: Position,
+    explicit: bool,
+    changes_to_statements: usize,
+    told: Option<Values>,
+}
+
+#[derive(Default)]
+pub struct Pending {
+    statements: Vec<Routed>,
+    gaps: Vec<Gap>,
+    bytes: usize,
+    /// The shortest time limit that any of them has.
+    pub time_limit: Option<Duration>,
+    /// Whether a description must wait for them.
+    pub changes_schema: bool,
+}
+
+impl Pending {
+    pub fn is_empty(&self) -> bool {
+        self.gaps.is_empty()
+    }
+
+    /// The statements, to be answered by [`Session::fill_gaps`].
+    pub fn take(&mut self) -> Vec<Routed> {
+        (self.bytes, self.time_limit, self.changes_schema) = (0, None, false);
+        std::mem::take(&mut self.statements)
+    }
+}
+
+impl<B: Backend> Session<'_, B> {
+    pub(super) fn defer(&mut self, routed: Routed, reply: Reply) -> Result<()> {
+        let time_limit = self.time_limit();
+        let pending = &mut self.pending;
+        pending.bytes += routed.statement.template.len() + routed.statement.arguments.size_in_bytes();
+        if pending.gaps.len() == MAX_STATEMENTS || pending.bytes > MAX_BYTES {
+            fail!(
+                LIMIT_EXCEEDED,
+                "at most {MAX_STATEMENTS} statements or {} MiB may be sent at once",
+                MAX_BYTES >> 20
+            );
+        }
+        if pending.is_empty() {
+            pending.statements.reserve(8);
+            self.statements.keep_changes();
+        }
+        let mark = Mark {
+            position: self.position,
+            explicit: matches!(self.block.status, Status::Open),
+            changes_to_statements: self.statements.changes(),
+            told: self.told.clone(),
+        };
+        pending.time_limit = pending.time_limit.into_iter().chain(time_limit).min();
+        pending.statements.push(routed);
+        pending.gaps.push(Gap { at: self.replies.0.len(), reply, mark });
+        Ok(())
+    }
+
+    /// Fills the gaps with the answers. A statement's error takes the session back and is returned
+    /// as the outer one; an error after the last answer belongs to the commit, and is the inner one.
+    pub(super) fn fill_gaps(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
+        let Some(first) = self.pending.gaps.first().map(|gap| gap.at) else { return Ok(outcome.error) };
+        let ran_ahead = self.replies.0.split_off(first);
+        let (mut gaps, mut answers) = (std::mem::take(&mut self.pending.gaps), outcome.answers.into_iter());
+        let mut copied = 0;
+        for gap in gaps.drain(..) {
+            self.replies.0.extend_from_slice(&ran_ahead[copied..gap.at - first]);
+            copied = gap.at - first;
+            let Some(answer) = answers.next() else {
+                self.go_back(gap.mark);
+                let error = outcome.error.expect("a statement has an answer or an error");
+                return Err(if let Reply::Role(role) = gap.reply {
+                    roles::explain(error, &role)
+                } else {
+                    error
+                });
+            };
+            self.answer(gap.reply, answer);
+        }
+        self.replies.0.extend_from_slice(&ran_ahead[copied..]);
+        self.statements.undo_changes_after(usize::MAX);
+        if gaps.capacity() <= 16 {
+            self.pending.gaps = gaps;
+        }
+        Ok(outcome.error)
+    }
+
+    fn go_back(&mut self, mark: Mark) {
+        self.position = mark.position;
+        self.block.status = if mark.explicit { Status::Open } else { Status::Idle };
+        self.statements.undo_changes_after(mark.changes_to_statements);
+        self.told = mark.told;
+    }
+
+    pub(super) fn answer(&mut self, reply: Reply, mut answer: Answer) {
+        let (describe, formats, limit) = match reply {
+            Reply::Rows { describe, formats, limit } => (describe, formats, limit),
+            Reply::Copy(options) => return copy::write(&mut self.replies, &answer, &options),
+            Reply::Silent | Reply::Role(_) => return,
+        };
+        match (describe, answer.columns.as_deref()) {
+            (Describe::No, _) | (Describe::IfAny, None) => {}
+            (Describe::IfAny, columns) => self.replies.columns(columns, &formats),
+            (Describe::Asked(prepared), columns) => {
+                prepared.remember_columns(columns);
+                self.replies.columns(columns, &formats);
+            }
+        }
+        match limit.filter(|_| answer.columns.is_some()) {
+            None => {
+                self.replies.rows(&answer);
+                self.replies.command_complete(answer.tag());
+            }
+            Some((portal, limit)) => {
+                let part = answer.split_off_rows(limit);
+                self.replies.rows(&part);
+                // Like PostgreSQL, we do not look ahead to see whether a full part was the last.
+                match part.count as usize == limit {
+                    true => self.replies.portal_suspended(),
+                    false => self.replies.command_complete(part.tag()),
+                }
+                self.portals.keep_rows(portal, answer);
+            }
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! What SET changes and SHOW shows.
+//!
+//! A setting that would change answers takes only the values whose answers we give. One that only
+//! tunes PostgreSQL is kept, shown, and otherwise ignored.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use sql::scan::{Modes, identifier_list};
+use values::{Result, SqlError, SqlState, Zone, fail};
+
+use crate::{roles::ADMINISTRATOR, wire::Replies};
+
+/// Also the most that a role other than the administrator can choose.
+pub const DEFAULT_STATEMENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// An open transaction keeps old versions in memory, so it may not be forgotten for ever.
+const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_SETTINGS: usize = 256;
+const MAX_VALUE_BYTES: usize = 16 << 10;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Fixed,
+    /// Anything goes, because it changes nothing here.
+    Free,
+    /// Takes its default, in any of these spellings.
+    Only(&'static [&'static str]),
+    /// Has its own rule in [`Settings::set`].
+    Special,
+}
+
+const ON: &[&str] = &["on", "true", "yes", "1", "t"];
+const OFF: &[&str] = &["off", "false", "no", "0", "f"];
+
+/// Name, default, kind. Clients are told whenever one of the first [`REPORTED`] changes.
+const KNOWN: &[(&str, &str, Kind)] = &[
+    ("application_name", "", Kind::Free),
+    ("client_encoding", "UTF8", Kind::Only(&["utf8", "utf-8", "'utf-8'", "unicode", "sql_ascii"])),
+    ("DateStyle", "ISO, MDY", Kind::Only(&["iso", "iso, mdy", "iso,mdy", "mdy"])),
+    ("default_transaction_read_only", "off", Kind::Special),
+    ("in_hot_standby", "off", Kind::Fixed),
+    ("integer_datetimes", "on", Kind::Fixed),
+    ("IntervalStyle", "postgres", Kind::Only(&["postgres"])),
+    ("is_superuser", "off", Kind::Fixed),
+    ("server_encoding", "UTF8", Kind::Fixed),
+    ("server_version", "15.0 (Bucketbound)", Kind::Fixed),
+    ("session_authorization", "", Kind::Only(&[])),
+    ("standard_conforming_strings", "on", Kind::Only(ON)),
+    ("TimeZone", "UTC", Kind::Special),
+    ("array_nulls", "on", Kind::Only(ON)),
+    ("bytea_output", "hex", Kind::Only(&["hex"])),
+    ("check_function_bodies", "on", Kind::Free),
+    ("client_min_messages", "notice", Kind::Free),
+    ("default_table_access_method", "heap", Kind::Free),
+    ("default_tablespace", "", Kind::Free),
+    ("default_transaction_deferrable", "off", Kind::Free),
+    ("default_transaction_isolation", "serializable", Kind::Special),
+    ("enable_seqscan", "on", Kind::Free),
+    ("escape_string_warning", "on", Kind::Free),
+    ("extra_float_digits", "1", Kind::Only(&["1", "2", "3"])),
+    ("idle_in_transaction_session_timeout", "10min", Kind::Special),
+    ("idle_session_timeout", "0", Kind::Only(&["0"])),
+    ("jit", "off", Kind::Free),
+    ("lc_collate", "C", Kind::Fixed),
+    ("lc_ctype", "C.UTF-8", Kind::Fixed),
+    ("lc_messages", "C", Kind::Free),
+    ("lock_timeout", "0", Kind::Free),
+    ("maintenance_work_mem", "64MB", Kind::Free),
+    ("max_identifier_length", "63", Kind::Fixed),
+    ("max_index_keys", "32", Kind::Fixed),
+    ("plan_cache_mode", "auto", Kind::Free),
+    ("role", "none", Kind::Only(&["none"])),
+    ("row_security", "on", Kind::Free),
+    ("search_path", "\"$user\", public", Kind::Special),
+    ("server_version_num", "150000", Kind::Fixed),
+    ("statement_timeout", "1min", Kind::Special),
+    ("synchronous_commit", "on", Kind::Free),
+    ("transaction_deferrable", "off", Kind::Free),
+    ("work_mem", "4MB", Kind::Free),
+    ("xmloption", "content", Kind::Free),
+];
+const REPORTED: usize = 13;
+
+fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
+    KNOWN.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name))
+}
+
+/// The name as PostgreSQL spells it, such as `TimeZone`.
+pub fn spelling(name: &str) -> &str {
+    known(name).map_or(name, |(spelling, ..)| spelling)
+}
+
+/// Values that differ from the defaults, by their names in lower case.
+pub type Values = Arc<BTreeMap<String, String>>;
+
+/// Cheap to clone, since a pooled connection may change its search path in every transaction.
+#[derive(Clone)]
+pub struct Settings {
+    values: Values,
+    search_path: Option<Arc<[String]>>,
+    /// Where unqualified names lead. `None` for the database that the client connected to.
+    pub database: Option<Arc<str>>,
+    pub statement_timeout: Option<Duration>,
+    pub idle_timeout: Option<Duration>,
+    pub read_only: bool,
+    pub for_statements: Option<Arc<sql::Settings>>,
+}
+
+impl Settings {
+    pub fn new(user: &str) -> Self {
+        let is_administrator = user == ADMINISTRATOR;
+        let values = [("session_authorization", user), ("is_superuser", on_or_off(is_administrator))];
+        Self {
+            values: Arc::new(values.into_iter().map(|(name, value)| (name.into(), value.into())).collect()),
+            search_path: None,
+            database: None,
+            statement_timeout: Some(DEFAULT_STATEMENT_TIMEOUT),
+            idle_timeout: Some(DEFAULT_IDLE_TIMEOUT),
+            read_only: false,
+            for_statements: (!is_administrator)
+                .then(|| Arc::new(sql::Settings { user: user.into(), ..sql::Settings::default() })),
+        }
+    }
+
+    pub fn get(&self, name: &str) -> Result<String> {
+        if let Some(path) = self.search_path.as_ref().filter(|_| name == "search_path") {
+            return Ok(path.iter().map(|name| quoted(name)).collect::<Vec<_>>().join(", "));
+        }
+        let value = self.values.get(name).map(String::as_str).or(known(name).map(|(_, default, _)| *default));
+        value.map(String::from).ok_or_else(|| unrecognized(name))
+    }
+
+    /// For a value from the startup message or `set_config`, where a list is one string.
+    pub fn set_from_text(&mut self, name: &str, value: &str) -> Result<()> {
+        match name {
+            "search_path" => self.set(name, &identifier_list(value).ok_or_else(|| invalid(name, value))?),
+            _ => self.set(name, &[value.into()]),
+        }
+    }
+
+    pub fn set(&mut self, name: &str, values: &[String]) -> Result<()> {
+        if name.len() + values.iter().map(|value| value.len() + 2).sum::<usize>() > MAX_VALUE_BYTES {
+            fail!(LIMIT_EXCEEDED, "a setting may hold at most {MAX_VALUE_BYTES} bytes");
+        }
+        if name == "search_path" {
+            let is_place = |name: &&String| !matches!(name.as_str(), "" | "$user" | "pg_catalog" | "pg_temp");
+            let first = values.iter().find(is_place).filter(|name| *name != "public");
+            self.database = first.map(|name| name.as_str().into());
+            self.search_path = Some(values.into());
+            return Ok(());
+        }
+        let value = values.join(", ");
+        let value = match known(name) {
+            None if !name.contains('.') => return Err(unrecognized(name)),
+            None | Some((_, _, Kind::Free)) => value,
+            Some((_, _, Kind::Fixed)) => fail!(FIXED_SETTING, "parameter \"{name}\" cannot be changed"),
+            Some((_, _, Kind::Only(spellings))) if is_one_of(&value, spellings) => return Ok(()),
+            Some((_, _, Kind::Only(_))) => {
+                let hint = format!("It stays at \"{}\".", self.get(name)?);
+                return Err(SqlError::unsupported(format_args!("{} = {value}", spelling(name)), hint));
+            }
+            Some((_, _, Kind::Special)) => self.set_special(name, &value)?,
+        };
+        if self.values.len() >= MAX_SETTINGS && !self.values.contains_key(name) {
+            fail!(LIMIT_EXCEEDED, "a session may hold at most {MAX_SETTINGS} settings");
+        }
+        Arc::make_mut(&mut self.values).insert(name.into(), value);
+        Ok(())
+    }
+
+    /// Returns the value as SHOW gives it.
+    fn set_special(&mut self, name: &str, value: &str) -> Result<String> {
+        Ok(match name {
+            "timezone" => {
+                let time_zone = Zone::named(value)?.name().to_owned();
+                let settings = self.for_statements.as_deref().cloned().unwrap_or_default();
+                let settings = sql::Settings { time_zone: time_zone.clone(), ..settings };
+                self.for_statements = (settings != sql::Settings::default()).then(|| Arc::new(settings));
+                time_zone
+            }
+            "default_transaction_read_only" => {
+                self.read_only = boolean(name, value)?;
+                on_or_off(self.read_only).into()
+            }
+            "default_transaction_isolation" => isolation(name, value)?.into(),
+            _ => {
+                let milliseconds = milliseconds(value).ok_or_else(|| invalid(name, value))?;
+                let timeout = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
+                *(if name == "statement_timeout" {
+                    &mut self.statement_timeout
+                } else {
+                    &mut self.idle_timeout
+                }) = timeout;
+                match UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size)) {
+                    Some((unit, size)) => format!("{}{unit}", milliseconds / size),
+                    None => "0".into(),
+                }
+            }
+        })
+    }
+
+    /// Takes one setting back to its value in `initial`.
+    pub fn reset(&mut self, name: &str, initial: &Settings) -> Result<()> {
+        match known(name) {
+            _ if name == "search_path" => {
+                (self.search_path, self.database) = (initial.search_path.clone(), initial.database.clone());
+                Ok(())
+            }
+            Some((_, _, Kind::Only(_))) => Ok(()),
+            _ => self.set(name, &[initial.get(name).unwrap_or_default()]),
+        }
+    }
+
+    /// Tells the client what differs from `told`, which is `None` at first.
+    pub fn report(&self, told: &mut Option<Values>, replies: &mut Replies) {
+        if told.as_ref().is_some_and(|told| Arc::ptr_eq(told, &self.values)) {
+            return;
+        }
+        for (spelling, default, _) in &KNOWN[..REPORTED] {
+            let name = spelling.to_ascii_lowercase();
+            let value = self.values.get(&name);
+            if told.as_ref().is_none_or(|told| told.get(&name) != value) {
+                replies.parameter_status(spelling, value.map_or(default, String::as_str));
+            }
+        }
+        *told = Some(self.values.clone());
+    }
+}
+
+/// Settings as transactions see them: a change lasts only if its transaction commits, and SET
+/// LOCAL not even then.
+#[derive(Clone)]
+pub struct Scoped {
+    pub current: Arc<Settings>,
+    after_commit: Arc<Settings>,
+    after_rollback: Arc<Settings>,
+}
+
+impl Scoped {
+    pub fn new(settings: &Arc<Settings>) -> Self {
+        Self { current: settings.clone(), after_commit: settings.clone(), after_rollback: settings.clone() }
+    }
+
+    pub fn change(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
+        let alike = Arc::ptr_eq(&self.current, &self.after_commit);
+        change(Arc::make_mut(&mut self.current))?;
+        match (local, alike) {
+            (true, _) => {}
+            (false, true) => self.after_commit = self.current.clone(),
+            (false, false) => change(Arc::make_mut(&mut self.after_commit))?,
+        }
+        Ok(())
+    }
+
+    pub fn end_transaction(&mut self, committed: bool) {
+        if !Arc::ptr_eq(&self.current, &self.after_rollback) {
+            *self = Self::new(if committed { &self.after_commit } else { &self.after_rollback });
+        }
+    }
+}
+
+fn is_one_of(value: &str, spellings: &[&str]) -> bool {
+    spellings.iter().any(|spelling| spelling.eq_ignore_ascii_case(value))
+}
+
+pub fn boolean(name: &str, value: &str) -> Result<bool> {
+    match (is_one_of(value, ON), is_one_of(value, OFF)) {
+        (false, false) => Err(invalid(name, value)),
+        (on, _) => Ok(on),
+    }
+}
+
+pub fn isolation(name: &str, value: &str) -> Result<&'static str> {
+    let level = Modes::ISOLATION_LEVELS.into_iter().find(|level| level.eq_ignore_ascii_case(value));
+    level.ok_or_else(|| invalid(name, value))
+}
+
+pub fn on_or_off(on: bool) -> &'static str {
+    if on { "on" } else { "off" }
+}
+
+const UNITS: [(&str, u64); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+fn milliseconds(text: &str) -> Option<u64> {
+    let number = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());
+    let size = match &text[number.len()..] {
+        "" => 1,
+        unit => UNITS.iter().find(|(name, _)| *name == unit)?.1,
+    };
+    let milliseconds = (number.trim().parse::<f64>().ok()? * size as f64).round();
+    (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then_some(milliseconds as u64)
+}
+
+fn quoted(name: &str) -> String {
+    let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+    if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+fn invalid(name: &str, value: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER, format!("invalid value for parameter \"{name}\": \"{value}\""))
+}
+
+fn unrecognized(name: &str) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+}

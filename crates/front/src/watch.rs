@@ -1,0 +1,56 @@
+//! Time limits and cancel requests. Both only ask the backend to stop: it alone knows whether a
+//! commit is already in flight, so its future always runs to the end.
+
+use std::{pin::Pin, time::Duration};
+
+use futures::future::BoxFuture;
+use host::{Host, Instant};
+use values::{SqlError, SqlState};
+
+use crate::Cancel;
+
+/// One timer for all of a connection's deadlines. A deadline later than the one that it is set for
+/// waits for that one to pass, so a busy connection sets it once a minute, not once a transaction.
+pub struct Watch {
+    host: Host,
+    timer: Option<(Instant, BoxFuture<'static, ()>)>,
+}
+
+impl Watch {
+    pub fn new(host: Host) -> Self {
+        Self { host, timer: None }
+    }
+
+    /// `None` never comes.
+    pub async fn until(&mut self, deadline: Option<Instant>) {
+        let Some(deadline) = deadline else { return std::future::pending().await };
+        loop {
+            match &mut self.timer {
+                Some((set_for, timer)) if *set_for <= deadline => {
+                    timer.await;
+                    if self.timer.take().is_some_and(|(set_for, _)| set_for == deadline) {
+                        return;
+                    }
+                }
+                _ => self.timer = Some((deadline, self.host.sleep_until(deadline))),
+            }
+        }
+    }
+
+    /// Awaits `work`, and sets `cancel` if it takes longer than `limit`.
+    pub async fn limit<T>(
+        &mut self,
+        limit: Option<Duration>,
+        cancel: &Cancel,
+        mut work: Pin<&mut impl Future<Output = T>>,
+    ) -> T {
+        let deadline = limit.map(|limit| self.host.now() + limit);
+        tokio::select! {
+            biased;
+            done = &mut work => return done,
+            () = self.until(deadline) => {}
+        }
+        cancel.set(SqlError::new(SqlState::CANCELED, "canceling statement due to statement timeout")).ok();
+        work.await
+    }
+}

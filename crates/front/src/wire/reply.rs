@@ -1,0 +1,197 @@
+//! What we send.
+
+use std::{fmt::Display, io::Write};
+
+use bytes::BufMut;
+use sql::{Answer, Column, Format, Formats};
+use values::SqlError;
+
+#[derive(Clone, Copy)]
+pub enum Severity {
+    Warning,
+    Error,
+    /// The connection closes next.
+    Fatal,
+}
+
+/// Messages that have not been sent yet.
+#[derive(Default)]
+pub struct Replies(pub Vec<u8>);
+
+fn put_text(body: &mut Vec<u8>, text: &str) {
+    // An error may quote a client's bytes, and a zero among them would end the field.
+    body.extend(text.bytes().filter(|&byte| byte != 0));
+    body.push(0);
+}
+
+/// `pg_type.typlen`, for the types whose values have one size.
+fn size_of_type(oid: u32) -> i16 {
+    match oid {
+        16 | 18 => 1,
+        21 => 2,
+        23 | 26 | 700 | 1082 | 2205 | 2206 | 2278 => 4,
+        20 | 701 | 1083 | 1114 | 1184 => 8,
+        1186 | 2950 => 16,
+        19 => 64,
+        _ => -1,
+    }
+}
+
+impl Replies {
+    fn message(&mut self, tag: u8, write: impl FnOnce(&mut Vec<u8>)) {
+        self.0.extend_from_slice(&[tag, 0, 0, 0, 0]);
+        let start = self.0.len() - 4;
+        write(&mut self.0);
+        let length = (self.0.len() - start) as u32;
+        self.0[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    }
+
+    fn empty(&mut self, tag: u8) {
+        self.0.extend_from_slice(&[tag, 0, 0, 0, 4]);
+    }
+
+    pub fn parse_complete(&mut self) {
+        self.empty(b'1');
+    }
+
+    pub fn bind_complete(&mut self) {
+        self.empty(b'2');
+    }
+
+    pub fn close_complete(&mut self) {
+        self.empty(b'3');
+    }
+
+    pub fn empty_query(&mut self) {
+        self.empty(b'I');
+    }
+
+    pub fn portal_suspended(&mut self) {
+        self.empty(b's');
+    }
+
+    pub fn ready(&mut self, status: u8) {
+        self.0.extend_from_slice(&[b'Z', 0, 0, 0, 5, status]);
+    }
+
+    pub fn command_complete(&mut self, tag: impl Display) {
+        self.message(b'C', |body| write!(body, "{tag}\0").expect("a vector takes any bytes"));
+    }
+
+    pub fn parameter_description(&mut self, types: &[u32]) {
+        self.message(b't', |body| {
+            body.put_u16(types.len() as u16);
+            types.iter().for_each(|&oid| body.put_u32(oid));
+        });
+    }
+
+    /// RowDescription, or NoData.
+    pub fn columns(&mut self, columns: Option<&[Column]>, formats: &Formats) {
+        let Some(columns) = columns else { return self.empty(b'n') };
+        self.message(b'T', |body| {
+            body.put_u16(columns.len() as u16);
+            for (index, column) in columns.iter().enumerate() {
+                put_text(body, &column.name);
+                // The table and column that it came from: none.
+                body.put_slice(&[0; 6]);
+                body.put_u32(column.oid);
+                body.put_i16(size_of_type(column.oid));
+                body.put_i32(column.modifier);
+                body.put_u16((formats.of(index) == Format::Binary).into());
+            }
+        });
+    }
+
+    pub fn rows(&mut self, answer: &Answer) {
+        let width = answer.columns.as_ref().map_or(0, |columns| columns.len() as u16);
+        for row in answer.rows() {
+            self.message(b'D', |body| {
+                body.put_u16(width);
+                body.put_slice(row.0);
+            });
+        }
+    }
+
+    pub fn copy_in(&mut self, format: Format, width: usize) {
+        self.copy_response(b'G', format, width);
+    }
+
+    pub fn copy_out(&mut self, format: Format, width: usize) {
+        self.copy_response(b'H', format, width);
+    }
+
+    fn copy_response(&mut self, tag: u8, format: Format, width: usize) {
+        let code = u8::from(format == Format::Binary);
+        self.message(tag, |body| {
+            body.put_u8(code);
+            body.put_u16(width as u16);
+            (0..width).for_each(|_| body.put_u16(code.into()));
+        });
+    }
+
+    pub fn copy_data(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        self.message(b'd', write);
+    }
+
+    pub fn copy_done(&mut self) {
+        self.empty(b'c');
+    }
+
+    pub fn parameter_status(&mut self, name: &str, value: &str) {
+        self.message(b'S', |body| {
+            put_text(body, name);
+            put_text(body, value);
+        });
+    }
+
+    pub fn authentication(&mut self, step: u32, data: &[u8]) {
+        self.message(b'R', |body| {
+            body.put_u32(step);
+            body.put_slice(data);
+        });
+    }
+
+    pub fn cancel_key(&mut self, process: u32, secret: u32) {
+        self.message(b'K', |body| {
+            body.put_u32(process);
+            body.put_u32(secret);
+        });
+    }
+
+    /// Tells a client that wants more that we speak 3.0, without these extensions.
+    pub fn negotiate_version(&mut self, version: u32, extensions: &[&str]) {
+        self.message(b'v', |body| {
+            body.put_u32(version);
+            body.put_u32(extensions.len() as u32);
+            extensions.iter().for_each(|name| put_text(body, name));
+        });
+    }
+
+    pub fn error(&mut self, severity: Severity, error: &SqlError) {
+        let (tag, severity) = match severity {
+            Severity::Warning => (b'N', "WARNING"),
+            Severity::Error => (b'E', "ERROR"),
+            Severity::Fatal => (b'E', "FATAL"),
+        };
+        // The position is left out: it counts in the template, not in the client's text.
+        let details = error.details.as_deref();
+        let fields = [
+            (b'S', Some(severity)),
+            (b'V', Some(severity)),
+            (b'C', Some(error.state.as_str())),
+            (b'M', Some(&error.message)),
+            (b'D', details.and_then(|details| details.detail.as_deref())),
+            (b'H', error.hint.as_deref()),
+            (b't', details.and_then(|details| details.table.as_deref())),
+            (b'c', details.and_then(|details| details.column.as_deref())),
+            (b'n', details.and_then(|details| details.constraint.as_deref())),
+        ];
+        self.message(tag, |body| {
+            for (code, text) in fields.into_iter().filter_map(|(code, text)| Some((code, text?))) {
+                body.push(code);
+                put_text(body, text);
+            }
+            body.push(0);
+        });
+    }
+}
