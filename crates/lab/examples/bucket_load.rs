@@ -22,6 +22,9 @@ use lab::{
     units,
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Clone, Parser)]
 struct Args {
     #[arg(long, default_value = "target/release/bucketbound")]
@@ -45,7 +48,7 @@ struct Args {
     sign_bodies: bool,
 }
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main(worker_threads = 12)]
 async fn main() -> anyhow::Result<()> {
     let (args, dir) = (Args::parse(), tempfile::tempdir()?);
     let storage = Storage::Local { latency: args.latency };

@@ -20,8 +20,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use super::segment::{Facts, Record, Segment};
 
 /// How many writes can be under way at once.
-const LANES: usize = 8;
-const SEGMENT_BYTES: u64 = 64 << 20;
+const LANES: usize = 32;
+const SEGMENT_BYTES: u64 = 32 << 20;
 
 /// The segment that a lane is filling.
 type Lane = Option<Arc<Segment>>;

@@ -34,7 +34,7 @@ impl OpenStorage {
         let (argv, env) = match &kind {
             Storage::External { .. } => return Ok(Self { kind, server: None }),
             Storage::Local { latency } => {
-                let (binary, dir, threads) = (options.binary.display(), dir.display(), (cores() / 8).max(2));
+                let (binary, dir, threads) = (options.binary.display(), dir.display(), (cores() / 4).max(2));
                 let argv = words(&[&binary, &"bucket", &"--listen", &address, &"--dir", &dir]);
                 ([argv, words(&[&"--latency", latency, &"--threads", &threads])].concat(), BTreeMap::new())
             }
