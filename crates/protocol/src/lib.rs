@@ -1,1 +1,45 @@
-//! Logs, leases, records, settling, recovery and deletion.
+//! Logs, leases, records, settling, recovery and deletion: everything that makes the bucket the
+//! only referee. Nothing here knows SQL, sockets or the real clock, and a change is opaque bytes.
+//!
+//! In the order a write meets them:
+//!
+//! - [`History`] holds a shard's versions, and says when one may be shown to a client.
+//! - [`Log`] makes entries durable, for all of an incarnation's shards together.
+//! - [`Recorder`] writes the records that decide cross-shard transactions, and [`Verdicts`]
+//!   learns or forces their outcomes.
+//! - [`Keeper`] rolls the log up and deletes it, so that a takeover reads little.
+//! - [`Members`] watches heartbeats, [`Estates`] ends the logs of those that stop, and
+//!   [`Takeover`] claims and recovers their shards.
+
+mod entry;
+mod estate;
+mod floor;
+mod history;
+mod keeper;
+pub mod keys;
+mod lease;
+mod ledger;
+mod log;
+mod members;
+mod names;
+mod pacer;
+mod record;
+mod recorder;
+mod rollup;
+mod seal;
+mod takeover;
+mod tuning;
+mod verdicts;
+
+pub use entry::Entry;
+pub use estate::{Estate, Estates, Neighbours};
+pub use history::{History, Rewound, Settlement, Ticket, Tip};
+pub use keeper::Keeper;
+pub use lease::{Lease, SnapshotId};
+pub use log::{Durability, Gate, Log};
+pub use members::{LEASE_TERM, Member, Members, Roster};
+pub use names::{Epoch, Incarnation, Position, RecordId, ShardId, TxnId, Verdict, Version};
+pub use recorder::{Ballot, Recorder};
+pub use takeover::{Acquired, NotAcquired, Opened, Rights, Snapshots, Takeover, Trouble};
+pub use tuning::Tuning;
+pub use verdicts::{Outcome, Verdicts};

@@ -1,0 +1,45 @@
+//! Floors: where a log now begins, and which roll-ups hold what recovery needs from below.
+//!
+//! Floors are numbered and create-only, and only the newest counts. One is published before
+//! anything that it no longer needs is deleted. Since the writer and those who wind its log up
+//! compete for the same next number, a floor that turns out to be the newest was built on a
+//! predecessor that stayed the newest throughout, and so on objects that nobody was deleting.
+
+use std::collections::BTreeMap;
+
+use bucket::{
+    Bucket,
+    envelope::{self, Corrupt},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Incarnation, Position, ShardId, keys,
+    rollup::{Chunk, RollUpName},
+};
+
+/// Floor 0 is the default, and is never stored.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Floor {
+    pub number: u64,
+    pub position: Position,
+    /// Oldest first.
+    pub rollups: Vec<RollUpName>,
+    /// Set once the log is wound up: `position` is then its seal, and this is the index of all
+    /// its roll-ups. Such a floor is never deleted, or the writer could wake and take its number.
+    pub estate: Option<BTreeMap<ShardId, Vec<Chunk>>>,
+}
+
+pub(crate) async fn newest(bucket: &Bucket, writer: Incarnation) -> Result<Floor, Corrupt> {
+    let folder = keys::floors(writer);
+    loop {
+        let Some(last) = bucket.list(&folder, None).await.pop() else { return Ok(Floor::default()) };
+        let Some(found) = bucket.get(&last.key).await else { continue };
+        let floor: Floor = envelope::unwrap(&last.key, &found)?;
+        // Between our LIST and our GET, the writer may have replaced this floor, and a slow
+        // sealer may have put a last floor, with a void seal, in the key that it freed.
+        if floor.estate.is_none() || bucket.list_page(&folder, Some(&last.key), 1).await.is_empty() {
+            return Ok(floor);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! A shard's versions in its owner's memory, and the rule for when one may be shown.
+//!
+//! Transactions build on the tip without waiting for the bucket, so everything that a client is
+//! told waits instead. A version is settled when it is durable and the nearest prepare in it has
+//! committed: durability is a prefix of the log, and a prepare commits only if all that it follows
+//! do. So a [`Ticket`] of two things stands for the whole past, and nobody keeps lists of waiters.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::{Durability, Entry, Epoch, Gate, Log, Outcome, ShardId, Verdict, Version};
+
+/// A version to run on. `S` is its content.
+#[derive(Clone)]
+pub struct Tip<S> {
+    pub version: Version,
+    pub state: S,
+    /// The nearest prepare in this version that is not known to have committed.
+    pub follows: Option<Outcome>,
+}
+
+impl<S> Tip<S> {
+    /// For an answer that changed nothing: it may be given once this version is settled, and we
+    /// are confirmed to have been the owner when we noted it.
+    pub fn read(&self, log: &Log) -> Ticket {
+        Ticket { gate: log.confirm(), follows: self.follows.clone() }
+    }
+}
+
+/// What an answer waits for.
+#[derive(Clone)]
+pub struct Ticket {
+    pub gate: Gate,
+    pub follows: Option<Outcome>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Settlement {
+    Settled,
+    /// It can never commit.
+    Dropped,
+    /// We were fenced with it in flight.
+    Unknown,
+}
+
+impl Ticket {
+    pub async fn wait(&self) -> Settlement {
+        // The verdict first: an abort is final whatever became of our log.
+        if let Some(follows) = &self.follows
+            && follows.wait().await == Verdict::Abort
+        {
+            return Settlement::Dropped;
+        }
+        match self.gate.wait().await {
+            Durability::Durable => Settlement::Settled,
+            Durability::NeverSent => Settlement::Dropped,
+            Durability::Unknown => Settlement::Unknown,
+        }
+    }
+}
+
+/// The version that a transaction ran on is no longer the tip. Nothing was appended.
+#[derive(Debug)]
+pub struct Rewound;
+
+struct Unsettled<S> {
+    tip: Tip<S>,
+    gate: Gate,
+    is_prepare: bool,
+}
+
+pub struct History<S> {
+    shard: ShardId,
+    settled: Tip<S>,
+    unsettled: VecDeque<Unsettled<S>>,
+    /// The last version given out, rewound or not.
+    newest: Version,
+}
+
+impl<S: Clone> History<S> {
+    /// Begins `epoch` on a recovered version.
+    pub fn new(shard: ShardId, epoch: Epoch, version: Version, state: S) -> Self {
+        let settled = Tip { version, state, follows: None };
+        Self { shard, settled, unsettled: VecDeque::new(), newest: Version { epoch, counter: 0 } }
+    }
+
+    /// Reads use this too. The settled version would be stale: a coordinator may have
+    /// acknowledged a commit that we have not heard of.
+    pub fn tip(&self) -> Tip<S> {
+        let mut tip = self.last().clone();
+        tip.follows.take_if(|outcome| outcome.get() == Some(Verdict::Commit));
+        tip
+    }
+
+    pub fn tip_state(&self) -> &S {
+        &self.last().state
+    }
+
+    fn last(&self) -> &Tip<S> {
+        self.unsettled.back().map_or(&self.settled, |last| &last.tip)
+    }
+
+    pub fn settled(&self) -> &Tip<S> {
+        &self.settled
+    }
+
+    /// Every entry up to this version is either in the settled version or dead.
+    pub fn settled_through(&self) -> Version {
+        let before =
+            |first: &Unsettled<S>| Version { counter: first.tip.version.counter - 1, ..first.tip.version };
+        self.unsettled.front().map_or(self.newest, before)
+    }
+
+    pub fn newest(&self) -> Version {
+        self.newest
+    }
+
+    /// Makes `state` the tip. The ticket is for the entry itself and for what it follows: if it is
+    /// a prepare, that is what its vote waits for and names.
+    pub fn append(
+        &mut self,
+        log: &Log,
+        base: &Tip<S>,
+        state: S,
+        delta: Bytes,
+        prepare: Option<Outcome>,
+    ) -> Result<Ticket, Rewound> {
+        let doomed = base.follows.as_ref().is_some_and(|outcome| outcome.get() == Some(Verdict::Abort));
+        if doomed || self.last().version != base.version {
+            return Err(Rewound);
+        }
+        self.newest.counter += 1;
+        let entry = Entry {
+            shard: self.shard.clone(),
+            version: self.newest,
+            base: base.version,
+            settled: self.settled.version,
+            prepare: prepare.as_ref().map(Outcome::txn),
+            delta,
+        };
+        let gate = log.append(entry, prepare.clone());
+        let is_prepare = prepare.is_some();
+        let tip = Tip { version: self.newest, state, follows: prepare.or_else(|| base.follows.clone()) };
+        self.unsettled.push_back(Unsettled { tip, gate: gate.clone(), is_prepare });
+        Ok(Ticket { gate, follows: base.follows.clone() })
+    }
+
+    /// Catches up with what has settled. Returns the versions let go, to be freed outside any lock.
+    pub fn advance(&mut self) -> Vec<S> {
+        let settled = |first: &mut Unsettled<S>| {
+            first.gate.is_durable()
+                && first.tip.follows.as_ref().is_none_or(|outcome| outcome.get() == Some(Verdict::Commit))
+        };
+        let mut released = Vec::new();
+        while let Some(first) = self.unsettled.pop_front_if(settled) {
+            released.push(std::mem::replace(&mut self.settled, Tip { follows: None, ..first.tip }).state);
+        }
+        released
+    }
+
+    /// Drops an aborted prepare and all that was built on it. Returns the later prepares among
+    /// them: each follows it, so their verdict is abort too.
+    pub fn rewind(&mut self, aborted: &Outcome) -> Vec<Outcome> {
+        assert_eq!(aborted.get(), Some(Verdict::Abort));
+        let is_it =
+            |version: &Unsettled<S>| version.tip.follows.as_ref().is_some_and(|it| it.txn() == aborted.txn());
+        let Some(index) = self.unsettled.iter().position(is_it) else { return Vec::new() };
+        let dropped = self.unsettled.drain(index..).skip(1);
+        dropped.filter(|version| version.is_prepare).filter_map(|version| version.tip.follows).collect()
+    }
+
+    /// Swaps the content of the tip and of the settled version for an equal one.
+    pub fn restate(&mut self, equal: impl Fn(&S) -> S) {
+        self.settled.state = equal(&self.settled.state);
+        if let Some(last) = self.unsettled.back_mut() {
+            last.tip.state = equal(&last.tip.state);
+        }
+    }
+}

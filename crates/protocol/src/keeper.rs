@@ -1,0 +1,145 @@
+//! Keeps a live log short: rolls it up, raises its floor, and deletes what lies below.
+//!
+//! Snapshotting thousands of shards every few seconds would cost more PUTs than the log itself. A
+//! roll-up is one. Roll-ups merge four to one, twice, so that a shard's entries lie in about a
+//! dozen at most, and each is dropped once snapshots cover all that it holds.
+
+use std::{sync::Arc, time::Duration};
+
+use bucket::{Bucket, Created, envelope};
+use host::{Host, Map, Set};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{
+    Log, Position, ShardId, Tuning, TxnId, Version,
+    entry::Batch,
+    floor::Floor,
+    keys,
+    rollup::{self, Frames, RollUpName},
+};
+
+const MERGE: usize = 4;
+const TOP_LEVEL: u8 = 2;
+
+struct RollUp {
+    name: RollUpName,
+    level: u8,
+    /// The newest version of each shard in it that no snapshot is known to cover.
+    needed_for: Vec<(ShardId, Version)>,
+    /// Kept until it has been merged for the last time, so that merging reads nothing.
+    frames: Frames,
+}
+
+pub struct Keeper {
+    host: Host,
+    bucket: Bucket,
+    log: Arc<Log>,
+    covered: Mutex<Map<ShardId, Version>>,
+    coverage_grew: Notify,
+}
+
+impl Keeper {
+    pub fn start(host: &Host, bucket: &Bucket, log: &Arc<Log>, tuning: &Tuning) -> Arc<Self> {
+        let keeper = Arc::new(Self {
+            host: host.clone(),
+            bucket: bucket.clone(),
+            log: log.clone(),
+            covered: Mutex::default(),
+            coverage_grew: Notify::new(),
+        });
+        host.duty(keeper.clone().keep(tuning.roll_up_every));
+        keeper
+    }
+
+    /// A published snapshot makes the shard's entries up to `through` unnecessary.
+    pub fn cover(&self, shard: &ShardId, through: Version) {
+        self.covered.lock().insert(shard.clone(), through);
+        self.coverage_grew.notify_one();
+    }
+
+    async fn keep(self: Arc<Self>, every: Duration) {
+        let writer = self.log.writer();
+        let (mut floor, mut rollups) = (Floor::default(), Vec::<RollUp>::new());
+        loop {
+            tokio::select! {
+                biased;
+                () = self.log.grown() => {}
+                () = self.coverage_grew.notified() => {}
+            }
+            self.host.sleep(every).await;
+            let (batches, aborted) = self.log.take_decided();
+            let position = batches.last().map_or(floor.position, |last| last.position.next());
+            let (id, covered) = (self.host.random(), self.covered.lock().clone());
+            let upload;
+            (rollups, upload) =
+                self.host.offload(move || roll_up(rollups, &batches, &aborted, &covered, id)).await;
+            let names: Vec<_> = rollups.iter().map(|rollup| rollup.name).collect();
+            if position == floor.position && names == floor.rollups {
+                continue;
+            }
+            if let Some(body) = upload {
+                self.bucket.put(&keys::rollup(writer, id), body).await;
+            }
+
+            let next = Floor { number: floor.number + 1, position, rollups: names, estate: None };
+            if self.bucket.create(&keys::floor(writer, next.number), envelope::wrap(&next)).await
+                != Created::Ours
+            {
+                return self.log.end("a successor wound up our log");
+            }
+            let passed =
+                (floor.position.0..position.0).map(|passed| keys::position(writer, Position(passed)));
+            let dropped = floor.rollups.iter().filter(|name| !next.rollups.contains(name));
+            let mut garbage: Vec<_> =
+                passed.chain(dropped.map(|name| keys::rollup(writer, name.id))).collect();
+            garbage.extend((floor.number > 0).then(|| keys::floor(writer, floor.number)));
+            self.bucket.delete(garbage).await;
+            floor = next;
+        }
+    }
+}
+
+/// The roll-ups that the next floor needs, and the body of the last one if it is new.
+fn roll_up(
+    mut rollups: Vec<RollUp>,
+    batches: &[Arc<Batch>],
+    aborted: &Set<TxnId>,
+    covered: &Map<ShardId, Version>,
+    id: u64,
+) -> (Vec<RollUp>, Option<bytes::Bytes>) {
+    let needed =
+        |shard: &ShardId, version: Version| covered.get(shard).is_none_or(|&through| version > through);
+    rollups.retain_mut(|rollup| {
+        rollup.needed_for.retain(|(shard, last)| needed(shard, *last));
+        !rollup.needed_for.is_empty()
+    });
+    let mut frames = rollup::frames(batches, |entry| {
+        needed(&entry.shard, entry.version) && entry.prepare.is_none_or(|txn| !aborted.contains(&txn))
+    });
+    if frames.is_empty() {
+        return (rollups, None);
+    }
+
+    let mut level = 0;
+    while level < TOP_LEVEL
+        && rollups.iter().rev().take_while(|rollup| rollup.level == level).count() >= MERGE - 1
+    {
+        while let Some(older) = rollups.pop_if(|rollup| rollup.level == level) {
+            for (shard, mut earlier) in older.frames {
+                earlier.retain(|frame| needed(&shard, frame.last));
+                if !earlier.is_empty() {
+                    frames.entry(shard).or_default().splice(..0, earlier);
+                }
+            }
+        }
+        level += 1;
+    }
+    let (name, index, body) = rollup::encode(id, &frames);
+    if level == TOP_LEVEL {
+        frames.clear();
+    }
+    let needed_for = index.into_iter().map(|(shard, chunk)| (shard, chunk.last)).collect();
+    rollups.push(RollUp { name, level, needed_for, frames });
+    (rollups, Some(body))
+}

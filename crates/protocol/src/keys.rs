@@ -1,0 +1,144 @@
+//! Where everything is in the bucket. Numbers are padded so that keys sort as they do.
+//!
+//! ```text
+//! nodes/<incarnation>-at-<address>      heartbeat; also -aside and -gone
+//! <hash>/db/<shard>/image/...           snapshots (written by the page store)
+//! <hash>/db/<shard>/lease/<epoch>       newest first
+//! <hash>/log/<incarnation>/<position>   batches and seals
+//! <hash>/floor/<incarnation>/<number>
+//! <hash>/rollup/<incarnation>/<id>
+//! <hash>/record/<incarnation>/<number>
+//! <hash>/summary/<incarnation>/<last record>
+//! ```
+
+use std::fmt::Write;
+
+use bucket::spread;
+
+use crate::{Epoch, Incarnation, Position, RecordId, ShardId};
+
+pub const NODES: &str = "nodes/";
+const LAST_EPOCH: u64 = 9_999_999_999;
+/// A takeover reads one chunk per shard from each roll-up, so they lie under several prefixes.
+pub(crate) const ROLLUP_PREFIXES: u64 = 4;
+
+fn folder(kind: &str, owner: Incarnation, variant: u64) -> String {
+    format!("{}/{kind}/{owner}/", spread(format!("{kind}{owner}{variant}")))
+}
+
+fn numbered(folder: String, number: u64) -> String {
+    format!("{folder}{number:012}")
+}
+
+/// The number that ends a key.
+pub(crate) fn number(key: &str) -> Option<u64> {
+    key.rsplit('/').next()?.parse().ok()
+}
+
+pub(crate) fn log(writer: Incarnation) -> String {
+    folder("log", writer, 0)
+}
+
+pub(crate) fn position(writer: Incarnation, position: Position) -> String {
+    numbered(log(writer), position.0)
+}
+
+pub(crate) fn floors(writer: Incarnation) -> String {
+    folder("floor", writer, 0)
+}
+
+pub(crate) fn floor(writer: Incarnation, number: u64) -> String {
+    numbered(floors(writer), number)
+}
+
+pub(crate) fn rollups(writer: Incarnation, variant: u64) -> String {
+    folder("rollup", writer, variant)
+}
+
+pub(crate) fn rollup(writer: Incarnation, id: u64) -> String {
+    format!("{}{id:016x}", rollups(writer, id % ROLLUP_PREFIXES))
+}
+
+pub(crate) fn records(coordinator: Incarnation) -> String {
+    folder("record", coordinator, 0)
+}
+
+pub(crate) fn record(id: RecordId) -> String {
+    numbered(records(id.coordinator), id.number)
+}
+
+pub(crate) fn summaries(coordinator: Incarnation) -> String {
+    folder("summary", coordinator, 0)
+}
+
+pub(crate) fn summary(coordinator: Incarnation, last: u64) -> String {
+    numbered(summaries(coordinator), last)
+}
+
+/// Holds a shard's snapshots and then its leases, so that one short LIST finds the newest of each.
+pub fn shard(shard: &ShardId) -> String {
+    format!("{}/db/{}/", spread(shard.0.as_bytes()), escape(&shard.0))
+}
+
+/// The prefixes under which all shards lie.
+pub fn shard_folders() -> impl Iterator<Item = String> {
+    (0..=u8::MAX).map(|hash| format!("{hash:02x}/db/"))
+}
+
+/// The shard that a key under one of [`shard_folders`] belongs to.
+pub fn shard_of(key: &str) -> Option<ShardId> {
+    Some(ShardId(unescape(key.split('/').nth(2)?)?.into()))
+}
+
+pub(crate) fn lease(id: &ShardId, epoch: Epoch) -> String {
+    format!("{}lease/{:010}", shard(id), LAST_EPOCH - epoch.0)
+}
+
+pub(crate) fn lease_epoch(key: &str) -> Option<Epoch> {
+    let (folder, name) = key.rsplit_once('/')?;
+    folder.ends_with("/lease").then(|| LAST_EPOCH.checked_sub(name.parse().ok()?).map(Epoch))?
+}
+
+/// Keeps to the characters that every object store treats alike.
+pub(crate) fn escape(name: &str) -> String {
+    let mut escaped = String::with_capacity(name.len());
+    for (index, byte) in name.bytes().enumerate() {
+        match byte {
+            b'a'..=b'z' | b'A'..=b'Z' | b'0'..=b'9' | b'_' | b'-' => escaped.push(byte as char),
+            b'.' if index > 0 => escaped.push('.'),
+            _ => write!(escaped, "!{byte:02x}").expect("strings grow"),
+        }
+    }
+    escaped
+}
+
+pub(crate) fn unescape(escaped: &str) -> Option<String> {
+    let mut pieces = escaped.split('!');
+    let mut name = pieces.next()?.as_bytes().to_vec();
+    for piece in pieces {
+        name.push(u8::from_str_radix(piece.get(..2)?, 16).ok()?);
+        name.extend_from_slice(&piece.as_bytes()[2..]);
+    }
+    String::from_utf8(name).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_name_stays_inside_its_own_prefix() {
+        for name in ["m00017", "a/lease/1", "..", "100%!", "Ünï code"] {
+            let id = ShardId(name.into());
+            let key = lease(&id, Epoch(7));
+            assert_eq!(key.split('/').count(), 5, "{key}");
+            assert_eq!((shard_of(&key), lease_epoch(&key)), (Some(id), Some(Epoch(7))));
+        }
+    }
+
+    #[test]
+    fn the_newest_lease_sorts_first() {
+        let id = ShardId("m".into());
+        assert!(lease(&id, Epoch(10)) < lease(&id, Epoch(9)));
+    }
+}

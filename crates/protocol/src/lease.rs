@@ -1,0 +1,67 @@
+//! Leases: one create-only object per shard and epoch, naming its holder.
+//!
+//! A lease is current until its holder's log is sealed or the next epoch exists. It is never
+//! renewed and never deleted, so an idle shard costs nothing.
+
+use bucket::{
+    Bucket, Created,
+    envelope::{self, Corrupt},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Incarnation, ShardId, keys};
+
+/// Snapshots are ordered by their writer's epoch, then by its own count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SnapshotId {
+    pub epoch: Epoch,
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub holder: Incarnation,
+    /// Set if the previous holder created this lease. Its epoch ended at this snapshot, and its
+    /// log, which may be alive, is never read.
+    pub handed_over_at: Option<SnapshotId>,
+    /// The holder was chosen to even out load, so it keeps the shard though it hashes elsewhere.
+    pub for_load: bool,
+}
+
+impl Lease {
+    pub(crate) async fn read(bucket: &Bucket, shard: &ShardId, epoch: Epoch) -> Result<Self, Corrupt> {
+        let key = keys::lease(shard, epoch);
+        envelope::unwrap(&key, &bucket.get(&key).await.ok_or_else(|| Corrupt::new(&key, "it is missing"))?)
+    }
+
+    /// Whether this is now the lease for `epoch`.
+    pub async fn create(&self, bucket: &Bucket, shard: &ShardId, epoch: Epoch) -> bool {
+        bucket.create(&keys::lease(shard, epoch), envelope::wrap(self)).await == Created::Ours
+    }
+}
+
+/// What one LIST of a shard's prefix shows.
+pub(crate) struct Survey {
+    pub newest_lease: Option<Epoch>,
+    pub snapshots: Vec<String>,
+}
+
+impl Survey {
+    pub async fn take(bucket: &Bucket, shard: &ShardId) -> Self {
+        const PAGE: usize = 100;
+        let (prefix, mut snapshots) = (keys::shard(shard), Vec::<String>::new());
+        loop {
+            let page = bucket.list_page(&prefix, snapshots.last().map(String::as_str), PAGE).await;
+            let more = page.len() == PAGE;
+            for object in page {
+                match keys::lease_epoch(&object.key) {
+                    Some(epoch) => return Self { newest_lease: Some(epoch), snapshots },
+                    None => snapshots.push(object.key),
+                }
+            }
+            if !more {
+                return Self { newest_lease: None, snapshots };
+            }
+        }
+    }
+}

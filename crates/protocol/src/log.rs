@@ -1,0 +1,250 @@
+//! An incarnation's log: one pipelined stream of create-if-absent writes for all its shards.
+//!
+//! A position is durable only when it and every earlier one are known to be ours. The bucket does
+//! the fencing: a successor puts a seal where we would write next, so our create loses however
+//! long we slept. That also makes the log a way to ask "are we still the owner?": a position
+//! first sent after some moment becomes durable only if nobody had taken over by then.
+
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+
+use bucket::{Bucket, Created, envelope};
+use host::{Host, Instant, Set};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce};
+
+use crate::{
+    Entry, Incarnation, Outcome, Position, Tuning, TxnId, Verdict,
+    entry::{Batch, LogObject},
+    pacer::Pacer,
+};
+
+/// A batch this large is sent without waiting for its window, and encoded on another thread.
+const LARGE_BATCH: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    Durable,
+    /// The log ended with this position in flight. It may be before the seal or after it.
+    Unknown,
+    NeverSent,
+}
+
+/// The fate of one position, shared by everyone who waits for it.
+#[derive(Clone, Default)]
+pub struct Gate(Arc<SetOnce<Durability>>);
+
+impl Gate {
+    pub async fn wait(&self) -> Durability {
+        *self.0.wait().await
+    }
+
+    pub fn is_durable(&self) -> bool {
+        self.0.get() == Some(&Durability::Durable)
+    }
+
+    fn open(&self, fate: Durability) {
+        let _ = self.0.set(fate);
+    }
+}
+
+/// A batch, and the outcomes of the prepares in it.
+struct Written {
+    batch: Arc<Batch>,
+    prepares: Vec<Outcome>,
+}
+
+/// The next position, not yet sent.
+#[derive(Default)]
+struct Open {
+    entries: Vec<Entry>,
+    prepares: Vec<Outcome>,
+    verdicts: Vec<(TxnId, Verdict)>,
+    bytes: usize,
+    /// Appends and confirmations waiting for it.
+    demand: usize,
+    gate: Gate,
+}
+
+struct Flight {
+    written: Written,
+    gate: Gate,
+    sent_at: Instant,
+    bytes: usize,
+    ours: bool,
+}
+
+#[derive(Default)]
+struct State {
+    open: Open,
+    next: Position,
+    flights: VecDeque<Flight>,
+    /// Durable batches that the floor has not passed.
+    durable: VecDeque<Written>,
+    ended: bool,
+}
+
+pub struct Log {
+    host: Host,
+    bucket: Bucket,
+    writer: Incarnation,
+    state: Mutex<State>,
+    work: Notify,
+    grew: Notify,
+    ended: SetOnce<&'static str>,
+}
+
+impl Log {
+    pub fn start(host: &Host, bucket: &Bucket, writer: Incarnation, tuning: &Tuning) -> Arc<Self> {
+        let log = Arc::new(Self {
+            host: host.clone(),
+            bucket: bucket.clone(),
+            writer,
+            state: Mutex::default(),
+            work: Notify::new(),
+            grew: Notify::new(),
+            ended: SetOnce::new(),
+        });
+        host.duty(log.clone().write(Pacer::new(tuning.batch_window), tuning.positions_in_flight));
+        log
+    }
+
+    pub fn writer(&self) -> Incarnation {
+        self.writer
+    }
+
+    pub(crate) fn append(&self, entry: Entry, prepare: Option<Outcome>) -> Gate {
+        self.demand(|open| {
+            open.bytes += entry.delta.len();
+            open.entries.push(entry);
+            open.prepares.extend(prepare);
+        })
+    }
+
+    /// A position that will first be sent after now. A resend of an earlier one would prove
+    /// nothing, as its first copy may have landed before a seal.
+    pub fn confirm(&self) -> Gate {
+        self.demand(|_| {})
+    }
+
+    fn demand(&self, add: impl FnOnce(&mut Open)) -> Gate {
+        let mut state = self.state.lock();
+        if !state.ended {
+            add(&mut state.open);
+            state.open.demand += 1;
+            if state.open.demand == 1 || state.open.bytes >= LARGE_BATCH {
+                self.work.notify_one();
+            }
+        }
+        state.open.gate.clone()
+    }
+
+    /// Notes a prepare's verdict in the next batch, if there ever is one.
+    pub fn note(&self, txn: TxnId, verdict: Verdict) {
+        self.state.lock().open.verdicts.push((txn, verdict));
+    }
+
+    /// How long the oldest position has been in flight, less what its size explains.
+    pub fn lag(&self) -> Duration {
+        self.state.lock().flights.front().map_or(Duration::ZERO, |flight| {
+            // 20 MB a second.
+            self.host.now() - (flight.sent_at + Duration::from_nanos(flight.bytes as u64 * 50))
+        })
+    }
+
+    /// Stops writing for good. Whatever is in flight has an unknown outcome.
+    pub fn end(&self, cause: &'static str) {
+        let mut state = self.state.lock();
+        state.ended = true;
+        state.open.gate.open(Durability::NeverSent);
+        state.flights.drain(..).for_each(|flight| flight.gate.open(Durability::Unknown));
+        let _ = self.ended.set(cause);
+    }
+
+    /// Why the log ended, once it has.
+    pub async fn ended(&self) -> &'static str {
+        self.ended.wait().await
+    }
+
+    /// The oldest durable batches, as far as all their prepares have a verdict, and which aborted.
+    pub(crate) fn take_decided(&self) -> (Vec<Arc<Batch>>, Set<TxnId>) {
+        let mut state = self.state.lock();
+        let decided = |written: &&Written| written.prepares.iter().all(|outcome| outcome.get().is_some());
+        let count = state.durable.iter().take_while(decided).count();
+        let taken: Vec<_> = state.durable.drain(..count).collect();
+        drop(state);
+        let prepares = taken.iter().flat_map(|written| &written.prepares);
+        let aborted =
+            prepares.filter(|outcome| outcome.get() == Some(Verdict::Abort)).map(Outcome::txn).collect();
+        (taken.into_iter().map(|written| written.batch).collect(), aborted)
+    }
+
+    /// Returns once some durable batch is waiting to be taken.
+    pub(crate) async fn grown(&self) {
+        while self.state.lock().durable.is_empty() {
+            self.grew.notified().await;
+        }
+    }
+
+    async fn write(self: Arc<Self>, mut pacer: Pacer, positions_in_flight: usize) {
+        loop {
+            let (ready, large) = {
+                let state = self.state.lock();
+                let ready =
+                    !state.ended && state.open.demand > 0 && state.flights.len() < positions_in_flight;
+                (ready, state.open.bytes >= LARGE_BATCH)
+            };
+            let (now, due) = (self.host.now(), pacer.next_send(self.bucket.is_throttling()));
+            if !ready {
+                self.work.notified().await;
+            } else if now < due && !large {
+                self.host.timeout(due - now, self.work.notified()).await;
+            } else {
+                pacer.sent(now, self.send(now));
+            }
+        }
+    }
+
+    /// Closes the open position and starts its PUT. Returns how many were waiting for it.
+    fn send(self: &Arc<Self>, now: Instant) -> usize {
+        let mut state = self.state.lock();
+        if state.ended {
+            return 0;
+        }
+        let Open { entries, prepares, verdicts, bytes, demand, gate } = mem::take(&mut state.open);
+        let position = state.next;
+        state.next = position.next();
+        let batch = Arc::new(Batch { writer: self.writer, position, entries, verdicts });
+        let written = Written { batch: batch.clone(), prepares };
+        state.flights.push_back(Flight { written, gate, sent_at: now, bytes, ours: false });
+        drop(state);
+
+        let log = self.clone();
+        self.host.duty(async move {
+            let encode = move || envelope::wrap(&LogObject::Batch(batch));
+            let body = if bytes >= LARGE_BATCH { log.host.offload(encode).await } else { encode() };
+            match log.bucket.create(&crate::keys::position(log.writer, position), body).await {
+                Created::Ours => log.stored(position),
+                Created::Taken(_) => log.end("a successor sealed our log"),
+            }
+        });
+        demand
+    }
+
+    fn stored(&self, position: Position) {
+        let mut gates = Vec::new();
+        let mut state = self.state.lock();
+        if let Some(flight) =
+            state.flights.iter_mut().find(|flight| flight.written.batch.position == position)
+        {
+            flight.ours = true;
+        }
+        while let Some(flight) = state.flights.pop_front_if(|flight| flight.ours) {
+            state.durable.push_back(flight.written);
+            gates.push(flight.gate);
+        }
+        drop(state);
+        gates.iter().for_each(|gate| gate.open(Durability::Durable));
+        self.work.notify_one();
+        self.grew.notify_one();
+    }
+}

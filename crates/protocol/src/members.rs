@@ -1,0 +1,327 @@
+//! Who is alive, judged from heartbeats in the bucket.
+//!
+//! Each node rewrites one small object, and one LIST shows every node's address and whether its
+//! object has changed. All of this only decides when to take over. A wrong guess costs time,
+//! because safety comes from the seal.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bucket::{Bucket, Listed, envelope};
+use host::{Host, Instant};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+
+use crate::{Incarnation, Log, ShardId, keys};
+
+pub const LEASE_TERM: Duration = Duration::from_secs(15);
+/// With the LIST below, an idle node makes 0.94 requests a second.
+const BEAT_EVERY: Duration = Duration::from_secs(4);
+const WATCH_EVERY: Duration = Duration::from_millis(1400);
+/// A node whose log has been stuck this long stops renewing, so that others take its shards.
+const STUCK: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug)]
+pub struct Member {
+    pub address: Arc<str>,
+    /// Leaving, or cut off from its peers: it keeps what it holds, and is given nothing more.
+    pub aside: bool,
+    /// When we last saw its heartbeat change.
+    pub beat_at: Instant,
+}
+
+/// One moment's view of the cluster.
+#[derive(Clone, Default)]
+pub struct Roster {
+    pub live: BTreeMap<Incarnation, Member>,
+    /// Dead, with an estate that has not been collected.
+    pub gone: Vec<Incarnation>,
+    /// When the set of nodes that may be given shards last changed.
+    pub changed_at: Instant,
+}
+
+impl Roster {
+    /// The node that should claim a shard, among those that `eligible` allows.
+    pub fn home(&self, shard: &ShardId, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
+        self.rendezvous(shard.digest(), eligible)
+    }
+
+    /// The node that should wind up and collect a dead one.
+    pub fn executor(&self, dead: Incarnation) -> Option<Incarnation> {
+        self.rendezvous(dead.0, |node| node != dead)
+    }
+
+    fn rendezvous(&self, subject: u64, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
+        let weight = |node: &Incarnation| {
+            let product = u128::from(node.0 ^ subject) * 0x9e37_79b9_7f4a_7c15;
+            ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+        };
+        let candidates = self.live.iter().filter(|(node, member)| !member.aside && eligible(**node));
+        candidates.map(|(&node, _)| node).max_by_key(weight)
+    }
+}
+
+struct Watched {
+    member: Member,
+    etag: String,
+    /// How long we have watched it stand still, while we could reach the bucket ourselves.
+    still_for: Duration,
+    /// When we first heard of it. A listing begun before then need not show it.
+    met_at: u64,
+    gone: bool,
+}
+
+#[derive(Default)]
+struct State {
+    watched: BTreeMap<Incarnation, Watched>,
+    listings_begun: u64,
+    listed_at: Option<Instant>,
+    /// When we sent the last heartbeat that arrived. A slow reply must not lengthen the term.
+    renewed_at: Instant,
+}
+
+pub struct Members {
+    host: Host,
+    bucket: Bucket,
+    log: Arc<Log>,
+    address: Arc<str>,
+    state: Mutex<State>,
+    roster: RwLock<Arc<Roster>>,
+    /// The last listing completed. Holding it makes a listing.
+    listing: tokio::sync::Mutex<u64>,
+    changed: Notify,
+}
+
+impl Members {
+    /// Returns once others can see us, which must be before we claim anything.
+    pub async fn join(
+        host: &Host,
+        bucket: &Bucket,
+        log: &Arc<Log>,
+        address: Arc<str>,
+        aside: bool,
+    ) -> Arc<Self> {
+        let members = Arc::new(Self {
+            host: host.clone(),
+            bucket: bucket.clone(),
+            log: log.clone(),
+            address,
+            state: Mutex::default(),
+            roster: RwLock::default(),
+            listing: tokio::sync::Mutex::new(0),
+            changed: Notify::new(),
+        });
+        if aside {
+            members.stand_aside(true).await;
+        }
+        members.beat().await;
+        members.refresh().await;
+        host.duty(members.clone().renew());
+        host.duty(members.clone().watch());
+        members
+    }
+
+    /// The cluster as someone who is not part of it sees it.
+    pub async fn survey(bucket: &Bucket) -> Vec<(Incarnation, Arc<str>)> {
+        let marks = read_marks(bucket.list(keys::NODES, None).await);
+        marks
+            .into_iter()
+            .filter(|(_, marks)| !marks.gone)
+            .filter_map(|(node, marks)| Some((node, marks.beat?.0)))
+            .collect()
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        self.roster.read().clone()
+    }
+
+    /// Wakes its one waiter after each change to the roster.
+    pub async fn changed(&self) {
+        self.changed.notified().await;
+    }
+
+    /// Whether peers should still consider us alive. We can be paused right after asking.
+    pub fn lease_is_running(&self) -> bool {
+        self.host.now() - self.state.lock().renewed_at < LEASE_TERM
+    }
+
+    /// Whether a lease's holder is dead. One that we do not know may only be new, so we look again.
+    pub async fn is_gone(&self, node: Incarnation) -> bool {
+        if !self.state.lock().watched.contains_key(&node) {
+            self.refresh().await;
+        }
+        !self.roster().live.contains_key(&node)
+    }
+
+    /// A peer has introduced itself, sooner than a listing would.
+    pub fn meet(&self, node: Incarnation, address: Arc<str>, aside: bool) {
+        let mut state = self.state.lock();
+        let member = Member { address, aside, beat_at: self.host.now() };
+        let met_at = state.listings_begun;
+        let new = || Watched { member, etag: String::new(), still_for: Duration::ZERO, met_at, gone: false };
+        let watched = state.watched.entry(node).or_insert_with(new);
+        (watched.member.aside, watched.met_at) = (aside, met_at);
+        self.publish(&state);
+    }
+
+    /// Stops waiting for a node. There is no way back: it must start a new incarnation.
+    pub fn declare_gone(&self, node: Incarnation, cause: &str) {
+        let mut state = self.state.lock();
+        if let Some(watched) = state.watched.get_mut(&node) {
+            self.give_up(node, watched, cause);
+            self.publish(&state);
+        }
+    }
+
+    fn give_up(&self, node: Incarnation, watched: &mut Watched, cause: &str) {
+        if node == self.log.writer() {
+            self.log.end("our peers have given us up");
+        } else if !std::mem::replace(&mut watched.gone, true) {
+            tracing::info!(%node, address = %watched.member.address, cause, "a node is gone");
+        }
+    }
+
+    /// Tells everyone, the node itself included, that it is gone.
+    pub async fn announce_gone(&self, node: Incarnation) {
+        self.bucket.put(&mark(node, "gone"), envelope::wrap(&self.log.writer())).await;
+    }
+
+    /// Removes the last traces of a node whose estate has been collected.
+    pub async fn strike_off(&self, node: Incarnation) {
+        let marks = self.bucket.list(&mark(node, ""), None).await;
+        self.bucket.delete(marks.into_iter().map(|object| object.key).collect()).await;
+    }
+
+    pub async fn stand_aside(&self, aside: bool) {
+        let me = self.log.writer();
+        match aside {
+            true => self.bucket.put(&mark(me, "aside"), envelope::wrap(&me)).await,
+            false => self.bucket.delete(vec![mark(me, "aside")]).await,
+        }
+        self.meet(me, self.address.clone(), aside);
+    }
+
+    async fn beat(&self) {
+        let (sent_at, key) =
+            (self.host.now(), mark(self.log.writer(), &format!("at-{}", keys::escape(&self.address))));
+        self.bucket.put(&key, envelope::wrap(&self.host.random())).await;
+        self.state.lock().renewed_at = sent_at;
+    }
+
+    async fn renew(self: Arc<Self>) {
+        loop {
+            self.host.sleep(BEAT_EVERY).await;
+            // After a long gap we have probably been sealed, and a heartbeat would only mislead.
+            while self.log.lag() > STUCK || !self.lease_is_running() {
+                if self.log.confirm().wait().await != crate::Durability::Durable {
+                    return;
+                }
+                if self.log.lag() <= STUCK {
+                    break;
+                }
+            }
+            self.beat().await;
+        }
+    }
+
+    async fn watch(self: Arc<Self>) {
+        loop {
+            let stillest =
+                self.state.lock().watched.values().filter(|it| !it.gone).map(|it| it.still_for).max();
+            let until_expiry = LEASE_TERM.saturating_sub(stillest.unwrap_or_default());
+            self.host.sleep(until_expiry.clamp(Duration::from_millis(100), WATCH_EVERY)).await;
+            self.refresh().await;
+        }
+    }
+
+    /// Returns after a listing that began after the call.
+    async fn refresh(&self) {
+        let asked_after = self.state.lock().listings_begun;
+        let mut completed = self.listing.lock().await;
+        if *completed > asked_after {
+            return;
+        }
+        let number = {
+            let mut state = self.state.lock();
+            state.listings_begun += 1;
+            state.listings_begun
+        };
+        self.observe(number, read_marks(self.bucket.list(keys::NODES, None).await));
+        *completed = number;
+    }
+
+    fn observe(&self, listing: u64, seen: BTreeMap<Incarnation, Marks>) {
+        let (now, me, mut state) = (self.host.now(), self.log.writer(), self.state.lock());
+        // A longer gap means that we were paused or cut off ourselves, which is not their fault.
+        let watched_for =
+            state.listed_at.replace(now).map_or(Duration::ZERO, |last| (now - last).min(2 * WATCH_EVERY));
+        if !seen.contains_key(&me) {
+            self.log.end("our peers have struck us off");
+        }
+        state.watched.retain(|node, watched| seen.contains_key(node) || watched.met_at >= listing);
+        for (node, marks) in seen {
+            let (address, etag) = marks.beat.unwrap_or_default();
+            let member = Member { address, aside: marks.aside, beat_at: now };
+            let new =
+                || Watched { member, etag: String::new(), still_for: Duration::ZERO, met_at: 0, gone: false };
+            let watched = state.watched.entry(node).or_insert_with(new);
+            if watched.met_at < listing {
+                watched.member.aside = marks.aside;
+            }
+            if watched.etag == etag && node != me {
+                watched.still_for += watched_for;
+            } else {
+                (watched.etag, watched.still_for, watched.member.beat_at) = (etag, Duration::ZERO, now);
+            }
+            if marks.gone {
+                self.give_up(node, watched, "the bucket says so");
+            } else if watched.still_for >= LEASE_TERM {
+                self.give_up(node, watched, "its heartbeat has expired");
+            }
+        }
+        self.publish(&state);
+    }
+
+    fn publish(&self, state: &State) {
+        let (gone, live): (Vec<_>, Vec<_>) = state.watched.iter().partition(|(_, watched)| watched.gone);
+        let live: BTreeMap<_, _> =
+            live.into_iter().map(|(&node, watched)| (node, watched.member.clone())).collect();
+        let mut roster = self.roster.write();
+        let standing = |(node, member): (&Incarnation, &Member)| (*node, member.aside);
+        let same = live.iter().map(standing).eq(roster.live.iter().map(standing));
+        let changed_at = if same { roster.changed_at } else { self.host.now() };
+        *roster =
+            Arc::new(Roster { live, gone: gone.into_iter().map(|(&node, _)| node).collect(), changed_at });
+        self.changed.notify_one();
+    }
+}
+
+fn mark(node: Incarnation, kind: &str) -> String {
+    format!("{}{node}-{kind}", keys::NODES)
+}
+
+/// What a listing shows of one node.
+#[derive(Default)]
+struct Marks {
+    /// Its address, and its heartbeat's ETag.
+    beat: Option<(Arc<str>, String)>,
+    aside: bool,
+    gone: bool,
+}
+
+fn read_marks(listed: Vec<Listed>) -> BTreeMap<Incarnation, Marks> {
+    let mut seen: BTreeMap<Incarnation, Marks> = BTreeMap::new();
+    for Listed { key, etag, .. } in listed {
+        let Some((node, kind)) = key[keys::NODES.len()..].split_once('-') else { continue };
+        let Some(marks) = Incarnation::parse(node).map(|node| seen.entry(node).or_default()) else {
+            continue;
+        };
+        match kind.strip_prefix("at-").and_then(keys::unescape) {
+            Some(address) => marks.beat = Some((address.into(), etag)),
+            None => {
+                (marks.aside, marks.gone) = (marks.aside || kind == "aside", marks.gone || kind == "gone")
+            }
+        }
+    }
+    seen.retain(|_, marks| marks.beat.is_some() || marks.gone);
+    seen
+}

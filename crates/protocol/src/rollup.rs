@@ -1,0 +1,112 @@
+//! Roll-ups: a stretch of log, regrouped by shard, so that a successor reads only its own.
+//!
+//! The object is an index followed by one chunk per shard. A chunk is a run of frames, each
+//! compressed and checksummed on its own, so merging roll-ups only copies bytes. Aborted prepares
+//! are left out, so whoever reads a roll-up needs no verdicts.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bucket::{
+    Bucket,
+    envelope::{self, Corrupt},
+};
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, Incarnation, ShardId, Version, entry::Batch, keys};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RollUpName {
+    /// Random, because a log's writer and those who wind it up must never pick the same.
+    pub id: u64,
+    index_length: u64,
+}
+
+/// Where one shard's entries are in one roll-up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub rollup: u64,
+    offset: u64,
+    length: u64,
+    pub last: Version,
+}
+
+pub(crate) type Index = Vec<(ShardId, Chunk)>;
+
+/// Consecutive entries of one shard, encoded.
+#[derive(Clone)]
+pub(crate) struct Frame {
+    pub last: Version,
+    bytes: Bytes,
+}
+
+pub(crate) type Frames = BTreeMap<ShardId, Vec<Frame>>;
+
+pub(crate) fn frames(batches: &[Arc<Batch>], keep: impl Fn(&Entry) -> bool) -> Frames {
+    let mut by_shard: host::Map<&ShardId, Vec<&Entry>> = host::Map::default();
+    for entry in batches.iter().flat_map(|batch| &batch.entries).filter(|entry| keep(entry)) {
+        by_shard.entry(&entry.shard).or_default().push(entry);
+    }
+    let frame = |entries: &[&Entry]| Frame {
+        last: entries[entries.len() - 1].version,
+        bytes: envelope::wrap(entries),
+    };
+    by_shard.into_iter().map(|(shard, entries)| (shard.clone(), vec![frame(&entries)])).collect()
+}
+
+pub(crate) fn encode(id: u64, frames: &Frames) -> (RollUpName, Index, Bytes) {
+    let mut end = 0;
+    let mut place = |frames: &[Frame]| {
+        let (offset, length) = (end, frames.iter().map(|frame| 4 + frame.bytes.len() as u64).sum());
+        end += length;
+        Chunk { rollup: id, offset, length, last: frames[frames.len() - 1].last }
+    };
+    let index: Index = frames.iter().map(|(shard, frames)| (shard.clone(), place(frames))).collect();
+    let head = envelope::wrap(&index);
+    let mut body = Vec::with_capacity(head.len() + end as usize);
+    body.put_slice(&head);
+    for frame in frames.values().flatten() {
+        body.put_u32_le(frame.bytes.len() as u32);
+        body.put_slice(&frame.bytes);
+    }
+    let name = RollUpName { id, index_length: head.len() as u64 };
+    (name, locate(name, index), body.into())
+}
+
+/// The stored index counts offsets from its own end.
+fn locate(name: RollUpName, mut index: Index) -> Index {
+    index.iter_mut().for_each(|(_, chunk)| chunk.offset += name.index_length);
+    index
+}
+
+/// `None` if the roll-up has been deleted.
+pub(crate) async fn read_index(
+    bucket: &Bucket,
+    writer: Incarnation,
+    name: RollUpName,
+) -> Result<Option<Index>, Corrupt> {
+    let key = keys::rollup(writer, name.id);
+    let Some(head) = bucket.get_range(&key, 0..name.index_length).await else { return Ok(None) };
+    Ok(Some(locate(name, envelope::unwrap(&key, &head)?)))
+}
+
+/// `None` if the roll-up has been deleted.
+pub(crate) async fn read_chunk(
+    bucket: &Bucket,
+    writer: Incarnation,
+    chunk: &Chunk,
+) -> Result<Option<Vec<Entry>>, Corrupt> {
+    let key = keys::rollup(writer, chunk.rollup);
+    let Some(mut rest) = bucket.get_range(&key, chunk.offset..chunk.offset + chunk.length).await else {
+        return Ok(None);
+    };
+    let mut entries: Vec<Entry> = Vec::new();
+    while let Ok(length) = rest.try_get_u32_le() {
+        let frame = rest.split_to(rest.len().min(length as usize));
+        entries.extend(envelope::unwrap::<Vec<Entry>>(&key, &frame)?);
+    }
+    match entries.last() {
+        Some(last) if last.version == chunk.last => Ok(Some(entries)),
+        _ => Err(Corrupt::new(&key, "it is cut short")),
+    }
+}

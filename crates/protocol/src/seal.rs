@@ -1,0 +1,78 @@
+//! Ending someone else's log.
+//!
+//! A log ends at its lowest seal at or above its floor. A missing object proves nothing, as a PUT
+//! may still land there, so every position on the way is either read or occupied by us. Objects
+//! past the seal may exist, and are dead for every reader.
+
+use std::sync::Arc;
+
+use bucket::{
+    Bucket, Created,
+    envelope::{self, Corrupt},
+};
+use futures::{StreamExt, stream};
+use host::Set;
+
+use crate::{
+    Incarnation, Position,
+    entry::{Batch, LogObject},
+    keys,
+};
+
+const READS_AT_ONCE: usize = 256;
+/// A writer that is still alive takes ten positions per round trip, so we must reach further.
+const LEAP: u64 = 32;
+
+/// The batches from `floor` to the seal, and the seal's position. They mean nothing unless
+/// `floor` was the newest throughout: below a newer one, we may have sealed a deleted position.
+pub(crate) async fn seal(
+    bucket: &Bucket,
+    writer: Incarnation,
+    floor: Position,
+    by: Incarnation,
+) -> Result<(Vec<Arc<Batch>>, Position), Corrupt> {
+    let after = floor.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
+    let listed = bucket.list(&keys::log(writer), after.as_deref()).await;
+    let listed: Set<u64> = listed.iter().filter_map(|object| keys::number(&object.key)).collect();
+    let first_free = (floor.0..).find(|position| !listed.contains(position)).expect("a listing is finite");
+
+    let (mut batches, mut reach) = (Vec::new(), floor.0..first_free + 1);
+    loop {
+        let mut occupants = stream::iter(reach.clone())
+            .map(|position| occupy(bucket, writer, Position(position), by, listed.contains(&position)))
+            .buffered(READS_AT_ONCE);
+        while let Some(occupant) = occupants.next().await {
+            match occupant? {
+                Some(batch) => batches.push(batch),
+                None => {
+                    let seal = Position(floor.0 + batches.len() as u64);
+                    return Ok((batches, seal));
+                }
+            }
+        }
+        reach = reach.end..reach.end + LEAP;
+    }
+}
+
+/// The batch at `position`, or `None` if a seal is there, as it will be if it was free.
+async fn occupy(
+    bucket: &Bucket,
+    writer: Incarnation,
+    position: Position,
+    by: Incarnation,
+    listed: bool,
+) -> Result<Option<Arc<Batch>>, Corrupt> {
+    let key = keys::position(writer, position);
+    let found = match if listed { bucket.get(&key).await } else { None } {
+        Some(found) => found,
+        None => match bucket.create(&key, envelope::wrap(&LogObject::Seal { by })).await {
+            Created::Ours => return Ok(None),
+            Created::Taken(found) => found,
+        },
+    };
+    match envelope::unwrap(&key, &found)? {
+        LogObject::Seal { .. } => Ok(None),
+        LogObject::Batch(batch) if (batch.writer, batch.position) == (writer, position) => Ok(Some(batch)),
+        LogObject::Batch(_) => Err(Corrupt::new(&key, "it belongs at another position")),
+    }
+}

@@ -1,0 +1,241 @@
+//! Becoming a shard's owner: seal, claim, recover.
+//!
+//! Recovery is the newest snapshot, then the entries after it in its own epoch and each later one.
+//! A floor drops entries only once a snapshot holds them, so every floor is read *before* the
+//! snapshots are listed. The other way round, we could pair an old snapshot with a floor that
+//! relies on a newer one, and lose what lies between.
+
+use std::sync::Arc;
+
+use bucket::{Bucket, envelope::Corrupt};
+use bytes::Bytes;
+use futures::future::try_join_all;
+
+use crate::{
+    Entry, Epoch, Estate, Estates, Incarnation, Lease, Neighbours, ShardId, SnapshotId, Version, keys,
+    lease::Survey,
+};
+
+/// Objects vanish only when someone makes progress, so this many in a row means that one is lost.
+const ATTEMPTS: usize = 8;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Trouble {
+    #[error("object {0} is missing")]
+    Missing(String),
+    #[error(transparent)]
+    Corrupt(#[from] Corrupt),
+}
+
+/// A snapshot's content, or the empty shard.
+pub struct Opened<S> {
+    pub state: S,
+    pub id: Option<SnapshotId>,
+    pub version: Version,
+}
+
+/// How snapshots are read, which is the page store's business.
+pub trait Snapshots: Sync {
+    type State: Send;
+
+    /// Opens the newest of the snapshots with these keys, for the holder of `epoch`.
+    fn open(
+        &self,
+        shard: &ShardId,
+        keys: &[String],
+        epoch: Epoch,
+    ) -> impl Future<Output = Result<Opened<Self::State>, Trouble>> + Send;
+}
+
+/// Decides when to claim. Safety does not depend on it.
+pub trait Rights: Neighbours {
+    fn is_gone(&self, holder: Incarnation) -> impl Future<Output = bool> + Send;
+}
+
+pub struct Acquired<S> {
+    pub epoch: Epoch,
+    pub lease: Lease,
+    pub snapshot: Opened<S>,
+    /// To be applied to the snapshot, in order, giving `version`.
+    pub deltas: Vec<Bytes>,
+    pub version: Version,
+}
+
+#[derive(Clone, Debug)]
+pub enum NotAcquired {
+    /// It has never had a lease.
+    NoSuchShard,
+    Held(Incarnation),
+    /// Others kept claiming it first.
+    Contended,
+    Unreadable(Trouble),
+}
+
+impl From<Corrupt> for NotAcquired {
+    fn from(corrupt: Corrupt) -> Self {
+        Self::Unreadable(corrupt.into())
+    }
+}
+
+pub struct Takeover<'a, S, R> {
+    pub bucket: &'a Bucket,
+    pub estates: &'a Estates,
+    pub snapshots: &'a S,
+    pub rights: &'a R,
+    pub shard: &'a ShardId,
+}
+
+/// A survey, and when it began.
+struct Listing(Survey, u64);
+
+type Recovered<S> = (Opened<S>, Vec<Bytes>, Version);
+
+impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
+    /// Claims the shard for `me` if its holder is gone, or adopts a lease that names `me`. The
+    /// caller must not be serving the shard or handing it over, so that such a lease is a new one.
+    pub async fn acquire(
+        &self,
+        me: Incarnation,
+        may_create: bool,
+    ) -> Result<Acquired<S::State>, NotAcquired> {
+        let ours = Lease { holder: me, handed_over_at: None, for_load: false };
+        for _ in 0..ATTEMPTS {
+            let (listing, mut floor_read_at) = (self.list().await, 0);
+            let (epoch, lease, previous) = match listing.0.newest_lease {
+                None if may_create => (Epoch(0), ours.clone(), None),
+                None => return Err(NotAcquired::NoSuchShard),
+                Some(epoch) => match Lease::read(self.bucket, self.shard, epoch).await? {
+                    lease if lease.holder == me => (epoch, lease, None),
+                    lease if self.rights.is_gone(lease.holder).await => {
+                        floor_read_at = self.estates.wind_up(lease.holder, self.rights).await?.read_at;
+                        (epoch.next(), ours.clone(), Some(lease))
+                    }
+                    lease => return Err(NotAcquired::Held(lease.holder)),
+                },
+            };
+            // Recovery only reads, so it need not wait to hear that the claim was ours.
+            let adopted = listing.0.newest_lease == Some(epoch);
+            let claim = async { adopted || lease.create(self.bucket, self.shard, epoch).await };
+            let known: Vec<_> = previous.into_iter().chain([lease.clone()]).collect();
+            let recover = async {
+                let listing = if floor_read_at > listing.1 { self.list().await } else { listing };
+                self.recover(listing, epoch, &known).await
+            };
+            if let (true, recovered) = tokio::join!(biased; claim, recover) {
+                let (snapshot, deltas, version) = recovered?;
+                return Ok(Acquired { epoch, lease, snapshot, deltas, version });
+            }
+        }
+        Err(NotAcquired::Contended)
+    }
+
+    /// What a successor would recover, without claiming anything. This ends the holder's log, so
+    /// it is for a bucket on which no node is running.
+    pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
+        let listing = self.list().await;
+        let epoch = listing.0.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
+        let lease = Lease::read(self.bucket, self.shard, epoch).await?;
+        let known = [lease.clone(), Lease { handed_over_at: None, ..lease.clone() }];
+        let (snapshot, deltas, version) = self.recover(listing, epoch.next(), &known).await?;
+        Ok(Acquired { epoch, lease, snapshot, deltas, version })
+    }
+
+    async fn list(&self) -> Listing {
+        let began = self.estates.moment();
+        Listing(Survey::take(self.bucket, self.shard).await, began)
+    }
+
+    /// The state in which `epoch` begins. `known` are the last few leases, ending with its own.
+    async fn recover(
+        &self,
+        mut listing: Listing,
+        epoch: Epoch,
+        known: &[Lease],
+    ) -> Result<Recovered<S::State>, NotAcquired> {
+        let mut failure = NotAcquired::Contended;
+        for _ in 0..ATTEMPTS {
+            match self.recover_from(&listing, epoch, known).await {
+                Ok(Some(recovered)) => return Ok(recovered),
+                Ok(None) => {}
+                Err(missing @ Trouble::Missing(_)) => failure = NotAcquired::Unreadable(missing),
+                Err(corrupt) => return Err(NotAcquired::Unreadable(corrupt)),
+            }
+            listing = self.list().await;
+            if listing.0.newest_lease > Some(epoch) {
+                return Err(NotAcquired::Contended);
+            }
+        }
+        Err(failure)
+    }
+
+    /// `None` if the listing is too old to choose a snapshot from.
+    async fn recover_from(
+        &self,
+        Listing(survey, listed_at): &Listing,
+        epoch: Epoch,
+        known: &[Lease],
+    ) -> Result<Option<Recovered<S::State>>, Trouble> {
+        let snapshot = self.snapshots.open(self.shard, &survey.snapshots, epoch).await?;
+        let first = snapshot.id.map_or(0, |id| id.epoch.0);
+        if snapshot.id.is_some() && first >= epoch.0 {
+            // Someone else has served this epoch or a later one.
+            return Ok(None);
+        }
+        let lease = async |number: u64| match known.len().checked_sub((epoch.0 - number) as usize + 1) {
+            Some(index) => Ok(known[index].clone()),
+            None => Lease::read(self.bucket, self.shard, Epoch(number)).await,
+        };
+        let leases = try_join_all((first..=epoch.0).map(lease)).await?;
+        if leases.iter().any(|lease| lease.handed_over_at > snapshot.id) {
+            return Ok(None);
+        }
+
+        let taken_over =
+            (first..).zip(leases.windows(2)).filter(|(_, pair)| pair[1].handed_over_at.is_none());
+        let taken_over: Vec<_> = taken_over.map(|(number, pair)| (Epoch(number), pair[0].holder)).collect();
+        let estates =
+            try_join_all(taken_over.iter().map(|&(_, holder)| self.estates.wind_up(holder, self.rights)))
+                .await?;
+        if estates.iter().any(|estate| estate.read_at > *listed_at) {
+            return Ok(None);
+        }
+
+        let read = taken_over.iter().zip(&estates);
+        let read =
+            read.map(|(&(epoch, holder), estate)| self.entries(holder, estate, epoch, snapshot.version));
+        let entries = try_join_all(read.collect::<Vec<_>>()).await?;
+        let (deltas, version) = replay(snapshot.version, entries.into_iter().flatten()).map_err(|lost| {
+            Trouble::Missing(format!("{}, the log entry for {lost:?},", keys::shard(self.shard)))
+        })?;
+        Ok(Some((snapshot, deltas, version)))
+    }
+
+    async fn entries(
+        &self,
+        holder: Incarnation,
+        estate: &Arc<Estate>,
+        epoch: Epoch,
+        after: Version,
+    ) -> Result<Vec<Entry>, Trouble> {
+        estate.entries(self.bucket, self.shard, epoch, after).await?.map_err(|key| {
+            self.estates.forget(holder);
+            Trouble::Missing(key)
+        })
+    }
+}
+
+/// Follows the entries that build on the tip. The others are older than the snapshot, or were
+/// built on a prepare that aborted. Fails with a settled version that is not among them.
+fn replay(mut tip: Version, entries: impl Iterator<Item = Entry>) -> Result<(Vec<Bytes>, Version), Version> {
+    let mut deltas = Vec::new();
+    for entry in entries {
+        if entry.settled > tip {
+            return Err(entry.settled);
+        }
+        if entry.base == tip {
+            tip = entry.version;
+            deltas.push(entry.delta);
+        }
+    }
+    Ok((deltas, tip))
+}
