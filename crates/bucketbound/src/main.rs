@@ -2,7 +2,10 @@
 
 mod bench;
 mod dev;
+mod location;
+mod node;
 mod process;
+mod status;
 
 use std::process::ExitCode;
 
@@ -22,6 +25,10 @@ struct Cli {
 enum Command {
     /// Start a local bucket and several nodes
     Dev(dev::Args),
+    /// Run one node
+    Node(Box<node::Args>),
+    /// Show the nodes, and what each owns
+    Status(status::Args),
     /// Serve a local S3-compatible bucket, with S3's latency and limits
     Bucket(lab::bucket::Args),
     /// Load and run the month-end workload, and check every answer
@@ -32,6 +39,8 @@ enum Command {
 impl Command {
     async fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Node(args) => node::run(*args).await,
+            Self::Status(args) => status::run(args).await,
             Self::Dev(args) => dev::run(args).await,
             Self::Bench(args) => bench::run(*args).await,
             Self::Bucket(args) => lab::bucket::run(args).await,

@@ -1,1 +1,168 @@
-//! Routing, peers, ownership and coordination.
+//! A node: routing, peers, ownership and coordination.
+//!
+//! ```text
+//! client ──▶ any node ──────────▶ the shard's owner ──▶ bucket
+//!            client/, routes      owner/, coordinator
+//! ```
+//!
+//! A [`Node`] holds only what may outlive a fence: caches, and its clients' connections.
+//! Everything else belongs to one [`life`], and is dropped whole when that life's log ends.
+
+mod client;
+mod coordinator;
+mod life;
+mod message;
+mod owner;
+mod peers;
+mod placement;
+mod routes;
+mod status;
+mod succession;
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use bucket::Bucket;
+pub use client::Client;
+use front::Front;
+use host::{Host, Network, Stream};
+use life::Life;
+use pages::{CacheConfig, PageStore};
+use parking_lot::RwLock;
+use sql::Engine;
+pub use status::{NodeStatus, ShardStatus, cluster_status};
+
+#[derive(Clone)]
+pub struct Config {
+    /// Where peers reach us.
+    pub advertise: String,
+    pub memory_bytes: usize,
+    pub disk_cache: Option<(PathBuf, u64)>,
+    pub front: front::Config,
+    pub tuning: Tuning,
+}
+
+/// When things are done. No setting here can change an answer.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    pub protocol: protocol::Tuning,
+    /// A changed shard gets a snapshot about this long afterwards. With 40,000 shards that is
+    /// 270 PUTs a second, and the roll-ups that wait for them stay near a dozen.
+    pub snapshot_after: Duration,
+    /// Or as soon as it has this much in the log, which bounds what its successor replays.
+    pub snapshot_bytes: usize,
+    /// How long a dead node's estate rests before we collect it, while clients' takeovers go first.
+    pub collect_estates_after: Duration,
+    /// Whether long statements may block their thread on a page miss. A simulation has one thread.
+    pub threads_may_block: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            protocol: protocol::Tuning::default(),
+            snapshot_after: Duration::from_secs(150),
+            snapshot_bytes: 8 << 20,
+            collect_estates_after: Duration::from_secs(30),
+            threads_may_block: true,
+        }
+    }
+}
+
+impl Tuning {
+    /// Snapshots and deletes as early as the rules allow, which is the hardest case for them.
+    pub fn eager() -> Self {
+        let soon = Duration::from_millis(1500);
+        Self {
+            protocol: protocol::Tuning::eager(),
+            snapshot_after: soon,
+            collect_estates_after: soon,
+            ..Self::default()
+        }
+    }
+}
+
+/// What every life of a node is given.
+struct Shared {
+    host: Host,
+    bucket: Bucket,
+    network: Arc<dyn Network>,
+    pages: Arc<PageStore>,
+    engine: Engine,
+    config: Config,
+}
+
+pub struct Node {
+    shared: Arc<Shared>,
+    front: Arc<Front>,
+    life: RwLock<Arc<Life>>,
+}
+
+impl Node {
+    /// Joins the cluster that lives in `bucket`, and returns when it is ready for clients.
+    pub async fn start(host: Host, bucket: Bucket, network: Arc<dyn Network>, config: Config) -> Arc<Self> {
+        // The rest is for changes that await a snapshot, the log's buffers, and connections.
+        let caches =
+            CacheConfig { memory_bytes: config.memory_bytes / 5 * 2, disk: config.disk_cache.clone() };
+        let pages = PageStore::new(host.clone(), bucket.clone(), caches);
+        Self::start_with(host, bucket, network, pages, config).await
+    }
+
+    /// As [`Node::start`], with a page store of the caller's making.
+    pub async fn start_with(
+        host: Host,
+        bucket: Bucket,
+        network: Arc<dyn Network>,
+        pages: Arc<PageStore>,
+        config: Config,
+    ) -> Arc<Self> {
+        let front = Front::new(host.clone(), config.front.clone());
+        let shared = Arc::new(Shared { host, bucket, network, pages, engine: Engine::default(), config });
+        let life = RwLock::new(Life::begin(&shared, false).await);
+        let node = Arc::new(Self { shared, front, life });
+        node.shared.host.duty(node.clone().reincarnate());
+        node
+    }
+
+    /// Serves one PostgreSQL client to the end of its connection.
+    pub async fn serve(self: &Arc<Self>, stream: impl Stream) {
+        self.front.serve(stream, self.client()).await;
+    }
+
+    pub fn client(self: &Arc<Self>) -> Client {
+        Client::new(self.clone())
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        self.life().status(usize::MAX)
+    }
+
+    /// Hands our shards over and finishes what clients have begun. Nothing depends on it but
+    /// their waiting time.
+    pub async fn shut_down(&self) {
+        let (host, life) = (&self.shared.host, self.life());
+        host.timeout(Duration::from_secs(25), life.hand_everything_over()).await;
+        host.timeout(Duration::from_secs(3), self.front.drain()).await;
+        host.stop();
+        host.timeout(Duration::from_secs(2), life.take_leave()).await;
+        life.host.stop();
+    }
+
+    fn life(&self) -> Arc<Life> {
+        self.life.read().clone()
+    }
+
+    /// A fenced node starts again as someone new, without exiting: a blip must not cost its caches
+    /// or its clients' connections.
+    async fn reincarnate(self: Arc<Self>) {
+        loop {
+            let life = self.life();
+            let cause = life.log.ended().await;
+            tracing::warn!(incarnation = %life.me, cause, "fenced; starting a new incarnation");
+            life.host.stop();
+            let aside = cause == succession::CUT_OFF;
+            let (next, ()) =
+                tokio::join!(biased; Life::begin(&self.shared, aside), life.members.announce_gone(life.me));
+            *self.life.write() = next;
+        }
+    }
+}

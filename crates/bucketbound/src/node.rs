@@ -1,0 +1,120 @@
+//! `node`: one node. The bucket is all it knows of the cluster.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use host::{Host, Tcp};
+use lab::units;
+use node::{Config, Node, Tuning};
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::{location::Location, process::stop_signal};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    location: Location,
+    /// Where PostgreSQL clients connect. Without a password, only a loopback address
+    #[arg(long, env = "BUCKETBOUND_LISTEN", default_value = "127.0.0.1:5544", value_name = "ADDR")]
+    listen: String,
+    /// Where other nodes connect
+    #[arg(long, env = "BUCKETBOUND_PEER_LISTEN", default_value = "127.0.0.1:0", value_name = "ADDR")]
+    peer_listen: String,
+    /// The address that other nodes should use [default: that of --peer-listen]
+    #[arg(long, env = "BUCKETBOUND_ADVERTISE", value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// A folder for cached pages. Losing it costs only time [default: no disk cache]
+    #[arg(long, env = "BUCKETBOUND_CACHE_DIR", value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+    /// The most that the cache folder holds
+    #[arg(long, env = "BUCKETBOUND_CACHE_SIZE", default_value = "10GiB", value_parser = units::size)]
+    cache_size: u64,
+    /// Memory for cached pages, unsnapshotted changes and buffers
+    #[arg(long, env = "BUCKETBOUND_MEMORY", default_value = "4GiB", value_parser = units::size)]
+    memory: u64,
+    /// The administrator's password
+    #[arg(long, env = "BUCKETBOUND_PASSWORD", hide_env_values = true)]
+    password: Option<String>,
+    /// The shortest gap between log writes. Doubling it halves the bill, and adds about that much latency
+    #[arg(long, env = "BUCKETBOUND_BATCH_WINDOW", default_value = "10ms", value_parser = units::duration)]
+    batch_window: Duration,
+    /// Log writes in flight at once
+    #[arg(long, hide = true, env = "BUCKETBOUND_LOG_DEPTH")]
+    log_depth: Option<std::num::NonZeroUsize>,
+    /// Snapshot and delete as early as the rules allow, for testing them
+    #[arg(long, hide = true, env = "BUCKETBOUND_COLLECT_EAGERLY")]
+    collect_eagerly: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let mut stop = std::pin::pin!(stop_signal()?);
+    let (node, clients) = tokio::select! {
+        started = start(args) => started?,
+        () = &mut stop => return Ok(()),
+    };
+    tokio::select! {
+        () = accept(&node, &clients) => {}
+        () = stop => {}
+    }
+    tracing::info!("shutting down");
+    drop(clients);
+    node.shut_down().await;
+    Ok(())
+}
+
+async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
+    let password = args.password.filter(|password| !password.is_empty());
+    let address = tokio::net::lookup_host(&args.listen).await.ok().and_then(|mut found| found.next());
+    let address = address.with_context(|| format!("--listen {} is not an address", args.listen))?;
+    ensure!(
+        password.is_some() || address.ip().is_loopback(),
+        "set BUCKETBOUND_PASSWORD to listen on {address}: without one, a node listens on loopback only"
+    );
+    // Bound now, so that a taken port is an error before we join. It accepts once we are ready.
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    let peers = Tcp::listen(&args.peer_listen)
+        .await
+        .with_context(|| format!("cannot listen on {}", args.peer_listen))?;
+    ensure!(
+        args.advertise.is_some() || !peers.address().ip().is_unspecified(),
+        "with --peer-listen {}, say with --advertise where other nodes can reach this one",
+        args.peer_listen
+    );
+
+    let host = Host::real();
+    let bucket = args.location.open(&host)?;
+    bucket.probe().await.map_err(anyhow::Error::msg).context("refusing this bucket")?;
+    let mut tuning = if args.collect_eagerly { Tuning::eager() } else { Tuning::default() };
+    tuning.protocol.batch_window = args.batch_window;
+    if let Some(depth) = args.log_depth {
+        tuning.protocol.positions_in_flight = depth.get();
+    }
+    let config = Config {
+        advertise: args.advertise.unwrap_or_else(|| peers.address().to_string()),
+        memory_bytes: args.memory as usize,
+        disk_cache: args.cache_dir.map(|dir| (dir, args.cache_size)),
+        front: front::Config { password, ..front::Config::default() },
+        tuning,
+    };
+    let node = Node::start(host, bucket, Arc::new(peers), config).await;
+    let clients = socket.listen(4096).with_context(|| format!("cannot listen on {address}"))?;
+    tracing::info!(address = %clients.local_addr()?, "accepting clients");
+    Ok((node, clients))
+}
+
+async fn accept(node: &Arc<Node>, clients: &TcpListener) {
+    loop {
+        match clients.accept().await {
+            Ok((stream, _)) => {
+                let (_, node) = (stream.set_nodelay(true), node.clone());
+                tokio::spawn(async move { node.serve(stream).await });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept clients");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,316 @@
+//! A transaction that arrives a statement at a time.
+//!
+//! It holds no lock while its client thinks. Each statement runs on a private overlay at its
+//! shard's owner, and we keep it with a digest of its answer. COMMIT sends them all down the usual
+//! path, to be run again and compared. So `balance = balance + 1` never conflicts, and all locks
+//! are known before the first is taken.
+//!
+//! Even a transaction that ends in ROLLBACK must not read half a payment. Before its answers
+//! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
+
+use std::sync::Arc;
+
+use front::{Cancel, Outcome, Routed, Transaction};
+use protocol::ShardId;
+use sql::{Description, Shortage, Statement};
+use values::SqlError;
+
+use super::{Client, Draft, digests, outcome};
+use crate::message::{Cause, Footing, Goal, Notice, Part, Refusal, Reply, Reveal, Step, Task, Token, Told};
+
+/// What the transaction has done on one shard.
+struct Touched {
+    shard: ShardId,
+    steps: Vec<Step>,
+    /// The indexes of the steps that have not been undone.
+    standing: Vec<usize>,
+    pin: Token,
+    footing: Footing,
+    /// Whether the client has seen more of it than counts.
+    revealed: bool,
+    creates: bool,
+}
+
+pub struct Interactive {
+    client: Client,
+    touched: Vec<Touched>,
+    /// For each savepoint, how many steps stood on each shard.
+    savepoints: Vec<Vec<usize>>,
+    /// The shards that the last attempt failed on. If we read one, we snapshot them all at once:
+    /// otherwise an audit of busy shards would fail at its second shard every time.
+    expected: Vec<ShardId>,
+}
+
+impl Interactive {
+    pub fn new(client: Client) -> Self {
+        let expected = std::mem::take(&mut *client.failed_on.lock());
+        Self { client, touched: Vec::new(), savepoints: Vec::new(), expected }
+    }
+
+    fn touch(&mut self, shard: &ShardId) -> usize {
+        self.touched.iter().position(|touched| touched.shard == *shard).unwrap_or_else(|| {
+            self.touched.push(Touched {
+                shard: shard.clone(),
+                steps: Vec::new(),
+                standing: Vec::new(),
+                pin: self.client.node.life().token(),
+                footing: Footing::Tip,
+                revealed: false,
+                creates: false,
+            });
+            self.touched.len() - 1
+        })
+    }
+
+    /// Runs statements on one shard, and keeps them with their answers.
+    async fn run_on(
+        &mut self,
+        shard: ShardId,
+        mut statements: Vec<Statement>,
+        early_counts: bool,
+        cancel: &Cancel,
+    ) -> Result<Told, Refusal> {
+        let index = self.touch(&shard);
+        statements.iter_mut().for_each(Statement::draw_only_grants);
+        self.touched[index].creates |= statements.iter().any(Statement::creates_database);
+        let told = loop {
+            match self.answer(index, &statements, early_counts, cancel).await {
+                Ok(told) => break told,
+                Err(Refusal::Short(at, shortage)) if at < statements.len() => {
+                    self.reserve(&shard, &shortage, &mut statements[at], cancel).await?;
+                }
+                Err(Refusal::NoSuchShard(absent)) if absent == shard && !self.touched[index].creates => {
+                    match self.client.refusal_of_absent(&self.part(index, Vec::new(), &statements)) {
+                        Some(error) => return Err(Refusal::Failed(Box::new(error))),
+                        None => self.touched[index].creates = true,
+                    }
+                }
+                Err(refusal) => return Err(self.fail(index, refusal)),
+            }
+        };
+        let touched = &mut self.touched[index];
+        touched.footing = if told.error.is_some() { Footing::Pinned } else { Footing::Overlay };
+        for (statement, told) in statements.into_iter().zip(digests(&told.answers, told.error.as_ref())) {
+            touched.steps.push(Step { statement, depth: touched.standing.len(), told });
+            touched.standing.push(touched.steps.len() - 1);
+        }
+        Ok(told)
+    }
+
+    fn fail(&mut self, index: usize, refusal: Refusal) -> Refusal {
+        if let Refusal::Retry(Cause::Conflict) = refusal {
+            *self.client.failed_on.lock() =
+                self.touched.iter().map(|touched| touched.shard.clone()).collect();
+        }
+        // The step may still run, so after ROLLBACK TO its pin could not be trusted.
+        if let Refusal::Retry(Cause::Unreachable) = refusal {
+            self.touched[index].pin = self.client.node.life().token();
+        }
+        refusal
+    }
+
+    async fn answer(
+        &mut self,
+        index: usize,
+        statements: &[Statement],
+        early_counts: bool,
+        cancel: &Cancel,
+    ) -> Result<Told, Refusal> {
+        let touched = &self.touched[index];
+        let alone = self.touched.iter().all(|other| !other.revealed)
+            && !(self.expected.len() > 1 && self.expected.contains(&touched.shard));
+        let reveal = Reveal { early_counts, when_settled: touched.revealed || alone };
+        if reveal.when_settled || (early_counts && statements.iter().all(Statement::may_write)) {
+            match self.step(index, statements, reveal, cancel).await? {
+                Reply::Early(told) => return Ok(told),
+                Reply::Told(told) => {
+                    self.touched[index].revealed = true;
+                    return Ok(told);
+                }
+                Reply::Withheld => {}
+                reply => return Err(Refusal::unexpected(reply)),
+            }
+        }
+        self.snapshot_jointly(index, statements, cancel).await
+    }
+
+    async fn step(
+        &mut self,
+        index: usize,
+        statements: &[Statement],
+        reveal: Reveal,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
+        let touched = &self.touched[index];
+        let earlier = match touched.footing {
+            Footing::Overlay => Vec::new(),
+            Footing::Tip | Footing::Pinned => {
+                touched.standing.iter().map(|&step| touched.steps[step].clone()).collect()
+            }
+        };
+        let part = Arc::new(self.part(index, earlier, statements));
+        let task = Task::Step { part: part.clone(), pin: touched.pin, footing: touched.footing, reveal };
+        self.client.ask_cancellably(&part, task, cancel).await
+    }
+
+    fn part(&self, index: usize, earlier: Vec<Step>, statements: &[Statement]) -> Part {
+        let (touched, mut draft) = (&self.touched[index], Draft::new(&self.client.node.life()));
+        draft.part(touched.shard.clone());
+        let part = draft.parts.remove(0);
+        Part {
+            depth: earlier.len(),
+            earlier,
+            statements: statements.to_vec(),
+            creates: part.creates || touched.creates,
+            ..part
+        }
+    }
+
+    /// The steps on these shards, as the parts of a transaction.
+    fn draft(&self, indexes: impl IntoIterator<Item = usize>) -> Draft {
+        let mut draft = Draft::new(&self.client.node.life());
+        for touched in indexes.into_iter().map(|index| &self.touched[index]) {
+            let index = draft.part(touched.shard.clone());
+            let part = &mut draft.parts[index];
+            (part.earlier, part.depth) = (touched.steps.clone(), touched.standing.len());
+            part.creates |= touched.creates;
+        }
+        draft
+    }
+
+    /// Moves every revealed shard, and this one, to one moment, and runs `statements` there.
+    async fn snapshot_jointly(
+        &mut self,
+        index: usize,
+        statements: &[Statement],
+        cancel: &Cancel,
+    ) -> Result<Told, Refusal> {
+        let mut indexes: Vec<usize> =
+            (0..self.touched.len()).filter(|&other| other == index || self.touched[other].revealed).collect();
+        if self.expected.contains(&self.touched[index].shard) {
+            indexes.extend(std::mem::take(&mut self.expected).iter().map(|shard| self.touch(shard)));
+            indexes.sort_unstable();
+            indexes.dedup();
+        }
+        let (mut draft, database) = (self.draft(indexes.iter().copied()), &self.touched[index].shard.0);
+        draft.add(
+            statements
+                .iter()
+                .map(|statement| Routed { database: database.clone(), statement: statement.clone() }),
+        );
+        match self.client.submit(&draft.plan(Goal::Pin), cancel).await? {
+            Reply::Pinned(told, pins) if pins.len() == indexes.len() => {
+                for (index, pin) in indexes.into_iter().zip(pins) {
+                    self.unpin(&self.touched[index]);
+                    let touched = &mut self.touched[index];
+                    (touched.pin, touched.footing, touched.revealed) = (pin, Footing::Overlay, true);
+                }
+                Ok(told)
+            }
+            reply => Err(Refusal::unexpected(reply)),
+        }
+    }
+
+    /// Sequence values are taken in a transaction of their own, so they have settled before anyone
+    /// sees them, and a replay draws the same ones.
+    async fn reserve(
+        &self,
+        shard: &ShardId,
+        shortage: &Shortage,
+        statement: &mut Statement,
+        cancel: &Cancel,
+    ) -> Result<(), Refusal> {
+        let mut draft = Draft::new(&self.client.node.life());
+        draft.add([Routed { database: shard.0.clone(), statement: shortage.reservation() }]);
+        match self.client.finish(draft.plan(Goal::Commit), cancel).await {
+            Ok(Told { error: Some(error), .. }) => Err(Refusal::Failed(Box::new(error))),
+            Ok(Told { answers, .. }) => {
+                statement.grant(shortage, answers.first().ok_or(Cause::Conflict)?);
+                Ok(())
+            }
+            // At worst the sequence has a gap. Nothing of this transaction can have committed.
+            Err(Refusal::Unknown(cause)) => Err(cause.into()),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    fn unpin(&self, touched: &Touched) {
+        if touched.footing != Footing::Tip {
+            let life = self.client.node.life();
+            life.tell(life.route(&touched.shard).node, Notice::Unpin(touched.pin));
+        }
+    }
+}
+
+impl Transaction for Interactive {
+    async fn run(&mut self, statements: Vec<Routed>, early_counts: bool, cancel: &Cancel) -> Outcome {
+        let (mut statements, mut all) = (statements.into_iter().peekable(), Told::default());
+        while let Some(first) = statements.next().filter(|_| all.error.is_none()) {
+            let mut group = vec![first.statement];
+            while let Some(next) = statements.next_if(|next| next.database == first.database) {
+                group.push(next.statement);
+            }
+            match self.run_on(ShardId(first.database), group, early_counts, cancel).await {
+                Ok(Told { answers, error }) => {
+                    all.answers.extend(answers);
+                    all.error = error;
+                }
+                Err(Refusal::Failed(error)) if error.state != values::SqlState::CANCELED => {
+                    all.error = Some(*error)
+                }
+                Err(refusal) => return outcome(Err(refusal)),
+            }
+        }
+        outcome(Ok(all))
+    }
+
+    async fn describe(&mut self, routed: Routed) -> Result<Description, SqlError> {
+        let has_written = |touched: &Touched| {
+            touched.standing.iter().any(|&step| touched.steps[step].statement.may_write())
+        };
+        let written = self
+            .touched
+            .iter()
+            .position(|touched| touched.shard.0 == routed.database && has_written(touched));
+        if let Some(index) = written.filter(|&index| self.touched[index].footing == Footing::Pinned) {
+            let reveal = Reveal { early_counts: true, when_settled: false };
+            self.step(index, &[], reveal, &Cancel::default()).await.map_err(Refusal::into_error)?;
+            self.touched[index].footing = Footing::Overlay;
+        }
+        self.client.describe_on(routed, written.map(|index| self.touched[index].pin)).await
+    }
+
+    fn savepoint(&mut self) -> usize {
+        self.savepoints.push(self.touched.iter().map(|touched| touched.standing.len()).collect());
+        self.savepoints.len() - 1
+    }
+
+    fn rollback_to(&mut self, savepoint: usize) {
+        for (index, touched) in self.touched.iter_mut().enumerate() {
+            let depth = self.savepoints[savepoint].get(index).copied().unwrap_or(0);
+            if depth < touched.standing.len() {
+                touched.standing.truncate(depth);
+                touched.footing = Footing::Pinned;
+            }
+        }
+    }
+
+    async fn commit(self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        let wrote =
+            self.touched.iter().flat_map(|touched| &touched.steps).any(|step| step.statement.may_write());
+        // All its answers were true of one moment, so it commits there.
+        if !wrote && statements.is_empty() {
+            return Outcome::default();
+        }
+        let mut draft =
+            self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.is_empty()));
+        draft.add(statements);
+        outcome(self.client.finish(draft.plan(Goal::Commit), cancel).await)
+    }
+}
+
+impl Drop for Interactive {
+    fn drop(&mut self) {
+        self.touched.iter().for_each(|touched| self.unpin(touched));
+    }
+}

@@ -1,0 +1,268 @@
+//! A client connection's side of a transaction: split it by shard, send it on, and try again when
+//! that is both safe and likely to help.
+
+mod interactive;
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use front::{Backend, Cancel, Ending, Outcome, Routed};
+use interactive::Interactive;
+use pages::{Image, OnMiss};
+use parking_lot::Mutex;
+use protocol::ShardId;
+use sql::{Answer, Description, RunOptions};
+use values::SqlError;
+
+use crate::{
+    Node,
+    life::Life,
+    message::{Cause, Footing, Goal, Notice, Part, Plan, Refusal, Reply, Task, Token, Told},
+};
+
+/// We retry for this long before we leave it to the client. It outlasts a handover.
+const RETRY_FOR: Duration = Duration::from_millis(1000);
+/// The one database that exists without having been created.
+const ALWAYS_THERE: &str = "postgres";
+
+#[derive(Clone)]
+pub struct Client {
+    node: Arc<Node>,
+    /// The shards that the last interactive attempt read, if it failed.
+    failed_on: Arc<Mutex<Vec<ShardId>>>,
+}
+
+/// A transaction being put together.
+struct Draft {
+    parts: Vec<Part>,
+    order: Vec<usize>,
+    token: Token,
+}
+
+impl Draft {
+    fn new(life: &Life) -> Self {
+        Self { parts: Vec::new(), order: Vec::new(), token: life.token() }
+    }
+
+    fn part(&mut self, shard: ShardId) -> usize {
+        self.parts.iter().rposition(|part| part.shard == shard).unwrap_or_else(|| {
+            let (creates, token) = (*shard.0 == *ALWAYS_THERE, self.token);
+            self.parts.push(Part {
+                shard,
+                earlier: Vec::new(),
+                depth: 0,
+                statements: Vec::new(),
+                creates,
+                token,
+            });
+            self.parts.len() - 1
+        })
+    }
+
+    fn add(&mut self, statements: impl IntoIterator<Item = Routed>) {
+        for Routed { database, statement } in statements {
+            let index = self.part(ShardId(database));
+            self.parts[index].creates |= statement.creates_database();
+            self.parts[index].statements.push(statement);
+            self.order.push(index);
+        }
+    }
+
+    fn plan(self, goal: Goal) -> Arc<Plan> {
+        Arc::new(Plan { parts: self.parts.into_iter().map(Arc::new).collect(), order: self.order, goal })
+    }
+}
+
+impl Client {
+    pub(crate) fn new(node: Arc<Node>) -> Self {
+        Self { node, failed_on: Arc::default() }
+    }
+
+    /// Asks a shard's owner until it replies, or there is no point, or time is up.
+    async fn ask(&self, shard: &ShardId, task: Task, creates: bool) -> Result<Reply, Refusal> {
+        let host = &self.node.shared.host;
+        let (began, mut pause) = (host.now(), Duration::from_millis(2));
+        loop {
+            let life = self.node.life();
+            let cause = match life.ask_owner(shard, task.clone(), creates).await {
+                Err(Refusal::Retry(cause)) => cause,
+                result => return result.map(|(_, reply)| reply),
+            };
+            let limit = match cause {
+                Cause::Rewound if matches!(task, Task::Step { footing, .. } if footing != Footing::Tip) => {
+                    Duration::ZERO
+                }
+                Cause::Rewound | Cause::Moving | Cause::LockBusy => RETRY_FOR,
+                // A step whose reply was lost may have changed its overlay, or may yet.
+                Cause::Unreachable if matches!(task, Task::Step { .. }) => Duration::ZERO,
+                // Long enough to find that a process has died, and not to wait out one that is paused.
+                Cause::Unreachable | Cause::Fenced => Duration::from_millis(20),
+                Cause::Conflict | Cause::BucketSlow | Cause::PinLost | Cause::Overloaded => Duration::ZERO,
+            };
+            if host.now() - began >= limit {
+                return Err(cause.into());
+            }
+            host.sleep(host.jitter(pause)).await;
+            pause = (pause * 2).min(Duration::from_millis(50));
+        }
+    }
+
+    /// As [`Client::ask`]. Cancelling only stops statements that are running, and the reply says
+    /// whether it did, so a commit in flight is never reported as a failure.
+    async fn ask_cancellably(&self, part: &Part, task: Task, cancel: &Cancel) -> Result<Reply, Refusal> {
+        let mut asking = pin!(self.ask(&part.shard, task, part.creates));
+        let error = tokio::select! {
+            biased;
+            result = &mut asking => return result,
+            error = cancel.wait() => error.clone(),
+        };
+        loop {
+            let life = self.node.life();
+            life.members.roster().live.keys().for_each(|&node| life.tell(node, Notice::Cancel(part.token)));
+            match life.host.timeout(Duration::from_millis(50), &mut asking).await {
+                Some(Err(Refusal::Canceled)) => return Err(Refusal::Failed(Box::new(error))),
+                Some(result) => return result,
+                None => {}
+            }
+        }
+    }
+
+    async fn submit(&self, plan: &Arc<Plan>, cancel: &Cancel) -> Result<Reply, Refusal> {
+        match &plan.parts[..] {
+            [] => Ok(Reply::Told(Told::default())),
+            [only] if plan.goal != Goal::Pin => {
+                self.ask_cancellably(only, Task::Run(only.clone(), plan.goal), cancel).await
+            }
+            parts => {
+                let life = self.node.life();
+                let busiest = parts.iter().max_by_key(|part| (life.routes.heat(&part.shard), &part.shard));
+                self.ask_cancellably(busiest.expect("not empty"), Task::Coordinate(plan.clone()), cancel)
+                    .await
+            }
+        }
+    }
+
+    /// Runs a transaction to its end.
+    async fn finish(&self, mut plan: Arc<Plan>, cancel: &Cancel) -> Result<Told, Refusal> {
+        let mut missing = None;
+        loop {
+            match self.submit(&plan, cancel).await {
+                Ok(Reply::Told(told)) => return Ok(Told { error: told.error.or(missing), ..told }),
+                Ok(reply) => return Err(Refusal::unexpected(reply)),
+                Err(Refusal::NoSuchShard(shard)) => {
+                    let error;
+                    (plan, error) = self.without(&plan, shard)?;
+                    missing = error.or(missing);
+                }
+                Err(refusal) => return Err(refusal),
+            }
+        }
+    }
+
+    /// What is left to do when a shard has never existed: the statements before its first, which
+    /// fails. A mistyped name must not leave a lease behind for ever. If that statement does not
+    /// mind (DROP DATABASE IF EXISTS), the shard is claimed after all.
+    fn without(&self, plan: &Plan, shard: ShardId) -> Result<(Arc<Plan>, Option<SqlError>), Refusal> {
+        let mut draft = Draft {
+            parts: plan.parts.iter().map(|part| Part::clone(part)).collect(),
+            order: plan.order.clone(),
+            token: Token(0),
+        };
+        let index =
+            draft.parts.iter().position(|part| part.shard == shard && !part.creates).ok_or(Cause::Moving)?;
+        let Some(error) = self.refusal_of_absent(&draft.parts[index]) else {
+            draft.parts[index].creates = true;
+            return Ok((draft.plan(plan.goal), None));
+        };
+        draft.order.truncate(draft.order.iter().position(|&part| part == index).ok_or(Cause::Conflict)?);
+        draft.parts.remove(index);
+        draft.order.iter_mut().for_each(|part| *part -= usize::from(*part > index));
+        for (index, part) in draft.parts.iter_mut().enumerate() {
+            part.statements.truncate(draft.order.iter().filter(|&&owner| owner == index).count());
+        }
+        Ok((draft.plan(Goal::Rollback), Some(error)))
+    }
+
+    /// The error that a part's first statement gets from a database that does not exist.
+    fn refusal_of_absent(&self, part: &Part) -> Option<SqlError> {
+        let options = RunOptions {
+            database: &part.shard.0,
+            last: false,
+            budget: None,
+            on_miss: OnMiss::Stop,
+            cancel: None,
+        };
+        let first: Vec<_> = part.statements.iter().take(1).collect();
+        self.node.shared.engine.run(&Image::empty(), &first, &options).ok()?.result.err()
+    }
+
+    async fn describe_on(&self, routed: Routed, pin: Option<Token>) -> Result<Description, SqlError> {
+        let (shard, statement) = (ShardId(routed.database), Arc::new(routed.statement));
+        let task = Task::Describe { statement: statement.clone(), pin };
+        match self.ask(&shard, task, *shard.0 == *ALWAYS_THERE).await {
+            Ok(Reply::Described(described)) => described,
+            Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
+            Err(Refusal::NoSuchShard(shard)) => {
+                let options = RunOptions {
+                    database: &shard.0,
+                    last: false,
+                    budget: None,
+                    on_miss: OnMiss::Stop,
+                    cancel: None,
+                };
+                let described = self.node.shared.engine.describe(&Image::empty(), &statement, &options);
+                described.unwrap_or_else(|_| Err(Refusal::NoSuchShard(shard.clone()).into_error()))
+            }
+            Err(refusal) => Err(refusal.into_error()),
+        }
+    }
+}
+
+impl Backend for Client {
+    type Transaction = Interactive;
+
+    async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
+        let mut draft = Draft::new(&self.node.life());
+        draft.add(statements);
+        let goal = if ending == Ending::Commit { Goal::Commit } else { Goal::Rollback };
+        outcome(self.finish(draft.plan(goal), cancel).await)
+    }
+
+    fn begin(&mut self) -> Interactive {
+        Interactive::new(self.clone())
+    }
+
+    async fn describe(&mut self, statement: Routed) -> Result<Description, SqlError> {
+        self.describe_on(statement, None).await
+    }
+
+    async fn exists(&mut self, database: &str) -> Result<bool, SqlError> {
+        if database == ALWAYS_THERE {
+            return Ok(true);
+        }
+        match self.ask(&ShardId(database.into()), Task::Exists, false).await {
+            Ok(Reply::Exists(exists)) => Ok(exists),
+            Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
+            Err(Refusal::NoSuchShard(_)) => Ok(false),
+            Err(refusal) => Err(refusal.into_error()),
+        }
+    }
+}
+
+fn outcome(result: Result<Told, Refusal>) -> Outcome {
+    match result {
+        Ok(Told { answers, error }) => Outcome { answers, error },
+        Err(refusal) => Outcome { answers: Vec::new(), error: Some(refusal.into_error()) },
+    }
+}
+
+/// A strong digest of each thing that a client is told.
+pub fn digests<'a>(
+    answers: &'a [Answer],
+    error: Option<&'a SqlError>,
+) -> impl Iterator<Item = [u8; 16]> + 'a {
+    let of_error = |error: &SqlError| {
+        let hash = blake3::hash(&postcard::to_stdvec(error).expect("errors serialize"));
+        *hash.as_bytes().first_chunk().expect("a hash is longer")
+    };
+    answers.iter().map(Answer::digest).chain(error.into_iter().map(of_error))
+}

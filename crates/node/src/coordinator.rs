@@ -1,0 +1,182 @@
+//! Committing across shards: lock and run each part, prepare all, and let one record decide.
+//!
+//! Locks are taken busiest last, so that the busiest is held for no network round trip. Each
+//! shard's owner says how busy it is, so coordinators agree on the order except just after a
+//! change. Waits are bounded for that case, and the last attempt goes by name.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use futures::future::{join_all, try_join_all};
+use protocol::{Incarnation, Outcome, TxnId, Verdict};
+
+use crate::{
+    life::Life,
+    message::{Cause, Goal, Notice, Patience, Plan, Refusal, Reply, Request, Task, Token, Told},
+};
+
+const RENEW_EVERY: Duration = Duration::from_millis(150);
+const ATTEMPTS_BY_HEAT: usize = 2;
+/// Each attempt may find another shard or page cold.
+const ATTEMPTS: usize = 6;
+
+struct Locked {
+    part: usize,
+    node: Incarnation,
+    hold: Token,
+    told: Told,
+}
+
+/// Locks that are released unless their prepares have used them.
+struct Locks<'a> {
+    life: &'a Life,
+    held: Vec<Locked>,
+    used: bool,
+}
+
+impl Drop for Locks<'_> {
+    fn drop(&mut self) {
+        if !self.used {
+            self.held.iter().for_each(|locked| self.life.tell(locked.node, Notice::Release(locked.hold)));
+        }
+    }
+}
+
+impl Life {
+    pub async fn coordinate(self: &Arc<Self>, plan: &Plan) -> Result<Reply, Refusal> {
+        if plan.order.iter().any(|&part| part >= plan.parts.len()) {
+            return Err(Refusal::unexpected(Reply::Done));
+        }
+        let mut locks = self.lock_all(plan).await?;
+        let told = merge(plan, &mut locks.held);
+        // A transaction that failed prepares too: its answers must be true of one moment.
+        let keep = plan.goal == Goal::Commit && told.error.is_none();
+
+        let ballot = self.recorder.enlist();
+        let outcome = ballot.outcome();
+        let voted = self.gather_votes(&locks.held, &outcome, keep, plan.goal == Goal::Pin).await;
+        locks.used = voted.is_ok();
+        // Without its votes the ballot is dropped here, which is an abort.
+        let listed = voted.map(|follows| ballot.list(follows));
+
+        let verdict = self.within_deadline(outcome.wait()).await.map_err(|cause| {
+            let may_commit = keep && plan.parts.iter().any(|part| part.may_write());
+            if may_commit { Refusal::Unknown(cause) } else { Refusal::Retry(cause) }
+        })?;
+        for locked in locks.held.iter().filter(|locked| locked.node != self.me) {
+            self.tell(locked.node, Notice::Decided(outcome.txn(), verdict));
+        }
+        match (verdict, plan.goal) {
+            (Verdict::Abort, _) => Err(listed.err().unwrap_or(Cause::Rewound).into()),
+            (Verdict::Commit, Goal::Pin) => {
+                locks.held.sort_by_key(|locked| locked.part);
+                Ok(Reply::Pinned(told, locks.held.iter().map(|locked| locked.hold).collect()))
+            }
+            (Verdict::Commit, _) => Ok(Reply::Told(told)),
+        }
+    }
+
+    async fn lock_all<'a>(self: &'a Arc<Self>, plan: &Plan) -> Result<Locks<'a>, Refusal> {
+        let mut collisions = 0;
+        for _ in 0..ATTEMPTS {
+            let by_heat = collisions < ATTEMPTS_BY_HEAT;
+            let mut order: Vec<usize> = (0..plan.parts.len()).collect();
+            order.sort_by_cached_key(|&index| {
+                let shard = &plan.parts[index].shard;
+                (by_heat.then(|| self.routes.heat(shard)), shard)
+            });
+            match self
+                .lock_in_order(plan, &order, if by_heat { Patience::Brief } else { Patience::Ordered })
+                .await
+            {
+                Err(Refusal::Retry(Cause::LockBusy)) if by_heat => collisions += 1,
+                Err(Refusal::Cold) => {
+                    let warm = plan
+                        .parts
+                        .iter()
+                        .map(|part| self.ask_owner(&part.shard, Task::Warm(part.clone()), part.creates));
+                    join_all(warm).await.into_iter().try_for_each(|warmed| warmed.map(drop))?;
+                }
+                result => return result,
+            }
+        }
+        Err(Cause::LockBusy.into())
+    }
+
+    async fn lock_in_order<'a>(
+        self: &'a Arc<Self>,
+        plan: &Plan,
+        order: &[usize],
+        patience: Patience,
+    ) -> Result<Locks<'a>, Refusal> {
+        let unreachable = |index: &usize| self.is_silent(self.route(&plan.parts[*index].shard).node);
+        if order.iter().any(unreachable) {
+            return Err(Cause::Unreachable.into());
+        }
+        let mut locks = Locks { life: self, held: Vec::with_capacity(order.len()), used: false };
+        let mut renew_at = self.host.now() + RENEW_EVERY;
+        for index in order {
+            let (part, hold) = (&plan.parts[*index], self.token());
+            let patience = if locks.held.is_empty() { Patience::Free } else { patience };
+            let task = Task::Lock { part: part.clone(), goal: plan.goal, hold, patience };
+            let mut asking = pin!(self.ask_owner(&part.shard, task, part.creates));
+            let (node, reply) = loop {
+                if let Some(answered) = self.host.timeout(renew_at - self.host.now(), &mut asking).await {
+                    break answered?;
+                } else if unreachable(index) {
+                    return Err(Cause::Unreachable.into());
+                }
+                locks.held.iter().for_each(|locked| self.tell(locked.node, Notice::Renew(locked.hold)));
+                renew_at = self.host.now() + RENEW_EVERY;
+            };
+            let Reply::Told(told) = reply else { return Err(Refusal::unexpected(reply)) };
+            locks.held.push(Locked { part: *index, node, hold, told });
+        }
+        Ok(locks)
+    }
+
+    /// What the participants' prepares follow, once all are durable.
+    async fn gather_votes(
+        self: &Arc<Self>,
+        held: &[Locked],
+        outcome: &Outcome,
+        keep: bool,
+        pin: bool,
+    ) -> Result<Vec<Outcome>, Cause> {
+        let txn = outcome.txn();
+        let vote = async |locked: &Locked| -> Result<Option<TxnId>, Cause> {
+            let response =
+                self.call(locked.node, Request::Prepare { hold: locked.hold, txn, keep, pin }).await;
+            match response.map_err(|_| Cause::Unreachable)?.result {
+                Ok(Reply::Vote(follows)) => Ok(follows),
+                Err(Refusal::Retry(cause)) => Err(cause),
+                _ => Err(Cause::Unreachable),
+            }
+        };
+        // The busiest shard first, to release it soonest.
+        let votes = try_join_all(held.iter().rev().map(vote));
+        let follows = tokio::select! {
+            biased;
+            votes = self.host.timeout(self.verdicts.vote_deadline(), votes) => votes.ok_or(Cause::BucketSlow)??,
+            _ = outcome.wait() => return Err(Cause::Rewound),
+        };
+        Ok(follows.into_iter().flatten().map(|earlier| self.inquire(earlier)).collect())
+    }
+}
+
+/// The answers up to the first error in the client's order. A retried payment must hear
+/// "duplicate key", whichever shard was locked first.
+fn merge(plan: &Plan, held: &mut [Locked]) -> Told {
+    let mut parts: Vec<_> = plan.parts.iter().map(|_| (Vec::new().into_iter(), None)).collect();
+    for locked in held {
+        let Told { answers, error } = std::mem::take(&mut locked.told);
+        parts[locked.part] = (answers.into_iter(), error);
+    }
+    let mut answers = Vec::with_capacity(plan.order.len());
+    for &part in &plan.order {
+        match parts[part].0.next() {
+            Some(answer) => answers.push(answer),
+            None => return Told { answers, error: parts[part].1.take() },
+        }
+    }
+    Told { answers, error: parts.into_iter().find_map(|(_, error)| error) }
+}

@@ -1,0 +1,158 @@
+//! One incarnation of a node: its log, its view of the cluster, and the shards it owns.
+
+use std::{sync::Arc, time::Duration};
+
+use bucket::Bucket;
+use futures::future::BoxFuture;
+use host::Host;
+use protocol::{
+    Estates, Incarnation, Keeper, Log, Members, Outcome, Recorder, Settlement, Ticket, TxnId, Verdicts,
+};
+
+use crate::{
+    Shared,
+    message::{Cause, Notice, Refusal, Reply, Request, Response, Token},
+    owner::Owner,
+    peers::{CallError, Peers},
+    routes::Routes,
+};
+
+/// How long an answer waits for the bucket or a verdict: well past the time it takes to force one.
+pub const ANSWER_DEADLINE: Duration = Duration::from_secs(5);
+
+pub struct Life {
+    pub shared: Arc<Shared>,
+    /// Stopped when the log ends, and all this life's duties with it.
+    pub host: Host,
+    pub bucket: Bucket,
+    pub me: Incarnation,
+    pub log: Arc<Log>,
+    pub keeper: Arc<Keeper>,
+    pub members: Arc<Members>,
+    pub verdicts: Arc<Verdicts>,
+    pub recorder: Arc<Recorder>,
+    pub estates: Estates,
+    pub peers: Peers,
+    pub routes: Routes,
+    pub owner: Owner,
+}
+
+impl Life {
+    /// With `aside`, it takes no shards until it has reached its peers.
+    pub async fn begin(shared: &Arc<Shared>, aside: bool) -> Arc<Self> {
+        let (host, bucket, tuning) =
+            (shared.host.scope(), shared.bucket.clone(), &shared.config.tuning.protocol);
+        let me = Incarnation(host.random());
+        let log = Log::start(&host, &bucket, me, tuning);
+        let members =
+            Members::join(&host, &bucket, &log, shared.config.advertise.as_str().into(), aside).await;
+        let verdicts = Verdicts::start(&host, &bucket, {
+            let members = members.clone();
+            move |coordinator| members.roster().gone.contains(&coordinator)
+        });
+        let life = Arc::new(Self {
+            shared: shared.clone(),
+            keeper: Keeper::start(&host, &bucket, &log, tuning),
+            recorder: Recorder::start(&host, &bucket, me, &verdicts, tuning),
+            estates: Estates::new(&host, &bucket, me, &verdicts),
+            peers: Peers::default(),
+            routes: Routes::default(),
+            owner: Owner::default(),
+            host,
+            bucket,
+            me,
+            log,
+            members,
+            verdicts,
+        });
+        life.host.duty(life.clone().accept_peers());
+        life.host.duty(life.clone().watch_links());
+        life.host.duty(life.clone().follow_roster());
+        life.host.duty(life.clone().watch_isolation());
+        life.host.duty(life.clone().keep_snapshots());
+        life.host.duty(life.clone().sweep());
+        life.host.duty(life.clone().balance());
+        life.greet_peers().await;
+        tracing::info!(incarnation = %me, address = shared.config.advertise, "joined the cluster");
+        life
+    }
+
+    pub fn token(&self) -> Token {
+        Token(self.host.random())
+    }
+
+    pub async fn call(self: &Arc<Self>, node: Incarnation, request: Request) -> Result<Response, CallError> {
+        if node == self.me { Ok(self.handle(request).await) } else { self.call_peer(node, request).await }
+    }
+
+    pub fn tell(&self, node: Incarnation, notice: Notice) {
+        if node == self.me { self.notice(notice) } else { self.peers.tell(node, notice) }
+    }
+
+    /// Boxed, because a coordinator calls its own node.
+    pub fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'_, Response> {
+        let plain = |result| Response { result, heat: None };
+        match request {
+            Request::Owner { shard, task, creates, insist } => {
+                Box::pin(self.as_owner(shard, task, creates, insist))
+            }
+            Request::Prepare { hold, txn, keep, pin } => {
+                Box::pin(async move { plain(self.prepare(hold, txn, keep, pin).await) })
+            }
+            Request::Verdict(txn) => Box::pin(async move {
+                let (outcome, _) = self.verdicts.watch(txn);
+                plain(self.within_deadline(outcome.wait()).await.map(Reply::Verdict).map_err(Refusal::Retry))
+            }),
+            Request::WindUp(dead) => Box::pin(async move { plain(self.wind_up_for_peer(dead).await) }),
+            Request::Status { shards } => {
+                Box::pin(async move { plain(Ok(Reply::Status(Box::new(self.status(shards))))) })
+            }
+        }
+    }
+
+    pub fn notice(&self, notice: Notice) {
+        match notice {
+            Notice::Renew(hold) => self.owner.holds.renew(hold, self.host.now()),
+            Notice::Release(hold) => drop(self.owner.holds.take(hold)),
+            Notice::Unpin(pin) => self.owner.pins.remove(pin),
+            Notice::Cancel(token) => self.owner.long_runs.cancel(token),
+            Notice::Decided(txn, verdict) => self.verdicts.learn(txn, verdict),
+        }
+    }
+
+    /// A transaction's verdict, asked of its coordinator unless we expect to be told.
+    pub fn inquire(self: &Arc<Self>, txn: TxnId) -> Outcome {
+        let (outcome, is_news) = self.verdicts.watch(txn);
+        if is_news && txn.record.coordinator != self.me {
+            let life = self.clone();
+            self.host.duty(async move {
+                let response = life.call_peer(txn.record.coordinator, Request::Verdict(txn)).await;
+                if let Ok(Response { result: Ok(Reply::Verdict(verdict)), .. }) = response {
+                    life.verdicts.learn(txn, verdict);
+                }
+            });
+        }
+        outcome
+    }
+
+    /// Waits for the bucket's word, but not for ever and not beyond this life.
+    pub async fn within_deadline<T>(&self, wait: impl Future<Output = T>) -> Result<T, Cause> {
+        tokio::select! {
+            biased;
+            done = wait => Ok(done),
+            () = self.host.stopped() => Err(Cause::Fenced),
+            () = async { self.host.sleep(ANSWER_DEADLINE).await } => Err(Cause::BucketSlow),
+        }
+    }
+
+    /// Waits until an answer may be given. If it `appended` an entry, giving up is an unknown outcome.
+    pub async fn settle(&self, ticket: Ticket, appended: bool) -> Result<(), Refusal> {
+        let doubt = match self.within_deadline(ticket.wait()).await {
+            Ok(Settlement::Settled) => return Ok(()),
+            Ok(Settlement::Dropped) => return Err(Cause::Rewound.into()),
+            Ok(Settlement::Unknown) => Cause::Fenced,
+            Err(cause) => cause,
+        };
+        Err(if appended { Refusal::Unknown(doubt) } else { Refusal::Retry(doubt) })
+    }
+}

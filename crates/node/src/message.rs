@@ -1,0 +1,289 @@
+//! What nodes say to each other, and to themselves: a request takes the same path either way.
+
+use std::sync::Arc;
+
+use protocol::{Epoch, Incarnation, ShardId, TxnId, Verdict};
+use serde::{Deserialize, Serialize};
+use sql::{Answer, Description, Shortage, Statement};
+use values::{SqlError, SqlState};
+
+use crate::NodeStatus;
+
+/// Names a held lock, a pinned version or a running transaction. Drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Token(pub u64);
+
+/// How busy a shard's lock is, in powers of four, as its owner sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Heat(pub u8);
+
+/// A statement that an interactive transaction has run, and what its client was told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub statement: Statement,
+    /// How many earlier steps stood when it ran. Less than their number after ROLLBACK TO.
+    pub depth: usize,
+    pub told: [u8; 16],
+}
+
+/// All that one transaction does on one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub shard: ShardId,
+    /// To be run again and compared.
+    pub earlier: Vec<Step>,
+    /// How many of those stand.
+    pub depth: usize,
+    pub statements: Vec<Statement>,
+    /// Whether it may claim a shard that has never had a lease.
+    pub creates: bool,
+    /// For cancelling it.
+    pub token: Token,
+}
+
+impl Part {
+    pub fn all_statements(&self) -> impl Iterator<Item = &Statement> {
+        self.earlier.iter().map(|step| &step.statement).chain(&self.statements)
+    }
+
+    pub fn may_write(&self) -> bool {
+        self.all_statements().any(Statement::may_write)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Goal {
+    Commit,
+    /// Give true answers, and keep nothing.
+    Rollback,
+    /// Give true answers, and pin what they were true of: a joint snapshot.
+    Pin,
+}
+
+/// A transaction over several shards.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub parts: Vec<Arc<Part>>,
+    /// The part of each statement, in the client's order.
+    pub order: Vec<usize>,
+    pub goal: Goal,
+}
+
+/// How long a request for a lock may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Patience {
+    /// The caller holds no lock, so it can wait for the bucket.
+    Free,
+    /// It holds locks, taken in an order that others may not share.
+    Brief,
+    /// It holds locks, taken in the order of their names.
+    Ordered,
+}
+
+/// When a step's answers may be given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reveal {
+    /// A write's non-zero count, at once.
+    pub early_counts: bool,
+    /// Anything, once the pinned version is settled and confirmed. Not so if the client has
+    /// seen another shard, at another moment.
+    pub when_settled: bool,
+}
+
+/// What an interactive transaction's statements run on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Footing {
+    /// The tip, which is then pinned.
+    Tip,
+    /// The pinned version itself.
+    Pinned,
+    /// What its last statement left.
+    Overlay,
+}
+
+/// Something for a shard's owner to do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Task {
+    Run(Arc<Part>, Goal),
+    /// Given to the owner of the busiest shard, which then holds its lock for no round trip.
+    Coordinate(Arc<Plan>),
+    Lock {
+        part: Arc<Part>,
+        goal: Goal,
+        hold: Token,
+        patience: Patience,
+    },
+    /// Fetch the pages that a part will need.
+    Warm(Arc<Part>),
+    Step {
+        part: Arc<Part>,
+        pin: Token,
+        footing: Footing,
+        reveal: Reveal,
+    },
+    Describe {
+        statement: Arc<Statement>,
+        pin: Option<Token>,
+    },
+    Exists,
+    /// Publish a snapshot in the current epoch. If `fresh`, one with every commit so far.
+    Snapshot {
+        fresh: bool,
+    },
+}
+
+impl Task {
+    /// Whether losing its reply leaves the outcome unknown.
+    pub fn may_commit(&self) -> bool {
+        match self {
+            Self::Run(part, Goal::Commit) => part.may_write(),
+            Self::Coordinate(plan) => {
+                plan.goal == Goal::Commit && plan.parts.iter().any(|part| part.may_write())
+            }
+            _ => false,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// With `insist`, the callee must find the owner from the bucket, or become it.
+    Owner {
+        shard: ShardId,
+        task: Task,
+        creates: bool,
+        insist: bool,
+    },
+    Prepare {
+        hold: Token,
+        txn: TxnId,
+        keep: bool,
+        pin: bool,
+    },
+    Verdict(TxnId),
+    WindUp(Incarnation),
+    Status {
+        shards: usize,
+    },
+}
+
+/// A message without a reply. Losing one costs only time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    Renew(Token),
+    Release(Token),
+    Unpin(Token),
+    Cancel(Token),
+    Decided(TxnId, Verdict),
+}
+
+/// What statements gave.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Told {
+    pub answers: Vec<Answer>,
+    pub error: Option<SqlError>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Told(Told),
+    /// With the pin of each part.
+    Pinned(Told, Vec<Token>),
+    /// Only counts, which nothing vouches for yet.
+    Early(Told),
+    /// The answers would reveal a second shard.
+    Withheld,
+    /// The prepare is durable, and follows this.
+    Vote(Option<TxnId>),
+    Verdict(Verdict),
+    Described(Result<Description, SqlError>),
+    Exists(bool),
+    Snapshot(Epoch),
+    Status(Box<NodeStatus>),
+    Done,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Response {
+    pub result: Result<Reply, Refusal>,
+    pub heat: Option<Heat>,
+}
+
+/// Why there is no reply. Only after `Unknown` can anything have committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    Elsewhere(Incarnation),
+    /// It has never had a lease.
+    NoSuchShard(ShardId),
+    /// It would have to wait for the bucket while its caller holds locks.
+    Cold,
+    /// The part's statement at this index needs values from a sequence.
+    Short(usize, Box<Shortage>),
+    Canceled,
+    Failed(Box<SqlError>),
+    Retry(Cause),
+    Unknown(Cause),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Cause {
+    #[error("another transaction changed what this one had read")]
+    Conflict,
+    #[error("it depended on a transaction that was aborted")]
+    Rewound,
+    #[error("a database's lock was not to be had in time")]
+    LockBusy,
+    #[error("a database is between owners")]
+    Moving,
+    #[error("a database's owner cannot be reached")]
+    Unreachable,
+    #[error("a node lost its lease")]
+    Fenced,
+    #[error("the bucket is not answering in time")]
+    BucketSlow,
+    #[error("the transaction's snapshot is no longer held")]
+    PinLost,
+    #[error("a node has more work than it can do")]
+    Overloaded,
+}
+
+impl From<Cause> for Refusal {
+    fn from(cause: Cause) -> Self {
+        Self::Retry(cause)
+    }
+}
+
+impl Refusal {
+    pub fn failed(state: SqlState, message: impl ToString) -> Self {
+        Self::Failed(Box::new(SqlError::new(state, message.to_string())))
+    }
+
+    /// For a reply that does not fit its request.
+    pub fn unexpected(reply: Reply) -> Self {
+        tracing::error!(?reply, "a peer's reply does not fit our request");
+        Self::Unknown(Cause::Unreachable)
+    }
+
+    /// What the client hears.
+    pub fn into_error(self) -> SqlError {
+        match self {
+            Self::Retry(cause) => {
+                SqlError::new(SqlState::RETRY, format!("the transaction was not committed: {cause}"))
+                    .with_hint("Run it again.")
+            }
+            Self::Unknown(cause) => SqlError::new(
+                SqlState::OUTCOME_UNKNOWN,
+                format!("the transaction's outcome is unknown: {cause}"),
+            )
+            .with_hint("It is wholly committed or wholly absent. Retry with the same idempotency key."),
+            Self::NoSuchShard(shard) => {
+                SqlError::new(SqlState::UNKNOWN_DATABASE, format!("database \"{shard}\" does not exist"))
+            }
+            Self::Canceled => SqlError::new(SqlState::CANCELED, "canceling statement due to user request"),
+            Self::Failed(error) => *error,
+            Self::Elsewhere(_) | Self::Cold => Self::Retry(Cause::Moving).into_error(),
+            // A replay that wants more values than it drew has gone another way.
+            Self::Short(..) => Self::Retry(Cause::Conflict).into_error(),
+        }
+    }
+}

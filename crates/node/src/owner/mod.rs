@@ -1,0 +1,152 @@
+//! What a node does for the shards that it owns.
+//!
+//! No lock is held across a bucket request, and no answer leaves before the version that it came
+//! from is settled and confirmed. Errors and "0 rows" wait like rows do: a retried payment that
+//! hits a duplicate key concludes that it has been paid.
+
+mod open;
+mod participant;
+mod pins;
+mod run;
+mod shard;
+mod snapshots;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
+
+pub use open::{Shards, Snapshotted};
+use protocol::ShardId;
+use run::Effort;
+pub use shard::{Shard, Tenure};
+
+use crate::{
+    life::Life,
+    message::{Cause, Goal, Part, Patience, Refusal, Reply, Response, Task},
+};
+
+/// With the log this far behind, new work is refused at once rather than left to time out.
+const LOG_STUCK: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Owner {
+    pub shards: Shards,
+    pub holds: participant::Holds,
+    pub pins: pins::Pins,
+    pub long_runs: run::LongRuns,
+    pub backlog: snapshots::Backlog,
+    load: AtomicU32,
+}
+
+impl Owner {
+    /// Transactions per second.
+    pub fn load(&self) -> u32 {
+        self.load.load(Ordering::Relaxed)
+    }
+
+    pub fn set_load(&self, load: u32) {
+        self.load.store(load, Ordering::Relaxed);
+    }
+}
+
+impl Life {
+    pub async fn as_owner(
+        self: &Arc<Self>,
+        shard: ShardId,
+        task: Task,
+        creates: bool,
+        insist: bool,
+    ) -> Response {
+        let may_wait = !matches!(task, Task::Lock { patience: Patience::Brief | Patience::Ordered, .. });
+        let shard = match self.open(&shard, creates, insist, may_wait).await {
+            Ok(shard) => shard,
+            Err(refusal) => return Response { result: Err(refusal), heat: None },
+        };
+        // All but the commonest task are boxed, to keep its future small.
+        let result = match task {
+            Task::Run(part, goal) => self.run_alone(&shard, &part, goal).await,
+            Task::Coordinate(plan) => Box::pin(self.coordinate(&plan)).await,
+            Task::Lock { part, goal, hold, patience } => {
+                Box::pin(self.lock(&shard, &part, goal, hold, patience)).await
+            }
+            Task::Warm(part) => Box::pin(self.warm(&shard, &part)).await,
+            Task::Step { part, pin, footing, reveal } => {
+                Box::pin(self.step(&shard, &part, pin, footing, reveal)).await
+            }
+            Task::Describe { statement, pin } => Box::pin(self.describe(&shard, &statement, pin)).await,
+            Task::Exists => Box::pin(self.exists(&shard)).await,
+            Task::Snapshot { fresh } => Box::pin(self.snapshot_on_request(&shard, fresh)).await,
+        };
+        Response { result, heat: Some(shard.heat()) }
+    }
+
+    /// Whether there is any point in starting work. Safety does not rest on it.
+    pub fn check_health(&self) -> Result<(), Cause> {
+        if self.host.is_stopped() || !self.members.lease_is_running() {
+            Err(Cause::Fenced)
+        } else if self.log.lag() > LOG_STUCK {
+            Err(Cause::BucketSlow)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A transaction on one shard: lock, run, append, release, and only then wait for the bucket.
+    async fn run_alone(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        part: &Arc<Part>,
+        goal: Goal,
+    ) -> Result<Reply, Refusal> {
+        let (ticket, appended, told) = if goal == Goal::Commit && part.may_write() {
+            let (lock, tip, ran) = self.run_locked(shard, part, goal, Patience::Free).await?;
+            let (ticket, appended) = match ran.change(&tip.state) {
+                Some((image, delta)) => (self.append(shard, &tip, image, delta, None)?, true),
+                // A transaction that fails or changes nothing is a read.
+                None => (tip.read(&self.log), false),
+            };
+            drop(lock);
+            (ticket, appended, ran.told)
+        } else {
+            let tip = shard.tip(self.host.now(), false)?;
+            let ran = self.run_unlocked(shard, &tip.state, part, goal, Effort::default()).await?;
+            (tip.read(&self.log), false, ran.told)
+        };
+        self.settle(ticket, appended).await?;
+        if appended {
+            shard.advance();
+        }
+        Ok(Reply::Told(told))
+    }
+
+    async fn warm(self: &Arc<Self>, shard: &Arc<Shard>, part: &Arc<Part>) -> Result<Reply, Refusal> {
+        let tip = shard.tip(self.host.now(), false)?;
+        self.run_unlocked(shard, &tip.state, part, Goal::Rollback, Effort::default()).await?;
+        Ok(Reply::Done)
+    }
+
+    /// A database that exists both settled and at the tip is reported without a round trip: each
+    /// statement will check again.
+    async fn exists(&self, shard: &Shard) -> Result<Reply, Refusal> {
+        let tip = shard.tip(self.host.now(), false)?;
+        if tip.state.is_empty() || shard.settled().state.is_empty() {
+            self.settle(tip.read(&self.log), false).await?;
+        }
+        Ok(Reply::Exists(!tip.state.is_empty()))
+    }
+
+    /// Lets go of the locks and pins of those who have gone quiet.
+    pub async fn sweep(self: Arc<Self>) {
+        for round in 0u64.. {
+            self.host.sleep(Duration::from_millis(100)).await;
+            self.owner.holds.lapse(self.host.now());
+            if round % 100 == 0 {
+                self.owner.pins.lapse(self.host.now());
+            }
+        }
+    }
+}

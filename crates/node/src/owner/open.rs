@@ -1,0 +1,188 @@
+//! Finding a shard in memory, or taking it over when it is first asked for.
+
+use std::{sync::Arc, time::Duration};
+
+use bucket::envelope;
+use host::Map;
+use pages::{Archive, Image, PageError, PageStore, SnapshotName};
+use parking_lot::RwLock;
+use protocol::{
+    Acquired, Epoch, History, NotAcquired, Opened, ShardId, SnapshotId, Snapshots, Takeover, Trouble,
+    Version, keys,
+};
+use tokio::sync::{Semaphore, SetOnce};
+use values::SqlState;
+
+use super::Shard;
+use crate::{
+    life::Life,
+    message::{Cause, Refusal},
+    succession::Neighbourhood,
+};
+
+/// A takeover is a dozen round trips at worst. After this the client is refused, and it goes on.
+const OPEN_PATIENCE: Duration = Duration::from_millis(1500);
+/// At five round trips each, about 700 shards a second: a seventh of a dead node's, in one second.
+const OPENS_AT_ONCE: usize = 192;
+/// A shard whose recovery crosses this many epochs gets a snapshot, so that the next does not.
+const LONGEST_CHAIN: u64 = 3;
+
+type Opening = Arc<SetOnce<Result<Arc<Shard>, Refusal>>>;
+
+#[derive(Clone)]
+enum Slot {
+    Open(Arc<Shard>),
+    Opening(Opening),
+}
+
+pub struct Shards {
+    slots: RwLock<Map<ShardId, Slot>>,
+    opens: Semaphore,
+}
+
+impl Default for Shards {
+    fn default() -> Self {
+        Self { slots: RwLock::default(), opens: Semaphore::new(OPENS_AT_ONCE) }
+    }
+}
+
+impl Shards {
+    pub fn all(&self) -> Vec<Arc<Shard>> {
+        let open = |slot: &Slot| if let Slot::Open(shard) = slot { Some(shard.clone()) } else { None };
+        self.slots.read().values().filter_map(open).collect()
+    }
+
+    /// Only once the next lease exists. Until then a lease that names us is not a new one.
+    pub fn remove(&self, shard: &ShardId) {
+        self.slots.write().remove(shard);
+    }
+}
+
+impl Life {
+    pub(super) async fn open(
+        self: &Arc<Self>,
+        id: &ShardId,
+        creates: bool,
+        insist: bool,
+        may_wait: bool,
+    ) -> Result<Arc<Shard>, Refusal> {
+        self.check_health()?;
+        if let Some(Slot::Open(shard)) = self.owner.shards.slots.read().get(id) {
+            return Ok(shard.clone());
+        }
+        let node = self.route(id).node;
+        let leaving = || self.members.roster().live.get(&self.me).is_some_and(|me| me.aside);
+        if node != self.me && (!insist || leaving()) {
+            return Err(Refusal::Elsewhere(node));
+        } else if !may_wait {
+            return Err(Refusal::Cold);
+        }
+        Box::pin(self.host.timeout(OPEN_PATIENCE, self.await_open(id, creates))).await.ok_or(Cause::Moving)?
+    }
+
+    async fn await_open(self: &Arc<Self>, id: &ShardId, creates: bool) -> Result<Arc<Shard>, Refusal> {
+        let mut began_after_us = false;
+        loop {
+            let mut ours = false;
+            let start = || {
+                ours = true;
+                let opening = Opening::default();
+                self.host.duty(self.clone().take_over(id.clone(), creates, opening.clone()));
+                Slot::Opening(opening)
+            };
+            let slot = self.owner.shards.slots.write().entry(id.clone()).or_insert_with(start).clone();
+            let result = match slot {
+                Slot::Open(shard) => return Ok(shard),
+                Slot::Opening(opening) => opening.wait().await.clone(),
+            };
+            // "No such shard" is a read, so it must come from a listing begun after we were asked.
+            if ours || (began_after_us && !creates) || !matches!(result, Err(Refusal::NoSuchShard(_))) {
+                return result;
+            }
+            began_after_us = true;
+        }
+    }
+
+    async fn take_over(self: Arc<Self>, id: ShardId, creates: bool, opening: Opening) {
+        let _turn = self.owner.shards.opens.acquire().await;
+        let takeover = Takeover {
+            bucket: &self.bucket,
+            estates: &self.estates,
+            snapshots: &Snapshotted(&self.shared.pages),
+            rights: &Neighbourhood(&self),
+            shard: &id,
+        };
+        let result = match takeover.acquire(self.me, creates).await {
+            Ok(acquired) => self.recover(&id, acquired).await,
+            Err(NotAcquired::NoSuchShard) => Err(Refusal::NoSuchShard(id.clone())),
+            Err(NotAcquired::Held(holder)) => {
+                self.routes.set_holder(&id, Some(holder));
+                Err(Refusal::Elsewhere(holder))
+            }
+            Err(NotAcquired::Contended) => Err(Cause::Moving.into()),
+            Err(NotAcquired::Unreadable(trouble)) => Err(unreadable(&id, trouble)),
+        };
+        match &result {
+            Ok(shard) => drop(self.owner.shards.slots.write().insert(id, Slot::Open(shard.clone()))),
+            Err(_) => self.owner.shards.remove(&id),
+        }
+        let _ = opening.set(result);
+    }
+
+    async fn recover(
+        &self,
+        id: &ShardId,
+        acquired: Acquired<(Archive, Image)>,
+    ) -> Result<Arc<Shard>, Refusal> {
+        let Acquired { epoch, lease, snapshot, deltas, version } = acquired;
+        let (entries, logged_bytes) = (deltas.len(), deltas.iter().map(|delta| delta.len()).sum::<usize>());
+        let (archive, mut image) = snapshot.state;
+        let replay = move || deltas.iter().try_for_each(|delta| image.apply(delta)).map(|()| image);
+        let image = if logged_bytes > 256 << 10 { self.host.offload(replay).await } else { replay() };
+        let history = History::new(id.clone(), epoch, version, image.map_err(|error| unreadable(id, error))?);
+        let shard =
+            Arc::new(Shard::new(id.clone(), epoch, lease.for_load, history, archive, self.host.now()));
+
+        tracing::debug!(shard = %id, epoch = epoch.0, entries, handed_over = lease.handed_over_at.is_some(), "took a shard over");
+        if entries > 0 || epoch.0 - snapshot.id.map_or(0, |id| id.epoch.0) >= LONGEST_CHAIN {
+            self.note_change(&shard, &mut shard.state.lock(), logged_bytes);
+        }
+        let away_from_home = self.members.roster().home(id, |_| true) != Some(self.me);
+        self.routes.set_holder(id, away_from_home.then_some(self.me));
+        Ok(shard)
+    }
+}
+
+pub(super) fn unreadable(shard: &ShardId, problem: impl std::fmt::Display) -> Refusal {
+    tracing::error!(%shard, %problem, "cannot read a database");
+    Refusal::failed(SqlState::CORRUPT, format!("database \"{shard}\" cannot be read: {problem}"))
+}
+
+/// The page store's snapshots, as recovery sees them. Each is published with its version as its note.
+pub struct Snapshotted<'a>(pub &'a Arc<PageStore>);
+
+impl Snapshotted<'_> {
+    pub fn id(name: SnapshotName) -> SnapshotId {
+        SnapshotId { epoch: Epoch(name.epoch), count: name.count }
+    }
+}
+
+impl Snapshots for Snapshotted<'_> {
+    type State = (Archive, Image);
+
+    async fn open(
+        &self,
+        shard: &ShardId,
+        keys: &[String],
+        epoch: Epoch,
+    ) -> Result<Opened<Self::State>, Trouble> {
+        let (prefix, names) = (keys::shard(shard), keys.iter().filter_map(|key| SnapshotName::from_key(key)));
+        let (archive, image, note) = match self.0.open(&prefix, &names.collect::<Vec<_>>(), epoch.0).await {
+            Ok(opened) => opened,
+            Err(PageError::Missing(key)) => return Err(Trouble::Missing(key)),
+            Err(PageError::Corrupt(corrupt)) => return Err(corrupt.into()),
+        };
+        let version = note.map_or(Ok(Version::default()), |note| envelope::unwrap(&prefix, &note))?;
+        Ok(Opened { id: archive.newest().map(Self::id), state: (archive, image), version })
+    }
+}

@@ -1,0 +1,116 @@
+//! A shard's side of a cross-shard transaction: lock and run, then prepare, release and vote.
+//!
+//! The lock is released as soon as the prepare is appended. Later transactions build on it at
+//! once and settle only after it does. Holding the lock until the record would allow a shard
+//! about seven payments a second.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use host::{Instant, Map};
+use pages::Image;
+use parking_lot::Mutex;
+use protocol::{Durability, Outcome, Tip, TxnId, Verdict};
+
+use super::{Shard, pins::Pin, run::Ran, shard::Lock};
+use crate::{
+    life::Life,
+    message::{Cause, Goal, Notice, Part, Patience, Refusal, Reply, Token},
+};
+
+/// A lock lapses when its coordinator has been quiet this long.
+const LOCK_TERM: Duration = Duration::from_millis(600);
+
+/// A lock held for a coordinator, and what its statements did.
+pub struct Hold {
+    _lock: Lock,
+    shard: Arc<Shard>,
+    tip: Tip<Image>,
+    ran: Ran,
+    renewed_at: Instant,
+}
+
+#[derive(Default)]
+pub struct Holds(Mutex<Map<Token, Hold>>);
+
+impl Holds {
+    pub fn take(&self, hold: Token) -> Option<Hold> {
+        self.0.lock().remove(&hold)
+    }
+
+    pub fn renew(&self, hold: Token, now: Instant) {
+        self.0.lock().entry(hold).and_modify(|hold| hold.renewed_at = now);
+    }
+
+    pub fn lapse(&self, now: Instant) {
+        self.0.lock().retain(|_, hold| now - hold.renewed_at < LOCK_TERM);
+    }
+}
+
+impl Life {
+    pub(super) async fn lock(
+        &self,
+        shard: &Arc<Shard>,
+        part: &Arc<Part>,
+        goal: Goal,
+        hold: Token,
+        patience: Patience,
+    ) -> Result<Reply, Refusal> {
+        // Our vote would come too late, and the abort would rewind healthy shards.
+        if self.log.lag() > self.verdicts.vote_deadline() * 2 / 3 {
+            return Err(Cause::BucketSlow.into());
+        }
+        let (lock, tip, mut ran) = self.run_locked(shard, part, goal, patience).await?;
+        let told = std::mem::take(&mut ran.told);
+        let held = Hold { _lock: lock, shard: shard.clone(), tip, ran, renewed_at: self.host.now() };
+        self.owner.holds.0.lock().insert(hold, held);
+        Ok(Reply::Told(told))
+    }
+
+    /// A participant that keeps nothing still appends an empty prepare. Without it, a transaction
+    /// could carry an undecided write from this shard to another without the dependency.
+    pub async fn prepare(
+        self: &Arc<Self>,
+        hold: Token,
+        txn: TxnId,
+        keep: bool,
+        pin: bool,
+    ) -> Result<Reply, Refusal> {
+        let Hold { _lock: lock, shard, tip, ran, .. } = self.owner.holds.take(hold).ok_or(Cause::LockBusy)?;
+        let (outcome, _) = self.verdicts.watch(txn);
+        let change = if keep { ran.change(&tip.state) } else { None };
+        let (image, delta) = change.unwrap_or_else(|| (tip.state.clone(), Bytes::new()));
+        let ticket = self.append(&shard, &tip, image, delta, Some(outcome.clone()))?;
+        drop(lock);
+        if pin {
+            // Its token reaches the client's node only if the verdict is commit, which vouches for it.
+            let overlay = ran.image.unwrap_or_else(|| tip.state.clone());
+            self.owner.pins.insert(hold, Pin { base: tip, overlay, vouched: true, used_at: self.host.now() });
+        }
+        self.host.duty(self.clone().await_verdict(shard, outcome, pin.then_some(hold)));
+
+        if ticket.gate.wait().await != Durability::Durable {
+            return Err(Cause::Fenced.into());
+        }
+        match ticket.follows.as_ref().map(|follows| (follows.txn(), follows.get())) {
+            Some((_, Some(Verdict::Abort))) => Err(Cause::Rewound.into()),
+            Some((follows, None)) => Ok(Reply::Vote(Some(follows))),
+            Some((_, Some(Verdict::Commit))) | None => Ok(Reply::Vote(None)),
+        }
+    }
+
+    async fn await_verdict(self: Arc<Self>, shard: Arc<Shard>, outcome: Outcome, pin: Option<Token>) {
+        let verdict = outcome.wait().await;
+        self.log.note(outcome.txn(), verdict);
+        if verdict == Verdict::Commit {
+            return shard.advance();
+        }
+        pin.inspect(|&pin| self.owner.pins.remove(pin));
+        // The news must outrun the transactions that are still building on these, on other shards.
+        let doomed = shard.state.lock().history.rewind(&outcome);
+        for txn in doomed.iter().map(Outcome::txn) {
+            self.verdicts.learn(txn, Verdict::Abort);
+            self.tell(txn.record.coordinator, Notice::Decided(txn, Verdict::Abort));
+        }
+    }
+}

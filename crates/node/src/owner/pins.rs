@@ -1,0 +1,123 @@
+//! The owner's side of an interactive transaction: a private overlay on one pinned version.
+//!
+//! It holds no lock, so an idle client blocks nobody. Nothing here is ever committed: COMMIT runs
+//! the statements again on the tip, and compares the answers.
+
+use std::{sync::Arc, time::Duration};
+
+use host::{Instant, Map};
+use pages::Image;
+use parking_lot::Mutex;
+use protocol::Tip;
+use sql::{Answer, Statement, Stop, schema_fingerprint};
+
+use super::{
+    Shard,
+    run::{Effort, inline},
+};
+use crate::{
+    life::Life,
+    message::{Cause, Footing, Goal, Part, Refusal, Reply, Reveal, Token},
+};
+
+/// A pin keeps old pages in memory and in the bucket, so a forgotten one must end.
+const PIN_TERM: Duration = Duration::from_secs(600);
+
+#[derive(Clone)]
+pub struct Pin {
+    pub base: Tip<Image>,
+    pub overlay: Image,
+    /// Whether `base` is known to be settled and confirmed.
+    pub vouched: bool,
+    pub used_at: Instant,
+}
+
+#[derive(Default)]
+pub struct Pins(Mutex<Map<Token, Pin>>);
+
+impl Pins {
+    pub fn insert(&self, token: Token, pin: Pin) {
+        let _replaced = self.0.lock().insert(token, pin);
+    }
+
+    pub fn remove(&self, token: Token) {
+        let _removed = self.0.lock().remove(&token);
+    }
+
+    pub fn lapse(&self, now: Instant) {
+        self.0.lock().retain(|_, pin| now - pin.used_at < PIN_TERM);
+    }
+
+    fn get(&self, token: Token) -> Result<Pin, Cause> {
+        self.0.lock().get(&token).cloned().ok_or(Cause::PinLost)
+    }
+}
+
+impl Life {
+    pub(super) async fn step(
+        &self,
+        shard: &Shard,
+        part: &Arc<Part>,
+        token: Token,
+        footing: Footing,
+        reveal: Reveal,
+    ) -> Result<Reply, Refusal> {
+        let now = self.host.now();
+        let mut pin = match footing {
+            Footing::Tip => shard.tip(now, false).map(|base| Pin {
+                overlay: base.state.clone(),
+                base,
+                vouched: false,
+                used_at: now,
+            })?,
+            Footing::Pinned | Footing::Overlay => self.owner.pins.get(token)?,
+        };
+        let image = if footing == Footing::Overlay { &pin.overlay } else { &pin.base.state };
+        let ran = self.run_unlocked(shard, image, part, Goal::Pin, Effort::default()).await?;
+
+        let only_counts = ran.told.error.is_none() && ran.told.answers.iter().all(Answer::is_nonzero_count);
+        let early = !pin.vouched && only_counts && reveal.early_counts;
+        if !pin.vouched && !early {
+            if !reveal.when_settled {
+                return Ok(Reply::Withheld);
+            }
+            self.settle(pin.base.read(&self.log), false).await?;
+            pin.vouched = true;
+        }
+        pin.used_at = now;
+        pin.overlay = ran.image.unwrap_or(pin.overlay);
+        self.owner.pins.insert(token, pin);
+        Ok(if early { Reply::Early(ran.told) } else { Reply::Told(ran.told) })
+    }
+
+    /// Types that the settled schema gives are told at once, since running the statement checks
+    /// them again. An error, or a schema that may yet be rewound, waits like any other answer.
+    pub(super) async fn describe(
+        &self,
+        shard: &Shard,
+        statement: &Statement,
+        pin: Option<Token>,
+    ) -> Result<Reply, Refusal> {
+        let tip = shard.tip(self.host.now(), false)?;
+        let pin = pin.map(|token| self.owner.pins.get(token)).transpose()?;
+        let own_schema =
+            pin.filter(|pin| schema_fingerprint(&pin.overlay) != schema_fingerprint(&pin.base.state));
+        let image = own_schema.as_ref().map_or(&tip.state, |pin| &pin.overlay);
+
+        let mut effort = Effort::default();
+        let described = loop {
+            let options = sql::RunOptions { budget: None, ..inline(shard, Goal::Pin) };
+            match self.shared.engine.describe(image, statement, &options) {
+                Ok(described) => break described,
+                Err(Stop::Miss(miss)) => self.fetch(shard, image, miss, &mut effort).await?,
+                Err(Stop::Unreadable(error)) => return Err(self.blame(shard, error).await),
+                Err(Stop::OverBudget | Stop::Canceled | Stop::Short(..)) => return Err(Refusal::Canceled),
+            }
+        };
+        let is_settled = || schema_fingerprint(image) == schema_fingerprint(&shard.settled().state);
+        if own_schema.is_none() && (described.is_err() || !is_settled()) {
+            self.settle(tip.read(&self.log), false).await?;
+        }
+        Ok(Reply::Described(described))
+    }
+}

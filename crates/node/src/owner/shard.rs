@@ -1,0 +1,186 @@
+//! One shard in its owner's memory. While idle it costs no timers and no requests.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use host::{Host, Instant};
+use pages::{Archive, Image};
+use parking_lot::Mutex;
+use protocol::{Epoch, History, ShardId, Tip, Version};
+use tokio::sync::{OwnedMutexGuard, Semaphore};
+
+use crate::message::{Cause, Heat};
+
+/// A merchant that floods its database waits in its own queue, and no further than this.
+const LONGEST_QUEUE: usize = 1024;
+/// Statements that may run on threads of their own, so that one merchant cannot take every core.
+const LONG_RUNS: usize = 2;
+const RATE_WINDOW: Duration = Duration::from_millis(500);
+/// Locks per second at which a shard stops being cold.
+const WARM: f32 = 16.0;
+
+pub type Lock = OwnedMutexGuard<()>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tenure {
+    Serving,
+    /// Settling for a handover, which may still be called off.
+    Leaving,
+    /// The next lease may exist, so this epoch is never served or collected again.
+    Left,
+}
+
+pub struct Shard {
+    pub id: ShardId,
+    pub epoch: Epoch,
+    /// It was given to us to even out load, and stays though it hashes elsewhere.
+    pub for_load: bool,
+    pub opened_at: Instant,
+    pub state: Mutex<State>,
+    /// Held while a snapshot is written or collected.
+    pub archive: tokio::sync::Mutex<Archive>,
+    pub long_runs: Arc<Semaphore>,
+    lock: Arc<tokio::sync::Mutex<()>>,
+    queue: AtomicUsize,
+}
+
+pub struct State {
+    pub history: History<Image>,
+    pub tenure: Tenure,
+    pub traffic: Traffic,
+    /// How far our newest snapshot covers the log. `None` until there is one in this epoch.
+    pub covered: Option<Version>,
+    pub logged_bytes: usize,
+    /// What this shard has added to the node's total.
+    pub dirty_bytes: usize,
+    pub snapshot_due: Option<Instant>,
+}
+
+impl Shard {
+    pub fn new(
+        id: ShardId,
+        epoch: Epoch,
+        for_load: bool,
+        history: History<Image>,
+        archive: Archive,
+        now: Instant,
+    ) -> Self {
+        let state = State {
+            history,
+            tenure: Tenure::Serving,
+            traffic: Traffic { since: now, ..Traffic::default() },
+            covered: None,
+            logged_bytes: 0,
+            dirty_bytes: 0,
+            snapshot_due: None,
+        };
+        Self {
+            id,
+            epoch,
+            for_load,
+            opened_at: now,
+            state: Mutex::new(state),
+            archive: archive.into(),
+            long_runs: Arc::new(Semaphore::new(LONG_RUNS)),
+            lock: Arc::default(),
+            queue: AtomicUsize::new(0),
+        }
+    }
+
+    /// The version for a transaction to run on.
+    pub fn tip(&self, now: Instant, locked: bool) -> Result<Tip<Image>, Cause> {
+        let mut state = self.state.lock();
+        if state.tenure != Tenure::Serving {
+            return Err(Cause::Moving);
+        }
+        state.traffic.count(now, locked);
+        Ok(state.history.tip())
+    }
+
+    pub fn settled(&self) -> Tip<Image> {
+        self.advance();
+        self.state.lock().history.settled().clone()
+    }
+
+    pub fn advance(&self) {
+        let released = self.state.lock().history.advance();
+        drop(released);
+    }
+
+    pub fn heat(&self) -> Heat {
+        self.state.lock().traffic.heat
+    }
+
+    pub async fn lock(&self, host: &Host, patience: Duration) -> Result<Lock, Cause> {
+        if let Ok(lock) = self.lock.clone().try_lock_owned() {
+            return Ok(lock);
+        }
+        let _place = Place(&self.queue);
+        if self.queue.fetch_add(1, Ordering::Relaxed) >= LONGEST_QUEUE {
+            return Err(Cause::Overloaded);
+        }
+        host.timeout(patience, self.lock.clone().lock_owned()).await.ok_or(Cause::LockBusy)
+    }
+
+    /// For the node's own work, which is never refused.
+    pub async fn lock_in_turn(&self) -> Lock {
+        self.lock.clone().lock_owned().await
+    }
+}
+
+struct Place<'a>(&'a AtomicUsize);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// How busy a shard has been of late.
+#[derive(Default)]
+pub struct Traffic {
+    since: Instant,
+    uses: u32,
+    locks: u32,
+    use_rate: f32,
+    lock_rate: f32,
+    heat: Heat,
+}
+
+impl Traffic {
+    fn count(&mut self, now: Instant, locked: bool) {
+        self.uses += 1;
+        self.locks += u32::from(locked);
+        let elapsed = now - self.since;
+        if elapsed < RATE_WINDOW && self.locks < 256 {
+            return;
+        }
+        let seconds = elapsed.as_secs_f32().max(0.001);
+        let weight = (seconds / 2.0).clamp(0.1, 1.0);
+        self.use_rate += (self.uses as f32 / seconds - self.use_rate) * weight;
+        self.lock_rate += (self.locks as f32 / seconds - self.lock_rate) * weight;
+        (self.since, self.uses, self.locks) = (now, 0, 0);
+        // Coordinators order locks by heat, and agree only while it holds still, so it is sticky.
+        let level = ((self.lock_rate / WARM).max(0.01).log2() / 2.0 + 1.0).max(0.0);
+        if !(-0.3..1.3).contains(&(level - f32::from(self.heat.0))) {
+            self.heat = Heat(level as u8);
+        }
+    }
+
+    /// Transactions per second.
+    pub fn rate(&self, now: Instant) -> f32 {
+        match now - self.since {
+            elapsed if elapsed > 4 * RATE_WINDOW => self.uses as f32 / elapsed.as_secs_f32(),
+            _ => self.use_rate,
+        }
+    }
+
+    pub fn idle_for(&self, now: Instant) -> Duration {
+        now - (self.since + RATE_WINDOW)
+    }
+}

@@ -1,0 +1,217 @@
+//! When shards get snapshots, and the collection that follows each.
+//!
+//! A snapshot costs a PUT or more, so it is put off: until the shard has much in the log, or has
+//! been waiting for minutes, or the node needs the memory.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use bucket::envelope;
+use bytes::Bytes;
+use host::Instant;
+use pages::{Archive, Image};
+use parking_lot::Mutex;
+use protocol::{Durability, Outcome, ShardId, SnapshotId, Ticket, Tip};
+use tokio::sync::{Notify, Semaphore};
+
+use super::{
+    Shard, Snapshotted,
+    shard::{State, Tenure},
+};
+use crate::{
+    life::Life,
+    message::{Cause, Refusal, Reply},
+};
+
+/// At two or three round trips each, at most some 200 snapshots a second.
+const SNAPSHOTS_AT_ONCE: usize = 32;
+/// When to look again at garbage that a reader had pinned, or at a snapshot that failed.
+const LOOK_AGAIN: Duration = Duration::from_secs(10);
+
+/// The shards that await a snapshot, soonest first.
+#[derive(Default)]
+pub struct Backlog {
+    due: Mutex<BTreeMap<(Instant, ShardId), Arc<Shard>>>,
+    dirty_bytes: AtomicUsize,
+    changed: Notify,
+}
+
+impl Backlog {
+    pub fn dirty_bytes(&self) -> usize {
+        self.dirty_bytes.load(Ordering::Relaxed)
+    }
+
+    fn schedule(&self, shard: &Arc<Shard>, state: &mut State, at: Instant) {
+        if state.snapshot_due.is_none_or(|due| at < due) {
+            let mut due = self.due.lock();
+            state.snapshot_due.replace(at).and_then(|old| due.remove(&(old, shard.id.clone())));
+            due.insert((at, shard.id.clone()), shard.clone());
+            self.changed.notify_one();
+        }
+    }
+
+    fn account(&self, state: &mut State, dirty_bytes: usize) {
+        let before = std::mem::replace(&mut state.dirty_bytes, dirty_bytes);
+        self.dirty_bytes.fetch_add(dirty_bytes.wrapping_sub(before), Ordering::Relaxed);
+    }
+}
+
+impl Life {
+    /// Makes `image` the shard's tip. The caller holds its lock.
+    pub(super) fn append(
+        &self,
+        shard: &Arc<Shard>,
+        base: &Tip<Image>,
+        image: Image,
+        delta: Bytes,
+        prepare: Option<Outcome>,
+    ) -> Result<Ticket, Cause> {
+        // An entry takes room in the log even if its delta is empty.
+        let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
+        let ticket =
+            state.history.append(&self.log, base, image, delta, prepare).map_err(|_| Cause::Rewound)?;
+        self.note_change(shard, &mut state, logged_bytes);
+        Ok(ticket)
+    }
+
+    pub(super) fn note_change(&self, shard: &Arc<Shard>, state: &mut State, logged_bytes: usize) {
+        let (backlog, tuning) = (&self.owner.backlog, &self.shared.config.tuning);
+        backlog.account(state, state.history.tip_state().dirty_bytes());
+        state.logged_bytes += logged_bytes;
+        if state.logged_bytes >= tuning.snapshot_bytes || state.dirty_bytes >= tuning.snapshot_bytes * 4 {
+            backlog.schedule(shard, state, self.host.now());
+        } else if state.snapshot_due.is_none() {
+            backlog.schedule(shard, state, self.host.now() + self.host.jitter(tuning.snapshot_after));
+        }
+    }
+
+    /// Above this, snapshots are written early.
+    fn dirty_budget(&self) -> usize {
+        self.shared.config.memory_bytes / 4
+    }
+
+    /// Whether writers must wait for snapshots to catch up.
+    pub(super) fn is_short_of_memory(&self) -> bool {
+        self.owner.backlog.dirty_bytes() > self.dirty_budget() / 2 * 3
+    }
+
+    pub(super) async fn await_memory(&self) {
+        while self.is_short_of_memory() {
+            self.owner.backlog.changed.notify_one();
+            self.host.sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    pub async fn keep_snapshots(self: Arc<Self>) {
+        let (backlog, turns) = (&self.owner.backlog, Arc::new(Semaphore::new(SNAPSHOTS_AT_ONCE)));
+        loop {
+            let turn = turns.clone().acquire_owned().await;
+            let shard = loop {
+                let (now, pressed) = (self.host.now(), backlog.dirty_bytes() > self.dirty_budget());
+                let wait = match backlog.due.lock().first_entry() {
+                    Some(first) if first.key().0 <= now || pressed => break first.remove(),
+                    // Memory can fill up without the backlog changing.
+                    Some(first) => (first.key().0 - now).min(Duration::from_millis(250)),
+                    None => Duration::from_secs(3600),
+                };
+                self.host.timeout(wait, backlog.changed.notified()).await;
+            };
+            let life = self.clone();
+            self.host.duty(async move {
+                let _ = life.snapshot(&shard, true).await;
+                drop(turn);
+            });
+        }
+    }
+
+    pub(super) async fn snapshot_on_request(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        fresh: bool,
+    ) -> Result<Reply, Refusal> {
+        if fresh {
+            self.settle(shard.tip(self.host.now(), false)?.read(&self.log), false).await?;
+        }
+        if fresh || shard.state.lock().covered.is_none() {
+            self.snapshot(shard, false).await?;
+        }
+        Ok(Reply::Snapshot(shard.epoch))
+    }
+
+    /// Publishes the settled version, unless our newest snapshot holds it, and collects garbage.
+    /// A `scheduled` call stands for the shard's place in the backlog.
+    pub async fn snapshot(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        scheduled: bool,
+    ) -> Result<SnapshotId, Refusal> {
+        let mut archive = shard.archive.lock().await;
+        let published = self.publish(shard, &mut archive).await;
+        if published.is_ok() {
+            self.collect(archive.garbage().await);
+        }
+
+        let (backlog, mut state) = (&self.owner.backlog, shard.state.lock());
+        if scheduled {
+            state.snapshot_due.take().and_then(|due| backlog.due.lock().remove(&(due, shard.id.clone())));
+        }
+        if state.tenure == Tenure::Left {
+            backlog.account(&mut state, 0);
+        } else if published.is_ok() && state.covered < Some(state.history.newest()) {
+            self.note_change(shard, &mut state, 0);
+        } else if published.is_err() || archive.has_spared_garbage() {
+            backlog.schedule(shard, &mut state, self.host.now() + LOOK_AGAIN);
+        }
+        published
+    }
+
+    async fn publish(&self, shard: &Shard, archive: &mut Archive) -> Result<SnapshotId, Refusal> {
+        shard.advance();
+        let (settled, through, is_news) = {
+            let mut state = shard.state.lock();
+            if state.tenure == Tenure::Left {
+                return Err(Cause::Moving.into());
+            }
+            let through = state.history.settled_through();
+            state.logged_bytes = 0;
+            (state.history.settled().clone(), through, state.covered < Some(through))
+        };
+        if is_news {
+            let published = match archive.publish(&settled.state, envelope::wrap(&settled.version)).await {
+                Ok(published) => published,
+                Err(error) => return Err(self.blame(shard, error).await),
+            };
+            self.keeper.cover(&shard.id, through);
+            // Under the lock, or a writer could append an image made from the old one.
+            let _lock = shard.lock_in_turn().await;
+            let mut state = shard.state.lock();
+            state.covered = Some(through);
+            state.history.restate(|image| published.rebase(image));
+            let dirty_bytes = state.history.tip_state().dirty_bytes();
+            self.owner.backlog.account(&mut state, dirty_bytes);
+        } else {
+            // What holds the memory has yet to settle, so do not come straight back.
+            self.host.sleep(Duration::from_millis(20)).await;
+        }
+        Ok(Snapshotted::id(archive.newest().expect("this epoch has a snapshot")))
+    }
+
+    /// The list was fixed first, so whoever takes over after we are confirmed starts from a
+    /// snapshot that needs none of it.
+    fn collect(self: &Arc<Self>, garbage: Vec<String>) {
+        if !garbage.is_empty() {
+            let life = self.clone();
+            self.host.duty(async move {
+                if life.log.confirm().wait().await == Durability::Durable {
+                    life.bucket.delete(garbage).await;
+                }
+            });
+        }
+    }
+}

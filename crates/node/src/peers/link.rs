@@ -1,0 +1,204 @@
+//! Our connection to one peer, and whether it is answering.
+//!
+//! A paused or cut-off node keeps its sockets open, so a call can hang with no error. We ping a
+//! peer that goes quiet while we wait for it. Soon after, new calls are refused, so that its
+//! trouble does not spread through the locks that their callers hold; later, the rest are failed.
+
+use std::{io, sync::Arc, time::Duration};
+
+use host::{ConnectError, Instant, Map, Stream};
+use parking_lot::Mutex;
+use protocol::Incarnation;
+use tokio::sync::{Notify, oneshot};
+
+use super::{
+    CallError,
+    channel::{Frame, Inbox, Outbox},
+};
+use crate::{
+    life::Life,
+    message::{Request, Response},
+};
+
+const PING_AFTER: Duration = Duration::from_millis(150);
+pub const SILENT_AFTER: Duration = Duration::from_millis(500);
+const HANG_UP_AFTER: Duration = Duration::from_millis(2500);
+const REDIAL_EVERY: Duration = Duration::from_millis(250);
+
+struct Connection {
+    outbox: Arc<Outbox>,
+    calls: Map<u64, oneshot::Sender<Response>>,
+}
+
+struct State {
+    connection: Option<Connection>,
+    last_call: u64,
+    heard_at: Instant,
+    /// Since when it has owed us a sign of life.
+    awaited_since: Option<Instant>,
+    load: u32,
+}
+
+pub struct Link {
+    state: Mutex<State>,
+    connected: Notify,
+    hang_up: Notify,
+}
+
+impl Link {
+    pub fn new(now: Instant) -> Self {
+        let state =
+            State { connection: None, last_call: 0, heard_at: now, awaited_since: Some(now), load: 0 };
+        Self { state: Mutex::new(state), connected: Notify::new(), hang_up: Notify::new() }
+    }
+
+    pub fn silent_for(&self, now: Instant) -> Duration {
+        self.state.lock().awaited_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn load(&self) -> u32 {
+        self.state.lock().load
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.state.lock().connection.is_some()
+    }
+
+    pub fn send(&self, frame: &Frame) {
+        let outbox = self.state.lock().connection.as_ref().map(|connection| connection.outbox.clone());
+        outbox.inspect(|outbox| outbox.send(frame));
+    }
+
+    pub async fn call(&self, life: &Life, request: Request) -> Result<Response, CallError> {
+        let (respond, response) = oneshot::channel();
+        let (outbox, id) = loop {
+            let connected = self.connected.notified();
+            let patience = {
+                let mut state = self.state.lock();
+                let silent_for = state.awaited_since.map_or(Duration::ZERO, |since| life.host.now() - since);
+                if silent_for >= SILENT_AFTER || life.host.is_stopped() {
+                    return Err(CallError::NotSent);
+                }
+                state.last_call += 1;
+                let id = state.last_call;
+                if let Some(connection) = &mut state.connection {
+                    connection.calls.insert(id, respond);
+                    break (connection.outbox.clone(), id);
+                }
+                SILENT_AFTER - silent_for
+            };
+            life.host.timeout(patience, connected).await;
+        };
+        outbox.send(&Frame::Call(id, request));
+        response.await.map_err(|_| CallError::Lost)
+    }
+
+    /// `lost_time` is how long we were not running ourselves, which is not the peer's fault.
+    pub fn check(&self, now: Instant, lost_time: Duration, ping_anyway: bool) {
+        let state = &mut *self.state.lock();
+        let Some(connection) = &state.connection else { return };
+        match &mut state.awaited_since {
+            Some(since) => {
+                *since = now.min(*since + lost_time);
+                if now - *since > HANG_UP_AFTER {
+                    self.hang_up.notify_waiters();
+                }
+            }
+            None if ping_anyway || (!connection.calls.is_empty() && now - state.heard_at > PING_AFTER) => {
+                connection.outbox.send(&Frame::Ping);
+                state.awaited_since = Some(now);
+            }
+            None => {}
+        }
+    }
+
+    /// Keeps the link up until the peer is gone.
+    pub async fn maintain(&self, life: &Life, peer: Incarnation, address: &str) {
+        let _closing = Closing(self, life, true);
+        while life.members.roster().live.contains_key(&peer) {
+            let dialed_at = life.host.now();
+            let ended = match life.host.timeout(HANG_UP_AFTER, life.shared.network.connect(address)).await {
+                Some(Ok(stream)) => self.converse(life, peer, stream).await,
+                Some(Err(ConnectError::Refused)) => {
+                    return life.members.declare_gone(peer, "its port refuses");
+                }
+                Some(Err(ConnectError::Unreachable)) | None => Err(io::ErrorKind::HostUnreachable.into()),
+            };
+            match ended {
+                Ok(()) => {
+                    return life.members.declare_gone(peer, "another incarnation answers at its address");
+                }
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    tracing::warn!(address, %error, "refusing a peer")
+                }
+                Err(error) => tracing::debug!(address, %error, "lost a peer connection"),
+            }
+            life.host.sleep_until(dialed_at + REDIAL_EVERY).await;
+        }
+    }
+
+    /// `Ok` if someone else answers.
+    async fn converse(&self, life: &Life, peer: Incarnation, stream: Box<dyn Stream>) -> io::Result<()> {
+        let (reader, writer) = tokio::io::split(stream);
+        let (mut inbox, outbox) = (Inbox::new(reader), Arc::new(Outbox::new()));
+        outbox.send(&Frame::Hello(life.card(), peer));
+        let _closing = Closing(self, life, false);
+        let listen = async {
+            match life
+                .host
+                .timeout(HANG_UP_AFTER, inbox.next(|| {}))
+                .await
+                .ok_or(io::ErrorKind::TimedOut)??
+            {
+                Frame::Here(node, _) if node == peer => {}
+                Frame::Here(..) => return Ok(()),
+                _ => return Err(io::ErrorKind::InvalidData.into()),
+            }
+            self.state.lock().connection = Some(Connection { outbox: outbox.clone(), calls: Map::default() });
+            self.heard(life.host.now());
+            self.connected.notify_waiters();
+            loop {
+                match inbox.next(|| self.heard(life.host.now())).await? {
+                    Frame::Return(id, response) => self.respond(id, response),
+                    Frame::Here(_, load) => self.state.lock().load = load,
+                    _ => return Err(io::ErrorKind::InvalidData.into()),
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = outbox.pump(writer) => ended,
+            ended = listen => ended,
+            () = self.hang_up.notified() => Err(io::ErrorKind::TimedOut.into()),
+        }
+    }
+
+    fn heard(&self, now: Instant) {
+        let mut state = self.state.lock();
+        (state.heard_at, state.awaited_since) = (now, None);
+    }
+
+    fn respond(&self, id: u64, response: Response) {
+        let caller =
+            self.state.lock().connection.as_mut().and_then(|connection| connection.calls.remove(&id));
+        caller.map(|caller| caller.send(response));
+    }
+}
+
+/// Fails a link's calls however its task ends. If the flag is set, it will not be dialed again.
+struct Closing<'a>(&'a Link, &'a Life, bool);
+
+impl Drop for Closing<'_> {
+    fn drop(&mut self) {
+        let Self(link, life, for_good) = *self;
+        let now = life.host.now();
+        let mut state = link.state.lock();
+        let connection = state.connection.take();
+        let since = state.awaited_since.get_or_insert(now);
+        if for_good {
+            *since = Instant(now.0.saturating_sub(SILENT_AFTER)).min(*since);
+        }
+        drop((state, connection));
+        link.connected.notify_waiters();
+    }
+}

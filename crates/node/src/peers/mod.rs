@@ -1,0 +1,176 @@
+//! Calls between nodes. Each node dials every other, so all notice at once when a process dies.
+
+pub mod channel;
+mod link;
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use channel::{Card, Frame, Inbox, Outbox};
+use host::{Instant, Stream};
+use link::Link;
+use parking_lot::RwLock;
+use protocol::Incarnation;
+
+use crate::{
+    life::Life,
+    message::{Notice, Request, Response},
+};
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// Every so many checks, one peer is pinged though we are not waiting for it.
+const IDLE_PING: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallError {
+    NotSent,
+    /// The peer may have acted on it.
+    Lost,
+}
+
+#[derive(Default)]
+pub struct Peers {
+    links: RwLock<BTreeMap<Incarnation, Arc<Link>>>,
+}
+
+impl Peers {
+    pub fn tell(&self, node: Incarnation, notice: Notice) {
+        self.links.read().get(&node).inspect(|link| link.send(&Frame::Notice(notice)));
+    }
+
+    pub fn silent_for(&self, node: Incarnation, now: Instant) -> Duration {
+        self.links.read().get(&node).map_or(Duration::ZERO, |link| link.silent_for(now))
+    }
+
+    /// A peer's transactions per second, when it last said.
+    pub fn load(&self, node: Incarnation) -> u32 {
+        self.links.read().get(&node).map_or(0, |link| link.load())
+    }
+
+    pub fn is_connected(&self, node: Incarnation) -> bool {
+        self.links.read().get(&node).is_some_and(|link| link.is_connected())
+    }
+}
+
+impl Life {
+    pub fn is_silent(&self, node: Incarnation) -> bool {
+        self.peers.silent_for(node, self.host.now()) >= link::SILENT_AFTER
+    }
+
+    pub async fn call_peer(
+        self: &Arc<Self>,
+        node: Incarnation,
+        request: Request,
+    ) -> Result<Response, CallError> {
+        self.link(node).ok_or(CallError::NotSent)?.call(self, request).await
+    }
+
+    /// The link to a live peer, dialing it if this is the first we need of it.
+    pub fn dial(self: &Arc<Self>, node: Incarnation) {
+        self.link(node);
+    }
+
+    fn link(self: &Arc<Self>, node: Incarnation) -> Option<Arc<Link>> {
+        if let Some(link) = self.peers.links.read().get(&node) {
+            return Some(link.clone());
+        }
+        let address = self.members.roster().live.get(&node).filter(|_| node != self.me)?.address.clone();
+        let start = || {
+            let (life, link) = (self.clone(), Arc::new(Link::new(self.host.now())));
+            let maintained = link.clone();
+            self.host.duty(async move {
+                maintained.maintain(&life, node, &address).await;
+                life.peers.links.write().remove(&node);
+            });
+            link
+        };
+        Some(self.peers.links.write().entry(node).or_insert_with(start).clone())
+    }
+
+    /// Waits a little for each peer to answer or refuse, so that our first routes are good.
+    pub async fn greet_peers(self: &Arc<Self>) {
+        let settled = |node: &Incarnation| *node == self.me || self.peers.is_connected(*node);
+        let deadline = self.host.now() + Duration::from_secs(1);
+        while self.host.now() < deadline && !self.members.roster().live.keys().all(settled) {
+            self.host.sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    fn card(&self) -> Card {
+        let aside = self.members.roster().live.get(&self.me).is_some_and(|member| member.aside);
+        Card { node: self.me, address: self.shared.config.advertise.as_str().into(), aside }
+    }
+
+    /// Says whether we want shards, in the bucket and, sooner, to each peer.
+    pub async fn stand_aside(&self, aside: bool) {
+        self.members.stand_aside(aside).await;
+        self.peers.links.read().iter().for_each(|(&peer, link)| link.send(&Frame::Hello(self.card(), peer)));
+    }
+
+    pub async fn watch_links(self: Arc<Self>) {
+        for round in 0usize.. {
+            let due = self.host.now() + CHECK_EVERY;
+            self.host.sleep_until(due).await;
+            let (now, links) = (self.host.now(), self.peers.links.read());
+            // If one peer is silent, we need to know whether the trouble is ours.
+            let worried = round % IDLE_PING == 0
+                && links.values().any(|link| link.silent_for(now) > link::SILENT_AFTER);
+            for (index, link) in links.values().enumerate() {
+                let its_turn = round % IDLE_PING == 0 && round / IDLE_PING % links.len() == index;
+                link.check(now, now - due, worried || its_turn);
+            }
+        }
+    }
+
+    pub async fn accept_peers(self: Arc<Self>) {
+        loop {
+            match self.shared.network.accept().await {
+                Ok(stream) => {
+                    let life = self.clone();
+                    self.host.duty(async move {
+                        match life.answer(stream).await {
+                            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                                tracing::warn!(%error, "refusing a caller")
+                            }
+                            _ => {}
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept peers");
+                    self.host.sleep(CHECK_EVERY).await;
+                }
+            }
+        }
+    }
+
+    async fn answer(self: &Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
+        let (reader, writer) = tokio::io::split(stream);
+        let (mut inbox, outbox) = (Inbox::new(reader), Arc::new(Outbox::new()));
+        let here = || outbox.send(&Frame::Here(self.me, self.owner.load()));
+        here();
+        let listen = async {
+            loop {
+                match inbox.next(|| {}).await? {
+                    Frame::Call(id, request) => {
+                        let (life, outbox) = (self.clone(), outbox.clone());
+                        self.host.spawn(async move {
+                            outbox.send(&Frame::Return(id, life.handle(request).await))
+                        });
+                    }
+                    Frame::Notice(notice) => self.notice(notice),
+                    Frame::Ping => here(),
+                    Frame::Hello(card, expected) if expected == self.me => {
+                        self.members.meet(card.node, card.address, card.aside)
+                    }
+                    Frame::Hello(..) => {}
+                    Frame::Here(..) | Frame::Return(..) => return Err(io::ErrorKind::InvalidData.into()),
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = outbox.pump(writer) => ended,
+            ended = listen => ended,
+        }
+    }
+}

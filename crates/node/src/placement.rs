@@ -1,0 +1,161 @@
+//! Moving shards between living nodes: home when a node joins, away from one that is overloaded,
+//! and all of them when it leaves.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream};
+use protocol::{Incarnation, Lease, Roster};
+
+use crate::{
+    life::Life,
+    message::{Cause, Refusal, Request, Task},
+    owner::{Shard, Tenure},
+};
+
+/// Shards stay put until the cluster has been the same for this long.
+const CALM: Duration = Duration::from_secs(3);
+/// Each move pauses one shard for a quarter of a second.
+const MOVES_PER_ROUND: usize = 32;
+/// A shard unused for this long is not worth a handover. Whoever next needs it claims it.
+const IDLE: Duration = Duration::from_secs(10);
+/// Below this many transactions a second, an uneven load harms nobody.
+const BUSY: f32 = 1000.0;
+const UNEVEN: f32 = 1.35;
+/// A shard is not moved for load again so soon after it arrived, or after we last moved one.
+const RESIDENCE: Duration = Duration::from_secs(30);
+
+impl Life {
+    pub async fn balance(self: Arc<Self>) {
+        let mut shed_at = self.host.now();
+        loop {
+            self.host.sleep(Duration::from_secs(1)).await;
+            let (now, roster) = (self.host.now(), self.members.roster());
+            let rate = |shard: Arc<Shard>| {
+                let rate = Some(&shard.state.lock().traffic)
+                    .filter(|it| it.idle_for(now) < IDLE)
+                    .map(|it| it.rate(now));
+                Some((shard, rate?))
+            };
+            let active: Vec<_> = self.owner.shards.all().into_iter().filter_map(rate).collect();
+            self.owner.set_load(active.iter().map(|(_, rate)| rate).sum::<f32>() as u32);
+            if now - roster.changed_at < CALM || self.check_health().is_err() {
+                continue;
+            }
+
+            let homeward = |(shard, _): &(Arc<Shard>, f32)| {
+                let home = roster
+                    .home(&shard.id, |_| true)
+                    .filter(|&home| !shard.for_load && self.can_take(home))?;
+                Some((shard.clone(), home, false))
+            };
+            let mut moves: Vec<_> = active.iter().filter_map(homeward).take(MOVES_PER_ROUND).collect();
+            if moves.is_empty()
+                && now - shed_at > RESIDENCE / 6
+                && let Some((shard, to)) = self.excess(&roster, &active)
+            {
+                moves.push((shard, to, true));
+                shed_at = now;
+            }
+            join_all(moves.iter().map(|(shard, to, for_load)| self.hand_over(shard, *to, *for_load))).await;
+        }
+    }
+
+    fn can_take(&self, node: Incarnation) -> bool {
+        self.peers.is_connected(node) && !self.is_silent(node)
+    }
+
+    /// The busiest shard whose move to a quiet node leaves that node quieter than us.
+    fn excess(&self, roster: &Roster, active: &[(Arc<Shard>, f32)]) -> Option<(Arc<Shard>, Incarnation)> {
+        let others = roster.live.iter().filter(|(node, member)| !member.aside && self.can_take(**node));
+        let mut loads: Vec<_> = others.map(|(&node, _)| (self.peers.load(node), node)).collect();
+        let ours = self.owner.load() as f32;
+        let mean =
+            (ours + loads.iter().map(|&(load, _)| load as f32).sum::<f32>()) / (loads.len() + 1) as f32;
+        if ours < BUSY || ours < mean * UNEVEN {
+            return None;
+        }
+        // One of the quietest quarter, so that busy nodes do not all pick the same.
+        loads.sort_unstable();
+        let &(theirs, to) = loads.get(self.host.random() as usize % (1 + loads.len() / 4))?;
+        let worthwhile = ours / 100.0..(ours - theirs as f32) / 2.0;
+        let movable = active.iter().filter(|(shard, rate)| {
+            worthwhile.contains(rate) && self.host.now() - shard.opened_at > RESIDENCE
+        });
+        movable.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(shard, _)| (shard.clone(), to))
+    }
+
+    /// Stops serving, lets the shard settle, writes a snapshot, and creates the next lease.
+    async fn hand_over(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        to: Incarnation,
+        for_load: bool,
+    ) -> Result<(), Refusal> {
+        // Most of a large upload can be done while we still serve.
+        if shard.state.lock().dirty_bytes > 1 << 20 {
+            self.snapshot(shard, false).await?;
+        }
+        {
+            let _lock = shard.lock_in_turn().await;
+            let mut state = shard.state.lock();
+            if state.tenure != Tenure::Serving {
+                return Err(Cause::Moving.into());
+            }
+            state.tenure = Tenure::Leaving;
+        }
+        let settled = async {
+            let ticket = shard.state.lock().history.tip().read(&self.log);
+            self.settle(ticket, false).await?;
+            self.snapshot(shard, false).await
+        };
+        let snapshot = settled.await.inspect_err(|_| shard.state.lock().tenure = Tenure::Serving)?;
+
+        // Once the create is sent, it may land at any time, so there is no going back.
+        {
+            let _not_collecting = shard.archive.lock().await;
+            shard.state.lock().tenure = Tenure::Left;
+        }
+        let lease = Lease { holder: to, handed_over_at: Some(snapshot), for_load };
+        if !lease.create(&self.bucket, &shard.id, shard.epoch.next()).await {
+            self.log.end("a successor claimed a shard that we were handing over");
+        }
+        tracing::debug!(shard = %shard.id, %to, for_load, "handed a shard over");
+        self.routes.set_holder(&shard.id, Some(to));
+        self.owner.shards.remove(&shard.id);
+        let adopt =
+            Request::Owner { shard: shard.id.clone(), task: Task::Exists, creates: false, insist: true };
+        let _ = self.call_peer(to, adopt).await;
+        Ok(())
+    }
+
+    /// Takes no more shards, and gives away those that are in use, busiest first.
+    pub async fn hand_everything_over(self: &Arc<Self>) {
+        self.stand_aside(true).await;
+        let now = self.host.now();
+        let mut shards = self.owner.shards.all();
+        shards.retain(|shard| shard.state.lock().traffic.idle_for(now) < IDLE);
+        shards.sort_by_cached_key(|shard| std::cmp::Reverse(shard.state.lock().traffic.rate(now) as u32));
+        let leave = |shard: Arc<Shard>| async move {
+            // A rewind can spoil an attempt.
+            for _ in 0..3 {
+                let Some(to) = self.members.roster().home(&shard.id, |node| self.can_take(node)) else {
+                    return;
+                };
+                if self.hand_over(&shard, to, false).await.is_ok() {
+                    return;
+                }
+            }
+        };
+        stream::iter(shards).for_each_concurrent(4 * MOVES_PER_ROUND, leave).await;
+    }
+
+    /// Lets the transactions that we have a hand in finish, and says that we are gone.
+    pub async fn take_leave(&self) {
+        while !self.verdicts.in_doubt().is_empty() {
+            self.host.sleep(Duration::from_millis(20)).await;
+        }
+        self.log.confirm().wait().await;
+        self.log.end("we are shutting down");
+        self.members.announce_gone(self.me).await;
+    }
+}

@@ -1,0 +1,106 @@
+//! Finding a shard's owner.
+//!
+//! Most shards are at the node that they hash to, so routing needs no table and no bucket request.
+//! We remember only the exceptions, and which shards are busy. A wrong guess costs a redirect.
+
+use std::{sync::Arc, time::Duration};
+
+use host::Map;
+use parking_lot::RwLock;
+use protocol::{Incarnation, ShardId};
+
+use crate::{
+    life::Life,
+    message::{Cause, Heat, Refusal, Reply, Request, Task},
+    peers::CallError,
+};
+
+/// Once a shard's home has been silent this long, another node may claim it if it is an orphan.
+const ANYONE_MAY_CLAIM: Duration = Duration::from_secs(2);
+/// The home, the holder, and the holder's successor.
+const REDIRECTS: usize = 4;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Hint {
+    holder: Option<Incarnation>,
+    heat: Heat,
+}
+
+#[derive(Default)]
+pub struct Routes {
+    hints: RwLock<Map<ShardId, Hint>>,
+}
+
+impl Routes {
+    fn hint(&self, shard: &ShardId) -> Hint {
+        self.hints.read().get(shard).copied().unwrap_or_default()
+    }
+
+    fn update(&self, shard: &ShardId, change: impl FnOnce(&mut Hint)) {
+        let mut hints = self.hints.write();
+        let hint = hints.entry(shard.clone()).or_default();
+        change(hint);
+        if *hint == Hint::default() {
+            hints.remove(shard);
+        }
+    }
+
+    pub fn set_holder(&self, shard: &ShardId, holder: Option<Incarnation>) {
+        if self.hint(shard).holder != holder {
+            self.update(shard, |hint| hint.holder = holder);
+        }
+    }
+
+    pub fn heat(&self, shard: &ShardId) -> Heat {
+        self.hint(shard).heat
+    }
+}
+
+pub struct Route {
+    pub node: Incarnation,
+    insist: bool,
+}
+
+impl Life {
+    /// Our best guess at who owns a shard, or should.
+    pub fn route(&self, shard: &ShardId) -> Route {
+        let roster = self.members.roster();
+        if let Some(node) = self.routes.hint(shard).holder.filter(|holder| roster.live.contains_key(holder)) {
+            return Route { node, insist: node == self.me };
+        }
+        let home = roster.home(shard, |_| true).unwrap_or(self.me);
+        if home == self.me || self.peers.silent_for(home, self.host.now()) < ANYONE_MAY_CLAIM {
+            return Route { node: home, insist: false };
+        }
+        let answering = |node| node == self.me || !self.is_silent(node);
+        Route { node: roster.home(shard, answering).unwrap_or(self.me), insist: true }
+    }
+
+    /// Gives a task to a shard's owner, following redirects. Also says who replied.
+    pub async fn ask_owner(
+        self: &Arc<Self>,
+        shard: &ShardId,
+        task: Task,
+        creates: bool,
+    ) -> Result<(Incarnation, Reply), Refusal> {
+        let Route { mut node, mut insist } = self.route(shard);
+        for _ in 0..REDIRECTS {
+            let request = Request::Owner { shard: shard.clone(), task: task.clone(), creates, insist };
+            let response = self.call(node, request).await.map_err(|error| match error {
+                CallError::Lost if task.may_commit() => Refusal::Unknown(Cause::Unreachable),
+                _ => Refusal::Retry(Cause::Unreachable),
+            })?;
+            if let Some(heat) = response.heat.filter(|&heat| heat != self.routes.heat(shard)) {
+                self.routes.update(shard, |hint| hint.heat = heat);
+            }
+            match response.result {
+                Err(Refusal::Elsewhere(holder)) => {
+                    self.routes.set_holder(shard, Some(holder));
+                    (node, insist) = (holder, true);
+                }
+                result => return result.map(|reply| (node, reply)),
+            }
+        }
+        Err(Cause::Moving.into())
+    }
+}

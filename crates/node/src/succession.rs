@@ -1,0 +1,144 @@
+//! What the living do about the dead, and what a node does when it finds itself cut off.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream};
+use host::Set;
+use parking_lot::Mutex;
+use protocol::{Epoch, Estate, Incarnation, Neighbours, Rights, ShardId, TxnId};
+
+use crate::{
+    life::Life,
+    message::{Refusal, Reply, Request, Task},
+};
+
+pub const CUT_OFF: &str = "we reach the bucket but not our peers";
+/// A heartbeat seen this long after a peer fell silent was written after it did.
+const STILL_BEATING: Duration = Duration::from_secs(2);
+
+/// Our peers, as winding up and taking over see them.
+pub struct Neighbourhood<'a>(pub &'a Arc<Life>);
+
+impl Neighbours for Neighbourhood<'_> {
+    async fn delegate(&self, dead: Incarnation) {
+        let (life, roster) = (self.0, self.0.members.roster());
+        // One that is no longer listed was wound up long ago.
+        if let Some(executor) =
+            roster.executor(dead).filter(|&node| node != life.me && roster.gone.contains(&dead))
+        {
+            life.host.timeout(Duration::from_secs(10), life.call_peer(executor, Request::WindUp(dead))).await;
+        }
+    }
+
+    async fn consult(&self, txns: &[TxnId]) {
+        let outcomes: Vec<_> = txns.iter().map(|&txn| self.0.inquire(txn)).collect();
+        let _ = self.0.within_deadline(join_all(outcomes.iter().map(|outcome| outcome.wait()))).await;
+    }
+}
+
+impl Rights for Neighbourhood<'_> {
+    async fn is_gone(&self, holder: Incarnation) -> bool {
+        self.0.members.is_gone(holder).await
+    }
+}
+
+impl Life {
+    /// Dials each new node, and starts on the estate of each dead one that hashes to us.
+    pub async fn follow_roster(self: Arc<Self>) {
+        let executing = Arc::new(Mutex::new(Set::default()));
+        loop {
+            let roster = self.members.roster();
+            roster.live.keys().for_each(|&node| self.dial(node));
+            for &dead in roster.gone.iter().filter(|&&dead| roster.executor(dead) == Some(self.me)) {
+                if executing.lock().insert(dead) {
+                    let (life, executing) = (self.clone(), executing.clone());
+                    self.host.duty(async move {
+                        if let Err(error) = life.execute_estate(dead).await {
+                            tracing::error!(%dead, %error, "cannot settle a dead node's estate");
+                        }
+                        // Long enough for a listing to show that it has been struck off.
+                        life.host.sleep(Duration::from_secs(10)).await;
+                        executing.lock().remove(&dead);
+                    });
+                }
+            }
+            self.members.changed().await;
+        }
+    }
+
+    pub async fn wind_up_for_peer(self: &Arc<Self>, dead: Incarnation) -> Result<Reply, Refusal> {
+        self.members.declare_gone(dead, "a peer says so");
+        // If it fails, the peer will find out why for itself.
+        let _ = self.within_deadline(self.estates.wind_up(dead, &Neighbourhood(self))).await;
+        Ok(Reply::Done)
+    }
+
+    async fn execute_estate(self: &Arc<Self>, dead: Incarnation) -> Result<(), bucket::envelope::Corrupt> {
+        let neighbours = Neighbourhood(self);
+        let (estate, ()) =
+            tokio::join!(biased; self.estates.wind_up(dead, &neighbours), self.members.announce_gone(dead));
+        let estate = estate?;
+        let mut waiting = shards_of(&estate);
+        loop {
+            self.host.sleep(self.host.jitter(self.shared.config.tuning.collect_estates_after)).await;
+            // If a node has joined that this estate hashes to, it is doing the same.
+            if self.members.roster().executor(dead) != Some(self.me) {
+                return Ok(());
+            }
+            // A few at a time, so that the shards that clients are waiting for go first.
+            let at_once = 1 + waiting.len() / 1000;
+            let secured = stream::iter(waiting)
+                .map(|(shard, epoch)| self.secure(shard, epoch))
+                .buffer_unordered(at_once);
+            waiting = secured.filter_map(std::future::ready).collect().await;
+            if waiting.is_empty() {
+                break;
+            }
+        }
+        self.estates.collect(&estate).await?;
+        self.members.strike_off(dead).await;
+        tracing::info!(%dead, "collected a dead node's estate");
+        Ok(())
+    }
+
+    /// Has a shard taken over and snapshotted in an epoch after `epoch`, or gives it back to try later.
+    async fn secure(self: &Arc<Self>, shard: ShardId, epoch: Epoch) -> Option<(ShardId, Epoch)> {
+        match self.ask_owner(&shard, Task::Snapshot { fresh: false }, false).await {
+            Ok((_, Reply::Snapshot(snapshotted))) if snapshotted > epoch => None,
+            _ => Some((shard, epoch)),
+        }
+    }
+
+    /// A node on the smaller side of a partition gives its shards up, by ending its own log. It
+    /// comes back standing aside, until it reaches most of its peers again.
+    pub async fn watch_isolation(self: Arc<Self>) {
+        let mut cut_off = self.members.roster().live.get(&self.me).is_some_and(|me| me.aside);
+        loop {
+            self.host.sleep(Duration::from_millis(500)).await;
+            let (now, roster) = (self.host.now(), self.members.roster());
+            let (mut with_us, mut beyond) = (vec![self.me], Vec::new());
+            for (&node, member) in
+                roster.live.iter().filter(|(node, member)| **node != self.me && !member.aside)
+            {
+                let silent_for = self.peers.silent_for(node, now);
+                if silent_for < STILL_BEATING && self.peers.is_connected(node) {
+                    with_us.push(node);
+                } else if cut_off || silent_for > (now - member.beat_at) + STILL_BEATING {
+                    beyond.push(node);
+                }
+            }
+            // Equal sides are told apart by who has the highest id.
+            let outnumbered = (beyond.len(), beyond.iter().max()) > (with_us.len(), with_us.iter().max());
+            if cut_off && with_us.len() > beyond.len() {
+                cut_off = false;
+                self.stand_aside(false).await;
+            } else if outnumbered && !cut_off {
+                return self.log.end(CUT_OFF);
+            }
+        }
+    }
+}
+
+fn shards_of(estate: &Estate) -> Vec<(ShardId, Epoch)> {
+    estate.shards().map(|(shard, epoch)| (shard.clone(), epoch)).collect()
+}
