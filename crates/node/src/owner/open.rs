@@ -22,8 +22,9 @@ use crate::{
 
 /// A takeover is a dozen round trips at worst. After this the client is refused, and it goes on.
 const OPEN_PATIENCE: Duration = Duration::from_millis(1500);
-/// At five round trips each, about 700 shards a second: a seventh of a dead node's, in one second.
-const OPENS_AT_ONCE: usize = 192;
+/// Takeovers in progress in the whole cluster, of which each node has an equal share. At five round
+/// trips each, that is 5,000 shards a second, and about 50,000 requests over 256 prefixes.
+const OPENS_AT_ONCE: usize = 1600;
 /// A shard whose recovery crosses this many epochs gets a snapshot, so that the next does not.
 const LONGEST_CHAIN: u64 = 3;
 
@@ -104,7 +105,8 @@ impl Life {
     }
 
     async fn take_over(self: Arc<Self>, id: ShardId, creates: bool, opening: Opening) {
-        let _turn = self.owner.shards.opens.acquire().await;
+        let nodes = self.members.roster().live.len().clamp(8, 200);
+        let _turn = self.owner.shards.opens.acquire_many(nodes as u32).await;
         let takeover = Takeover {
             bucket: &self.bucket,
             estates: &self.estates,
