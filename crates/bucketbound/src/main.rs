@@ -1,6 +1,7 @@
 //! The command line: one module per command, and what every command needs from its process.
 
 mod bench;
+mod demo;
 mod dev;
 mod location;
 mod node;
@@ -23,6 +24,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run month-end billing on a local cluster, kill a node, and show that the books balance
+    Demo(demo::Args),
     /// Start a local bucket and several nodes
     Dev(dev::Args),
     /// Run one node
@@ -34,6 +37,8 @@ enum Command {
     /// Load and run the month-end workload, and check every answer
     #[command(args_override_self = true)]
     Bench(Box<bench::Args>),
+    /// Run the benchmark cases, and write their tables and plots into docs/performance.md
+    Suite(lab::suite::Args),
 }
 
 impl Command {
@@ -43,6 +48,8 @@ impl Command {
             Self::Status(args) => status::run(args).await,
             Self::Dev(args) => dev::run(args).await,
             Self::Bench(args) => bench::run(*args).await,
+            Self::Demo(args) => demo::run(args).await,
+            Self::Suite(args) => lab::suite::run(args).await,
             Self::Bucket(args) => lab::bucket::run(args).await,
         }
     }

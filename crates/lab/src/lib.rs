@@ -7,4 +7,5 @@ pub mod cluster;
 pub mod history;
 pub mod plot;
 pub mod postgres;
+pub mod suite;
 pub mod units;

@@ -91,6 +91,10 @@ impl Bench {
         format!("{system}: {} merchants ready in {seconds:.1} s, seed {seed}", merchants.len())
     }
 
+    pub fn busiest_database(&self) -> &str {
+        &self.ledger.merchants[0].database
+    }
+
     /// The local cluster, if this started one.
     pub fn cluster(&self) -> Option<&Cluster> {
         self.target.cluster()
@@ -125,7 +129,7 @@ impl Bench {
     }
 
     /// For each merchant, whether this node owns its database.
-    async fn owned_by(&self, _node: usize) -> Option<Vec<bool>> {
+    pub async fn owned_by(&self, _node: usize) -> Option<Vec<bool>> {
         let Dialect::Bucketbound = self.target.servers.dialect else { return None };
         None
     }

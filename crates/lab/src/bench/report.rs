@@ -191,6 +191,11 @@ impl StageReport {
     /// A sentence for each kind of trouble that the stage saw.
     pub fn remarks(&self) -> Vec<String> {
         let mut remarks: Vec<_> = self.faults.iter().map(FaultReport::to_string).collect();
+        remarks.extend(self.latency.get(&Kind::First).map(
+            |Percentiles { count, p50_ms, p99_ms, .. }| {
+                format!("{count} first requests took {p50_ms:.0} ms at p50 and {p99_ms:.0} ms at p99")
+            },
+        ));
         if self.refusals.count > 0 {
             let Percentiles { count, p50_ms, p99_ms, .. } = self.refusals;
             remarks.push(format!(
