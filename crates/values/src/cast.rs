@@ -3,7 +3,7 @@
 use num_traits::ToPrimitive;
 
 use crate::{
-    Category, Env, Function, Native, Result, Type, Typmod, Value, Volatility,
+    Category, Env, Function, Native, Result, SqlError, Type, Typmod, Value, Volatility,
     error::check_size,
     fail,
     functions::{float, integer},
@@ -136,6 +136,9 @@ pub(crate) fn convert(value: &Value, from: Type, to: Type, env: &Env) -> Result<
         (Int4, Bool) => (value.int() != 0).into(),
         (Bool, Int4) => i64::from(value.bool()).into(),
         (Bool, Text | Varchar | Bpchar) => value.bool().to_string().into(),
+        (Char, Bpchar) if value.text().is_empty() => {
+            return Err(SqlError::unsupported("a zero byte in type character", "Cast it to text."));
+        }
         (Char, Int4) => i64::from(value.text().bytes().next().unwrap_or(0)).into(),
         (Int4, Char) => match i8::try_from(value.int()) {
             Ok(byte) => to.parse_text(String::from(char::from(byte as u8)).trim_matches('\0'), env)?,

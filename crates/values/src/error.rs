@@ -194,3 +194,11 @@ pub(crate) fn check_size(bytes: usize) -> Result<()> {
     }
     Ok(())
 }
+
+/// For arguments with which PostgreSQL 15 overflows without noticing. Its answer is not worth having.
+pub(crate) fn wraps_around(what: &str) -> SqlError {
+    SqlError::unsupported(
+        format_args!("{what} this large"),
+        "PostgreSQL would overflow and give a wrong answer.",
+    )
+}

@@ -54,7 +54,15 @@ impl<'a> Level<'a> {
 }
 
 pub fn validate(text: &str) -> Result<()> {
-    serde_json::from_str::<&RawValue>(text).map(drop).map_err(invalid)
+    serde_json::from_str::<&RawValue>(text).map_err(invalid)?;
+    // PostgreSQL stores these, and then fails most of what is asked of them.
+    if text.contains("\\u") && Json::parse(text).is_err() {
+        return Err(SqlError::unsupported(
+            "an escape that is not a character",
+            "Remove zeros and lone surrogates.",
+        ));
+    }
+    Ok(())
 }
 
 pub fn quote(text: &str) -> String {

@@ -29,11 +29,14 @@ enum Slot {
     /// These need only have a common element type.
     Compatible,
     CompatibleArray,
+    /// A type that we lack. It matters all the same, by making a call with unknown arguments ambiguous.
+    Foreign,
 }
 
 impl Slot {
     fn parse(name: &str) -> Self {
         match name {
+            "foreign" => Self::Foreign,
             "any" => Self::Any,
             "anyelement" => Self::Element,
             "anynonarray" => Self::NonArray,
@@ -45,7 +48,11 @@ impl Slot {
     }
 
     fn category(self) -> Category {
-        if let Self::Is(ty) = self { ty.category() } else { Category::Pseudo }
+        match self {
+            Self::Is(ty) => ty.category(),
+            Self::Foreign => Category::Unknown,
+            _ => Category::Pseudo,
+        }
     }
 
     fn is_preferred(self) -> bool {
@@ -108,7 +115,7 @@ impl<Body> Overload<Body> {
         for (index, &arg) in args.iter().enumerate().filter(|(_, arg)| **arg != Type::Unknown) {
             match self.slot(index) {
                 Slot::Is(ty) if can_cast(arg, ty, Coercion::Implicit) => {}
-                Slot::Is(_) => return None,
+                Slot::Is(_) | Slot::Foreign => return None,
                 Slot::Any => {}
                 Slot::NonArray if arg.is_array() => return None,
                 Slot::Element | Slot::NonArray | Slot::Compatible => elements.push(arg),
@@ -185,6 +192,7 @@ impl<Body: Copy> Table<Body> {
         let element = overload.unify(args).expect("the overload was picked because it fits");
         let concrete = |slot, given| match slot {
             Slot::Is(ty) => Ok(ty),
+            Slot::Foreign => Err(refusal(name, args)),
             Slot::Any => Ok(if given == Type::Unknown { Type::Text } else { given }),
             _ if element == Type::Unknown => {
                 fail!(

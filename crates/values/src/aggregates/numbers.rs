@@ -2,7 +2,7 @@
 
 use super::{Aggregates, Fold, start};
 use crate::{
-    Decimal, Env, Numeric, Result, Type, Value,
+    Decimal, Numeric, Result, Type, Value,
     cast::convert,
     functions::{float, integer},
     routine::Call,
@@ -15,7 +15,12 @@ pub fn add(table: &mut Aggregates) {
     }
     for ty in ["numeric", "float4", "float8", "interval"] {
         table.add(&format!("sum({ty}) -> {ty}"), start::<Sum<false>>);
-        table.add(&format!("avg({ty}) -> {}", ty.replace("float4", "float8")), start::<Sum<true>>);
+    }
+    for ty in ["numeric", "interval"] {
+        table.add(&format!("avg({ty}) -> {ty}"), start::<Sum<true>>);
+    }
+    for ty in ["float4", "float8"] {
+        table.add(&format!("avg({ty}) -> float8"), start::<FloatMoments>);
     }
     for ty in ["int2", "int4", "int8", "numeric", "float4", "float8"] {
         let result = if ty.starts_with("float") { "float8" } else { "numeric" };
@@ -62,7 +67,6 @@ impl<const AVERAGE: bool> Fold for Sum<AVERAGE> {
             (Value::Numeric(total), next) => total.add(next.numeric())?.into(),
             (Value::Interval(total), next) => total.add(1, next.interval())?.into(),
             (Value::Float(total), next) => float::sum(row.result, *total, next.float())?,
-            (_, Value::Float(first)) if AVERAGE => (0.0 + first).into(),
             (_, first) => first.clone(),
         };
         self.count += 1;
@@ -73,9 +77,37 @@ impl<const AVERAGE: bool> Fold for Sum<AVERAGE> {
         Ok(match &self.total {
             Value::Numeric(total) if AVERAGE => total.divide(&self.count.into())?.into(),
             Value::Interval(total) if AVERAGE => total.scale(|part| part / self.count as f64)?.into(),
-            Value::Float(total) if AVERAGE => (total / self.count as f64).into(),
             total => total.clone(),
         })
+    }
+}
+
+/// Its value is the average. The squared deviations, summed by the method of Youngs and Cramer, are
+/// kept even for that, since in PostgreSQL their overflow fails it.
+#[derive(Default)]
+struct FloatMoments {
+    count: f64,
+    sum: f64,
+    deviations: f64,
+}
+
+impl Fold for FloatMoments {
+    fn step(&mut self, row: &Call) -> Result<()> {
+        let x = row[0].float();
+        self.count += 1.0;
+        self.sum = float::sum(Type::Float8, self.sum, x)?.float();
+        if !self.sum.is_finite() {
+            self.deviations = f64::NAN;
+        } else if self.count > 1.0 {
+            let deviation = x * self.count - self.sum;
+            let total = self.deviations + deviation * deviation / (self.count * (self.count - 1.0));
+            self.deviations = float::fit(Type::Float8, total, false, true)?.float();
+        }
+        Ok(())
+    }
+
+    fn value(&self, _: Type) -> Result<Value> {
+        Ok((self.count > 0.0).then_some(self.sum / self.count).into())
     }
 }
 
@@ -86,33 +118,23 @@ struct Spread {
     count: i64,
     /// The sum, and the sum of squares.
     exact: [Numeric; 2],
-    /// The sum, and the sum of squared deviations, by the method of Youngs and Cramer.
-    float: [f64; 2],
+    float: FloatMoments,
 }
 
 impl Spread {
     fn start(sample: bool, root: bool) -> Box<dyn Fold> {
-        Box::new(Self { sample, root, count: 0, exact: [0.into(), 0.into()], float: [0.0; 2] })
+        Box::new(Self { sample, root, count: 0, exact: [0.into(), 0.into()], float: FloatMoments::default() })
     }
 }
 
 impl Fold for Spread {
     fn step(&mut self, row: &Call) -> Result<()> {
         self.count += 1;
-        let Value::Float(x) = row[0] else {
-            let x = convert(&row[0], row.types[0], Type::Numeric, &Env::default())?;
-            self.exact =
-                [self.exact[0].add(x.numeric())?, self.exact[1].add(&x.numeric().multiply(x.numeric())?)?];
-            return Ok(());
-        };
-        let (count, sum) = (self.count as f64, float::sum(Type::Float8, self.float[0], x)?.float());
-        let deviation = x * count - sum;
-        let squares = match self.count {
-            _ if !sum.is_finite() => f64::NAN,
-            1 => 0.0,
-            _ => self.float[1] + deviation * deviation / (count * (count - 1.0)),
-        };
-        self.float = [sum, float::fit(Type::Float8, squares, false, true)?.float()];
+        if row.result == Type::Float8 {
+            return self.float.step(row);
+        }
+        let (x, [sum, squares]) = (convert(&row[0], row.types[0], Type::Numeric, row.env)?, &self.exact);
+        self.exact = [sum.add(x.numeric())?, squares.add(&x.numeric().multiply(x.numeric())?)?];
         Ok(())
     }
 
@@ -122,7 +144,7 @@ impl Fold for Spread {
             return Ok(Value::Null);
         }
         if result == Type::Float8 {
-            let variance = self.float[1] / freedom as f64;
+            let variance = self.float.deviations / freedom as f64;
             return Ok(if self.root { variance.sqrt() } else { variance }.into());
         }
         let ([sum, squares], count) = (&self.exact, Numeric::from(self.count));

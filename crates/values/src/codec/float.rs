@@ -9,17 +9,21 @@ fn read(ty: Type, text: &str) -> Option<f64> {
 
 pub fn parse(ty: Type, input: &str) -> Result<f64> {
     let text = trim(input);
-    let Some(value) = read(ty, text) else {
-        if text.contains("0x") || text.contains("0X") {
-            return Err(SqlError::unsupported("a hexadecimal float", "Write it in decimal."));
-        }
-        return Err(invalid_text(ty, input));
-    };
-    let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
-    if (value.is_infinite() || value == 0.0) && mantissa.contains(|c| matches!(c, '1'..='9')) {
-        fail!(OUT_OF_RANGE, "\"{input}\" is out of range for type {ty}");
+    if text.contains("0x") || text.contains("0X") {
+        return Err(SqlError::unsupported("a hexadecimal float", "Write it in decimal."));
     }
-    Ok(if value.is_nan() { f64::NAN } else { value })
+    // A number is out of range whatever follows its exponent.
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, ""));
+    let rest = exponent.trim_start_matches(['+', '-']).trim_start_matches(|c: char| c.is_ascii_digit());
+    match read(ty, &text[..text.len() - rest.len()]) {
+        Some(value)
+            if (value.is_infinite() || value == 0.0) && mantissa.contains(|c| matches!(c, '1'..='9')) =>
+        {
+            fail!(OUT_OF_RANGE, "\"{input}\" is out of range for type {ty}")
+        }
+        Some(value) if rest.is_empty() => Ok(if value.is_nan() { f64::NAN } else { value }),
+        _ => Err(invalid_text(ty, input)),
+    }
 }
 
 /// The fewest digits that read back as the same float, with an exponent if it is large or small.

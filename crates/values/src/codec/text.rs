@@ -1,6 +1,6 @@
 //! The text format.
 
-use std::{io::Write, num::IntErrorKind};
+use std::io::Write;
 
 use bytes::BufMut;
 
@@ -85,21 +85,25 @@ fn parse_bool(text: &str) -> Option<bool> {
 
 fn parse_integer(ty: Type, text: &str) -> Result<Value> {
     let trimmed = trim(text);
-    // Too many digits are out of range whatever follows them.
-    let end =
-        trimmed.bytes().skip(1).position(|byte| !byte.is_ascii_digit()).map_or(trimmed.len(), |at| at + 1);
-    let value = match trimmed.get(..end).unwrap_or_default().parse::<i64>().map_err(|error| *error.kind()) {
-        Ok(negative @ -0x8000_0000..0) if ty == Type::Oid => Some(negative + (1 << 32)),
-        Ok(value) => Some(value),
-        Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => None,
-        Err(_) => return Err(invalid_text(ty, text)),
-    };
-    match integer::fit(ty, value) {
-        Ok(value) if end == trimmed.len() => Ok(value),
-        Err(_) if end == trimmed.len() || ty != Type::Oid => {
-            fail!(OUT_OF_RANGE, "value \"{text}\" is out of range for type {ty}")
+    let out_of_range = || fail!(OUT_OF_RANGE, "value \"{text}\" is out of range for type {ty}");
+    match trimmed.parse::<i64>() {
+        Ok(negative @ -0x8000_0000..0) if ty == Type::Oid => Ok((negative + (1 << 32)).into()),
+        Ok(value) => integer::fit(ty, Some(value)).or_else(|_| out_of_range()),
+        Err(_) => {
+            // PostgreSQL sums the digits as a negative number, and may overflow before it meets anything else.
+            let unsigned = trimmed.strip_prefix(['+', '-']).unwrap_or(trimmed);
+            let rest = unsigned.trim_start_matches(|c: char| c.is_ascii_digit());
+            let digits = &unsigned[..unsigned.len() - rest.len()];
+            let overflows = match ty {
+                Type::Oid => digits.parse::<u64>().is_err(),
+                _ => integer::fit(ty, format!("-{digits}").parse().ok()).is_err(),
+            };
+            if !digits.is_empty() && (overflows || rest.is_empty()) {
+                out_of_range()
+            } else {
+                Err(invalid_text(ty, text))
+            }
         }
-        _ => Err(invalid_text(ty, text)),
     }
 }
 

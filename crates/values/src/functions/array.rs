@@ -27,10 +27,13 @@ pub fn add(table: &mut Scalars) {
     table.add("@>(anyarray, anyarray) -> bool", |call| Ok(found(call, 1, 0)?.all(|found| found).into()));
     table.add("<@(anyarray, anyarray) -> bool", |call| Ok(found(call, 0, 1)?.all(|found| found).into()));
     table.add("&&(anyarray, anyarray) -> bool", |call| Ok(found(call, 0, 1)?.any(|found| found).into()));
+    table.refuse("&&(foreign, foreign) -> bool");
+    table.refuse("@>(foreign, any) -> bool");
+    table.refuse("<@(any, foreign) -> bool");
     table
         .add("array_position(anycompatiblearray, anycompatible) -> int4", |call| {
             let Value::Array(items) = &call[0] else { return Ok(Value::Null) };
-            let element = ordered(call.types[1])?;
+            let element = ordered_element(call)?;
             Ok(items
                 .iter()
                 .position(|item| element.compare(item, &call[1]).is_eq())
@@ -42,7 +45,7 @@ pub fn add(table: &mut Scalars) {
     table
         .add("array_remove(anycompatiblearray, anycompatible) -> anycompatiblearray", |call| {
             let Value::Array(items) = &call[0] else { return Ok(Value::Null) };
-            let element = ordered(call.types[1])?;
+            let element = ordered_element(call)?;
             Ok(Value::Array(
                 items.iter().filter(|item| element.compare(item, &call[1]).is_ne()).cloned().collect(),
             ))
@@ -68,12 +71,17 @@ pub fn add(table: &mut Scalars) {
 
 pub fn add_generators(table: &mut Generators) {
     table.add("unnest(anyarray) -> anyelement", |call| Ok(rows(call[0].array().to_vec())));
+    table.refuse("unnest(foreign) -> text");
     table.add("generate_subscripts(anyarray, int4) -> int4", |call| Ok(rows(1..=extent(call).unwrap_or(0))));
     table.refuse("generate_subscripts(anyarray, int4, bool) -> int4");
 }
 
 fn element(call: &Call) -> Type {
     call.types[0].element().expect("the first argument is an array")
+}
+
+fn ordered_element(call: &Call) -> Result<Type> {
+    ordered(call.types[0]).map(|_| element(call))
 }
 
 fn bounded(items: Vec<Value>) -> Result<Value> {
@@ -102,7 +110,7 @@ fn concatenate(call: &Call) -> Result<Value> {
 
 /// For each item of one argument, whether the other has it. NULL is never found.
 fn found<'a>(call: &'a Call, items: usize, among: usize) -> Result<impl Iterator<Item = bool> + 'a> {
-    let element = ordered(element(call))?;
+    let element = ordered_element(call)?;
     let mut sorted: Vec<_> = call[among].array().iter().filter(|item| !item.is_null()).collect();
     sorted.sort_by(|left, right| element.compare(left, right));
     Ok(call[items]

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use super::Scalars;
 use crate::{
-    Native, Result, Type, Value, fail,
+    Native, Result, SqlError, Type, Value, fail,
     routine::{Call, Scalar},
 };
 
@@ -42,10 +42,13 @@ fn test(call: &Call, holds: fn(Ordering) -> bool) -> Result<Value> {
 }
 
 pub fn ordered(ty: Type) -> Result<Type> {
-    if !ty.is_ordered() {
-        fail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {ty}");
+    match ty {
+        _ if ty.is_ordered() => Ok(ty),
+        Type::Array(_) => {
+            Err(SqlError::unsupported(format_args!("comparing values of type {ty}"), "Use jsonb."))
+        }
+        _ => fail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {ty}"),
     }
-    Ok(ty)
 }
 
 /// Of equal values, the first wins.

@@ -51,6 +51,7 @@ pub fn add(table: &mut Scalars) {
     table.add("?|(jsonb, text[]) -> bool", |call| {
         parse(call, 0).map(|json| keys(call).any(|key| has(&json, key)).into())
     });
+    table.refuse("?|(foreign, foreign) -> bool");
     table.add("?&(jsonb, text[]) -> bool", |call| {
         parse(call, 0).map(|json| keys(call).all(|key| has(&json, key)).into())
     });

@@ -27,6 +27,7 @@ pub fn add(table: &mut Scalars) {
 
     table.add("round(numeric[, int4]) -> numeric", |call| rescale(call, Decimal::round));
     table.add("trunc(numeric[, int4]) -> numeric", |call| rescale(call, Decimal::truncate));
+    table.refuse("trunc(foreign) -> foreign");
     table.add("floor(numeric) -> numeric", |call| unary(call, |x| x.map(Decimal::floor)));
     table.add("ceil ceiling(numeric) -> numeric", |call| unary(call, |x| x.map(|x| -&(-x).floor())));
     table.add("trim_scale(numeric) -> numeric", |call| unary(call, |x| x.map(Decimal::trim)));

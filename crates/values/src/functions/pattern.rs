@@ -2,7 +2,7 @@
 
 use super::{Scalars, regex::Pattern, text::lower};
 use crate::{
-    Result, SqlError, Value,
+    Result, SqlError, Type, Value,
     error::check_size,
     fail,
     routine::{Call, Scalar},
@@ -12,8 +12,8 @@ pub fn add(table: &mut Scalars) {
     let operators: [(&str, Scalar); 8] = [
         ("~~", |call| Ok(like(call[0].text(), call[1].text(), |c| c)?.into())),
         ("!~~", |call| Ok((!like(call[0].text(), call[1].text(), |c| c)?).into())),
-        ("~~*", |call| Ok(like(call[0].text(), call[1].text(), lower)?.into())),
-        ("!~~*", |call| Ok((!like(call[0].text(), call[1].text(), lower)?).into())),
+        ("~~*", |call| Ok(like(subject(call)?, call[1].text(), lower)?.into())),
+        ("!~~*", |call| Ok((!like(subject(call)?, call[1].text(), lower)?).into())),
         ("~", |call| Ok(is_match(call, "")?.into())),
         ("!~", |call| Ok((!is_match(call, "")?).into())),
         ("~*", |call| Ok(is_match(call, "i")?.into())),
@@ -121,12 +121,20 @@ fn similar_to_regex(call: &Call) -> Result<Value> {
     check_size(out.len()).map(|()| (out + ")$").into())
 }
 
+/// A `name` knows no letters beyond ASCII.
+fn subject<'a>(call: &'a Call) -> Result<&'a str> {
+    if call.types[0] == Type::Name && !call.iter().all(|arg| arg.text().is_ascii()) {
+        return Err(SqlError::unsupported("matching a name beyond ASCII", "Use LIKE."));
+    }
+    Ok(call[0].text())
+}
+
 fn flags<'a>(call: &'a Call, at: usize) -> &'a str {
     call.get(at).map_or("", Value::text)
 }
 
 fn is_match(call: &Call, flags: &str) -> Result<bool> {
-    Ok(Pattern::compile(call[1].text(), flags)?.is_match(call[0].text()))
+    Ok(Pattern::compile(call[1].text(), flags)?.is_match(subject(call)?))
 }
 
 /// The groups of the first match, or the match itself if the pattern has none.

@@ -56,6 +56,9 @@ impl Pattern {
         }
         let (translated, lazy) =
             translate(source).filter(|_| source.len() <= MAX_PATTERN_BYTES).ok_or_else(|| refusal(source))?;
+        // Without case, PostgreSQL takes both classes for all letters.
+        let cased = ["Uppercase", "Lowercase"].into_iter().filter(|_| ignore_case);
+        let translated = cased.fold(translated, |pattern, class| pattern.replace(class, "Alphabetic"));
         let translated = format!("(?s{}){translated}", if ignore_case { "i" } else { "" });
         let build = |kind| {
             let config = Regex::config().match_kind(kind).nfa_size_limit(Some(MAX_COMPILED_BYTES));

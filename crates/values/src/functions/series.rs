@@ -39,7 +39,9 @@ fn series(
         fail!(INVALID_PARAMETER, "step size cannot equal zero");
     }
     let (ty, end) = (call.result, call[1].clone());
-    let endless = std::iter::successors(Some(Ok(call[0].clone())), move |last| last.as_ref().ok().map(&step));
+    let endless = std::iter::successors(Some(Ok(call[0].clone())), move |last| {
+        last.as_ref().ok().filter(|last| !last.is_null()).map(&step)
+    });
     let is_past = move |value: &Value| value.is_null() || ty.compare(value, &end) == direction;
     Ok(Box::new(endless.take_while(move |next| !next.as_ref().is_ok_and(&is_past))))
 }

@@ -3,7 +3,13 @@
 use std::ops::Range;
 
 use super::Scalars;
-use crate::{Result, Type, Value, cast::convert, error::check_size, fail, routine::Call};
+use crate::{
+    Result, Type, Value,
+    cast::convert,
+    error::{check_size, wraps_around},
+    fail,
+    routine::Call,
+};
 
 pub fn add(table: &mut Scalars) {
     for operands in ["text, text", "text, anynonarray", "anynonarray, text"] {
@@ -58,6 +64,9 @@ pub fn add(table: &mut Scalars) {
     });
     table.add("right(text, int4) -> text", |call| {
         let (text, count) = (call[0].text(), call[1].int());
+        if count == i64::from(i32::MIN) {
+            return Err(wraps_around("a count"));
+        }
         Ok(slice(text, if count < 0 { -count } else { length(text) - count }..i64::MAX).into())
     });
     table.add("overlay(text, text, int4[, int4]) -> text", overlay);

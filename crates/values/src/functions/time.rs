@@ -1,15 +1,19 @@
 //! The functions and operators of dates, times and intervals.
 
+use num_traits::ToPrimitive;
+
 use super::Scalars;
 use crate::{
     Interval, Numeric, Result, Type, Value, Zone,
     cast::convert,
-    error::division_by_zero,
+    error::{division_by_zero, wraps_around},
     fail,
     routine::Call,
     time::{
-        Civil, DAY, HOUR, MINUTE, SECOND, UNIX_EPOCH, check_date, check_timestamp, date_and_time, fields,
-        input::time_of_day, is_finite, now, out_of_range, template, zone_of,
+        Civil, DAY, HOUR, MINUTE, SECOND, UNIX_EPOCH, check_date, check_timestamp, date_and_time,
+        fields::{self, Unit},
+        input::time_of_day,
+        is_finite, now, out_of_range, template, zone_of,
     },
 };
 
@@ -84,6 +88,7 @@ fn arithmetic(table: &mut Scalars) {
         table.add(&format!("date_bin(interval, {ty}, {ty}) -> {ty}"), date_bin);
     }
 
+    table.refuse("age(foreign) -> int4");
     table.add("-(interval) -> interval", |call| Ok(call[0].interval().negate()?.into()));
     table.add("+(interval, interval) -> interval", |call| {
         Ok(call[0].interval().add(1, call[1].interval())?.into())
@@ -109,7 +114,7 @@ fn arithmetic(table: &mut Scalars) {
 fn parts(table: &mut Scalars) {
     for ty in ["date", "time", "timestamp", "timestamptz", "interval"] {
         table.add(&format!("extract(text, {ty}) -> numeric"), extract).stable_if(ty == "timestamptz");
-        table.add(&format!("date_part(text, {ty}) -> float8"), extract).stable_if(ty == "timestamptz");
+        table.add(&format!("date_part(text, {ty}) -> float8"), date_part).stable_if(ty == "timestamptz");
     }
     for ty in ["date", "timestamp", "timestamptz"] {
         table.add(&format!("isfinite({ty}) -> bool"), |call| Ok(is_finite(call[0].int()).into()));
@@ -134,6 +139,7 @@ fn parts(table: &mut Scalars) {
             .stable();
     }
     table.add("date(date) -> date", |call| Ok(call[0].clone()));
+    table.refuse("date(\"char\") -> date");
     table.add("date(text) -> date", |call| Type::Date.parse_text(call[0].text(), call.env)).stable();
     table.add("date_trunc(text, timestamptz, text) -> timestamptz", |call| {
         if is_finite(call[1].int()) {
@@ -175,11 +181,14 @@ fn makers(table: &mut Scalars) {
             let [years, months, weeks, days, hours, minutes] =
                 [0, 1, 2, 3, 4, 5].map(|at| i128::from(call.get(at).map_or(0, Value::int)));
             let micros = (call.get(6).map_or(0.0, Value::float) * 1e6).round_ties_even();
-            if micros.is_nan() || micros.abs() > i64::MAX as f64 {
+            if !call.get(6).is_none_or(|seconds| seconds.float().is_finite()) {
                 return Err(out_of_range("interval"));
             }
-            let micros = hours * i128::from(HOUR) + minutes * i128::from(MINUTE) + micros as i128;
-            Ok(Interval::checked([years * 12 + months, weeks * 7 + days, micros])?.into())
+            let micros = micros.to_i64().ok_or_else(|| wraps_around("an interval"))?;
+            let micros = hours * i128::from(HOUR) + minutes * i128::from(MINUTE) + i128::from(micros);
+            Interval::checked([years * 12 + months, weeks * 7 + days, micros])
+                .map(Value::from)
+                .map_err(|_| wraps_around("an interval"))
         },
     );
     table.add("to_timestamp(float8) -> timestamptz", |call| match call[0].float() {
@@ -216,7 +225,9 @@ fn add_days(date: i64, days: i64) -> Result<Value> {
 fn shift(call: &Call, at: usize, interval: Interval) -> Result<Value> {
     let moment = call[at].int();
     Ok(Value::Int(match call.types[at] {
-        Type::Time => (moment + interval.micros % DAY).rem_euclid(DAY),
+        Type::Time => {
+            moment.checked_add(interval.micros).ok_or_else(|| wraps_around("an interval"))?.rem_euclid(DAY)
+        }
         Type::Date => interval.after(date_and_time(moment, 0)?, &Zone::UTC)?,
         _ => interval.after(moment, zone(call, at))?,
     }))
@@ -231,6 +242,7 @@ fn date_bin(call: &Call) -> Result<Value> {
             fail!(NOT_SUPPORTED, "timestamps cannot be binned into intervals containing months or years")
         }
         span if span <= 0 || span > i64::MAX.into() => Err(out_of_range("stride")),
+        _ if moment.checked_sub(origin).is_none() => Err(out_of_range("interval")),
         span => Ok(check_timestamp(
             i128::from(moment) - (i128::from(moment) - i128::from(origin)).rem_euclid(span),
         )?
@@ -247,7 +259,27 @@ fn extract(call: &Call) -> Result<Value> {
         }
         (ty, _) => fields::extract(name, ty, call[1].int(), zone(call, 1))?,
     };
-    convert(&field.into(), Type::Numeric, call.result, call.env)
+    Ok(field.into())
+}
+
+/// As `extract`, but with the rounding errors of PostgreSQL's sums of floats.
+fn date_part(call: &Call) -> Result<Value> {
+    let exact = extract(call)?;
+    let Value::Numeric(Numeric::Finite(field)) = &exact else {
+        return convert(&exact, Type::Numeric, Type::Float8, call.env);
+    };
+    let unit = 10i64.pow(field.scale() as u32);
+    let unscaled = (field * &unit.into()).to_f64();
+    Ok(Value::Float(match (Unit::named(call[0].text()), &call[1]) {
+        (Some(Unit::Epoch), Value::Interval(Interval { months, days, micros })) => {
+            let days = [f64::from(months / 12) * 365.25, f64::from(months % 12) * 30.0, f64::from(*days)];
+            days.iter().fold(*micros as f64 / 1e6, |seconds, days| seconds + days * 86_400.0)
+        }
+        (Some(Unit::Second | Unit::Millisecond), _) => {
+            (unscaled - unscaled % 1e6) / unit as f64 + unscaled % 1e6 / unit as f64
+        }
+        _ => unscaled / unit as f64,
+    }))
 }
 
 fn truncate(call: &Call, zone: &Zone) -> Result<Value> {

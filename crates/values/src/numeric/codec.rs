@@ -36,11 +36,15 @@ impl Numeric {
         if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
             return Err(invalid());
         }
-        let exponent = match trim(exponent).parse::<i32>().map_err(|error| *error.kind()) {
-            Ok(exponent) if exponent.unsigned_abs() < 1 << 30 => i64::from(exponent),
-            Ok(_) | Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => return Err(overflow()),
-            Err(_) => return Err(invalid()),
-        };
+        let exponent = trim(exponent);
+        let rest = exponent.trim_start_matches(['+', '-']).trim_start_matches(|c: char| c.is_ascii_digit());
+        let exponent =
+            match exponent[..exponent.len() - rest.len()].parse::<i32>().map_err(|error| *error.kind()) {
+                Ok(exponent) if exponent.unsigned_abs() >= 1 << 30 => return Err(overflow()),
+                Ok(exponent) if rest.is_empty() => i64::from(exponent),
+                Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => return Err(overflow()),
+                _ => return Err(invalid()),
+            };
         // The size is checked before anything of that size is made.
         let digits = digits.trim_start_matches('0');
         let scale = fraction.len() as i64 - exponent;

@@ -62,7 +62,8 @@ impl Numeric {
         if base.is_zero() {
             return Ok(Self::Finite(Decimal::new(0, SIGNIFICANT_DIGITS)));
         }
-        let estimate = (&ln(&base.abs(), 8 - ln_exponent(&base.abs()).min(0)) * exponent).to_f64();
+        let rough_scale = 8 - ln_exponent(&base.abs());
+        let estimate = (&ln(&base.abs(), rough_scale) * exponent).round(rough_scale).to_f64();
         if estimate.abs() > MAX_EXPONENT + 20.0 {
             return out_of_reach(estimate, MAX_INEXACT_SCALE).map(Self::Finite);
         }

@@ -3,7 +3,7 @@
 use super::{
     Civil, DAY, HOUR, Interval, MINUTE, SECOND, UNIX_EPOCH, Zone,
     calendar::{iso_week, monday, signed_year, weekday},
-    check_timestamp, date_and_time, is_finite,
+    check_timestamp, is_finite,
 };
 use crate::{Decimal, Numeric, Result, SqlError, Type, fail};
 
@@ -165,7 +165,7 @@ pub fn extract(name: &str, ty: Type, moment: i64, zone: &Zone) -> Result<Option<
 
 pub fn extract_from_interval(name: &str, interval: Interval) -> Result<Numeric> {
     let months = i64::from(interval.months);
-    let field = match unit(name, Type::Interval, |unit| unit == Unit::Epoch || truncates(unit))? {
+    let field = match unit(name, Type::Interval, |_| true)? {
         Unit::Epoch => Some(Decimal::new(interval.epoch(), 6)),
         Unit::Day => Some(i64::from(interval.days).into()),
         Unit::Month => Some((months % 12).into()),
@@ -203,7 +203,7 @@ pub fn truncate(name: &str, ty: Type, moment: i64, zone: &Zone) -> Result<i64> {
         }
         _ => return Err(refusal(name, ty)),
     };
-    zone.to_instant(date_and_time(start, 0)?)
+    zone.to_instant(start * DAY)
 }
 
 pub fn truncate_interval(name: &str, interval: Interval) -> Result<Interval> {

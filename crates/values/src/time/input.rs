@@ -33,6 +33,7 @@ pub fn parse(ty: Type, input: &str, env: &Env) -> Result<i64> {
         SqlError::new(SqlState::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{input}\""))
     };
 
+    let zone = written.zone.map(Zone::mentioned).transpose()?;
     let time = time_of_day(written.clock.unwrap_or_default(), written.afternoon).ok_or_else(overflow)?;
     let offset = match written.offset {
         Some([sign, hours @ ..16, minutes @ ..60, seconds @ ..60]) => {
@@ -41,7 +42,6 @@ pub fn parse(ty: Type, input: &str, env: &Env) -> Result<i64> {
         Some(_) => fail!(INVALID_ZONE_OFFSET, "time zone displacement out of range: \"{input}\""),
         None => None,
     };
-    let zone = written.zone.map(Zone::mentioned).transpose()?;
     let Some(Civil { year, month, day }) = written.date else {
         // A region's offset depends on the date.
         return if written.zone.is_some_and(|name| name.len() > 4) {
@@ -106,7 +106,7 @@ pub(super) fn invalid(ty: Type, text: &str) -> SqlError {
 
 fn unreadable(ty: Type, text: &str) -> SqlError {
     let lower = text.to_ascii_lowercase();
-    if !text.contains(|c: char| c.is_ascii_digit() || c == '/')
+    if text.chars().all(|c| is_letter(c) || c == ' ' || c == '-' && ty != Type::Time)
         && !SPECIALS.iter().any(|word| lower.contains(word))
     {
         return invalid(ty, text);
@@ -115,6 +115,10 @@ fn unreadable(ty: Type, text: &str) -> SqlError {
         format_args!("the spelling \"{text}\" for type {ty}"),
         "Write it as in 2026-01-31 23:59:59+00.",
     )
+}
+
+fn is_letter(c: char) -> bool {
+    c.is_ascii_alphabetic()
 }
 
 fn scan(text: &str) -> Option<Written<'_>> {
@@ -143,7 +147,12 @@ fn scan(text: &str) -> Option<Written<'_>> {
             half @ ("am" | "pm") if written.clock.is_some() && written.afternoon.is_none() => {
                 written.afternoon = Some(half == "pm")
             }
-            _ if !zoned && word.starts_with(|c: char| c.is_ascii_alphabetic()) => written.zone = Some(word),
+            _ if !zoned
+                && word.starts_with(is_letter)
+                && word.chars().all(|c| is_letter(c) || c == '/' || c == '_') =>
+            {
+                written.zone = Some(word)
+            }
             _ => return None,
         }
     }

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{Civil, DAY, SECOND, Zone, check_timestamp, date_and_time, is_finite, out_of_range, output};
-use crate::{Result, fail};
+use crate::{Result, error::wraps_around, fail};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Interval {
@@ -94,13 +94,15 @@ impl Interval {
         if !is_finite(end) || !is_finite(start) {
             fail!(DATETIME_OVERFLOW, "cannot subtract infinite timestamps");
         }
-        Self::checked([0, 0, i128::from(end) - i128::from(start)])?.justify_hours()
+        Self::checked([0, 0, i128::from(end) - i128::from(start)])
+            .map_err(|_| wraps_around("an interval"))?
+            .justify_hours()
     }
 
     /// `end - start` on the calendar. A borrowed month is as long as the earlier date's.
     pub(crate) fn age(end: i64, start: i64, zone: &Zone) -> Result<Self> {
         if !is_finite(end) || !is_finite(start) {
-            return Err(out_of_range("timestamp"));
+            return Err(wraps_around("an age"));
         }
         if end < start {
             return Self::age(start, end, zone)?.negate();
@@ -109,9 +111,9 @@ impl Interval {
         let [late, early] = [end, start].map(|local| Civil::from_days(local.div_euclid(DAY)));
         let micros = end.rem_euclid(DAY) - start.rem_euclid(DAY);
         let days = late.day - early.day + micros.div_euclid(DAY);
-        let months =
-            (late.year - early.year) * 12 + late.month - early.month + days.div_euclid(early.month_length());
-        Self::checked([months, days.rem_euclid(early.month_length()), micros.rem_euclid(DAY)].map(i128::from))
+        let months = (late.year - early.year) * 12 + late.month - early.month - i64::from(days < 0);
+        let days = if days < 0 { days + early.month_length() } else { days };
+        Self::checked([months, days, micros.rem_euclid(DAY)].map(i128::from))
     }
 
     /// As `extract(epoch ...)` counts, in microseconds: a year is 365.25 days.

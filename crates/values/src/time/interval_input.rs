@@ -9,7 +9,7 @@ type Amount = (i128, f64);
 enum Term {
     Counted(Amount, Option<Unit>),
     /// The sign, and what [`Scanner::clock`] read.
-    Clock(i64, [i64; 4]),
+    Clock(Option<i64>, [i64; 4]),
 }
 
 impl Interval {
@@ -27,9 +27,11 @@ impl Interval {
             let units: &[Unit] = match term {
                 Term::Clock(sign, [hours, minutes @ ..60, seconds @ ..=60, micros]) => {
                     let rest = minutes * MINUTE + seconds * SECOND + micros;
-                    total[2] = i128::from(sign) * (i128::from(hours) * i128::from(HOUR) + i128::from(rest));
+                    total[2] = i128::from(sign.unwrap_or(1))
+                        * (i128::from(hours) * i128::from(HOUR) + i128::from(rest));
                     &[Unit::Hour, Unit::Minute, Unit::Second, Unit::Millisecond, Unit::Microsecond]
                 }
+                Term::Clock(Some(_), _) => return Err(invalid(Type::Interval, input)),
                 Term::Clock(..) => {
                     fail!(INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"{input}\"")
                 }
@@ -107,7 +109,7 @@ fn scan(text: &str) -> Option<(Vec<Term>, bool)> {
     scanner.spaces();
     // There are fewer units than this, so more terms would have to repeat one.
     while terms.len() < 16 {
-        let clock = |scanner: &mut Scanner| Some(Term::Clock(scanner.sign().unwrap_or(1), scanner.clock()?));
+        let clock = |scanner: &mut Scanner| Some(Term::Clock(scanner.sign(), scanner.clock()?));
         terms.push(
             scanner
                 .attempt(clock)
@@ -142,7 +144,11 @@ fn years_and_months(scanner: &mut Scanner) -> Option<Term> {
 }
 
 fn counted(scanner: &mut Scanner) -> Option<Term> {
+    let start = scanner.rest;
     let amount = amount(scanner)?;
+    if start[..start.len() - scanner.rest.len()].ends_with('.') {
+        return None;
+    }
     let unit = scanner.attempt(|scanner| {
         scanner.spaces();
         Unit::named(scanner.word())

@@ -1,0 +1,215 @@
+//! Functions, operators and aggregates: which overload is picked, and what it gives.
+
+use std::collections::BTreeSet;
+
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use values::{
+    Function, Result, SqlState, Type, Value, aggregate, common_type, function, is_aggregate, is_set_function,
+    set_function,
+};
+
+use crate::{
+    codecs::types,
+    oracle::{Oracle, ZONES, literal, random, scaled},
+    samples::Argument,
+};
+
+/// These depend on the clock or on chance.
+const UNREPEATABLE: &str =
+    "now transaction_timestamp statement_timestamp clock_timestamp random gen_random_uuid";
+const MAX_ROWS: usize = 20;
+
+/// One of PostgreSQL's overloads: its name, and the oids of its arguments.
+struct Signature(String, Vec<u32>);
+
+async fn signatures(oracle: &Oracle) -> Vec<Signature> {
+    let sql = "SELECT proname, array_to_string(proargtypes[0:n - 1], ' ')
+               FROM pg_proc, generate_series(pronargs - pronargdefaults, pronargs + 0) n
+               WHERE pronamespace = 11 AND NOT proargtypes::oid[] && '{2281, 2275}' AND prorettype NOT IN (2281, 2275, 2279)
+               UNION SELECT oprname, concat_ws(' ', nullif(oprleft, 0), oprright) FROM pg_operator ORDER BY 1, 2";
+    let signature = |row: Vec<Option<String>>| {
+        let oids = row[1].as_ref().unwrap().split_whitespace().map(|oid| oid.parse().unwrap());
+        Signature(row[0].clone().unwrap(), oids.collect())
+    };
+    oracle.ask(sql).await.unwrap().into_iter().map(signature).collect()
+}
+
+impl Signature {
+    /// With random types for the polymorphic ones. None if it needs a type that we lack.
+    fn instance(&self, random: &mut StdRng) -> Option<Vec<Type>> {
+        let scalars: Vec<_> = types().into_iter().filter(|ty| !ty.is_array()).collect();
+        let element = *scalars.choose(random).unwrap();
+        let concrete = |&oid| match oid {
+            2276 => Some(
+                (0..random.random_range(1..=if self.1.len() > 1 && is_aggregate(&self.0) { 1 } else { 4 }))
+                    .map(|_| *types().choose(random).unwrap())
+                    .collect(),
+            ),
+            2283 | 2776 | 5077 => Some(vec![element]),
+            2277 | 5078 => Some(vec![element.array()?]),
+            1009 if self.0.contains("extract_path") => Some(vec![Type::Text; 2]),
+            _ => Some(vec![Type::from_oid(oid)?]),
+        };
+        self.1.iter().map(concrete).collect::<Option<Vec<Vec<_>>>>().map(|parts| parts.concat())
+    }
+}
+
+fn call_sql(name: &str, args: &[String]) -> String {
+    match args {
+        _ if name == "count" && args.is_empty() => "count(*)".into(),
+        _ if name.starts_with(char::is_alphabetic) => format!("\"{name}\"({})", args.join(", ")),
+        [right] => format!("{name} {right}"),
+        _ => args.join(&format!(" {name} ")),
+    }
+}
+
+fn resolve(name: &str, args: &[Type]) -> Result<(Vec<Type>, Type)> {
+    match name {
+        _ if is_aggregate(name) => aggregate(name, args).map(|found| (found.args, found.result)),
+        _ if is_set_function(name) => set_function(name, args).map(|found| (found.args, found.result)),
+        _ => function(name, args).map(|found| (found.args, found.result)),
+    }
+}
+
+#[tokio::test]
+async fn every_overload_gives_postgres_answers() {
+    let (mut oracle, mut random) = (Oracle::start().await, random());
+    let signatures = signatures(&oracle).await;
+    for zone in ZONES {
+        oracle.set_zone(zone).await;
+        for signature @ Signature(name, oids) in &signatures {
+            if UNREPEATABLE.split(' ').any(|other| other == name)
+                || name == "age" && oids.len() == 1
+                || is_aggregate(name)
+            {
+                continue;
+            }
+            for _ in scaled(25) {
+                let Some(types) = signature.instance(&mut random) else { break };
+                match resolve(name, &types) {
+                    Err(error) if error.state == SqlState::NOT_SUPPORTED => break,
+                    Ok((wanted, _)) if wanted != types => break,
+                    _ => {}
+                }
+                let env = &oracle.env;
+                let args = types
+                    .iter()
+                    .enumerate()
+                    .map(|(at, &ty)| Argument::for_call(&mut random, ty, env, name, at));
+                let (values, sql): (Vec<_>, Vec<_>) = args.map(|arg| (arg.value, arg.sql)).unzip();
+                let ours = match is_set_function(name) {
+                    true => set_function(name, &types).and_then(|found| {
+                        Ok((found.result, found.call(&values, env)?.take(MAX_ROWS).collect::<Result<_>>()?))
+                    }),
+                    false => function(name, &types).and_then(|found| {
+                        let found = Function::from_symbol(&found.symbol()).unwrap();
+                        Ok((found.result, vec![found.call(&values, env)?]))
+                    }),
+                };
+                let kind = format!("{name}{oids:?}");
+                oracle.claim_rows(
+                    &kind,
+                    &format!("SELECT {} x LIMIT {MAX_ROWS}", call_sql(name, &sql)),
+                    ours,
+                );
+            }
+        }
+    }
+    oracle.finish().await;
+}
+
+#[tokio::test]
+async fn aggregates_give_postgres_answers_over_groups_and_moving_frames() {
+    let (mut oracle, mut random) = (Oracle::start().await, random());
+    for signature @ Signature(name, oids) in
+        signatures(&oracle).await.iter().filter(|signature| is_aggregate(&signature.0))
+    {
+        for round in scaled(100) {
+            let Some(Ok(found)) = signature.instance(&mut random).map(|types| aggregate(name, &types)) else {
+                continue;
+            };
+            let env = &oracle.env;
+            let rows: Vec<Vec<_>> = (0..random.random_range(1..6))
+                .map(|_| found.args.iter().map(|&ty| Argument::of(&mut random, ty, env)).collect())
+                .collect();
+            let moving = round % 2 == 1;
+            let mut accumulator = if moving { found.start_moving() } else { found.start() };
+            let mut answers = Vec::new();
+            let ours = rows.iter().enumerate().try_for_each(|(at, row)| {
+                if moving && at >= 2 {
+                    accumulator.remove_oldest();
+                }
+                found.step(
+                    &mut accumulator,
+                    &row.iter().map(|arg| arg.value.clone()).collect::<Vec<_>>(),
+                    env,
+                )?;
+                if moving || at + 1 == rows.len() {
+                    answers.push(found.value(&mut accumulator, env)?);
+                }
+                Ok(())
+            });
+            let rows = rows.iter().map(|row| {
+                format!("(0{})", row.iter().map(|arg| format!(", {}", arg.sql)).collect::<String>())
+            });
+            let columns: Vec<_> = (0..found.args.len()).map(|at| format!("column{}", at + 2)).collect();
+            let frame = if moving { "OVER (ROWS 1 PRECEDING)" } else { "" };
+            let query = format!(
+                "SELECT {} {frame} x FROM (VALUES {}) v",
+                call_sql(name, &columns),
+                rows.collect::<Vec<_>>().join(", ")
+            );
+            oracle.claim_rows(&format!("{name}{oids:?}"), &query, ours.map(|()| (found.result, answers)));
+        }
+    }
+    oracle.finish().await;
+}
+
+/// Tries each name that we know on every mixture of one or two types, and on near misses of longer lists.
+#[tokio::test]
+async fn overloads_are_picked_as_postgres_picks_them() {
+    let (mut oracle, mut random) = (Oracle::start().await, random());
+    let mut pool: Vec<_> = Type::scalars().filter(|&ty| ty != Type::Void).collect();
+    pool.extend([Type::Int4, Type::Int8, Type::Text].map(|ty| ty.array().unwrap()));
+    let mut calls = Vec::new();
+    let mut covered = BTreeSet::new();
+    for signature @ Signature(name, _) in &signatures(&oracle).await {
+        let Some(types) = signature.instance(&mut random).filter(|types| resolve(name, types).is_ok()) else {
+            continue;
+        };
+        match types.len() {
+            1 | 2 if !covered.insert((name.clone(), types.len())) => {}
+            1 => calls.extend(pool.iter().map(|&ty| (name.clone(), vec![ty]))),
+            2 => calls.extend(
+                pool.iter()
+                    .flat_map(|&left| pool.iter().map(move |&right| (name.clone(), vec![left, right]))),
+            ),
+            _ => calls.extend(scaled(100).map(|_| {
+                let mut vary = |ty| {
+                    *[ty, ty, Type::Unknown, *pool.choose(&mut random).unwrap()].choose(&mut random).unwrap()
+                };
+                (name.clone(), types.iter().map(|&ty| vary(ty)).collect())
+            })),
+        }
+    }
+    for (name, types) in calls {
+        let nulls: Vec<_> = types.iter().map(|&ty| literal(None, ty)).collect();
+        let ours = resolve(&name, &types).map(|(_, result)| (result, Value::Null));
+        oracle.claim(&name, &format!("(SELECT {} LIMIT 0)", call_sql(&name, &nulls)), ours);
+    }
+    for _ in scaled(3000) {
+        let first = *pool.choose(&mut random).unwrap();
+        let near: Vec<_> = pool
+            .iter()
+            .filter(|ty| ty.category() == first.category() || random.random_ratio(1, 10))
+            .collect();
+        let types = [first, **near.choose(&mut random).unwrap(), **near.choose(&mut random).unwrap()];
+        let ours = common_type("COALESCE", &types).map(|ty| (ty, Value::Null));
+        oracle.claim(
+            "coalesce",
+            &format!("coalesce({})", types.map(|ty| literal(None, ty)).join(", ")),
+            ours,
+        );
+    }
+    oracle.finish().await;
+}

@@ -1,0 +1,194 @@
+//! Arguments to try: the edges of each type, and random values between them.
+
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use values::{Env, Type, Value};
+
+/// Ways to write a value of the type, good and bad, between semicolons.
+pub fn edges(ty: Type) -> &'static str {
+    match ty {
+        Type::Bool => "t;f;true;FALSE; yes ;no;on;of;o;1;0;tr;2;",
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => {
+            "0;1;-1;2;3;7;-7;+12; 31 ;64;100;32767;-32768;32768;2147483647;-2147483648;2147483648;4294967295;\
+             9223372036854775807;-9223372036854775808;9223372036854775808;1.5;1e3;12abc;;-"
+        }
+        Type::Numeric | Type::Float4 | Type::Float8 => {
+            "0;-0;0.00;1;1.0;-1;0.5;-0.5;1.5;2.5;-2.5;2;10;10.00;0.1;0.2;1.005;19.99;.5;5.;1e3;1E-3;1.50e+2;9999;10000;\
+             0.0001;0.00009999;1.1;0.9;1.00000001;32767.5;2147483647.5;9223372036854775807.4;9223372036854775808;1e23;\
+             12345678901234567890.123456789;1e15;1e-5;123456789012345;1e38;1e-45;1e308;1e-320;1e400;NaN;Infinity;-inf;1e;.;abc; 1 ;1e200000;1e-20000"
+        }
+        Type::Bytea => r"\x;\x00ff;\xDEADbeef;\x61 62;abc;a\\b;\001\377;\x1;\xzz;\9;é;",
+        Type::Uuid => {
+            "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11;A0EEBC999C0B4EF8BB6D6BB9BD380A11;{a0eebc99-9c0b4ef8-bb6d6bb9-bd380a12};\
+             12345678123412341234123456789012;00000000-0000-0000-0000-000000000000;a0eebc99;"
+        }
+        Type::Date | Type::Timestamp | Type::Timestamptz => {
+            "2026-01-31;2024-02-29;2026-02-29;2026-12-31 23:59:59.999999;2026-01-31T12:00:00Z;2026-01-31 12:00+05:30;2026-1-5 1:2:3;\
+             2026-01-31 12:00:00 -0800;2026-01-31 +01;2026-03-08 02:30;2026-11-01 01:30;2026-11-01 05:30+00;2018-11-04;2018-02-17 23:30;\
+             2026-06-30 23:59:60;2026-01-31 24:00;2026-01-31 12:00:00.1234565;2026-01-31 11:59 PM;2026-07-01 12:00 EST;\
+             2026-07-01 12:00 Europe/Paris;20260131;1/31/2026;31/1/2026;January 31, 2026;31 Jan 2026;31-jan-2026 10:00;2026/01/31;\
+             2000-01-01;1999-12-31 23:59:59.5;1970-01-01;2021-01-03;2020-12-31;1883-11-18 12:00;0001-01-01;0001-12-31 BC;0044-03-15 12:00 BC;\
+             4714-11-24 BC;4714-11-23 BC;0000-01-01;10000-07-01;294276-12-31 23:59:59;294277-01-01;5874897-12-31;epoch;infinity;-infinity;\
+             2026-13-01;2026-01-31 25:00;2026-01-31 12:00+16;soon;"
+        }
+        Type::Time => {
+            "00:00;12:00:00;23:59:59.999999;24:00;1:2:3.5;04:05 PM;12:30 am;13:00 pm;04:05:06+02;04:05:06Z;2026-01-31 10:00;25:00;allballs;noon;"
+        }
+        Type::Interval => {
+            "0;1 day;24 hours;1 mon;30 days;-1 month;1 year;1 year 2 mons -3 days +04:05:06.7;-1 day 02:00;1.5 months;1.5 weeks;0.1 years;\
+             @ 1 hour ago;90 minutes;1 2:03:04;-01:30;100:00:00;1-2;-1-2 3 4:05;P1Y2M3DT4H5M6.5S;PT0.5H;P-1W;1h30m;1 d;2.5;1 ms 1 us;\
+             1 century 1 decade;1 day 1 day;1 quarter;178000000 years;2147483647 days;2147483648 days;2562047788 hours;1 day, 2 hours;1:60;day;"
+        }
+        Type::Json | Type::Jsonb => {
+            r#"null;true;false;0;1;1.0;-1.50;1e2;"a";"";"é\n\"\u00e9";"\ud83d\ude00";"\ud83d";[];{};[1];[[]];[1, "a", null];[ "b","a" ,[1,2],{"a":1}];
+             {"a":1};{"a": null};{"b":2,"a":1,"a":3};{"aa":1, "b":{"a":[1,2,{"b":null}]}};{"a":{"b":"c"},"1":true}; [1.00] ;{"a"};[1,];01;1 2;'a';"#
+        }
+        Type::Array(_) => {
+            r#"{};{ };{1};{1,2,3};{ 1 , NULL };{"1",null,"NULL"};{a b,"c,d","e\"f",\,,""};{1,};{,};{1;1;{{1}};{"a"b};{a,b};{b,a,0};{a,-1}"#
+        }
+        _ => {
+            r";a;b;A;ab;abc;abc  ; a b ;aXbXc;X;Hello, World;hello wORLD-wide 3rd;é;ÉCOLE straße;日本語;it's;a\b;%;a%;_;0;1;42;-1;1.5;t;select;NULL;a,b,,c;,;2026-01-31"
+        }
+    }
+}
+
+/// For an argument of a function that gives its text a meaning.
+fn meaningful(name: &str, at: usize) -> Option<&'static str> {
+    Some(match (name, at) {
+        ("extract" | "date_part" | "date_trunc", 0) => {
+            "microseconds;milliseconds;second;minute;hour;day;week;month;quarter;YEAR;decade;century;millennium;dow;isodow;doy;\
+             isoyear;epoch;julian;timezone;timezone_hour;timezone_minute;mon;years;fortnight"
+        }
+        ("timezone", 0) | ("date_trunc", 2) => {
+            "UTC;utc;Europe/London;asia/kolkata;America/New_York;PST;CET;+02;UTC+3;-05:30;Mars/Olympus"
+        }
+        ("to_char", 1) => {
+            "YYYY-MM-DD;YYYY-MM-DD\"T\"HH24:MI:SS.MS OF;Mon DD, YYYY;FMMonth FMDD;Day DY dy MONTH;HH12:MI am US;IYYY-IW-ID Q WW W DDD D;\
+             YY Y BC;yyyymm;at;DDth;;999;999.99;9,999,990.00;FM999,999.00;FM999.99;FM990.90;0000;FM0000;90,009;9G999D9;FM999999999999999999999"
+        }
+        ("to_date" | "to_timestamp", 0) => {
+            "2026-01-31;2026-02-30;20260131;31/01/2026;31 Jan 2026;2026-03-08 02:30:00;2026-01;2026-13-01"
+        }
+        ("to_date" | "to_timestamp", 1) => {
+            "YYYY-MM-DD;YYYYMMDD;DD/MM/YYYY;DD Mon YYYY;YYYY-MM-DD HH24:MI:SS;YYYY-MM"
+        }
+        ("~~" | "!~~" | "~~*" | "!~~*", 1) | ("like_escape" | "similar_to_escape", 0) => {
+            r"%;a%;%c;%b%;_;a_c;%_;_%_;A%;É%;%X%X%;a\%;\_;a\\b;a\;%\;;abc;(a|b)%;[a-c]+;aX%"
+        }
+        ("~" | "!~" | "~*" | "!~*" | "regexp_like" | "regexp_match" | "regexp_replace" | "substring", 1) => {
+            r";a;^a;c$;^$;.;a.c;b*;a|ab;(a)(b)?;(X.)+;[a-c]+;[^a-z];[]a];[a-];\d+;\w+;\s;\W;[[:alpha:]]+;[[:upper:]];[\d.]+;a{1,2};a{2};\.;\\;é;\yw;.*?b;(;(?:a|b)c;(a)\1"
+        }
+        ("regexp_like" | "regexp_match", 2) | ("regexp_replace", 3) => ";i;g;gi;z",
+        ("regexp_replace", 2) => r";-;[\1];\&\&;\\;\x",
+        ("encode" | "decode", 1) => "hex;base64;escape;HEX;rot13",
+        ("decode", 0) => r";00ff;YQ==;YWJj;YWJ;a\\b;\001;\x00;é",
+        ("convert_to" | "convert_from", 1) => "UTF8;utf-8",
+        ("format", 0) => "%s;%s and %s;%I;%L;100%%;%;%d;plain",
+        _ => return None,
+    })
+}
+
+pub fn pick(random: &mut StdRng, choices: &str) -> String {
+    choices.split(';').collect::<Vec<_>>().choose(random).unwrap().to_string()
+}
+
+fn digits(random: &mut StdRng, most: usize) -> String {
+    (0..random.random_range(1..=most)).map(|_| random.random_range('0'..='9')).collect()
+}
+
+/// Text that may or may not be a value of the type.
+pub fn spelling(random: &mut StdRng, ty: Type) -> String {
+    if random.random_bool(0.5) {
+        return pick(random, edges(ty));
+    }
+    let sign = pick(random, ";;-");
+    let clock = |random: &mut StdRng| {
+        let fraction =
+            if random.random_bool(0.5) { format!(".{}", digits(random, 7)) } else { String::new() };
+        format!(
+            "{}:{:02}:{:02}{fraction}",
+            random.random_range(0..24),
+            random.random_range(0..60),
+            random.random_range(0..60)
+        )
+    };
+    match ty {
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => {
+            let most = *[1, 1, 2, 4, 19].choose(random).unwrap();
+            sign + &digits(random, most)
+        }
+        Type::Numeric | Type::Float4 | Type::Float8 => {
+            let most = *[1, 2, 5, 25].choose(random).unwrap();
+            format!(
+                "{sign}{}.{}{}",
+                digits(random, most),
+                digits(random, most),
+                pick(random, ";;;;e-3;e-12;e5;e17")
+            )
+        }
+        Type::Date | Type::Timestamp | Type::Timestamptz => {
+            let [year, month, day] = [1990..2045, 1..13, 1..32].map(|range| random.random_range(range));
+            format!("{year}-{month:02}-{day:02} {}", clock(random))
+        }
+        Type::Time => clock(random),
+        Type::Interval => format!(
+            "{sign}{} mons {}{} days {}{}",
+            digits(random, 2),
+            pick(random, ";-"),
+            digits(random, 2),
+            pick(random, ";-"),
+            clock(random)
+        ),
+        Type::Array(element) => {
+            let items =
+                (0..random.random_range(0..4)).map(|_| Argument::of(random, *element, &Env::default()).value);
+            ty.to_text(&Value::Array(items.collect()), &Env::default())
+        }
+        _ => pick(random, edges(ty)),
+    }
+}
+
+/// The text with one character dropped, doubled or changed.
+pub fn mutate(random: &mut StdRng, text: &str) -> String {
+    let mut chars: Vec<_> = text.chars().collect();
+    let at = random.random_range(0..=chars.len());
+    let other = *"019 -+.:,/\"\\{}[]eTZé".chars().collect::<Vec<_>>().choose(random).unwrap();
+    match random.random_range(0..4) {
+        0 if at < chars.len() => drop(chars.remove(at)),
+        1 if at < chars.len() => chars.insert(at, chars[at]),
+        2 if at < chars.len() => chars[at] = other,
+        _ => chars.insert(at, other),
+    }
+    chars.into_iter().collect()
+}
+
+/// A valid value, and how to write it in SQL.
+pub struct Argument {
+    pub value: Value,
+    pub sql: String,
+}
+
+impl Argument {
+    pub fn of(random: &mut StdRng, ty: Type, env: &Env) -> Self {
+        Self::for_call(random, ty, env, "", 0)
+    }
+
+    pub fn for_call(random: &mut StdRng, ty: Type, env: &Env, name: &str, at: usize) -> Self {
+        if random.random_ratio(1, 25) {
+            return Self { value: Value::Null, sql: crate::oracle::literal(None, ty) };
+        }
+        loop {
+            let text = match meaningful(name, at) {
+                Some(choices) if matches!(ty, Type::Text | Type::Name) => pick(random, choices),
+                _ => spelling(random, ty),
+            };
+            // These would have PostgreSQL make up to a gigabyte, far beyond our limit.
+            let sizes = matches!(name, "repeat" | "lpad" | "rpad") && ty == Type::Int4;
+            match ty.parse_text(&text, env) {
+                Ok(value) if !sizes || value.int() < 1000 => {
+                    return Self { value, sql: crate::oracle::literal(Some(&text), ty) };
+                }
+                _ => {}
+            }
+        }
+    }
+}
