@@ -47,7 +47,7 @@ async fn a_snapshot_uploads_what_changed_and_leaves_it_cached_but_not_dirty() {
     let whole = node.stats().bucket_bytes_written;
     for (changed_rows, puts) in [(10, 1), (250, 2)] {
         let (before, step) = (node.stats().bucket_bytes_written, 200_000 / changed_rows);
-        owner.write(&format!("UPDATE t SET v = upper(v) WHERE id % {step} = 1")).await;
+        owner.write(&format!("UPDATE t SET v = upper(v) WHERE id % {step} = {puts}")).await;
         assert_eq!(owner.dirty_bytes(), changed_rows * PAGE_SIZE);
         let ((), cost) = world.cost(owner.publish()).await;
         assert_eq!((cost.put, cost.get, owner.dirty_bytes()), (puts, 0, 0));

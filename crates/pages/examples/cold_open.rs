@@ -1,0 +1,175 @@
+//! What the first transaction on a cold database costs, with the bucket answering in 20-80 ms.
+//!
+//!     cargo run --release -p pages --example cold_open -- [MEGABYTES] [TRANSACTIONS]
+//!
+//! It loads a database, ages it with transactions and snapshots so that its pages lie scattered,
+//! and then opens it again and again with empty caches. The bucket is in memory, so it needs RAM of
+//! about half the database's size, and moving bytes takes no time.
+
+mod billing;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bucket::{Bucket, MemoryStore};
+use futures::{StreamExt, stream};
+use host::Host;
+use pages::{
+    Archive, CacheConfig, Connection, Held, Image, OnMiss, PAGE_SIZE, PageStore, ReadFailure, Tuning,
+};
+
+const PREFIX: &str = "00/shard/cold/";
+const TRIALS: usize = 200;
+const SNAPSHOT_EVERY: u64 = 5000;
+
+type Transaction = fn(&rusqlite::Connection, u64, u64) -> rusqlite::Result<()>;
+
+struct Bench {
+    host: Host,
+    objects: MemoryStore,
+    accounts: u64,
+}
+
+/// Runs `work` again after each miss, as an owner does.
+async fn run(
+    connection: &Connection,
+    image: &Image,
+    work: impl Fn(&rusqlite::Connection) -> rusqlite::Result<()>,
+) -> Image {
+    let mut held = Held::default();
+    loop {
+        connection.attach(image, OnMiss::Stop);
+        let outcome = work(connection.sqlite());
+        match connection.detach() {
+            Ok(image) => return outcome.map(|()| image).unwrap(),
+            Err(ReadFailure::Miss(miss)) => image.fetch(miss, &mut held).await.unwrap(),
+            Err(ReadFailure::Failed(error)) => panic!("{error}"),
+        }
+    }
+}
+
+impl Bench {
+    fn node(&self, memory_bytes: usize, tuning: Tuning) -> (Arc<PageStore>, Bucket) {
+        let bucket = Bucket::new(self.host.clone(), Arc::new(self.objects.clone()));
+        let config = CacheConfig { memory_bytes, disk: None };
+        (PageStore::with_tuning(self.host.clone(), bucket.clone(), config, tuning), bucket)
+    }
+
+    async fn open(&self, node: &Arc<PageStore>, epoch: u64) -> (Archive, Image) {
+        let keys: Vec<_> =
+            self.objects.objects().keys().filter(|key| key.starts_with(PREFIX)).cloned().collect();
+        let listed: Vec<_> = keys.iter().filter_map(|key| pages::SnapshotName::from_key(key)).collect();
+        let (archive, image, _) = node.open(PREFIX, &listed, epoch).await.unwrap();
+        (archive, image)
+    }
+
+    async fn publish(&self, archive: &mut Archive, tip: &mut Image) {
+        *tip = archive.publish(tip, "".into()).await.unwrap().rebase(tip);
+        for key in archive.garbage().await {
+            self.objects.objects().remove(&key);
+        }
+    }
+
+    fn describe(&self, stage: &str, tip: &Image, start: Instant) {
+        let objects = self.objects.objects();
+        let size = |prefix: &str| {
+            objects
+                .iter()
+                .filter(|(key, _)| key.starts_with(prefix))
+                .map(|(_, body)| body.len())
+                .sum::<usize>()
+        };
+        let (file, stored, manifest) =
+            ((tip.page_count() as usize * PAGE_SIZE) >> 20, size("") >> 20, size(PREFIX) >> 10);
+        println!(
+            "{stage} in {:.0?}: {file} MiB, stored as {stored} MiB in {} objects; manifest {manifest} KiB",
+            start.elapsed(),
+            objects.len()
+        );
+    }
+
+    async fn load_and_age(&self, transactions: u64) {
+        let (node, bucket) =
+            self.node((self.accounts * billing::ACCOUNT_BYTES) as usize * 2 + (1 << 30), Tuning::default());
+        let (connection, (mut archive, mut tip), start) =
+            (Connection::open().unwrap(), self.open(&node, 1).await, Instant::now());
+        tip = run(&connection, &tip, |sqlite| sqlite.execute_batch(billing::SCHEMA)).await;
+        for first in (0..self.accounts).step_by(100_000) {
+            tip = run(&connection, &tip, |sqlite| {
+                billing::load(sqlite, first..self.accounts.min(first + 100_000))
+            })
+            .await;
+            self.publish(&mut archive, &mut tip).await;
+        }
+        self.describe("loaded", &tip, start);
+
+        let (start, before, puts) = (Instant::now(), node.stats(), bucket.counts().put);
+        for count in 1..=transactions {
+            let draw = rand::random();
+            tip = run(&connection, &tip, |sqlite| billing::bill(sqlite, self.accounts, draw)).await;
+            if count % SNAPSHOT_EVERY == 0 || count == transactions {
+                self.publish(&mut archive, &mut tip).await;
+            }
+        }
+        self.describe("aged", &tip, start);
+        let (after, each) = (node.stats(), transactions.max(1) as f64);
+        println!(
+            "  each transaction: {:.0} bytes uploaded, {:.2} pages compacted, {:.4} PUTs",
+            (after.bucket_bytes_written - before.bucket_bytes_written) as f64 / each,
+            (after.pages_compacted - before.pages_compacted) as f64 / each,
+            (bucket.counts().put - puts) as f64 / each,
+        );
+    }
+
+    /// Milliseconds from the manifest's GET to the answer, misses, GETs, and KiB read.
+    async fn trial(&self, transaction: Transaction) -> [u64; 4] {
+        let ((node, bucket), connection) =
+            (self.node(1 << 30, Tuning::default()), Connection::open().unwrap());
+        let (start, draw) = (Instant::now(), rand::random());
+        let (_archive, image) = self.open(&node, u64::MAX).await;
+        run(&connection, &image, |sqlite| transaction(sqlite, self.accounts, draw)).await;
+        [
+            start.elapsed().as_millis() as u64,
+            node.stats().misses,
+            bucket.counts().get,
+            node.stats().bucket_bytes_read >> 10,
+        ]
+    }
+
+    async fn report(&self, case: &str) {
+        for (kind, transaction) in [("read", billing::enquire as Transaction), ("commit", billing::bill)] {
+            let trials: Vec<_> =
+                stream::iter(0..TRIALS).map(|_| self.trial(transaction)).buffered(4).collect().await;
+            print!("first {kind:6} {case:16} p50/p99:");
+            for (column, unit) in ["ms", "misses", "GETs", "KiB"].into_iter().enumerate() {
+                let mut values: Vec<_> = trials.iter().map(|trial| trial[column]).collect();
+                values.sort_unstable();
+                print!("  {}/{} {unit}", values[TRIALS / 2], values[TRIALS * 99 / 100 - 1]);
+            }
+            println!();
+        }
+    }
+}
+
+#[tokio::main]
+async fn main() {
+    let argument = |position, default| {
+        std::env::args().nth(position).map_or(default, |text| text.parse().expect("a number"))
+    };
+    let host = Host::real();
+    let objects = MemoryStore::new(host.clone(), Duration::from_millis(20)..Duration::from_millis(80));
+    let bench = Bench { host, objects, accounts: (argument(1, 2000) << 20) / billing::ACCOUNT_BYTES };
+    bench.load_and_age(argument(2, 100_000)).await;
+    bench.report("with a warm set").await;
+
+    let (node, _) = bench.node(1 << 30, Tuning { inline_pages: 0, warm_pages: 0, ..Tuning::default() });
+    let (mut archive, mut tip) = bench.open(&node, 2).await;
+    tip = run(&Connection::open().unwrap(), &tip, |sqlite| {
+        billing::load(sqlite, bench.accounts * 2..bench.accounts * 2 + 50)
+    })
+    .await;
+    bench.publish(&mut archive, &mut tip).await;
+    bench.report("without").await;
+}
