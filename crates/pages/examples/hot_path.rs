@@ -78,21 +78,54 @@ fn on_images(
     (best, delta_bytes / ROUNDS / TRANSACTIONS)
 }
 
-#[tokio::main]
-async fn main() {
+/// What a busy shard does after a snapshot, and its successor after a crash.
+fn rebase_and_replay(store: &Arc<PageStore>, runtime: &Handle) {
+    const ACCOUNTS: u64 = 50_000;
+    let (connection, mut random) = (Connection::open().unwrap(), StdRng::seed_from_u64(1));
+    let (mut archive, empty, _) = runtime.block_on(store.open("busy/", &[], 1)).unwrap();
+    connection.attach(&empty, OnMiss::Stop);
+    let sqlite = connection.sqlite();
+    sqlite.execute_batch(billing::SCHEMA).and_then(|()| billing::load(sqlite, 0..ACCOUNTS)).unwrap();
+    let loaded = connection.detach().unwrap();
+    let first = runtime.block_on(archive.publish(&loaded, "".into())).unwrap();
+    let (mut versions, mut deltas) = (vec![first.rebase(&loaded)], Vec::new());
+    for index in 0..TRANSACTIONS {
+        connection.attach(&versions[index], OnMiss::Stop);
+        billing::bill(sqlite, ACCOUNTS, random.random()).unwrap();
+        versions.push(connection.detach().unwrap());
+        deltas.push(versions[index + 1].delta_from(&versions[index]));
+    }
+
+    let (_, mut recovered, _) = runtime.block_on(store.open("busy/", &[first.name()], 2)).unwrap();
+    let start = Instant::now();
+    deltas.iter().for_each(|delta| recovered.apply(delta).unwrap());
+    println!("replaying a delta on a cold shard: {:.1?}", start.elapsed() / TRANSACTIONS as u32);
+
+    let unsettled = &versions[TRANSACTIONS - 2000..];
+    let published = runtime.block_on(archive.publish(&unsettled[0], "".into())).unwrap();
+    let start = Instant::now();
+    let rebased: Vec<_> = unsettled.iter().map(|image| published.rebase(image)).collect();
+    println!("rebasing {} versions: {:.1?}", rebased.len(), start.elapsed());
+}
+
+fn main() {
     let threads: usize =
         std::env::args().nth(1).map_or(1, |threads| threads.parse().expect("a number of threads"));
-    let (host, runtime) = (Host::real(), Handle::current());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (host, runtime) = (runtime.block_on(async { Host::real() }), runtime.handle());
+    let store = |memory_bytes| {
+        let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new(host.clone(), Duration::ZERO)));
+        PageStore::new(host.clone(), bucket, CacheConfig { memory_bytes, disk: None })
+    };
+    rebase_and_replay(&store(1 << 30), runtime);
     println!("{:32} {:>8} {:>8} {:>12}", "", "plain", "images", "delta bytes");
     for (case, shards, accounts) in [("one of 30 MB", 1, 20_000), ("200 of 1 MB", 200, 700)] {
         for (kind, transaction) in [("read", billing::enquire as Transaction), ("write", billing::bill)] {
-            let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new(host.clone(), Duration::ZERO)));
-            let memory_bytes = 4 * threads * shards * (accounts * billing::ACCOUNT_BYTES) as usize;
-            let store = PageStore::new(host.clone(), bucket, CacheConfig { memory_bytes, disk: None });
+            let store = store(4 * threads * shards * (accounts * billing::ACCOUNT_BYTES) as usize);
             let measure = || {
                 (
                     plain(shards, accounts, transaction),
-                    on_images(&store, &runtime, shards, accounts, transaction),
+                    on_images(&store, runtime, shards, accounts, transaction),
                 )
             };
             let mut results: Vec<_> = std::thread::scope(|scope| {

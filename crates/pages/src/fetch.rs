@@ -12,6 +12,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::{
     Image, Miss, PageError, ReadFailure,
     cache::{self, Cached, Hold, Key},
+    manifest::Root,
     page::{PAGE_SIZE, Page, PageNumber},
     snapshot::Snapshot,
     store::Urgency,
@@ -89,9 +90,6 @@ impl Image {
         wanted.truncate(store.read_ahead.available_permits());
         let permit = store.read_ahead.clone().try_acquire_many_owned(wanted.len() as u32).ok();
         wanted.truncate(permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits));
-        wanted.push(page);
-        wanted.sort_unstable();
-        wanted.dedup();
 
         let root = base.root().await?;
         let mut entries = vec![(Key::index(base.number), Cached::Root(root.clone()))];
@@ -99,13 +97,10 @@ impl Image {
             entries.push((Key::index(section.number), Cached::Section(base.section(section).await?)));
         }
         held.add(base.shelf.hold(entries), None);
-        if wanted.len() == 1 {
+        if wanted.is_empty() {
             self.warm_around(page);
         }
-        let mut pages = base.load(&root, &wanted, urgency).await.unwrap_or_default();
-        if !pages.iter().any(|(key, _)| key.1 == page) {
-            pages.extend(base.load(&root, &[page], Urgency::Demand).await?);
-        }
+        let pages = load_with(base, &root, page, wanted, urgency).await?;
         let stored = pages.iter().find(|(key, _)| key.1 == page).expect("it was demanded").1.clone();
         let entries = pages.into_iter().map(|(key, page)| (key, Cached::Page(page))).collect();
         held.add(base.shelf.hold(entries), permit);
@@ -165,6 +160,30 @@ impl Image {
             self.0.on_top_of(number, page)
         };
         own.into_iter().map(|own| own.map_or_else(&mut next_stored, Ok)).collect()
+    }
+}
+
+/// Loads `page`, and as many of `others` as can be had.
+async fn load_with(
+    snapshot: &Snapshot,
+    root: &Root,
+    page: PageNumber,
+    mut others: Vec<PageNumber>,
+    urgency: Urgency,
+) -> Result<Vec<(Key, Page)>, PageError> {
+    let alone = async || snapshot.load(root, &[page], Urgency::Demand).await;
+    // A guess might leave the page out. Otherwise it shares a request with its neighbours.
+    others.extend((urgency != Urgency::Guess).then_some(page));
+    others.sort_unstable();
+    others.dedup();
+    let together = snapshot.load(root, &others, urgency);
+    if urgency == Urgency::Guess {
+        let (needed, guessed) = futures::join!(alone(), together);
+        return Ok([needed?, guessed.unwrap_or_default()].concat());
+    }
+    match together.await {
+        Err(_) if others.len() > 1 => alone().await,
+        outcome => outcome,
     }
 }
 

@@ -94,7 +94,8 @@ pub fn unpack(nonce: u64, first: usize, bytes: &Bytes) -> Result<Vec<Packed>, St
         read_frame(bytes.slice_ref(content), &mut pages)
             .ok_or_else(|| format!("frame {frame} is not in format {FORMAT}"))?;
     }
-    Ok(pages)
+    let ordered = pages.is_sorted_by(|earlier, later| earlier.number < later.number);
+    if ordered { Ok(pages) } else { Err("its pages are out of order".into()) }
 }
 
 fn read_frame(mut content: Bytes, pages: &mut Vec<Packed>) -> Option<()> {

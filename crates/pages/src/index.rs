@@ -102,12 +102,9 @@ impl TryFrom<Vec<Step>> for Index {
     fn try_from(steps: Vec<Step>) -> Result<Self, Self::Error> {
         let (mut extents, mut last) = (Vec::with_capacity(steps.len()), Extent::default());
         for step in steps {
-            let first = last
-                .end()
-                .checked_add(step.gap)
-                .filter(|first| first.checked_add(step.count.into()).is_some());
+            let fits = |first: &u32| step.count > 0 && first.checked_add(step.count.into()).is_some();
             last = Extent {
-                first: first.ok_or("an extent runs past the last possible page")?,
+                first: last.end().checked_add(step.gap).filter(fits).ok_or("an extent is impossible")?,
                 count: step.count,
                 frame: last.frame.wrapping_add_signed(step.frame),
                 object: last.object.wrapping_add_signed(step.object),

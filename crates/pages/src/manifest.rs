@@ -166,6 +166,7 @@ impl Manifest {
             && manifest.pages.len() == root.inline.len() * PAGE_SIZE
             && manifest.number.max(manifest.name.count) < u64::MAX / 2
             && root.section_pages > 0
+            && root.inline.first() != Some(&0)
             && root.inline.is_sorted_by(|earlier, later| earlier < later)
             && root.objects.is_sorted_by(|earlier, later| earlier.number < later.number)
             && root.needs().all(|object| object.number < manifest.number && object.live <= object.pages);
