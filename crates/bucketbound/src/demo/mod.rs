@@ -162,11 +162,10 @@ impl Demo<'_> {
 
     async fn watch_owners(&self) {
         loop {
-            for index in 0..self.cluster.nodes().len() {
-                let running = self.screen.borrow().view.nodes[index].health == Health::Running;
-                let owned = if running { self.bench.owned_by(index).await } else { None };
-                self.screen.borrow_mut().view.nodes[index].databases =
-                    owned.map(|owned| owned.iter().filter(|owned| **owned).count());
+            if let Ok(owners) = self.bench.owners().await {
+                for (index, node) in self.screen.borrow_mut().view.nodes.iter_mut().enumerate() {
+                    node.databases = owners.iter().filter(|owner| **owner == Some(index)).count();
+                }
             }
             sleep(Duration::from_millis(500)).await;
         }

@@ -35,7 +35,7 @@ pub enum Health {
 pub struct NodeView {
     address: SocketAddr,
     pub health: Health,
-    pub databases: Option<usize>,
+    pub databases: usize,
 }
 
 pub struct View {
@@ -46,7 +46,7 @@ pub struct View {
 
 impl View {
     pub fn new(addresses: Vec<SocketAddr>) -> Self {
-        let node = |address| NodeView { address, health: Health::Running, databases: None };
+        let node = |address| NodeView { address, health: Health::Running, databases: 0 };
         Self { nodes: addresses.into_iter().map(node).collect(), ticks: Vec::new(), news: String::new() }
     }
 
@@ -76,8 +76,7 @@ impl View {
                 Health::Paused => "paused ".yellow(),
                 Health::Dead => "killed ".red(),
             };
-            let owned = node.databases.map_or(String::new(), |count| format!("{count:>6} databases"));
-            format!("  node {index}  {}  {health}{owned}", node.address)
+            format!("  node {index}  {}  {health}{:>6} databases", node.address, node.databases)
         }));
         let keys = "k kill a node   p pause one   r revive all   q audit the books";
         lines.extend([

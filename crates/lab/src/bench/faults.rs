@@ -20,6 +20,9 @@ use super::{
 };
 use crate::{cluster::Cache, units::duration};
 
+/// Time enough to learn who owns what before the fault is due.
+const ASK_AHEAD: Duration = Duration::from_millis(700);
+
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
     harm: Harm,
@@ -52,8 +55,10 @@ pub async fn inject(bench: &Bench, stage: &Stage) -> Result<()> {
     let faults = stage.options.trouble.fault.iter().enumerate().map(async |(index, fault)| {
         let nodes = bench.target.cluster().context("faults need --nodes")?.nodes();
         let node = &nodes[index % nodes.len()];
-        sleep_until(stage.measured.start + fault.at).await;
-        let owned = bench.owned_by(node.index).await;
+        let moment = stage.measured.start + fault.at;
+        sleep_until(moment - ASK_AHEAD).await;
+        let owned = bench.owners().await?.iter().map(|owner| *owner == Some(node.index)).collect();
+        sleep_until(moment).await;
         let (outage_micros, stall_micros) = Default::default();
         let since = Instant::now();
         let watch = Watch { harm: fault.harm, node: node.index, owned, since, outage_micros, stall_micros };
@@ -82,8 +87,8 @@ pub struct Outages(RwLock<Vec<Watch>>);
 struct Watch {
     harm: Harm,
     node: usize,
-    /// For each merchant, whether the node owned it. `None` if the node would not say.
-    owned: Option<Vec<bool>>,
+    /// For each merchant, whether the node owned it.
+    owned: Vec<bool>,
     since: Instant,
     outage_micros: AtomicU64,
     stall_micros: AtomicU64,
@@ -100,7 +105,7 @@ impl Outages {
         let watches = self.0.read();
         let Some(watch) = watches.last() else { return };
         let waited = (life.end - life.start.max(watch.since)).as_micros() as u64;
-        if watch.owned.as_ref().is_none_or(|owned| job.touches(|merchant| owned[merchant])) {
+        if job.touches(|merchant| watch.owned[merchant]) {
             watch.outage_micros.fetch_max(waited, Relaxed);
         } else if !through_victim {
             watch.stall_micros.fetch_max(waited, Relaxed);
@@ -126,9 +131,9 @@ impl Outages {
                 what: format!("{harm} node {}", watch.node),
                 second,
                 length_seconds: length.as_secs_f64(),
-                databases: watch.owned.as_ref().map(|owned| owned.iter().filter(|owned| **owned).count()),
+                databases: watch.owned.iter().filter(|owned| **owned).count(),
                 outage_seconds: seconds(&watch.outage_micros),
-                stall_seconds: watch.owned.as_ref().map(|_| seconds(&watch.stall_micros)),
+                stall_seconds: seconds(&watch.stall_micros),
                 recovery_seconds: match after.iter().rposition(is_bad) {
                     None => Some(0.0),
                     Some(last_bad) => (last_bad + 1 < after.len()).then(|| after[last_bad].second - second),

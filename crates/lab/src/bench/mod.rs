@@ -14,6 +14,7 @@ mod load;
 mod meter;
 mod noise;
 mod options;
+mod owners;
 mod pool;
 mod read;
 pub mod report;
@@ -31,13 +32,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 
 use self::{
     ledger::Ledger,
-    pool::{Dialect, Pool},
+    pool::Pool,
     report::{Report, StageReport, Tick},
     target::Target,
 };
@@ -128,10 +129,9 @@ impl Bench {
         })
     }
 
-    /// For each merchant, whether this node owns its database.
-    pub async fn owned_by(&self, _node: usize) -> Option<Vec<bool>> {
-        let Dialect::Bucketbound = self.target.servers.dialect else { return None };
-        None
+    /// For each merchant, the local node that owns its database, if any does.
+    pub async fn owners(&self) -> Result<Vec<Option<usize>>> {
+        owners::owners(self.cluster().context("the cluster is not ours")?, &self.ledger).await
     }
 }
 

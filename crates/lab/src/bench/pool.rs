@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{options::Isolation, read::only_row};
+use super::options::Isolation;
 use crate::client::{Answer, Connection, Failure, Login};
 
 /// A paused node accepts a connection and then says nothing.
@@ -49,10 +49,9 @@ pub struct Pooled {
 impl Servers {
     /// Asks the first address what it is.
     pub async fn discover(addresses: Vec<String>, login: Login, isolation: Isolation) -> Result<Self> {
-        let ask = async { Connection::connect(&addresses[0], &login).await?.query("SELECT version()").await };
-        let answers = timeout(INSIST_FOR, ask).await.context("the first address does not answer")??;
-        let version = only_row(answers.first().context("no version")?)?.text(0).unwrap_or_default();
-        let ours = version.contains("Bucketbound");
+        let first = timeout(INSIST_FOR, Connection::connect(&addresses[0], &login)).await;
+        let ours =
+            first.context("the first address does not answer")??.server_version().contains("Bucketbound");
         let dialect = if ours { Dialect::Bucketbound } else { Dialect::Postgres(isolation) };
         Ok(Self {
             shunned_until: Mutex::new(vec![Instant::now(); addresses.len()]),

@@ -111,11 +111,11 @@ pub struct FaultReport {
     pub what: String,
     pub second: f64,
     pub length_seconds: f64,
-    /// How many the node owned. If it would not say, the outage covers all databases.
-    pub databases: Option<usize>,
+    /// How many the node owned.
+    pub databases: usize,
     /// The longest wait of a transaction that touched one of them, and of any other.
     pub outage_seconds: f64,
-    pub stall_seconds: Option<f64>,
+    pub stall_seconds: f64,
     /// Until every kind's p99 was back under the limit to stay. `None` if it never was.
     pub recovery_seconds: Option<f64>,
 }
@@ -306,15 +306,9 @@ impl fmt::Display for StageReport {
 
 impl fmt::Display for FaultReport {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{} at {:.0} s: ", self.what, self.second)?;
-        match self.databases.zip(self.stall_seconds) {
-            Some((count, stall)) => write!(
-                out,
-                "its {count} databases waited up to {:.1} s, the others {stall:.1} s",
-                self.outage_seconds
-            )?,
-            None => write!(out, "the longest wait was {:.1} s", self.outage_seconds)?,
-        }
+        let Self { what, second, databases, outage_seconds, stall_seconds, .. } = self;
+        write!(out, "{what} at {second:.0} s: its {databases} databases waited up to {outage_seconds:.1} s")?;
+        write!(out, ", the others {stall_seconds:.1} s")?;
         match self.recovery_seconds {
             Some(seconds) => write!(out, ", and p99 was back after {seconds:.1} s"),
             None => write!(out, ", and p99 did not come back"),

@@ -45,7 +45,7 @@ impl Target {
             (addresses, Some(Started::Cluster { cluster: Box::new(cluster), _directory: directory }))
         } else if target.postgres {
             // Twice over, since the last stage's sessions may still be ending.
-            let most = options.clients.connections.unwrap_or(1_000)
+            let most = options.clients.connections.unwrap_or(1_500)
                 + options.trouble.contenders
                 + options.trouble.flood;
             let postgres = rival::start(target.latency, 2 * most + 100)?;
@@ -78,7 +78,7 @@ impl Target {
         let rate = rate.unwrap_or(0);
         options.clients.connections.unwrap_or(match self.servers.dialect {
             Dialect::Bucketbound => (rate / 20 * 3).clamp(256, 16_000),
-            Dialect::Postgres(_) => (rate / 15).clamp(64, 1_000),
+            Dialect::Postgres(_) => (rate / 10).clamp(64, 1_500),
         })
     }
 
