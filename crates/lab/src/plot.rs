@@ -17,7 +17,7 @@ const COLORS: [RGBColor; 7] = [
 ];
 const GREY: RGBColor = RGBColor(110, 110, 110);
 const FONT: &str = "sans-serif";
-const WIDTH: u32 = 900;
+const CHART_WIDTH: u32 = 820;
 const PANEL_HEIGHT: u32 = 280;
 const TITLE_HEIGHT: u32 = 40;
 
@@ -67,7 +67,9 @@ impl Figure {
         let mut svg = String::new();
         {
             let height = TITLE_HEIGHT + PANEL_HEIGHT * self.panels.len() as u32;
-            let page = SVGBackend::with_string(&mut svg, (WIDTH, height)).into_drawing_area();
+            let names = self.panels.iter().flat_map(|panel| &panel.series).map(|series| series.name.len());
+            let width = CHART_WIDTH + 40 + 7 * names.max().unwrap_or(0) as u32;
+            let page = SVGBackend::with_string(&mut svg, (width, height)).into_drawing_area();
             page.fill(&WHITE)?;
             let areas = page.titled(&self.title, (FONT, 22))?.split_evenly((self.panels.len(), 1));
             for (index, area) in areas.iter().enumerate() {
@@ -91,7 +93,8 @@ impl Figure {
             false => (0.0, highest * 1.2),
         };
 
-        let mut chart = ChartBuilder::on(area)
+        let (area, legend) = area.split_horizontally(CHART_WIDTH);
+        let mut chart = ChartBuilder::on(&area)
             .margin(10)
             .margin_right(30)
             .x_label_area_size(40)
@@ -122,17 +125,15 @@ impl Figure {
         if let Some(limit) = panel.limit.map(scale) {
             chart.draw_series(DashedLineSeries::new([(0.0, limit), (right, limit)], 6, 4, GREY.into()))?;
         }
-        for (series, &color) in panel.series.iter().zip(COLORS.iter().cycle()) {
+        for (row, (series, color)) in (0..).zip(panel.series.iter().zip(COLORS.iter().cycle())) {
             let points = series.points.iter().map(|&(x, y)| (x, scale(y)));
             let dots = if series.points.len() <= 20 { 3 } else { 0 };
-            chart
-                .draw_series(LineSeries::new(points, color.filled().stroke_width(2)).point_size(dots))?
-                .label(&series.name)
-                .legend(move |(x, y)| PathElement::new([(x, y), (x + 18, y)], color.stroke_width(2)));
+            chart.draw_series(LineSeries::new(points, color.filled().stroke_width(2)).point_size(dots))?;
+            let y = 20 + 20 * row;
+            legend.draw(&PathElement::new([(0, y), (18, y)], color.stroke_width(2)))?;
+            legend.draw(&Text::new(series.name.as_str(), (24, y - 5), (FONT, 15)))?;
         }
-        let mut legend = chart.configure_series_labels();
-        legend.position(SeriesLabelPosition::UpperRight).background_style(WHITE.mix(0.8));
-        Ok(legend.label_font((FONT, 15)).draw()?)
+        Ok(())
     }
 }
 

@@ -114,7 +114,13 @@ impl Installation {
         }
         let installation = Self { binaries, directory, as_nobody };
         let mut initdb = installation.command("initdb");
-        initdb.args(["--username=postgres", "--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8", "--no-sync"]);
+        initdb.args([
+            "--username=postgres",
+            "--encoding=UTF8",
+            "--locale=C",
+            "--lc-ctype=C.UTF-8",
+            "--no-sync",
+        ]);
         if let Some(password) = password {
             fs::write(installation.path("password"), password)?;
             initdb.args(["--auth=scram-sha-256", "--pwfile=password"]);

@@ -68,10 +68,10 @@ pub const CASES: &[Case] = &[
         "--nodes 8 --rate 10000,20000,40000,60000,80000,100000,120000 --duration 30s --patience 5s"),
     Case { group: Group::Baseline, ..rival("baseline", "Bucketbound, first version",
         "--nodes 8 --rate 5000,10000,20000,40000,60000,80000,100000 --duration 30s --patience 5s") },
-    // Fewer schemas with the same customers keep PostgreSQL's per-process catalog caches warm.
+    // The same customers in fewer schemas, as suits each level: see journal/postgres-as-a-rival.md.
     rival("postgres-serializable", "PostgreSQL, SERIALIZABLE",
-        "--postgres --isolation serializable --merchants 200 --customers 400000 \
-         --rate 1000,2000,4000,6000,8000,12000,16000 --duration 30s --patience 5s"),
+        "--postgres --isolation serializable --merchants 10000 --customers 400000 \
+         --rate 250,500,1000,1500,2000,3000,4000 --duration 30s --patience 5s"),
     rival("postgres-repeatable-read", "PostgreSQL, REPEATABLE READ",
         "--postgres --isolation repeatable-read --merchants 200 --customers 400000 \
          --rate 2000,6000,10000,14000,18000,22000,26000 --duration 30s --patience 5s"),
