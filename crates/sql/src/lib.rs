@@ -1,73 +1,37 @@
 //! PostgreSQL's dialect, typed and translated to run on SQLite.
-#![allow(unused_variables)]
+//!
+//! A statement gives PostgreSQL 15's answer and SQLSTATE, or is refused with 0A000. On its way:
+//!
+//! | Module | Does |
+//! |---|---|
+//! | `scan` | Turns a client's text into a template, its arguments and the database that it names |
+//! | `syntax`, `bind` | Parse a template and type it against a `catalog`, giving a `plan` |
+//! | `run`, `define` | Carry out a plan, or change the catalog, on a `sqlite` connection |
+//! | `engine`, `worker` | Run a transaction on an image, with plans and connections kept by schema |
+//!
+//! This crate knows nothing of the bucket, of leases or of sockets.
 
 mod answer;
+mod bind;
+mod cache;
+mod catalog;
+mod database;
+mod define;
+mod engine;
+mod plan;
+mod run;
 pub mod scan;
+mod schema;
 mod sequence;
+mod sqlite;
 mod statement;
-
-use std::sync::{Arc, atomic::AtomicBool};
-
-use pages::{Image, Miss, OnMiss, PageError};
-use values::SqlError;
+mod syntax;
+mod system;
+mod transaction;
+mod worker;
 
 pub use answer::{Answer, Column, Command, Description, Object, Row};
+pub use engine::{Engine, Run, RunOptions, Stop};
+pub use schema::schema_fingerprint;
 pub use sequence::Shortage;
 pub use statement::{Argument, Arguments, Effect, Format, Formats, Settings, Source, Statement};
-
-pub struct RunOptions<'a> {
-    /// The database's name, for error messages and `current_database()`.
-    pub database: &'a str,
-    /// Whether these statements end their transaction, so that deferred constraints are due.
-    pub last: bool,
-    /// Stop with [`Stop::OverBudget`] after about this many SQLite VM steps (some 20 ns each).
-    pub budget: Option<u64>,
-    pub on_miss: OnMiss,
-    /// Polled while running. Once set, the run stops with [`Stop::Canceled`].
-    pub cancel: Option<Arc<AtomicBool>>,
-}
-
-/// What running statements on an image gave.
-pub struct Run {
-    /// One for each statement before the first that failed.
-    pub answers: Vec<Answer>,
-    /// The image after all of them, or the first error. A deferred constraint's error comes after
-    /// the last answer.
-    pub result: Result<Image, SqlError>,
-}
-
-/// Why a run has no result yet. None of these says anything about the data.
-#[derive(Debug)]
-pub enum Stop {
-    Miss(Miss),
-    Unreadable(PageError),
-    OverBudget,
-    Canceled,
-    /// The statement at this index needs a grant.
-    Short(usize, Shortage),
-}
-
-/// Runs statements on images. Holds the plans and SQLite connections that databases with the same
-/// schema share. Nothing in it belongs to one database, and no result depends on what it caches.
-#[derive(Default)]
-pub struct Engine;
-
-impl Engine {
-    /// An empty image is a database that does not exist, except for `postgres`, which always does.
-    pub fn run(&self, image: &Image, statements: &[&Statement], options: &RunOptions) -> Result<Run, Stop> {
-        todo!()
-    }
-    pub fn describe(
-        &self,
-        image: &Image,
-        statement: &Statement,
-        options: &RunOptions,
-    ) -> Result<Result<Description, SqlError>, Stop> {
-        todo!()
-    }
-}
-
-/// Equal for two images only if their schemas are. Reads nothing but the header.
-pub fn schema_fingerprint(image: &Image) -> u64 {
-    todo!()
-}

@@ -73,6 +73,17 @@ impl Connection {
         &self.sqlite
     }
 
+    /// For installing hooks.
+    pub fn configure<T>(&mut self, change: impl FnOnce(&mut rusqlite::Connection) -> T) -> T {
+        let changed = change(&mut self.sqlite);
+        assert_eq!(
+            glue::main_file(&self.sqlite),
+            self.file,
+            "the connection that owns the file was replaced"
+        );
+        changed
+    }
+
     /// Call between SQLite transactions.
     pub fn attach(&self, image: &Image, on_miss: OnMiss) {
         self.end_transaction();

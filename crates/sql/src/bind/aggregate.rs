@@ -1,0 +1,299 @@
+//! Aggregates and window functions.
+
+use sqlparser::ast::{
+    self, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+    NamedWindowExpr, OrderByExpr, WindowFrameBound, WindowFrameUnits, WindowType,
+};
+use values::{Native, Result, Type, fail};
+
+use super::{
+    Binder, Typed,
+    coerce::{call_arguments, types},
+    function::plain_arguments,
+    scope::Clause,
+    select::{SortKey, comparable_key, order_clause},
+};
+use crate::{
+    sqlite::names,
+    syntax::{self, refuse},
+};
+
+const RANKS: [(&str, Type); 5] = [
+    ("row_number", Type::Int8),
+    ("rank", Type::Int8),
+    ("dense_rank", Type::Int8),
+    ("percent_rank", Type::Float8),
+    ("cume_dist", Type::Float8),
+];
+
+pub fn is_window_function(name: &str) -> bool {
+    RANKS.iter().any(|(rank, _)| *rank == name)
+        || ["ntile", "lag", "lead", "first_value", "last_value", "nth_value"].contains(&name)
+}
+
+#[derive(Clone, Default)]
+pub struct Window {
+    partition: Vec<String>,
+    order: Vec<SortKey>,
+    frame: String,
+    /// Whether rows leave its frame.
+    moving: bool,
+}
+
+impl Window {
+    pub fn partitioned(partition: Vec<String>, order: Vec<SortKey>) -> Self {
+        Self { partition, order, ..Self::default() }
+    }
+
+    pub fn sql(&self) -> String {
+        let partition = if self.partition.is_empty() { "" } else { "PARTITION BY " };
+        format!("OVER ({partition}{}{} {})", self.partition.join(", "), order_clause(&self.order), self.frame)
+    }
+}
+
+/// What stands between an aggregate's brackets.
+struct Inside<'e> {
+    arguments: Vec<&'e Expr>,
+    distinct: bool,
+    order: &'e [OrderByExpr],
+}
+
+fn inside<'e>(name: &str, call: &'e ast::Function) -> Result<Inside<'e>> {
+    let FunctionArguments::List(list) = &call.args else { fail!(SYNTAX_ERROR, "syntax error in {name}") };
+    syntax::refuse_any(&[
+        (!call.within_group.is_empty(), "WITHIN GROUP"),
+        (call.null_treatment.is_some(), "IGNORE NULLS"),
+    ])?;
+    let arguments = match &list.args[..] {
+        [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] => Vec::new(),
+        [] if name == "count" => {
+            fail!(WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function")
+        }
+        arguments => plain_arguments(arguments)?,
+    };
+    let order = match &list.clauses[..] {
+        [] => &[][..],
+        [FunctionArgumentClause::OrderBy(order)] => order,
+        _ => fail!(SYNTAX_ERROR, "syntax error in {name}"),
+    };
+    Ok(Inside { arguments, distinct: list.duplicate_treatment == Some(DuplicateTreatment::Distinct), order })
+}
+
+impl Binder<'_> {
+    pub(super) fn aggregate_or_window(&mut self, name: &str, call: &ast::Function) -> Result<Typed> {
+        let inside = inside(name, call)?;
+        match (&call.over, self.scope().clause) {
+            (Some(over), Clause::Outputs) => {
+                self.scope().windowed = true;
+                self.in_clause(Clause::Grouped("window functions"), |binder| {
+                    binder.windowed(name, &inside, call, over)
+                })
+            }
+            (Some(_), Clause::Plain("aggregate functions")) => {
+                fail!(GROUPING_ERROR, "aggregate function calls cannot contain window function calls")
+            }
+            (Some(_), Clause::Grouped(place) | Clause::Plain(place)) => {
+                fail!(WINDOWING_ERROR, "window functions are not allowed in {place}")
+            }
+            (None, clause) => {
+                let before = (self.scope().references, self.references());
+                let matched = inside.distinct && !inside.order.is_empty();
+                let value = self.in_clause(Clause::Plain("aggregate functions"), |binder| {
+                    binder.inlining(matched, |binder| binder.aggregate(name, &inside, call, false))
+                })?;
+                if self.scope().references == before.0 && self.references() > before.1 {
+                    return refuse("an aggregate over an outer query's columns alone");
+                }
+                if let Clause::Plain(place) = clause {
+                    fail!(GROUPING_ERROR, "aggregate functions are not allowed in {place}");
+                }
+                self.scope().aggregated = true;
+                Ok(value)
+            }
+        }
+    }
+
+    fn aggregate(
+        &mut self,
+        name: &str,
+        inside: &Inside,
+        call: &ast::Function,
+        moving: bool,
+    ) -> Result<Typed> {
+        let written = self.expressions(inside.arguments.iter().copied())?;
+        let mut order = self.sort_keys(inside.order)?;
+        if inside.distinct && !order.iter().all(|key| written.iter().any(|value| value.sql == key.value.sql))
+        {
+            fail!(
+                INVALID_COLUMN_REFERENCE,
+                "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
+            );
+        }
+        let aggregate = values::aggregate(name, &types(&written))?;
+        let arguments = self.coerce_all(written, &aggregate.args)?;
+        if inside.distinct {
+            // Equal rows must come together, for the callback to skip all but the first.
+            order.extend(
+                arguments
+                    .iter()
+                    .map(|value| SortKey::ascending(value.clone()))
+                    .collect::<Result<Vec<_>>>()?,
+            );
+        }
+        let mut sql = match (aggregate.native, &arguments[..]) {
+            (Some(Native::Aggregate), []) => format!("{name}(*)"),
+            (Some(Native::Aggregate), [value]) => {
+                format!("{name}({}{})", if inside.distinct { "DISTINCT " } else { "" }, value.collated())
+            }
+            _ => {
+                let callback = match (inside.distinct, moving) {
+                    (true, _) => names::FOLD_DISTINCT,
+                    (_, true) => names::FOLD_MOVING,
+                    _ => names::FOLD,
+                };
+                format!(
+                    "{callback}({}{})",
+                    call_arguments(&aggregate.symbol(), &arguments),
+                    order_clause(&order)
+                )
+            }
+        };
+        if let Some(filter) = &call.filter {
+            sql += &format!(" FILTER (WHERE {})", self.condition(filter, "FILTER")?.sql);
+        }
+        Ok(Typed::new(sql, aggregate.result))
+    }
+
+    fn windowed(
+        &mut self,
+        name: &str,
+        inside: &Inside,
+        call: &ast::Function,
+        over: &WindowType,
+    ) -> Result<Typed> {
+        syntax::refuse_any(&[(
+            inside.distinct || !inside.order.is_empty(),
+            "DISTINCT or ORDER BY in a window function",
+        )])?;
+        let window = match over {
+            WindowType::NamedWindow(name) => self.named_window(name)?,
+            WindowType::WindowSpec(specification) => self.window(specification)?,
+        };
+        let value = match values::is_aggregate(name) {
+            true => self.aggregate(name, inside, call, window.moving)?,
+            false if call.filter.is_some() => {
+                return refuse("FILTER on a window function that is no aggregate");
+            }
+            false => self.window_function(name, &inside.arguments)?,
+        };
+        Ok(Typed { nullable: true, ..value.moved_to(format!("{} {}", value.sql, window.sql())) })
+    }
+
+    fn window_function(&mut self, name: &str, arguments: &[&Expr]) -> Result<Typed> {
+        Ok(match (name, arguments) {
+            (_, []) if let Some((_, ty)) = RANKS.iter().find(|(rank, _)| *rank == name) => {
+                Typed::new(format!("{name}()"), *ty)
+            }
+            ("ntile", [count]) => Typed::new(format!("ntile({})", self.offset(count, 1)?), Type::Int4),
+            ("first_value" | "last_value" | "lag" | "lead", [value]) => self.picked(name, value, "")?,
+            ("nth_value" | "lag" | "lead", [value, offset]) => {
+                let offset = self.offset(offset, i64::from(name == "nth_value"))?;
+                self.picked(name, value, &format!(", {offset}"))?
+            }
+            ("lag" | "lead", [value, offset, default]) => {
+                let values = self.expressions([*value, default])?;
+                let values = self.unify(name, values)?;
+                let sql =
+                    format!("{name}({}, {}, {})", values[0].sql, self.offset(offset, 0)?, values[1].sql);
+                Typed::new(sql, values[0].ty)
+            }
+            _ if is_window_function(name) => {
+                fail!(UNDEFINED_FUNCTION, "function {name} does not take these arguments")
+            }
+            _ => fail!(
+                WRONG_OBJECT_TYPE,
+                "OVER specified, but {name} is not a window function nor an aggregate function"
+            ),
+        })
+    }
+
+    fn picked(&mut self, name: &str, value: &Expr, more: &str) -> Result<Typed> {
+        let value = self.expression(value).and_then(|value| self.resolved(value))?;
+        Ok(Typed::new(format!("{name}({}{more})", value.sql), value.ty))
+    }
+
+    /// SQLite and PostgreSQL part ways on offsets that are negative, NULL or differ from row to row.
+    fn offset(&mut self, expr: &Expr, least: i64) -> Result<i64> {
+        match self.written_integer(expr)? {
+            Some(offset) if (least..=i32::MAX.into()).contains(&offset) => Ok(offset),
+            _ => refuse(format_args!("a window offset other than a literal of at least {least}")),
+        }
+    }
+
+    pub(super) fn define_windows(&mut self, definitions: &[ast::NamedWindowDefinition]) -> Result<()> {
+        for ast::NamedWindowDefinition(name, definition) in definitions {
+            let window = match definition {
+                NamedWindowExpr::NamedWindow(other) => self.named_window(other)?,
+                NamedWindowExpr::WindowSpec(specification) => self.window(specification)?,
+            };
+            self.scope().windows.push((syntax::name(name), window));
+        }
+        Ok(())
+    }
+
+    fn named_window(&mut self, name: &ast::Ident) -> Result<Window> {
+        let name = syntax::name(name);
+        match self.scope().windows.iter().find(|(own, _)| *own == name) {
+            Some((_, window)) => Ok(window.clone()),
+            None => fail!(UNDEFINED_OBJECT, "window \"{name}\" does not exist"),
+        }
+    }
+
+    fn window(&mut self, specification: &ast::WindowSpec) -> Result<Window> {
+        let ast::WindowSpec { window_name, partition_by, order_by, window_frame } = specification;
+        let mut window =
+            window_name.as_ref().map(|name| self.named_window(name)).transpose()?.unwrap_or_default();
+        let reorders = !order_by.is_empty() && !window.order.is_empty();
+        if window_name.is_some() && (!partition_by.is_empty() || reorders || !window.frame.is_empty()) {
+            fail!(WINDOWING_ERROR, "cannot override a clause of a named window");
+        }
+        for key in self.expressions(partition_by)? {
+            window.partition.push(comparable_key(&self.resolved(key)?)?);
+        }
+        window.order.extend(self.sort_keys(order_by)?);
+        if let Some(frame) = window_frame {
+            let start = self.frame_bound(&frame.start_bound, frame.units, &window)?;
+            let end = frame.end_bound.as_ref().unwrap_or(&WindowFrameBound::CurrentRow);
+            let end = self.frame_bound(end, frame.units, &window)?;
+            window.frame = format!("{} BETWEEN {start} AND {end}", frame.units);
+            window.moving = frame.start_bound != WindowFrameBound::Preceding(None);
+        }
+        Ok(window)
+    }
+
+    fn frame_bound(
+        &mut self,
+        bound: &WindowFrameBound,
+        units: WindowFrameUnits,
+        window: &Window,
+    ) -> Result<String> {
+        let (offset, side) = match bound {
+            WindowFrameBound::Preceding(Some(offset)) => (offset, "PRECEDING"),
+            WindowFrameBound::Following(Some(offset)) => (offset, "FOLLOWING"),
+            unbounded_or_current => return Ok(unbounded_or_current.to_string()),
+        };
+        match (units, &window.order[..]) {
+            (WindowFrameUnits::Range, [key]) if !key.value.ty.is_integer() => {
+                return refuse("RANGE with an offset, over anything but integers,");
+            }
+            (WindowFrameUnits::Range, [] | [_, _, ..]) => {
+                fail!(
+                    WINDOWING_ERROR,
+                    "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column"
+                )
+            }
+            _ => {}
+        }
+        Ok(format!("{} {side}", self.offset(offset, 0)?))
+    }
+}

@@ -1,0 +1,261 @@
+//! Literals, parameters and casts: how an expression comes by the type that its place wants.
+
+use std::sync::Arc;
+
+use sqlparser::ast::{self, DataType, Expr};
+use values::{
+    Category, Coercion, Env, Function, Native, Result, SqlError, SqlState, Type, Typmod, Value, Volatility,
+    Zone, fail,
+};
+
+use super::{Binder, MAX_PARAMETERS, Typed, join, string};
+use crate::{
+    Source, catalog,
+    plan::{Direct, Slot},
+    sqlite::names,
+    syntax::{self, refuse},
+    system::Alias,
+};
+
+impl Binder<'_> {
+    pub(super) fn literal(&mut self, value: &ast::Value) -> Result<Typed> {
+        use ast::Value::*;
+        let unknown = |text: &str| Ok(Typed::constant(text.into(), Type::Unknown));
+        match value {
+            Number(digits, _) => number(digits),
+            SingleQuotedString(text) | EscapedStringLiteral(text) | UnicodeStringLiteral(text) => {
+                unknown(text)
+            }
+            DollarQuotedString(quoted) => unknown(&quoted.value),
+            Boolean(truth) => Ok(Typed::constant((*truth).into(), Type::Bool)),
+            Null => Ok(Typed::constant(Value::Null, Type::Unknown)),
+            Placeholder(name) => self.parameter(name),
+            other => refuse(format_args!("the literal {other}")),
+        }
+    }
+
+    fn parameter(&mut self, name: &str) -> Result<Typed> {
+        let index = match name.strip_prefix('$').map(str::parse::<usize>) {
+            Some(Ok(number @ 1..=MAX_PARAMETERS)) if self.stored.is_none() => number - 1,
+            Some(Ok(_)) => fail!(UNDEFINED_PARAMETER, "there is no parameter {name}"),
+            _ => fail!(SYNTAX_ERROR, "syntax error at or near \"{name}\""),
+        };
+        if self.parameters.len() <= index {
+            self.parameters.resize(index + 1, Type::Unknown);
+        }
+        match self.arguments.get(index) {
+            Some(literal) if literal.source == Source::Literal && self.inline_literals => {
+                self.pinned.insert(index);
+                let ty = if literal.oid == 0 { Type::Unknown } else { self.parameters[index] };
+                Ok(Typed::constant(ty.read_text(literal.bytes.unwrap_or_default(), &Env::default())?, ty))
+            }
+            _ => Ok(Typed::slot(Slot::Argument(index), self.parameters[index])),
+        }
+    }
+
+    /// The value of a whole number that was written as a literal, lifted or not.
+    pub(super) fn written_integer(&mut self, expr: &Expr) -> Result<Option<i64>> {
+        let Expr::Value(value) = syntax::unparenthesized(expr) else { return Ok(None) };
+        Ok(match self.inlining(true, |binder| binder.literal(&value.value))?.direct {
+            Some(Direct::Constant(Value::Int(number))) => Some(number),
+            _ => None,
+        })
+    }
+
+    /// Where nothing asks for a type, an unknown one is text.
+    pub(super) fn resolved(&mut self, value: Typed) -> Result<Typed> {
+        if value.ty == Type::Unknown { self.decide(value, Type::Text) } else { Ok(value) }
+    }
+
+    /// Gives a literal or parameter of unknown type its type.
+    fn decide(&mut self, unknown: Typed, ty: Type) -> Result<Typed> {
+        match unknown.direct {
+            Some(Direct::Slot(slot @ Slot::Argument(index))) => {
+                let decided = &mut self.parameters[index];
+                if *decided != Type::Unknown && *decided != ty {
+                    let message = format!("inconsistent types deduced for parameter ${}", index + 1);
+                    return Err(SqlError::new(SqlState(*b"42P08"), message));
+                }
+                *decided = ty;
+                Ok(Typed::slot(slot, ty))
+            }
+            Some(Direct::Constant(Value::Text(text))) => self.read_constant(&text, ty),
+            _ => Ok(Typed::constant(Value::Null, ty)),
+        }
+    }
+
+    /// Plans outlive sessions, so text whose meaning depends on the time or the zone is read when the
+    /// statement runs. Reading it at other times and in other zones tells whether it does.
+    fn read_constant(&mut self, text: &str, ty: Type) -> Result<Typed> {
+        const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
+        let value = ty.parse_text(text, &Env::default())?;
+        if ty.element().unwrap_or(ty).category() != Category::DateTime {
+            return Ok(Typed::constant(value, ty));
+        }
+        let differs = |time, zone| ty.parse_text(text, &Env::new(time, time, zone, 0)).as_ref() != Ok(&value);
+        let by_time = differs(YEAR_MICROSECONDS + 1, Zone::UTC);
+        let by_zone = differs(0, Zone::named("Pacific/Chatham")?);
+        match self.stored {
+            None if by_time || by_zone => {
+                let read = values::cast(Type::Text, ty, Typmod::NONE, Coercion::Explicit)?;
+                Ok(self.apply(read, vec![Typed::constant(text.into(), Type::Text)]))
+            }
+            Some(zone_is_utc) if by_time || (by_zone && !zone_is_utc) => Err(SqlError::unsupported(
+                format_args!("'{text}' in a definition"),
+                "Write now(), or a time with its offset.",
+            )),
+            _ => Ok(Typed::constant(value, ty)),
+        }
+    }
+
+    pub(super) fn coerce(&mut self, value: Typed, ty: Type, context: Coercion) -> Result<Typed> {
+        match value.alias {
+            _ if value.ty == ty => Ok(value),
+            _ if value.ty == Type::Unknown => self.decide(value, ty),
+            Some(alias) if ty.category() == Category::String => {
+                let name = self.builtin(alias.output(), vec![value])?;
+                self.coerce(name, ty, context)
+            }
+            _ => Ok(self.convert(values::cast(value.ty, ty, Typmod::NONE, context)?, value)),
+        }
+    }
+
+    fn coerce_to_fit(&mut self, value: Typed, ty: Type, typmod: Typmod, context: Coercion) -> Result<Typed> {
+        let value = self.coerce(value, ty, context)?;
+        if typmod == Typmod::NONE || typmod == value.typmod {
+            return Ok(Typed { typmod, alias: None, ..value });
+        }
+        Ok(self.convert(values::cast(ty, ty, typmod, context)?, value))
+    }
+
+    /// Applies a cast, now if it can be. One that fails is left to fail if it is ever reached.
+    fn convert(&mut self, cast: Function, value: Typed) -> Typed {
+        if let (Some(Direct::Constant(constant)), Volatility::Immutable) = (&value.direct, cast.volatility)
+            && let Ok(converted) = cast.call(std::slice::from_ref(constant), &Env::default())
+        {
+            return Typed { typmod: cast.typmod, ..Typed::constant(converted, cast.result) };
+        }
+        self.apply(cast, vec![value])
+    }
+
+    /// Makes a value fit for a column.
+    pub fn assign(&mut self, value: Typed, column: &catalog::Column) -> Result<Typed> {
+        let catalog::Column { name, ty, typmod, .. } = column;
+        if !values::can_cast(value.ty, *ty, Coercion::Assignment) {
+            let message = format!("column \"{name}\" is of type {ty} but expression is of type {}", value.ty);
+            let error = SqlError::new(SqlState::DATATYPE_MISMATCH, message);
+            return Err(error.with_hint("You will need to rewrite or cast the expression."));
+        }
+        self.coerce_to_fit(value, *ty, *typmod, Coercion::Assignment)
+    }
+
+    /// For a place that takes one type only, such as WHERE or LIMIT.
+    pub fn require(&mut self, value: Typed, ty: Type, place: &str) -> Result<Typed> {
+        if !values::can_cast(value.ty, ty, Coercion::Assignment) {
+            fail!(DATATYPE_MISMATCH, "argument of {place} must be type {ty}, not type {}", value.ty);
+        }
+        self.coerce(value, ty, Coercion::Assignment)
+    }
+
+    pub(super) fn condition(&mut self, expr: &Expr, place: &str) -> Result<Typed> {
+        let value = self.expression(expr)?;
+        self.require(value, Type::Bool, place)
+    }
+
+    pub(super) fn coerce_all(&mut self, values: Vec<Typed>, types: &[Type]) -> Result<Vec<Typed>> {
+        values.into_iter().zip(types).map(|(value, &ty)| self.coerce(value, ty, Coercion::Implicit)).collect()
+    }
+
+    /// Gives the branches of a CASE, a UNION or the like one type, and one modifier if they share it.
+    pub(super) fn unify(&mut self, construct: &str, values: Vec<Typed>) -> Result<Vec<Typed>> {
+        let common = vec![values::common_type(construct, &types(&values))?; values.len()];
+        let mut values = self.coerce_all(values, &common)?;
+        if values.windows(2).any(|pair| pair[0].typmod != pair[1].typmod) {
+            values.iter_mut().for_each(|value| value.typmod = Typmod::NONE);
+        }
+        Ok(values)
+    }
+
+    pub(super) fn cast(&mut self, expr: &Expr, data_type: &DataType) -> Result<Typed> {
+        if let Expr::Array(array) = expr
+            && let (ty @ Type::Array(element), typmod) = syntax::data_type(data_type)?
+        {
+            let elements = self.expressions(&array.elem)?.into_iter();
+            let elements = elements.map(|value| self.coerce(value, *element, Coercion::Explicit));
+            let array = match elements.collect::<Result<Vec<_>>>()? {
+                none if none.is_empty() => Typed::constant(Value::Array(Vec::new()), ty),
+                elements => self.function("array", elements)?,
+            };
+            return self.coerce_to_fit(array, ty, typmod, Coercion::Explicit);
+        }
+        let value = self.expression(expr)?;
+        self.cast_value(value, data_type)
+    }
+
+    pub(super) fn cast_value(&mut self, value: Typed, data_type: &DataType) -> Result<Typed> {
+        if let Some(alias) = Alias::named(&syntax::type_name(data_type).0) {
+            return self.cast_to_alias(value, alias);
+        }
+        let (ty, typmod) = syntax::data_type(data_type)?;
+        self.coerce_to_fit(value, ty, typmod, Coercion::Explicit)
+    }
+
+    pub(super) fn cast_to_alias(&mut self, value: Typed, alias: Alias) -> Result<Typed> {
+        let oid = match value.ty.category() {
+            Category::String | Category::Unknown => self.builtin(alias.input(), vec![value])?,
+            _ => self.coerce(value, Type::Oid, Coercion::Explicit)?,
+        };
+        Ok(Typed { alias: Some(alias), ..oid })
+    }
+
+    /// Calls a function on arguments that have the types it wants.
+    pub(super) fn apply(&mut self, function: Function, mut arguments: Vec<Typed>) -> Typed {
+        let (ty, typmod) = (function.result, function.typmod);
+        if function.native == Some(Native::Identity) {
+            return Typed { ty, typmod, alias: None, ..arguments.swap_remove(0) };
+        }
+        self.note(function.volatility);
+        let sql = match function.native {
+            Some(Native::Comparison) => {
+                format!("({} {} {})", arguments[0].collated(), function.name, arguments[1].sql)
+            }
+            _ if function.volatility == Volatility::Volatile => {
+                call(names::CALL_VOLATILE, &function.symbol(), &arguments)
+            }
+            _ => call(names::CALL, &function.symbol(), &arguments),
+        };
+        let direct = directs(arguments).map(|arguments| Direct::Call(Arc::new(function), arguments));
+        Typed { typmod, direct, ..Typed::new(sql, ty) }
+    }
+
+    pub(super) fn note(&mut self, volatility: Volatility) {
+        self.mutable_calls += usize::from(volatility != Volatility::Immutable);
+        self.volatile_calls += usize::from(volatility == Volatility::Volatile);
+    }
+}
+
+/// A number has the narrowest of `integer`, `bigint` and `numeric` that holds it.
+pub fn number(digits: &str) -> Result<Typed> {
+    Ok(match digits.parse::<i64>() {
+        Ok(number) if i32::try_from(number).is_ok() => Typed::constant(number.into(), Type::Int4),
+        Ok(number) => Typed::constant(number.into(), Type::Int8),
+        Err(_) => Typed::constant(Type::Numeric.parse_text(digits, &Env::default())?, Type::Numeric),
+    })
+}
+
+pub fn types(values: &[Typed]) -> Vec<Type> {
+    values.iter().map(|value| value.ty).collect()
+}
+
+pub fn directs(values: Vec<Typed>) -> Option<Vec<Direct>> {
+    values.into_iter().map(|value| value.direct).collect()
+}
+
+/// A routine's symbol and arguments, as a callback takes them.
+pub fn call_arguments(symbol: &str, arguments: &[Typed]) -> String {
+    join([&string(symbol)].into_iter().chain(arguments.iter().map(|argument| &argument.sql)), ", ")
+}
+
+pub fn call(callback: &str, symbol: &str, arguments: &[Typed]) -> String {
+    format!("{callback}({})", call_arguments(symbol, arguments))
+}

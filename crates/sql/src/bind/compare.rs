@@ -1,0 +1,240 @@
+//! Comparisons in all their forms: of values and of rows, with lists, arrays and subqueries.
+//!
+//! Wherever PostgreSQL's operator is one that SQLite has too, SQLite's is written, so that it can
+//! use an index.
+
+use sqlparser::ast::{self, Expr, FunctionArguments, InTarget};
+use values::{Coercion, Function, Native, Result, Type, Value, fail};
+
+use super::{
+    Binder, Typed,
+    coerce::{call_arguments, types},
+    expression::{boolean, connect, negate},
+    join, string,
+};
+use crate::{
+    sqlite::names,
+    syntax::{self, refuse},
+};
+
+impl Binder<'_> {
+    pub(super) fn operator(&mut self, left: Typed, name: &str, right: Typed) -> Result<Typed> {
+        let function = values::operator(name, Some(left.ty), right.ty)?;
+        self.invoke(function, vec![left, right])
+    }
+
+    pub(super) fn infix(&mut self, left: &Expr, name: &str, right: &Expr) -> Result<Typed> {
+        let (left, right) = (self.row(left)?, self.row(right)?);
+        self.compare(left, name, right)
+    }
+
+    /// The members of a row constructor, or else the one value.
+    fn row(&mut self, expr: &Expr) -> Result<Vec<Typed>> {
+        match syntax::unparenthesized(expr) {
+            Expr::Tuple(members) => self.expressions(members),
+            Expr::Function(row) if row.name.to_string().eq_ignore_ascii_case("row") => {
+                self.expressions(super::function::arguments(&row.args)?)
+            }
+            _ => Ok(vec![self.expression(expr)?]),
+        }
+    }
+
+    fn compare(&mut self, mut left: Vec<Typed>, name: &str, mut right: Vec<Typed>) -> Result<Typed> {
+        if let ([_], [_]) = (&left[..], &right[..]) {
+            return self.operator(left.remove(0), name, right.remove(0));
+        }
+        let (left, right) = self.comparable(left, name, right)?;
+        Ok(boolean(format!("({} {name} {})", collated_row(&left), plain_row(&right))))
+    }
+
+    /// Two rows, each member cast so that SQLite's own operator of this name is right.
+    pub(super) fn comparable(
+        &mut self,
+        left: Vec<Typed>,
+        name: &str,
+        right: Vec<Typed>,
+    ) -> Result<(Vec<Typed>, Vec<Typed>)> {
+        if left.len() != right.len() || left.is_empty() {
+            fail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
+        }
+        let pair = |(left, right): (Typed, Typed)| {
+            let function = values::operator(name, Some(left.ty), right.ty)?;
+            let (left_type, right_type) = match function.native {
+                Some(Native::Comparison) => (function.args[0], function.args[1]),
+                _ if function.result == Type::Bool && ["=", "<>", "<", "<=", ">", ">="].contains(&name) => {
+                    let common = values::common_type("comparison", &function.args)?;
+                    (common, common)
+                }
+                _ => return refuse(format_args!("the operator {name} on rows")),
+            };
+            Ok((
+                self.coerce(left, left_type, Coercion::Implicit)?,
+                self.coerce(right, right_type, Coercion::Implicit)?,
+            ))
+        };
+        left.into_iter().zip(right).map(pair).collect()
+    }
+
+    /// A value that will be compared several times. A parameter's type is what the first made of it.
+    fn again(&self, values: &[Typed]) -> Vec<Typed> {
+        let refresh = |value: &Typed| match value.direct {
+            Some(crate::plan::Direct::Slot(slot @ crate::plan::Slot::Argument(index)))
+                if value.ty == Type::Unknown =>
+            {
+                Typed::slot(slot, self.parameters[index])
+            }
+            _ => value.clone(),
+        };
+        values.iter().map(refresh).collect()
+    }
+
+    pub(super) fn distinct_test(&mut self, left: &Expr, test: &str, right: &Expr) -> Result<Typed> {
+        let (left, right) = (self.row(left)?, self.row(right)?);
+        let (left, right) = self.comparable(left, "=", right)?;
+        Ok(boolean(format!("({} {test} {})", collated_row(&left), plain_row(&right))))
+    }
+
+    pub(super) fn between(&mut self, operand: &Expr, low: &Expr, high: &Expr) -> Result<Typed> {
+        let (operand, low, high) = (self.row(operand)?, self.row(low)?, self.row(high)?);
+        let above = self.compare(operand.clone(), ">=", low)?;
+        Ok(connect(&[above, self.compare(self.again(&operand), "<=", high)?], "AND"))
+    }
+
+    /// The operand and the candidates in their common type, if they have one with an equality.
+    fn alike(&mut self, operand: &Typed, candidates: &[Typed]) -> Result<Option<Vec<Typed>>> {
+        let all = [std::slice::from_ref(operand), candidates].concat();
+        let equality =
+            values::common_type("IN", &types(&all)).and_then(|ty| values::operator("=", Some(ty), ty));
+        match equality {
+            Ok(Function { native: Some(Native::Comparison), args, .. }) if candidates.len() > 1 => {
+                self.coerce_all(all, &vec![args[0]; candidates.len() + 1]).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// What `CASE operand WHEN ...` becomes: the operand and its candidates, or nothing and conditions.
+    pub(super) fn case_tests<'e>(
+        &mut self,
+        operand: &Expr,
+        candidates: impl Iterator<Item = &'e Expr>,
+    ) -> Result<(String, Vec<Typed>)> {
+        let volatile_calls = self.volatile_calls;
+        let operand = self.expression(operand).and_then(|operand| self.resolved(operand))?;
+        let is_volatile = self.volatile_calls > volatile_calls;
+        let candidates = self.expressions(candidates)?;
+        if is_volatile && let Some(mut alike) = self.alike(&operand, &candidates)? {
+            return Ok((alike.remove(0).collated(), alike));
+        }
+        let tests = candidates.into_iter().map(|candidate| self.operator(operand.clone(), "=", candidate));
+        Ok((String::new(), tests.collect::<Result<_>>()?))
+    }
+
+    pub(super) fn membership(&mut self, operand: &Expr, target: &InTarget) -> Result<Typed> {
+        let operand = self.row(operand)?;
+        let list = match target {
+            InTarget::Subquery(query) => return self.in_subquery(operand, query),
+            InTarget::List(list) if !list.is_empty() => list,
+            _ => fail!(SYNTAX_ERROR, "syntax error after IN"),
+        };
+        let rows = list.iter().map(|member| self.row(member)).collect::<Result<Vec<_>>>()?;
+        if let [operand] = &operand[..]
+            && rows.iter().all(|row| row.len() == 1)
+            && let Some(alike) = self.alike(operand, &rows.concat())?
+        {
+            return Ok(boolean(format!("({} IN {})", alike[0].collated(), plain_row(&alike[1..]))));
+        }
+        let tests = rows.into_iter().map(|row| self.compare(self.again(&operand), "=", row));
+        Ok(connect(&tests.collect::<Result<Vec<_>>>()?, "OR"))
+    }
+
+    fn in_subquery(&mut self, operand: Vec<Typed>, query: &ast::Query) -> Result<Typed> {
+        let query = self.subquery(query)?;
+        let mut query = self.open(query);
+        if query.outputs.len() != operand.len() {
+            let problem = if query.outputs.len() > operand.len() { "many" } else { "few" };
+            fail!(SYNTAX_ERROR, "subquery has too {problem} columns");
+        }
+        let (operand, outputs) = self.comparable(operand, "=", query.values())?;
+        query.set_values(outputs);
+        Ok(boolean(format!("({} IN ({}))", collated_row(&operand), query.sql())))
+    }
+
+    /// `operand name ANY (set)`, or ALL.
+    pub(super) fn quantified(&mut self, operand: &Expr, name: &str, set: &Expr, any: bool) -> Result<Typed> {
+        let is_membership = name == if any { "=" } else { "<>" };
+        let mut operand = self.row(operand)?;
+        let references = self.references();
+        let array = match set {
+            Expr::Subquery(query) if is_membership => {
+                return Ok(negate(self.in_subquery(operand, query)?, !any));
+            }
+            Expr::Subquery(query) => self.array_of(query)?,
+            array => self.expression(array)?,
+        };
+        let (Some(operand), None) = (operand.pop(), operand.pop()) else {
+            return refuse("ANY or ALL on a row");
+        };
+        let element = match array.ty {
+            Type::Unknown => Type::Unknown,
+            Type::Array(element) => *element,
+            _ => fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side"),
+        };
+        let function = values::operator(name, Some(operand.ty), element)?;
+        if function.result != Type::Bool {
+            fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+        }
+        let Some(array_type) = function.args[1].array() else { return refuse("an array of arrays") };
+        let operand = self.coerce(operand, function.args[0], Coercion::Implicit)?;
+        let array = self.coerce(array, array_type, Coercion::Implicit)?;
+        self.note(function.volatility);
+
+        if is_membership && function.native == Some(Native::Comparison) && self.references() == references {
+            // A NULL array must make the answer NULL, as one NULL element does.
+            let null = Typed::constant(vec![Value::Null].into(), array_type);
+            let array = array.moved_to(format!("coalesce({}, {})", array.sql, null.sql));
+            let unnest = call_arguments(&values::set_function("unnest", &[array_type])?.symbol(), &[array]);
+            let elements =
+                format!("SELECT {}(value, 0) FROM json_each({}({unnest}))", names::CELL, names::GENERATE);
+            return Ok(negate(boolean(format!("({} IN ({elements}))", operand.collated())), !any));
+        }
+        let (symbol, oid, decisive) = (string(&function.symbol()), array_type.oid(), u8::from(any));
+        Ok(boolean(format!(
+            "{}({symbol}, {}, {oid}, {}, {decisive})",
+            names::QUANTIFY,
+            operand.sql,
+            array.sql
+        )))
+    }
+
+    /// LIKE and ILIKE, under their operators' names.
+    pub(super) fn like(
+        &mut self,
+        operand: &Expr,
+        name: &str,
+        pattern: &Expr,
+        escape: Option<&Expr>,
+    ) -> Result<Typed> {
+        if let Expr::Function(all) = pattern
+            && all.name.to_string().eq_ignore_ascii_case("all")
+            && matches!(all.args, FunctionArguments::List(_))
+            && let [array] = super::function::arguments(&all.args)?[..]
+        {
+            return self.quantified(operand, name, array, false);
+        }
+        let (operand, mut pattern) = (self.expression(operand)?, self.expression(pattern)?);
+        if let Some(escape) = escape {
+            let escape = self.expression(escape)?;
+            pattern = self.function("like_escape", vec![pattern, escape])?;
+        }
+        self.operator(operand, name, pattern)
+    }
+}
+
+fn collated_row(values: &[Typed]) -> String {
+    format!("({})", join(values.iter().map(Typed::collated), ", "))
+}
+
+fn plain_row(values: &[Typed]) -> String {
+    format!("({})", join(values.iter().map(|value| &value.sql), ", "))
+}

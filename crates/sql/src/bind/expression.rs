@@ -1,0 +1,322 @@
+//! Expressions, and the names that they give to columns.
+
+use sqlparser::ast::{self, AccessExpr, BinaryOperator, CastKind, Expr, Subscript, UnaryOperator};
+use values::{Category, Result, Type, Value, fail};
+
+use super::{Binder, MAX_SQL_BYTES, Typed, coerce::number, join};
+use crate::{
+    sqlite::names,
+    syntax::{self, refuse},
+};
+
+pub fn boolean(sql: String) -> Typed {
+    Typed::new(sql, Type::Bool)
+}
+
+pub fn negate(value: Typed, negated: bool) -> Typed {
+    if negated { boolean(format!("(NOT {})", value.sql)) } else { value }
+}
+
+/// Joins conditions with AND or OR, in groups so that SQLite's tree stays low.
+pub fn connect(conditions: &[Typed], operator: &str) -> Typed {
+    const GROUP: usize = 32;
+    if conditions.len() > GROUP {
+        return connect(
+            &conditions.chunks(GROUP).map(|group| connect(group, operator)).collect::<Vec<_>>(),
+            operator,
+        );
+    }
+    boolean(format!(
+        "({})",
+        join(conditions.iter().map(|condition| &condition.sql), &format!(" {operator} "))
+    ))
+}
+
+impl Binder<'_> {
+    pub fn expression(&mut self, expr: &Expr) -> Result<Typed> {
+        let ungrouped = self.scope().ungrouped.len();
+        let value = self.nested(1, |binder| binder.form(expr))?;
+        if value.sql.len() > MAX_SQL_BYTES {
+            return Err(syntax::too_deep());
+        }
+        let scope = self.scope();
+        if scope.keys.contains(&value.sql) {
+            scope.ungrouped.truncate(ungrouped);
+        }
+        Ok(value)
+    }
+
+    pub(super) fn expressions<'e>(
+        &mut self,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<Vec<Typed>> {
+        exprs.into_iter().map(|expr| self.expression(expr)).collect()
+    }
+
+    fn form(&mut self, expr: &Expr) -> Result<Typed> {
+        match expr {
+            Expr::Identifier(ident) if is_keyword_function(ident) => {
+                self.keyword_function(&syntax::name(ident))
+            }
+            Expr::Identifier(ident) => self.column(std::slice::from_ref(ident)),
+            Expr::CompoundIdentifier(parts) => self.column(parts),
+            Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
+            Expr::Value(value) => self.literal(&value.value),
+            Expr::Nested(inner) => self.expression(inner),
+            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
+                self.cast(expr, data_type)
+            }
+            Expr::TypedString(typed) => {
+                let text = self.literal(&typed.value.value)?;
+                self.cast_value(text, &typed.data_type)
+            }
+            Expr::Interval(interval) => self.interval(interval),
+            Expr::Collate { expr, collation } => self.collation(expr, collation),
+
+            Expr::UnaryOp { op, expr } => self.prefix(op, expr),
+            Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
+                self.connective(op, expr)
+            }
+            Expr::BinaryOp { left, op, right } => self.infix(left, &operator_name(op), right),
+            Expr::IsNull(operand) => self.null_test(operand, "IS"),
+            Expr::IsNotNull(operand) => self.null_test(operand, "IS NOT"),
+            Expr::IsTrue(operand) => self.truth_test(operand, "IS TRUE", "IS 1"),
+            Expr::IsNotTrue(operand) => self.truth_test(operand, "IS NOT TRUE", "IS NOT 1"),
+            Expr::IsFalse(operand) => self.truth_test(operand, "IS FALSE", "IS 0"),
+            Expr::IsNotFalse(operand) => self.truth_test(operand, "IS NOT FALSE", "IS NOT 0"),
+            Expr::IsUnknown(operand) => self.truth_test(operand, "IS UNKNOWN", "IS NULL"),
+            Expr::IsNotUnknown(operand) => self.truth_test(operand, "IS NOT UNKNOWN", "IS NOT NULL"),
+            Expr::IsDistinctFrom(left, right) => self.distinct_test(left, "IS NOT", right),
+            Expr::IsNotDistinctFrom(left, right) => self.distinct_test(left, "IS", right),
+            Expr::Between { expr, negated, low, high } => {
+                Ok(negate(self.between(expr, low, high)?, *negated))
+            }
+            Expr::In { expr, target, negated, .. } => Ok(negate(self.membership(expr, target)?, *negated)),
+            Expr::AnyOp { left, compare_op, right, .. } => {
+                self.quantified(left, &operator_name(compare_op), right, true)
+            }
+            Expr::AllOp { left, compare_op, right } => {
+                self.quantified(left, &operator_name(compare_op), right, false)
+            }
+
+            Expr::Case { operand, conditions, else_result, .. } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            }
+            Expr::Exists { subquery, negated } => {
+                Ok(negate(boolean(format!("(EXISTS ({}))", self.subquery(subquery)?.sql())), *negated))
+            }
+            Expr::Subquery(query) => self.scalar_subquery(query),
+            Expr::Function(function) => self.call(function),
+            other => self.special_call(other),
+        }
+    }
+
+    fn connective(&mut self, operator: &BinaryOperator, mut expr: &Expr) -> Result<Typed> {
+        let mut operands = Vec::new();
+        while let Expr::BinaryOp { left, op, right } = expr
+            && op == operator
+        {
+            operands.push(&**right);
+            expr = left;
+        }
+        operands.push(expr);
+        let name = operator.to_string();
+        let conditions = operands.into_iter().rev().map(|operand| self.condition(operand, &name));
+        Ok(connect(&conditions.collect::<Result<Vec<_>>>()?, &name))
+    }
+
+    fn prefix(&mut self, operator: &UnaryOperator, operand: &Expr) -> Result<Typed> {
+        match (operator, operand) {
+            (UnaryOperator::Not, _) => Ok(negate(self.condition(operand, "NOT")?, true)),
+            (UnaryOperator::Minus, Expr::Value(value))
+                if let ast::Value::Number(digits, _) = &value.value =>
+            {
+                number(&format!("-{digits}"))
+            }
+            _ => {
+                let operand = self.expression(operand)?;
+                let function = values::operator(&operator.to_string(), None, operand.ty)?;
+                self.invoke(function, vec![operand])
+            }
+        }
+    }
+
+    fn null_test(&mut self, operand: &Expr, test: &str) -> Result<Typed> {
+        Ok(boolean(format!("({} {test} NULL)", self.expression(operand)?.sql)))
+    }
+
+    fn truth_test(&mut self, operand: &Expr, name: &str, test: &str) -> Result<Typed> {
+        Ok(boolean(format!("({} {test})", self.condition(operand, name)?.sql)))
+    }
+
+    fn case(
+        &mut self,
+        operand: Option<&Expr>,
+        arms: &[ast::CaseWhen],
+        otherwise: Option<&Expr>,
+    ) -> Result<Typed> {
+        let tests = arms.iter().map(|arm| &arm.condition);
+        let (subject, tests) = match operand {
+            None => {
+                (String::new(), tests.map(|test| self.condition(test, "CASE/WHEN")).collect::<Result<_>>()?)
+            }
+            Some(operand) => self.case_tests(operand, tests)?,
+        };
+        // ELSE comes first, as it does when PostgreSQL looks for the common type.
+        let mut results = self.expressions(arms.iter().map(|arm| &arm.result))?;
+        let otherwise = otherwise.map(|otherwise| self.expression(otherwise)).transpose()?;
+        results.insert(0, otherwise.unwrap_or_else(|| Typed::constant(Value::Null, Type::Unknown)));
+        let results = self.unify("CASE", results)?;
+        let arms = tests
+            .iter()
+            .zip(&results[1..])
+            .map(|(test, result)| format!("WHEN {} THEN {}", test.sql, result.sql));
+        let sql = format!("(CASE {subject} {} ELSE {} END)", join(arms, " "), results[0].sql);
+        Ok(Typed { nullable: true, ..results[0].moved_to(sql) })
+    }
+
+    fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
+        let query = self.subquery(query)?;
+        let [output] = &query.outputs[..] else {
+            fail!(SYNTAX_ERROR, "subquery must return only one column")
+        };
+        // SQLite would take the first row and ignore the rest.
+        let sql = match query.at_most_one_row {
+            true => format!("({})", query.sql()),
+            false => format!("(SELECT {}(c0) FROM ({}))", names::ONLY, query.sql()),
+        };
+        Ok(Typed { nullable: true, ..output.value.moved_to(sql) })
+    }
+
+    fn access(&mut self, root: &Expr, chain: &[AccessExpr]) -> Result<Typed> {
+        let (array, subscript) = match (root, chain) {
+            (_, [AccessExpr::Subscript(subscript)]) => (self.expression(root)?, subscript),
+            (
+                Expr::Identifier(table),
+                [AccessExpr::Dot(Expr::Identifier(column)), AccessExpr::Subscript(subscript)],
+            ) => (self.column(&[table.clone(), column.clone()])?, subscript),
+            _ => return refuse("selecting a field, or more than one subscript,"),
+        };
+        match array.ty {
+            Type::Array(_) => {}
+            Type::Jsonb => return refuse("subscripting jsonb"),
+            ty => fail!(
+                DATATYPE_MISMATCH,
+                "cannot subscript type {ty} because it does not support subscripting"
+            ),
+        }
+        let mut position = |expr: Option<&Expr>, absent: i32| match expr {
+            Some(expr) => {
+                self.expression(expr).and_then(|value| self.require(value, Type::Int4, "a subscript"))
+            }
+            None => Ok(Typed::constant(absent.into(), Type::Int4)),
+        };
+        let (name, arguments) = match subscript {
+            Subscript::Index { index } => ("subscript", vec![array, position(Some(index), 1)?]),
+            Subscript::Slice { lower_bound, upper_bound, .. } => (
+                "slice",
+                vec![array, position(lower_bound.as_ref(), 1)?, position(upper_bound.as_ref(), i32::MAX)?],
+            ),
+        };
+        self.function(name, arguments)
+    }
+
+    fn interval(&mut self, interval: &ast::Interval) -> Result<Typed> {
+        let Expr::Value(literal) = &*interval.value else {
+            fail!(SYNTAX_ERROR, "syntax error after INTERVAL")
+        };
+        let text = match (&interval.leading_field, &literal.value) {
+            (None, value) => self.literal(value)?,
+            (Some(unit), ast::Value::SingleQuotedString(count))
+                if count.parse::<i64>().is_ok() && interval.last_field.is_none() =>
+            {
+                Typed::constant(format!("{count} {unit}").into(), Type::Unknown)
+            }
+            _ => return refuse(interval),
+        };
+        self.coerce(text, Type::Interval, values::Coercion::Explicit)
+    }
+
+    /// Every database sorts as "C" does.
+    fn collation(&mut self, expr: &Expr, collation: &ast::ObjectName) -> Result<Typed> {
+        let value = self.expression(expr)?;
+        check_collation(collation)?;
+        match value.ty.element().unwrap_or(value.ty).category() {
+            Category::String | Category::Unknown => Ok(value),
+            _ => fail!(DATATYPE_MISMATCH, "collations are not supported by type {}", value.ty),
+        }
+    }
+}
+
+pub fn check_collation(collation: &ast::ObjectName) -> Result<()> {
+    match &*syntax::qualified(collation)?.1 {
+        "default" | "C" | "POSIX" | "ucs_basic" => Ok(()),
+        other => refuse(format_args!("collation \"{other}\"")),
+    }
+}
+
+fn is_keyword_function(ident: &ast::Ident) -> bool {
+    let keywords = ["current_schema", "current_role", "current_user", "current_catalog"];
+    ident.quote_style.is_none() && keywords.iter().any(|keyword| keyword.eq_ignore_ascii_case(&ident.value))
+}
+
+fn operator_name(operator: &BinaryOperator) -> String {
+    match operator {
+        BinaryOperator::PGCustomBinaryOperator(parts) => parts.last().cloned().unwrap_or_default(),
+        other => other.to_string(),
+    }
+}
+
+/// The name of an output that was given none.
+pub fn column_name(expr: &Expr) -> String {
+    figure(expr).map_or_else(|| "?column?".into(), |(name, _)| name)
+}
+
+/// With whether the name is strong enough to survive a cast.
+fn figure(expr: &Expr) -> Option<(String, bool)> {
+    let strong = |name: &str| Some((name.to_owned(), true));
+    let of_type = |data_type| match syntax::data_type(data_type) {
+        Ok((ty, _)) => Some((ty.name().to_owned(), false)),
+        Err(_) => Some((syntax::type_name(data_type).0, false)),
+    };
+    match expr {
+        Expr::Identifier(ident) => strong(&syntax::name(ident)),
+        Expr::CompoundIdentifier(parts) => strong(&syntax::name(parts.last()?)),
+        Expr::CompoundFieldAccess { root, access_chain } => match access_chain.first()? {
+            AccessExpr::Dot(field) => figure(field),
+            AccessExpr::Subscript(_) => figure(root),
+        },
+        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => figure(inner),
+        Expr::Function(function) => strong(&syntax::qualified(&function.name).ok()?.1),
+        Expr::Cast { expr, data_type, .. } => {
+            figure(expr).filter(|(_, strong)| *strong).or_else(|| of_type(data_type))
+        }
+        Expr::TypedString(typed) => of_type(&typed.data_type),
+        Expr::Interval(_) => Some(("interval".into(), false)),
+        Expr::Case { else_result, .. } => else_result
+            .as_deref()
+            .and_then(figure)
+            .filter(|(_, strong)| *strong)
+            .or(Some(("case".into(), false))),
+        Expr::Subquery(query) => first_output(&query.body),
+        Expr::Exists { negated: false, .. } => strong("exists"),
+        Expr::Array(_) => strong("array"),
+        other => strong(super::function::special_name(other)?),
+    }
+}
+
+fn first_output(mut body: &ast::SetExpr) -> Option<(String, bool)> {
+    let name = loop {
+        match body {
+            ast::SetExpr::Query(query) => body = &query.body,
+            ast::SetExpr::SetOperation { left, .. } => body = left,
+            ast::SetExpr::Select(select) => match select.projection.first()? {
+                ast::SelectItem::ExprWithAlias { alias, .. } => break syntax::name(alias),
+                ast::SelectItem::UnnamedExpr(expr) => break column_name(expr),
+                _ => return None,
+            },
+            _ => break "column1".into(),
+        }
+    };
+    Some((name, true))
+}

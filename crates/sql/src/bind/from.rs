@@ -1,0 +1,366 @@
+//! FROM: tables, views, subqueries, functions and joins.
+
+use sqlparser::ast::{self, Expr, JoinConstraint, JoinOperator, TableAlias, TableFactor, TableWithJoins};
+use values::{Result, Type, fail};
+
+use super::{
+    Binder, Field, Place, QUERY_DEPTH, Typed,
+    coerce::call_arguments,
+    expression::connect,
+    function::{function_name, plain_arguments},
+    join,
+    query::{Query, Rows, seen_as},
+    scope::{Clause, Namespace, Scope, only, table_fields},
+    string,
+};
+use crate::{
+    catalog::{Id, Part, Relation, View, no_relation},
+    sqlite::{layout, names},
+    syntax::{self, refuse},
+    system,
+};
+
+/// Keeps SQLite from merging a subquery into its parent, so that each row is made once.
+const FENCE: &str = " LIMIT -1 OFFSET 0";
+/// SQLite's limit.
+const MAX_JOINED: usize = 64;
+
+/// A part of a FROM clause.
+struct Source {
+    sql: String,
+    fields: Vec<Field>,
+}
+
+impl Binder<'_> {
+    /// The entries of a FROM list, and `names` with all that they add.
+    pub(super) fn sources(
+        &mut self,
+        list: &[TableWithJoins],
+        mut names: Namespace,
+    ) -> Result<(Vec<String>, Namespace)> {
+        let mut entries = Vec::new();
+        for entry in list {
+            let (sql, added) = self.joins(entry, &names)?;
+            // SQLite's comma is just another join, so it must not come under an outer join's left side.
+            let keeps_right =
+                |join: &ast::Join| join_kind(&join.join_operator).is_ok_and(|(kind, _)| kind.keeps_right);
+            let grouped = !names.relations.is_empty() && entry.joins.iter().any(keeps_right);
+            entries.push(if grouped { format!("({sql})") } else { sql });
+            names.extend(added)?;
+        }
+        Ok((entries, names))
+    }
+
+    /// `before` is what a lateral reference may see.
+    fn joins(&mut self, entry: &TableWithJoins, before: &Namespace) -> Result<(String, Namespace)> {
+        let (mut sql, mut left) = self.factor(&entry.relation, before)?;
+        for join in &entry.joins {
+            let (kind, constraint) = join_kind(&join.join_operator)?;
+            let mut lateral = before.clone();
+            lateral.extend(left.clone())?;
+            let (right_sql, right) = self.factor(&join.relation, &lateral)?;
+            let on;
+            (on, left) = self.join(left, kind, right, constraint)?;
+            sql += &format!(" {} {right_sql} ON {on}", kind.sql());
+        }
+        Ok((sql, left))
+    }
+
+    fn join(
+        &mut self,
+        mut left: Namespace,
+        kind: JoinKind,
+        mut right: Namespace,
+        constraint: &JoinConstraint,
+    ) -> Result<(String, Namespace)> {
+        let shared: Vec<String> = match constraint {
+            JoinConstraint::Using(columns) => columns.iter().map(syntax::local).collect::<Result<_>>()?,
+            JoinConstraint::Natural => {
+                let on_right = |name: &&String| right.visible.iter().any(|field| field.name == **name);
+                left.visible.iter().map(|field| &field.name).filter(on_right).cloned().collect()
+            }
+            JoinConstraint::UsingAlias(..) => return refuse("USING (...) AS"),
+            JoinConstraint::On(_) | JoinConstraint::None => Vec::new(),
+        };
+        left.fields_mut().for_each(|field| field.value.nullable |= kind.keeps_right);
+        right.fields_mut().for_each(|field| field.value.nullable |= kind.keeps_left);
+
+        let (mut merged, mut conditions) = (Vec::new(), Vec::new());
+        for name in shared {
+            let mut take = |side: &mut Namespace, which| {
+                let Some(field) = only(&side.visible, &name)?.cloned() else {
+                    fail!(
+                        UNDEFINED_COLUMN,
+                        "column \"{name}\" specified in USING clause does not exist in {which} table"
+                    );
+                };
+                side.visible.retain(|field| field.name != name);
+                self.used.extend(field.origin);
+                Ok(field)
+            };
+            let (mut field, other) = (take(&mut left, "left")?, take(&mut right, "right")?);
+            let mut pair = self.unify("JOIN/USING", vec![field.value.clone(), other.value.clone()])?;
+            conditions.push(self.operator(field.value.clone(), "=", other.value.clone())?);
+            match (kind.keeps_left, kind.keeps_right) {
+                (true, true) => {
+                    field = Field::new(
+                        name,
+                        pair[0].moved_to(format!("coalesce({}, {})", pair[0].sql, pair[1].sql)),
+                    );
+                }
+                (false, true) => field = Field { value: pair.remove(1), ..other },
+                (_, false) => field.value = pair.remove(0),
+            }
+            merged.push(field);
+        }
+        left.extend(right)?;
+        left.visible.splice(..0, merged);
+        if let JoinConstraint::On(condition) = constraint {
+            let scope = Scope::new(left, Clause::Plain("JOIN conditions"));
+            let (condition, scope) = self.within(scope, |binder| binder.condition(condition, "JOIN/ON"))?;
+            return Ok((condition.sql, scope.names));
+        }
+        Ok((if conditions.is_empty() { "1".into() } else { connect(&conditions, "AND").sql }, left))
+    }
+
+    fn factor(&mut self, factor: &TableFactor, before: &Namespace) -> Result<(String, Namespace)> {
+        if before.relations.len() >= MAX_JOINED {
+            return Err(syntax::too_deep());
+        }
+        let (name, source, alias) = match factor {
+            TableFactor::Table { sample: Some(_), .. } => return refuse("TABLESAMPLE"),
+            TableFactor::Table { name, alias, args: None, .. } => {
+                let (schema, name) = syntax::qualified(name)?;
+                let source = self.named(schema.as_deref(), &name)?;
+                (name, source, alias)
+            }
+            TableFactor::Table {
+                name,
+                alias,
+                args: Some(ast::TableFunctionArgs { args, .. }),
+                with_ordinality,
+                ..
+            }
+            | TableFactor::Function { name, alias, args, with_ordinality, .. } => {
+                let (name, arguments) = (function_name(name)?, plain_arguments(args)?);
+                let source =
+                    self.function_source(&name, &arguments, *with_ordinality, alias.as_ref(), before)?;
+                (name, source, alias)
+            }
+            TableFactor::UNNEST { alias, array_exprs, with_ordinality, with_offset: false, .. } => {
+                let arrays: Vec<_> = array_exprs.iter().collect();
+                (
+                    "unnest".into(),
+                    self.function_source("unnest", &arrays, *with_ordinality, alias.as_ref(), before)?,
+                    alias,
+                )
+            }
+            TableFactor::Derived { alias: None, .. } => {
+                fail!(SYNTAX_ERROR, "subquery in FROM must have an alias")
+            }
+            TableFactor::Derived { lateral, subquery, alias, sample: None } => {
+                let names = if *lateral { before.clone() } else { Namespace::default() };
+                (String::new(), self.subquery_source(subquery, names)?, alias)
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                let (sql, names) =
+                    self.nested(QUERY_DEPTH, |binder| binder.joins(table_with_joins, before))?;
+                let Some(_) = alias else { return Ok((format!("({sql})"), names)) };
+                (String::new(), Source { sql: format!("({sql})"), fields: names.visible }, alias)
+            }
+            other => return refuse(format_args!("{:.60}", other.to_string())),
+        };
+        Ok((source.sql, Namespace::aliased(&name, source.fields, alias.as_ref())?))
+    }
+
+    fn named(&mut self, schema: Option<&str>, name: &str) -> Result<Source> {
+        if schema.is_none()
+            && let Some(member) = self.common_tables.iter_mut().rfind(|member| member.name == name)
+        {
+            member.references += 1;
+            let (fields, rows) = (member.fields.clone(), member.rows.clone());
+            let source = self.new_source();
+            return match rows {
+                Rows::Named(name) => {
+                    Ok(Source { sql: format!("{name} {source}"), fields: seen_as(&source, &fields) })
+                }
+                Rows::Member(index) => {
+                    Ok(self.shelved(&format!("{}({index})", names::MEMBER), fields, false))
+                }
+                Rows::None => refuse(format_args!("reading WITH query \"{name}\", which has no RETURNING,")),
+            };
+        }
+        if let Some(table) = system::table(schema, name) {
+            let fields =
+                table.columns().map(|(name, ty)| Field::new(name, Typed::new(String::new(), ty))).collect();
+            return Ok(self.shelved(&format!("{}({})", names::SYSTEM, string(table.name)), fields, false));
+        }
+        let relation = match (schema, self.catalog.find(name)) {
+            (None, Some(relation)) => relation,
+            (None, None) if !name.starts_with("pg_") => return Err(no_relation(name)),
+            (None | Some("pg_catalog" | "information_schema"), _) => {
+                return refuse(format_args!("the system table {name}"));
+            }
+            (Some(schema), _) => return Err(no_relation(&format!("{schema}.{name}"))),
+        };
+        let mut source = match relation {
+            Relation::Table(table) => {
+                self.reads.push(table.id);
+                let source = self.new_source();
+                let fields = table_fields(table, Place::Source(&source));
+                Source { sql: format!("{} {source}", layout::table(table)), fields }
+            }
+            Relation::View(view) => self.view(view.id)?,
+            Relation::Sequence(_) => return refuse("reading a sequence as a table"),
+            Relation::Index(..) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
+        };
+        self.used.push(Part { relation: relation.id(), column: None });
+        if let Some((_, width)) = self.widths.iter().find(|(id, _)| *id == relation.id()) {
+            source.fields.retain(|field| field.origin.is_some_and(|origin| origin.column < Some(*width)));
+        }
+        Ok(source)
+    }
+
+    fn view(&mut self, id: Id) -> Result<Source> {
+        let View { query, columns, widths, .. } =
+            self.catalog.views.iter().find(|view| view.id == id).expect("the view was just found");
+        let (used, outer_widths) = (self.used.len(), std::mem::replace(&mut self.widths, widths));
+        let query = syntax::query(query)?;
+        let scope = Scope::empty(Clause::Plain("a view"));
+        let mut source = self.apart(scope, |binder| binder.subquery_source(&query, Namespace::default()))?;
+        self.used.truncate(used);
+        self.widths = outer_widths;
+        for (position, (field, column)) in source.fields.iter_mut().zip(columns).enumerate() {
+            (field.name, field.origin) =
+                (column.name.clone(), Some(Part { relation: id, column: Some(position) }));
+        }
+        Ok(source)
+    }
+
+    fn subquery_source(&mut self, query: &ast::Query, lateral: Namespace) -> Result<Source> {
+        let volatile_calls = self.volatile_calls;
+        let (mut query, scope) =
+            self.within(Scope::new(lateral, Clause::Plain("FROM")), |binder| binder.subquery(query))?;
+        if scope.references > 0 {
+            // SQLite has no LATERAL, but the argument of a table function may look to its left.
+            let columns = join((0..query.outputs.len()).map(|at| format!("c{at}")), ", ");
+            let handles = format!("(SELECT {}({columns}) FROM ({}))", names::COLLECT, query.sql());
+            return Ok(self.shelved(&handles, query.outputs, true));
+        }
+        if self.volatile_calls > volatile_calls {
+            query = self.open(query);
+            query.rest += FENCE;
+        }
+        Ok(self.derived(&query))
+    }
+
+    fn derived(&mut self, query: &Query) -> Source {
+        let source = self.new_source();
+        Source { sql: format!("({}) {source}", query.sql()), fields: seen_as(&source, &query.outputs) }
+    }
+
+    /// Rows from the shelf. Unless they depend on what is to their left, SQLite copies them once, and
+    /// may then index them for a join.
+    fn shelved(&mut self, handles: &str, fields: Vec<Field>, lateral: bool) -> Source {
+        let source = self.new_source();
+        let cell = |(at, field): (usize, Field)| match field.value.sql == ORDINALITY {
+            true => Field::new(field.name, field.value.moved_to(format!("({source}.key + 1)"))),
+            false => {
+                Field::new(field.name, field.value.moved_to(format!("{}({source}.value, {at})", names::CELL)))
+            }
+        };
+        let fields = fields.into_iter().enumerate().map(cell).collect();
+        let sql = format!("json_each({handles}) {source}");
+        if lateral {
+            Source { sql, fields }
+        } else {
+            self.derived(&Query::new(fields, format!(" FROM {sql}{FENCE}")))
+        }
+    }
+
+    fn function_source(
+        &mut self,
+        name: &str,
+        arguments: &[&Expr],
+        with_ordinality: bool,
+        alias: Option<&TableAlias>,
+        before: &Namespace,
+    ) -> Result<Source> {
+        let scope = Scope::new(before.clone(), Clause::Plain("functions in FROM"));
+        let (arguments, scope) =
+            self.within(scope, |binder| binder.expressions(arguments.iter().copied()))?;
+        if !values::is_set_function(name) {
+            return refuse(format_args!("{name}() in FROM"));
+        }
+        let calls = match name {
+            "unnest" => {
+                arguments.into_iter().map(|array| self.generator(name, vec![array])).collect::<Result<_>>()?
+            }
+            _ => vec![self.generator(name, arguments)?],
+        };
+        let column = match alias {
+            _ if name.starts_with("json") && name.contains("elements") => "value".into(),
+            Some(alias) if calls.len() == 1 => syntax::name(&alias.name),
+            _ => name.to_owned(),
+        };
+        if let [(function, bounds)] = &calls[..]
+            && (name, bounds.len(), with_ordinality) == ("generate_series", 2, false)
+            && function.result.is_integer()
+        {
+            // The usual source of bulk loads: SQLite counts, and no row is kept.
+            let bounds =
+                bounds.iter().map(|bound| Ok(self.builtin("pg_series_bound", vec![bound.clone()])?.sql));
+            let (bounds, source) = (bounds.collect::<Result<Vec<_>>>()?.join(", "), self.new_source());
+            let field = Field::new(column, Typed::new(format!("{source}.value"), function.result));
+            return Ok(Source { sql: format!("generate_series({bounds}) {source}"), fields: vec![field] });
+        }
+        let results =
+            calls.iter().map(|(function, _)| Field::new(&column, Typed::new(String::new(), function.result)));
+        let ordinality =
+            with_ordinality.then(|| Field::new("ordinality", Typed::new(ORDINALITY.into(), Type::Int8)));
+        let fields = results.chain(ordinality).collect();
+        let calls = join(
+            calls.iter().map(|(function, arguments)| call_arguments(&function.symbol(), arguments)),
+            ", ",
+        );
+        Ok(self.shelved(&format!("{}({calls})", names::GENERATE), fields, scope.references > 0))
+    }
+}
+
+/// Stands for a shelved row's number until its source has a name.
+const ORDINALITY: &str = "ordinality";
+
+/// Which sides keep the rows that have no match.
+#[derive(Clone, Copy)]
+struct JoinKind {
+    keeps_left: bool,
+    keeps_right: bool,
+}
+
+impl JoinKind {
+    /// A cross join is a plain one, because SQLite takes CROSS as an order to keep.
+    fn sql(self) -> &'static str {
+        match (self.keeps_left, self.keeps_right) {
+            (false, false) => "JOIN",
+            (true, false) => "LEFT JOIN",
+            (false, true) => "RIGHT JOIN",
+            (true, true) => "FULL JOIN",
+        }
+    }
+}
+
+fn join_kind(operator: &JoinOperator) -> Result<(JoinKind, &JoinConstraint)> {
+    use JoinOperator::*;
+    let (keeps_left, keeps_right, constraint) = match operator {
+        CrossJoin(constraint) => return Ok((JoinKind { keeps_left: false, keeps_right: false }, constraint)),
+        Join(constraint) | Inner(constraint) => (false, false, constraint),
+        Left(constraint) | LeftOuter(constraint) => (true, false, constraint),
+        Right(constraint) | RightOuter(constraint) => (false, true, constraint),
+        FullOuter(constraint) => (true, true, constraint),
+        _ => return refuse("this kind of join"),
+    };
+    if *constraint == JoinConstraint::None {
+        fail!(SYNTAX_ERROR, "JOIN needs ON or USING");
+    }
+    Ok((JoinKind { keeps_left, keeps_right }, constraint))
+}

@@ -1,0 +1,266 @@
+//! Calls of functions, those with a syntax of their own too.
+
+use sqlparser::ast::{
+    self, CeilFloorKind, DateTimeField, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, TrimWhereField,
+};
+use values::{Coercion, Function, Result, SetFunction, SqlState, Type, Value, Volatility, fail};
+
+use super::{
+    Binder, Typed,
+    coerce::{call, call_arguments, directs, types},
+    join,
+    scope::Clause,
+};
+use crate::{
+    plan::Direct,
+    sqlite::names,
+    syntax::{self, refuse},
+    system::{self, Alias},
+};
+
+impl Binder<'_> {
+    pub(super) fn call(&mut self, call: &ast::Function) -> Result<Typed> {
+        let name = function_name(&call.name)?;
+        match &call.args {
+            FunctionArguments::None => return self.keyword_function(&name),
+            FunctionArguments::Subquery(query) if name == "array" => return self.array_of(query),
+            _ if call.over.is_some() || values::is_aggregate(&name) => {
+                return self.aggregate_or_window(&name, call);
+            }
+            FunctionArguments::List(list)
+                if list.duplicate_treatment.is_some()
+                    || !list.clauses.is_empty()
+                    || call.filter.is_some() =>
+            {
+                fail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function")
+            }
+            _ if !call.within_group.is_empty() => return refuse("WITHIN GROUP"),
+            _ if super::aggregate::is_window_function(&name) => {
+                fail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause")
+            }
+            _ => {}
+        }
+        let arguments = self.expressions(arguments(&call.args)?)?;
+        match (&*name, &arguments[..]) {
+            ("coalesce", [_, ..]) => {
+                let values = self.unify("COALESCE", arguments)?;
+                let sql = format!("coalesce({}, NULL)", join(values.iter().map(|value| &value.sql), ", "));
+                Ok(Typed { nullable: values.iter().all(|value| value.nullable), ..values[0].moved_to(sql) })
+            }
+            ("nullif", [left, right]) => {
+                let (left, right) = self.comparable(vec![left.clone()], "=", vec![right.clone()])?;
+                let sql = format!("nullif({}, {})", left[0].collated(), right[0].sql);
+                Ok(Typed { nullable: true, ..left[0].moved_to(sql) })
+            }
+            ("pg_typeof", [value]) => {
+                let oid = Typed::constant(i64::from(value.ty.oid()).into(), Type::Oid);
+                Ok(Typed { alias: Some(Alias::Type), ..oid })
+            }
+            ("row", _) => refuse("a row as a value"),
+            ("currval" | "lastval", _) => {
+                Err(values::SqlError::unsupported(name, "Have the INSERT return the value, with RETURNING."))
+            }
+            _ if values::is_set_function(&name) => self.generator_in_outputs(&name, arguments),
+            _ if system::builtin(&name).is_some() => self.builtin(&name, arguments),
+            _ => self.function_or_cast(&name, arguments),
+        }
+    }
+
+    /// `date(x)` is a cast if there is no such function.
+    fn function_or_cast(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
+        match (values::function(name, &types(&arguments)), Type::from_name(name), &arguments[..]) {
+            (Err(error), Some(ty), [value])
+                if error.state == SqlState::UNDEFINED_FUNCTION
+                    && values::can_cast(value.ty, ty, Coercion::Explicit) =>
+            {
+                self.coerce(arguments.remove(0), ty, Coercion::Explicit)
+            }
+            (function, ..) => self.invoke(function?, arguments),
+        }
+    }
+
+    pub(super) fn function(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+        self.invoke(values::function(name, &types(&arguments))?, arguments)
+    }
+
+    pub(super) fn invoke(&mut self, function: Function, arguments: Vec<Typed>) -> Result<Typed> {
+        let arguments = self.coerce_all(arguments, &function.args)?;
+        Ok(self.apply(function, arguments))
+    }
+
+    /// Those written without brackets.
+    pub(super) fn keyword_function(&mut self, name: &str) -> Result<Typed> {
+        match name {
+            "current_timestamp" => self.function("now", Vec::new()),
+            "current_time" => refuse("type time with time zone"),
+            "user" | "session_user" | "current_role" | "current_user" => {
+                self.builtin("current_user", Vec::new())
+            }
+            "current_catalog" | "current_schema" => self.builtin("current_database", Vec::new()),
+            _ => self.function(name, Vec::new()),
+        }
+    }
+
+    pub(super) fn builtin(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
+        let builtin = system::builtin(name).expect("callers name only builtins that exist");
+        if let (Some(alias), Some(first)) = (builtin.takes, arguments.first_mut()) {
+            *first = self.cast_to_alias(first.clone(), alias)?;
+        }
+        let fits = |(value, ty): (&Typed, &Type)| values::can_cast(value.ty, *ty, Coercion::Implicit);
+        let counts = builtin.args.len() - builtin.optional..=builtin.args.len();
+        if !counts.contains(&arguments.len()) || !arguments.iter().zip(builtin.args).all(fits) {
+            let given = join(arguments.iter().map(|value| value.ty.to_string()), ", ");
+            fail!(UNDEFINED_FUNCTION, "function {name}({given}) does not exist");
+        }
+        let arguments = self.coerce_all(arguments, builtin.args)?;
+        self.note(if builtin.draws { Volatility::Volatile } else { Volatility::Stable });
+        self.writes |= builtin.draws;
+        let sql =
+            call(if builtin.draws { names::BUILTIN_VOLATILE } else { names::BUILTIN }, name, &arguments);
+        let direct = directs(arguments).map(|arguments| Direct::Builtin(builtin, arguments));
+        Ok(Typed { direct, alias: builtin.gives, ..Typed::new(sql, builtin.result) })
+    }
+
+    /// A set-returning function with its arguments cast.
+    pub(super) fn generator(
+        &mut self,
+        name: &str,
+        arguments: Vec<Typed>,
+    ) -> Result<(SetFunction, Vec<Typed>)> {
+        let function = values::set_function(name, &types(&arguments))?;
+        self.note(function.volatility);
+        let arguments = self.coerce_all(arguments, &function.args)?;
+        Ok((function, arguments))
+    }
+
+    /// Those of one select list run side by side, as one more source in its FROM.
+    fn generator_in_outputs(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+        if self.scope().clause != Clause::Outputs {
+            return refuse("a set-returning function outside FROM and the select list");
+        }
+        let (function, arguments) = self.generator(name, arguments)?;
+        let (source, call) = (self.new_source(), call_arguments(&function.symbol(), &arguments));
+        let (source, calls) = self.scope().generators.get_or_insert((source, Vec::new()));
+        if call.contains(&format!("{source}.value")) {
+            return refuse("a set-returning function inside another");
+        }
+        calls.push(call);
+        Ok(Typed::new(format!("{}({source}.value, {})", names::CELL, calls.len() - 1), function.result))
+    }
+
+    pub(super) fn array_of(&mut self, query: &ast::Query) -> Result<Typed> {
+        let query = self.subquery(query)?;
+        let [output] = &query.outputs[..] else {
+            fail!(SYNTAX_ERROR, "subquery must return only one column")
+        };
+        let gather = values::aggregate("array_agg", &[output.value.ty])?;
+        let elements = call(names::FOLD, &gather.symbol(), &[output.value.moved_to("c0".into())]);
+        let empty = Typed::constant(Value::Array(Vec::new()), gather.result);
+        Ok(Typed::new(
+            format!("coalesce((SELECT {elements} FROM ({})), {})", query.sql(), empty.sql),
+            gather.result,
+        ))
+    }
+
+    pub(super) fn special_call(&mut self, expr: &Expr) -> Result<Typed> {
+        let operands: Vec<&Expr> = match expr {
+            Expr::Like { negated, any, expr: operand, pattern, escape_char }
+            | Expr::ILike { negated, any, expr: operand, pattern, escape_char } => {
+                let folds = matches!(expr, Expr::ILike { .. });
+                let name = format!("{}~~{}", if *negated { "!" } else { "" }, if folds { "*" } else { "" });
+                return match any {
+                    true => self.quantified(operand, &name, syntax::unparenthesized(pattern), true),
+                    false => self.like(operand, &name, pattern, escape_char.as_deref()),
+                };
+            }
+            Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+                let operand = self.expression(expr)?;
+                let pattern = self.expressions([&**pattern].into_iter().chain(escape_char.as_deref()))?;
+                let pattern = self.function("similar_to_escape", pattern)?;
+                return self.operator(operand, if *negated { "!~" } else { "~" }, pattern);
+            }
+            Expr::Extract { field, expr, .. } => {
+                let field = field.to_string().to_lowercase().replace(['\'', '"'], "");
+                let arguments = vec![Typed::constant(field.into(), Type::Text), self.expression(expr)?];
+                return self.function("extract", arguments);
+            }
+            Expr::Substring { expr, substring_from: None, substring_for: Some(count), .. } => {
+                let from = Typed::constant(1.into(), Type::Int4);
+                let arguments = vec![self.expression(expr)?, from, self.expression(count)?];
+                return self.function("substring", arguments);
+            }
+            Expr::Array(array) if array.elem.is_empty() => {
+                fail!(INDETERMINATE_DATATYPE, "cannot determine type of empty array")
+            }
+            Expr::Array(array) => {
+                let elements = self.expressions(&array.elem)?;
+                let elements = self.unify("ARRAY", elements)?;
+                return self.function("array", elements);
+            }
+            Expr::AtTimeZone { timestamp, time_zone } => vec![time_zone, timestamp],
+            Expr::Position { expr, r#in } => vec![r#in, expr],
+            Expr::Ceil { expr, field } | Expr::Floor { expr, field }
+                if *field == CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) =>
+            {
+                vec![expr]
+            }
+            Expr::Substring { expr, substring_from, substring_for, .. } => [&**expr]
+                .into_iter()
+                .chain(substring_from.as_deref())
+                .chain(substring_for.as_deref())
+                .collect(),
+            Expr::Trim { expr, trim_what, trim_characters, .. } => [&**expr]
+                .into_iter()
+                .chain(trim_what.as_deref())
+                .chain(trim_characters.iter().flatten())
+                .collect(),
+            Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
+                [&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()).collect()
+            }
+            Expr::Tuple(_) => return refuse("a row as a value"),
+            other => return refuse(format_args!("{:.60}", other.to_string())),
+        };
+        let arguments = self.expressions(operands)?;
+        self.function(special_name(expr).expect("each of these has a name"), arguments)
+    }
+}
+
+/// The function behind a special syntax.
+pub fn special_name(expr: &Expr) -> Option<&'static str> {
+    Some(match expr {
+        Expr::AtTimeZone { .. } => "timezone",
+        Expr::Extract { .. } => "extract",
+        Expr::Position { .. } => "position",
+        Expr::Ceil { .. } => "ceil",
+        Expr::Floor { .. } => "floor",
+        Expr::Substring { shorthand: true, .. } => "substr",
+        Expr::Substring { .. } => "substring",
+        Expr::Trim { trim_where: Some(TrimWhereField::Leading), .. } => "ltrim",
+        Expr::Trim { trim_where: Some(TrimWhereField::Trailing), .. } => "rtrim",
+        Expr::Trim { .. } => "btrim",
+        Expr::Overlay { .. } => "overlay",
+        _ => return None,
+    })
+}
+
+pub fn function_name(name: &ast::ObjectName) -> Result<String> {
+    match syntax::qualified(name)? {
+        (Some(schema), _) if schema != "pg_catalog" => refuse(format_args!("the function {name}")),
+        (_, name) => Ok(name),
+    }
+}
+
+pub fn arguments(list: &FunctionArguments) -> Result<Vec<&Expr>> {
+    match list {
+        FunctionArguments::List(list) => plain_arguments(&list.args),
+        _ => fail!(SYNTAX_ERROR, "a subquery as an argument needs brackets of its own"),
+    }
+}
+
+pub fn plain_arguments(list: &[FunctionArg]) -> Result<Vec<&Expr>> {
+    let plain = |argument| match argument {
+        &FunctionArg::Unnamed(FunctionArgExpr::Expr(ref expr)) => Ok(expr),
+        other => refuse(format_args!("the argument {other}")),
+    };
+    list.iter().map(plain).collect()
+}

@@ -1,0 +1,303 @@
+//! The typed pass: one walk over a syntax tree that resolves names, gives every expression
+//! PostgreSQL's type, and writes the SQLite that computes it.
+//!
+//! SQLite is trusted to scan, join, sort, group and compare, and with nothing else. Every other
+//! operator, cast and function is a call back into `values`. What we write is fully parenthesised,
+//! uses names of our own making, and holds no text of the client's but string constants.
+
+mod aggregate;
+mod coerce;
+mod compare;
+mod expression;
+mod from;
+mod function;
+mod query;
+mod scope;
+mod select;
+mod write;
+mod writer;
+
+use std::{collections::BTreeSet, fmt::Write, sync::Arc};
+
+use rustc_hash::FxHashMap;
+use sqlparser::ast;
+use values::{Result, Type, Typmod, Value, fail};
+
+pub use expression::{check_collation, column_name};
+use scope::{Clause, Scope};
+pub use scope::{Field, Place};
+
+use crate::{
+    Argument, Column, Command, Object, Source,
+    catalog::{Catalog, Id, Part},
+    plan::{Direct, Plan, Scalar, Slot, Sql, Work},
+    schema::Schema,
+    sqlite::{layout, names},
+    syntax::{self, refuse},
+    system::Alias,
+};
+
+/// Levels of expression, with a query counting as [`QUERY_DEPTH`]. A test holds this to a 2 MiB stack.
+const MAX_DEPTH: usize = 256;
+const QUERY_DEPTH: usize = 5;
+/// BETWEEN and views repeat what is inside them, so SQL can grow faster than the text it came from.
+const MAX_SQL_BYTES: usize = 16 << 20;
+const MAX_SOURCES: usize = 10_000;
+const MAX_PARAMETERS: usize = u16::MAX as usize;
+
+/// An expression that has been through the pass.
+#[derive(Clone)]
+pub struct Typed {
+    /// Safe as an operand of anything. Slots are written `$a1` or `$r1_20` until [`finish`] numbers them.
+    pub sql: String,
+    pub ty: Type,
+    pub typmod: Typmod,
+    /// False only if it can never be NULL, which lets an index serve ORDER BY.
+    pub nullable: bool,
+    /// Set on an oid that is written as a name, such as a `regclass`.
+    pub alias: Option<Alias>,
+    /// The same expression, if it can be had without SQLite. One of unknown type always can.
+    pub direct: Option<Direct>,
+}
+
+impl Typed {
+    pub fn new(sql: String, ty: Type) -> Self {
+        Self { sql, ty, typmod: Typmod::NONE, nullable: true, alias: None, direct: None }
+    }
+
+    pub fn constant(value: Value, ty: Type) -> Self {
+        let sql = layout::literal(&ty.to_cell(&value)).unwrap_or_else(|| {
+            let read = values::cast(Type::Text, ty, Typmod::NONE, values::Coercion::Explicit);
+            let symbol = read.expect("text can be cast to anything").symbol();
+            format!(
+                "{}({}, {})",
+                names::CALL,
+                string(&symbol),
+                string(&ty.to_text(&value, &Default::default()))
+            )
+        });
+        Self { nullable: value.is_null(), direct: Some(Direct::Constant(value)), ..Self::new(sql, ty) }
+    }
+
+    fn slot(slot: Slot, ty: Type) -> Self {
+        let sql = match slot {
+            Slot::Argument(index) => format!("$a{index}"),
+            Slot::Input(index, ty) => format!("$r{index}_{}", ty.oid()),
+        };
+        Self { direct: Some(Direct::Slot(slot)), ..Self::new(sql, ty) }
+    }
+
+    /// The same kind of value, found somewhere else.
+    fn moved_to(&self, sql: String) -> Self {
+        Self { sql, direct: None, ..*self }
+    }
+
+    pub fn collated(&self) -> String {
+        layout::collate(&self.sql, self.ty)
+    }
+
+    pub fn into_scalar(self) -> Scalar {
+        match self.direct {
+            Some(direct) => Scalar::Direct(direct),
+            None => Scalar::Query(Box::new(finish(&format!("SELECT {}", self.sql))), self.ty),
+        }
+    }
+}
+
+fn string(text: &str) -> String {
+    layout::literal(&values::Cell::Text(text.into())).expect("text has a literal")
+}
+
+fn join<T: AsRef<str>>(parts: impl IntoIterator<Item = T>, separator: &str) -> String {
+    let mut joined = String::new();
+    for (at, part) in parts.into_iter().enumerate() {
+        joined.push_str(if at > 0 { separator } else { "" });
+        joined.push_str(part.as_ref());
+    }
+    joined
+}
+
+/// Numbers the slots of a whole statement.
+pub fn finish(draft: &str) -> Sql {
+    let mut pieces = draft.split('$');
+    let mut text = String::from(pieces.next().unwrap_or_default());
+    let (mut slots, mut numbers) = (Vec::new(), FxHashMap::default());
+    for piece in pieces {
+        let length = piece.find(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+        let (marker, rest) = piece.split_at(length.unwrap_or(piece.len()));
+        let number = *numbers.entry(marker).or_insert_with(|| {
+            let parse = |digits: &str| digits.parse::<u32>().expect("only slots hold a dollar");
+            slots.push(match marker[1..].split_once('_') {
+                Some((index, oid)) => {
+                    Slot::Input(parse(index) as usize, Type::from_oid(parse(oid)).expect("a type's own oid"))
+                }
+                None => Slot::Argument(parse(&marker[1..]) as usize),
+            });
+            slots.len()
+        });
+        write!(text, "?{number}{rest}").expect("a string takes any text");
+    }
+    Sql { draws: text.contains(names::BUILTIN_VOLATILE), text, slots }
+}
+
+pub struct Binder<'a> {
+    catalog: &'a Catalog,
+    arguments: &'a [Argument<'a>],
+    /// The arguments' types, unknown until something decides them.
+    parameters: Vec<Type>,
+    pinned: BTreeSet<usize>,
+    /// Whether lifted literals are taken as the constants they were, because expressions will be matched.
+    inline_literals: bool,
+    /// Set while binding text that the catalog keeps, or will keep: whether the session's zone is UTC.
+    stored: Option<bool>,
+    /// The innermost is last.
+    scopes: Vec<Scope>,
+    common_tables: Vec<query::CommonTable>,
+    /// Within a view, how many columns its relations had.
+    widths: &'a [(Id, usize)],
+    depth: usize,
+    sources: usize,
+    /// The relations and columns named so far, not counting those behind views.
+    pub used: Vec<Part>,
+    /// The tables read so far, behind views too.
+    reads: Vec<Id>,
+    /// Calls so far that are not immutable, and those among them that are volatile.
+    pub mutable_calls: usize,
+    pub volatile_calls: usize,
+    writes: bool,
+}
+
+impl<'a> Binder<'a> {
+    fn new(catalog: &'a Catalog, arguments: &'a [Argument<'a>]) -> Result<Self> {
+        let declared = |argument: &Argument| match argument.oid {
+            0 => Ok(Type::Unknown),
+            oid => Type::try_from(oid),
+        };
+        let parameters = arguments.iter().map(declared).collect::<Result<_>>()?;
+        Ok(Self { arguments, parameters, stored: None, ..Self::for_definition(catalog, true) })
+    }
+
+    /// For expressions and queries that the catalog keeps.
+    pub fn for_definition(catalog: &'a Catalog, zone_is_utc: bool) -> Self {
+        Self {
+            catalog,
+            arguments: &[],
+            parameters: Vec::new(),
+            pinned: BTreeSet::new(),
+            inline_literals: false,
+            stored: Some(zone_is_utc),
+            scopes: vec![Scope::empty(Clause::Plain("this place"))],
+            common_tables: Vec::new(),
+            widths: &[],
+            depth: 0,
+            sources: 0,
+            used: Vec::new(),
+            reads: Vec::new(),
+            mutable_calls: 0,
+            volatile_calls: 0,
+            writes: false,
+        }
+    }
+
+    fn nested<T>(&mut self, levels: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.depth += levels;
+        if self.depth > MAX_DEPTH || self.sources > MAX_SOURCES {
+            return Err(syntax::too_deep());
+        }
+        let bound = bind(self);
+        self.depth -= levels;
+        bound
+    }
+
+    /// A name for a table or subquery that no other in the statement has.
+    fn new_source(&mut self) -> String {
+        self.sources += 1;
+        format!("s{}", self.sources)
+    }
+
+    /// Runs `bind` with lifted literals taken as constants, if `inline`.
+    fn inlining<T>(&mut self, inline: bool, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let before = self.inline_literals;
+        self.inline_literals |= inline;
+        let bound = bind(self);
+        self.inline_literals = before;
+        bound
+    }
+
+    /// The result's columns as a client sees them, where a `regclass` is a name.
+    fn presented(&mut self, fields: &mut [Field]) -> Result<()> {
+        for field in fields {
+            let target = if field.value.alias.is_some() { Type::Text } else { field.value.ty };
+            field.value = self.coerce(field.value.clone(), target, values::Coercion::Assignment)?;
+            field.value = self.resolved(field.value.clone())?;
+        }
+        Ok(())
+    }
+}
+
+pub fn plan(schema: &Schema, tree: &Arc<ast::Statement>, arguments: &[Argument]) -> Result<Plan> {
+    let mut binder = Binder::new(&schema.catalog, arguments)?;
+    let (command, work, fields) = match &**tree {
+        ast::Statement::Analyze(_) => (Command::Analyze, Work::Nothing, None),
+        ast::Statement::Vacuum(_) => (Command::Vacuum, Work::Nothing, None),
+        ast::Statement::Lock(lock) => {
+            for target in &lock.tables {
+                schema.catalog.relation(&syntax::local(&target.name)?)?;
+            }
+            (Command::Lock, Work::Nothing, None)
+        }
+        definition if let Some(command) = definition_command(definition) => {
+            binder.writes = true;
+            (command, Work::Define(tree.clone()), None)
+        }
+        statement => binder.statement(schema, statement)?,
+    };
+
+    let Binder { mut parameters, pinned, writes, .. } = binder;
+    for (index, ty) in parameters.iter_mut().enumerate().filter(|(_, ty)| **ty == Type::Unknown) {
+        if arguments.get(index).is_none_or(|argument| argument.source != Source::Literal) {
+            fail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", index + 1);
+        }
+        *ty = Type::Text;
+    }
+    let column = |Field { name, value, .. }: &Field| Column {
+        name: name.as_str().into(),
+        oid: value.ty.oid(),
+        modifier: value.typmod.0,
+    };
+    Ok(Plan {
+        parameters,
+        pinned: pinned.into_iter().map(|at| (at, arguments[at].bytes.unwrap_or_default().into())).collect(),
+        command,
+        columns: fields.as_ref().map(|fields| fields.iter().map(column).collect()),
+        types: fields.iter().flatten().map(|field| field.value.ty).collect(),
+        writes,
+        work,
+    })
+}
+
+fn definition_command(statement: &ast::Statement) -> Option<Command> {
+    use ast::{ObjectType, Statement};
+    Some(match statement {
+        Statement::CreateTable(_) => Command::Create(Object::Table),
+        Statement::CreateIndex(_) => Command::Create(Object::Index),
+        Statement::CreateView(_) => Command::Create(Object::View),
+        Statement::CreateSequence { .. } => Command::Create(Object::Sequence),
+        Statement::AlterTable(_) => Command::Alter(Object::Table),
+        Statement::AlterIndex { .. } => Command::Alter(Object::Index),
+        Statement::Drop { object_type: ObjectType::Table, .. } => Command::Drop(Object::Table),
+        Statement::Drop { object_type: ObjectType::Index, .. } => Command::Drop(Object::Index),
+        Statement::Drop { object_type: ObjectType::View, .. } => Command::Drop(Object::View),
+        Statement::Drop { object_type: ObjectType::Sequence, .. } => Command::Drop(Object::Sequence),
+        Statement::Truncate(_) => Command::Truncate,
+        Statement::Comment { .. } => Command::Comment,
+        _ => return None,
+    })
+}
+
+fn refuse_statement<T>(statement: &ast::Statement) -> Result<T> {
+    let text = statement.to_string();
+    let keywords =
+        text.split(' ').take(3).take_while(|word| word.bytes().all(|byte| byte.is_ascii_uppercase()));
+    refuse(join(keywords, " "))
+}

@@ -1,0 +1,344 @@
+//! Whole queries: WITH, VALUES, set operations and LIMIT.
+
+use sqlparser::ast::{self, Expr, LimitClause, OrderByKind, SetExpr, SetOperator, SetQuantifier};
+use values::{Result, Type, Value, fail};
+
+use super::{
+    Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed, join,
+    scope::{Clause, Namespace, Scope, rename},
+    select::{comparable_key, order_clause},
+};
+use crate::{
+    plan::Direct,
+    syntax::{self, refuse, refuse_any},
+};
+
+/// A query whose outputs can still be replaced. In SQLite they are called `c0`, `c1` and so on.
+pub struct Query {
+    pub with: String,
+    pub distinct: bool,
+    /// One of unknown type is still a bare literal or parameter, which its reader may give a type.
+    pub outputs: Vec<Field>,
+    /// From FROM on.
+    pub rest: String,
+    /// Whether it has a WITH, DISTINCT, order or limit, and so must be wrapped before it is changed.
+    pub closed: bool,
+    pub at_most_one_row: bool,
+}
+
+impl Query {
+    pub fn new(outputs: Vec<Field>, rest: String) -> Self {
+        Self { with: String::new(), distinct: false, outputs, rest, closed: false, at_most_one_row: false }
+    }
+
+    pub fn sql(&self) -> String {
+        let output = |(at, field): (usize, &Field)| format!("{} AS c{at}", field.value.collated());
+        let outputs = join(self.outputs.iter().enumerate().map(output), ", ");
+        let outputs = if outputs.is_empty() { "NULL" } else { &outputs };
+        format!("{}SELECT {}{outputs}{}", self.with, if self.distinct { "DISTINCT " } else { "" }, self.rest)
+    }
+
+    pub fn values(&self) -> Vec<Typed> {
+        self.outputs.iter().map(|field| field.value.clone()).collect()
+    }
+
+    pub fn set_values(&mut self, values: Vec<Typed>) {
+        self.outputs.iter_mut().zip(values).for_each(|(field, value)| field.value = value);
+    }
+}
+
+/// A query's outputs as seen from outside it, under an alias.
+pub fn seen_as(source: &str, outputs: &[Field]) -> Vec<Field> {
+    let seen = |(at, field): (usize, &Field)| match field.value.ty {
+        Type::Unknown => field.clone(),
+        _ => Field::new(&field.name, field.value.moved_to(format!("{source}.c{at}"))),
+    };
+    outputs.iter().enumerate().map(seen).collect()
+}
+
+/// A member of a WITH.
+pub struct CommonTable {
+    pub name: String,
+    pub fields: Vec<Field>,
+    pub rows: Rows,
+    pub references: usize,
+}
+
+#[derive(Clone)]
+pub enum Rows {
+    /// SQLite has it, under this name.
+    Named(String),
+    /// It is run beforehand, as the plan's member at this index.
+    Member(usize),
+    /// It writes, and has no RETURNING.
+    None,
+}
+
+impl Binder<'_> {
+    pub(super) fn query(&mut self, query: &ast::Query) -> Result<Query> {
+        self.nested(QUERY_DEPTH, |binder| {
+            let outer = binder.common_tables.len();
+            let members =
+                query.with.iter().flat_map(|with| with.cte_tables.iter().map(|cte| (cte, with.recursive)));
+            let members = members.map(|(cte, recursive)| binder.common_table(cte, recursive, outer));
+            let members = members.collect::<Result<Vec<_>>>()?;
+            let mut body = binder.query_without_with(query)?;
+            binder.common_tables.truncate(outer);
+            if !members.is_empty() {
+                body = if body.with.is_empty() { body } else { binder.wrap(body) };
+                (body.with, body.closed) = (format!("WITH RECURSIVE {} ", members.join(", ")), true);
+            }
+            if body.with.len() + body.rest.len() > MAX_SQL_BYTES { Err(syntax::too_deep()) } else { Ok(body) }
+        })
+    }
+
+    /// A query whose outputs all have types.
+    pub fn subquery(&mut self, query: &ast::Query) -> Result<Query> {
+        let query = self.query(query)?;
+        self.resolve_outputs(query)
+    }
+
+    pub(super) fn resolve_outputs(&mut self, mut query: Query) -> Result<Query> {
+        for field in query.outputs.iter_mut().filter(|field| field.value.ty == Type::Unknown) {
+            field.value = self.resolved(field.value.clone())?;
+        }
+        Ok(query)
+    }
+
+    pub(super) fn wrap(&mut self, query: Query) -> Query {
+        let source = self.new_source();
+        let wrapped =
+            Query::new(seen_as(&source, &query.outputs), format!(" FROM ({}) {source}", query.sql()));
+        Query { at_most_one_row: query.at_most_one_row, ..wrapped }
+    }
+
+    /// The same rows, from a query that may be changed.
+    pub(super) fn open(&mut self, query: Query) -> Query {
+        if query.closed { self.wrap(query) } else { query }
+    }
+
+    pub(super) fn query_without_with(&mut self, query: &ast::Query) -> Result<Query> {
+        let foreign =
+            query.for_clause.is_some() || query.settings.is_some() || !query.pipe_operators.is_empty();
+        refuse_any(&[(foreign, "another dialect's clause")])?;
+        let order = match query.order_by.as_ref().map(|order| &order.kind) {
+            None => &[][..],
+            Some(OrderByKind::Expressions(keys)) => keys,
+            Some(OrderByKind::All(_)) => return refuse("ORDER BY ALL"),
+        };
+        let sorted = match &*query.body {
+            SetExpr::Select(select) => self.select(select, order)?,
+            body if order.is_empty() => self.body(body)?,
+            body => self.sorted(body, order)?,
+        };
+        self.limited(sorted, query)
+    }
+
+    fn sorted(&mut self, body: &SetExpr, order: &[ast::OrderByExpr]) -> Result<Query> {
+        let query = self.body(body).and_then(|query| self.resolve_outputs(query))?;
+        let mut query = self.wrap(query);
+        let scope =
+            Scope::new(Namespace::of(String::new(), query.outputs.clone()), Clause::Plain("ORDER BY"));
+        let (keys, _) = self.within(scope, |binder| binder.output_order(order, &mut query.outputs))?;
+        Ok(Query { rest: query.rest + &order_clause(&keys), closed: true, ..query })
+    }
+
+    fn limited(&mut self, mut query: Query, written: &ast::Query) -> Result<Query> {
+        let (limit, offset) = match &written.limit_clause {
+            None => (None, None),
+            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(_) => fail!(SYNTAX_ERROR, "LIMIT #,# syntax is not supported"),
+        };
+        let limit = match &written.fetch {
+            Some(fetch) if fetch.with_ties || fetch.percent => return refuse(fetch),
+            Some(ast::Fetch { quantity: None, .. }) => Some("1".into()),
+            Some(ast::Fetch { quantity, .. }) => self.count(quantity.as_ref(), "LIMIT", "pg_limit")?,
+            None => self.count(limit, "LIMIT", "pg_limit")?,
+        };
+        let offset = self.count(offset, "OFFSET", "pg_offset")?;
+        if limit.is_none() && offset.is_none() {
+            return Ok(query);
+        }
+        if matches!(*written.body, SetExpr::Query(_)) && written.order_by.is_none() {
+            query = self.wrap(query);
+        }
+        query.at_most_one_row |= limit.as_deref() == Some("1");
+        query.rest += &format!(" LIMIT {}", limit.as_deref().unwrap_or("-1"));
+        query.rest += &offset.map(|offset| format!(" OFFSET {offset}")).unwrap_or_default();
+        Ok(Query { closed: true, ..query })
+    }
+
+    /// `check` refuses a negative count, and turns NULL into what SQLite takes for none.
+    fn count(&mut self, count: Option<&Expr>, clause: &'static str, check: &str) -> Result<Option<String>> {
+        let Some(count) = count else { return Ok(None) };
+        let (count, _) =
+            self.within(Scope::empty(Clause::Plain(clause)), |binder| binder.expression(count))?;
+        let count = self.require(count, Type::Int8, clause)?;
+        Ok(Some(match count.direct {
+            Some(Direct::Constant(Value::Int(0..))) => count.sql,
+            _ => self.builtin(check, vec![count])?.sql,
+        }))
+    }
+
+    fn body(&mut self, body: &SetExpr) -> Result<Query> {
+        match body {
+            SetExpr::Select(select) => self.select(select, &[]),
+            SetExpr::Query(query) => self.query(query),
+            SetExpr::Values(values) => self.values(values),
+            SetExpr::SetOperation { .. } => self.set_operations(body),
+            SetExpr::Table(table) if let (Some(name), None) = (&table.table_name, &table.schema_name) => {
+                self.query(&*syntax::query(&format!("SELECT * FROM {name}"))?)
+            }
+            _ => refuse("a statement that writes, anywhere but in the outermost WITH,"),
+        }
+    }
+
+    pub(super) fn value_rows<T>(
+        &mut self,
+        values: &ast::Values,
+        mut bind: impl FnMut(&mut Self, &[Expr]) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        if values
+            .rows
+            .iter()
+            .any(|row| row.content.len() != values.rows[0].content.len() || row.content.is_empty())
+        {
+            fail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+        }
+        let rows = |binder: &mut Self| values.rows.iter().map(|row| bind(binder, &row.content)).collect();
+        Ok(self.within(Scope::empty(Clause::Plain("VALUES")), rows)?.0)
+    }
+
+    fn values(&mut self, values: &ast::Values) -> Result<Query> {
+        let rows = self.value_rows(values, |binder, row| binder.expressions(row))?;
+        let column = |at: usize| self.unify("VALUES", rows.iter().map(|row| row[at].clone()).collect());
+        let columns = (0..rows[0].len()).map(column).collect::<Result<Vec<_>>>()?;
+        let row = |at: usize| format!("({})", join(columns.iter().map(|column| &column[at].sql), ", "));
+        let source = self.new_source();
+        let field = |(at, column): (usize, &Vec<Typed>)| {
+            let name = format!("column{}", at + 1);
+            Field::new(&name, Typed { nullable: true, ..column[0].moved_to(format!("{source}.{name}")) })
+        };
+        let rest = format!(" FROM (VALUES {}) {source}", join((0..rows.len()).map(row), ", "));
+        Ok(Query::new(columns.iter().enumerate().map(field).collect(), rest))
+    }
+
+    /// A chain of UNION, INTERSECT and EXCEPT, which SQLite also takes from left to right.
+    fn set_operations(&mut self, mut body: &SetExpr) -> Result<Query> {
+        let mut chain = Vec::new();
+        while let SetExpr::SetOperation { left, op, set_quantifier, right } = body {
+            chain.push((op, set_quantifier, right));
+            body = left;
+        }
+        let arm = |binder: &mut Self, body: &SetExpr| {
+            let query = binder.nested(QUERY_DEPTH, |binder| binder.body(body))?;
+            Ok::<_, values::SqlError>(binder.open(query))
+        };
+        let mut result = arm(self, body)?;
+        let mut compound = String::new();
+        for (operator, quantifier, right) in chain.into_iter().rev() {
+            let mut right = arm(self, right)?;
+            let before = result.values();
+            let operator = self.reconcile(&mut result, operator, quantifier, &mut right)?;
+            // The chain goes on unless the rows so far must be cast first.
+            if compound.is_empty()
+                || before.iter().zip(&result.outputs).any(|(old, new)| old.sql != new.value.sql)
+            {
+                compound = result.sql();
+            }
+            compound += &format!(" {operator} {}", right.sql());
+            let source = self.new_source();
+            result = Query::new(seen_as(&source, &result.outputs), format!(" FROM ({compound}) {source}"));
+            if compound.len() > MAX_SQL_BYTES {
+                return Err(syntax::too_deep());
+            }
+        }
+        Ok(result)
+    }
+
+    /// Casts the two sides of a set operation to their common types, and returns SQLite's operator.
+    fn reconcile(
+        &mut self,
+        left: &mut Query,
+        operator: &SetOperator,
+        quantifier: &SetQuantifier,
+        right: &mut Query,
+    ) -> Result<String> {
+        let name = operator.to_string();
+        let all = match (operator, quantifier) {
+            (SetOperator::Union, SetQuantifier::All) => true,
+            (SetOperator::Minus, _) => return refuse(name),
+            (_, SetQuantifier::None | SetQuantifier::Distinct) => false,
+            _ => return refuse(format_args!("{name} {quantifier}")),
+        };
+        if left.outputs.len() != right.outputs.len() {
+            fail!(SYNTAX_ERROR, "each {name} query must have the same number of columns");
+        }
+        for (left, right) in left.outputs.iter_mut().zip(&mut right.outputs) {
+            let mut pair = self.unify(&name, vec![left.value.clone(), right.value.clone()])?;
+            (right.value, left.value) = (pair.remove(1), pair.remove(0));
+            left.value.nullable |= right.value.nullable;
+            if !all {
+                comparable_key(&left.value)?;
+            }
+        }
+        Ok(if all { name + " ALL" } else { name })
+    }
+
+    /// Makes a member of a WITH known, and returns its definition. Its siblings start at `first`.
+    pub(super) fn common_table(&mut self, cte: &ast::Cte, recursive: bool, first: usize) -> Result<String> {
+        let name = format!("\"with {}\"", self.new_source());
+        let volatile_calls = self.volatile_calls;
+        let plain =
+            cte.query.with.is_none() && cte.query.order_by.is_none() && cte.query.limit_clause.is_none();
+        let sql = match &*cte.query.body {
+            SetExpr::SetOperation { left, op: op @ SetOperator::Union, set_quantifier, right }
+                if recursive && plain =>
+            {
+                let anchor = self.body(left).and_then(|anchor| self.resolve_outputs(anchor))?;
+                let mut anchor = self.open(anchor);
+                anchor.outputs.iter_mut().for_each(|field| field.value.nullable = true);
+                self.declare(cte, anchor.outputs.clone(), Rows::Named(name.clone()), first)?;
+                let step = self.body(right)?;
+                let mut step = self.open(step);
+                let operator = self.reconcile(&mut anchor, op, set_quantifier, &mut step)?;
+                let declared = self.common_tables.pop().expect("it was declared above");
+                let changed = |(old, new): (&Field, &Field)| old.value.ty != new.value.ty;
+                if declared.references > 0 && declared.fields.iter().zip(&anchor.outputs).any(changed) {
+                    fail!(
+                        DATATYPE_MISMATCH,
+                        "recursive query \"{}\" has other types than its non-recursive term",
+                        declared.name
+                    );
+                }
+                self.declare(cte, anchor.outputs.clone(), Rows::Named(name.clone()), first)?;
+                format!("{} {operator} {}", anchor.sql(), step.sql())
+            }
+            _ => {
+                let query = self.subquery(&cte.query)?;
+                self.declare(cte, query.outputs.clone(), Rows::Named(name.clone()), first)?;
+                query.sql()
+            }
+        };
+        let once = self.volatile_calls > volatile_calls;
+        Ok(format!("{name} AS {}({sql})", if once { "MATERIALIZED " } else { "" }))
+    }
+
+    pub(super) fn declare(
+        &mut self,
+        cte: &ast::Cte,
+        mut fields: Vec<Field>,
+        rows: Rows,
+        first: usize,
+    ) -> Result<()> {
+        let name = syntax::name(&cte.alias.name);
+        if self.common_tables[first..].iter().any(|sibling| sibling.name == name) {
+            fail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
+        }
+        rename(&mut fields, &cte.alias)?;
+        self.common_tables.push(CommonTable { name, fields, rows, references: 0 });
+        Ok(())
+    }
+}

@@ -1,0 +1,207 @@
+//! What the catalog keeps as text, bound: defaults, checks and index keys. And from those, each
+//! table's [`Writer`].
+
+use sqlparser::ast::Expr;
+use values::{Result, Type, Value};
+
+use super::{
+    Binder, Place, Typed,
+    expression::connect,
+    finish, join,
+    scope::{Clause, Namespace, Scope},
+};
+use crate::{
+    catalog::{Action, Column, Expression, Fill, ForeignKey, Index, Table, Term},
+    plan::{Assignment, Link, Referrer, Scalar, Sql, Unique, Writer},
+    sqlite::layout,
+    syntax,
+};
+
+const STORED: Place = Place::Source("t");
+const AT_HAND: Place = Place::Input(0);
+
+impl Binder<'_> {
+    /// An expression over one row of a table, in the clause named.
+    pub fn over_row(
+        &mut self,
+        expr: &Expr,
+        table: &Table,
+        place: Place,
+        clause: &'static str,
+    ) -> Result<Typed> {
+        let scope = Scope::new(Namespace::of_table(table.name.clone(), table, place), Clause::Plain(clause));
+        self.apart(scope, |binder| binder.expression(expr))
+    }
+
+    pub fn stored(&mut self, expression: &Expression, table: &Table, place: Place) -> Result<Typed> {
+        let value = self.over_row(&syntax::expression(&expression.text)?, table, place, "a definition")?;
+        self.resolved(value)
+    }
+
+    pub fn stored_condition(&mut self, condition: &Expression, table: &Table, place: Place) -> Result<Typed> {
+        let value = self.over_row(&syntax::expression(&condition.text)?, table, place, "a definition")?;
+        self.require(value, Type::Bool, "CHECK")
+    }
+
+    /// What a column gets when no value is given. A generated one gets its value later.
+    pub fn fill(&mut self, column: &Column) -> Result<Typed> {
+        self.apart(Scope::empty(Clause::Plain("DEFAULT expressions")), |binder| {
+            let value = match &column.fill {
+                Fill::Null | Fill::Generated(_) => return Ok(Typed::constant(Value::Null, column.ty)),
+                Fill::Default(text) => binder.expression(&syntax::expression(text)?)?,
+                Fill::Serial(sequence) | Fill::Identity { sequence, .. } => binder
+                    .builtin("nextval", vec![Typed::constant(i64::from(*sequence).into(), Type::Oid)])?,
+            };
+            binder.assign(value, column)
+        })
+    }
+
+    /// A generated column's value.
+    pub fn generated(&mut self, column: &Column, table: &Table, place: Place) -> Result<Option<Typed>> {
+        let Fill::Generated(expression) = &column.fill else { return Ok(None) };
+        let value = self.over_row(&syntax::expression(&expression.text)?, table, place, "a definition")?;
+        self.assign(value, column).map(Some)
+    }
+
+    pub fn index_keys(&mut self, table: &Table, index: &Index, place: Place) -> Result<Vec<Typed>> {
+        let key = |key: &crate::catalog::Key| match &key.term {
+            Term::Column(position) => Ok(place.value(table, *position)),
+            Term::Expression(expression) => self.stored(expression, table, place),
+        };
+        index.keys.iter().map(key).collect()
+    }
+
+    /// A partial index's WHERE clause, or nothing.
+    pub fn index_filter(&mut self, table: &Table, index: &Index, place: Place) -> Result<String> {
+        let Some(predicate) = &index.predicate else { return Ok(String::new()) };
+        Ok(format!(" WHERE {}", self.stored_condition(predicate, table, place)?.sql))
+    }
+
+    pub fn writer(&mut self, table: &Table) -> Result<Writer> {
+        let name = layout::table(table);
+        let mut checks = Vec::new();
+        for check in &table.checks {
+            checks.push((
+                check.name.clone(),
+                self.stored_condition(&check.condition, table, AT_HAND)?.into_scalar(),
+            ));
+        }
+        checks.sort_by(|(left, _), (right, _)| left.cmp(right));
+        let mut generated = Vec::new();
+        for (position, column) in table.live_columns() {
+            generated
+                .extend(self.generated(column, table, AT_HAND)?.map(|value| (position, value.into_scalar())));
+        }
+        let uniques = table.indexes.iter().filter(|index| index.is_unique());
+        let mut children: Vec<_> =
+            self.catalog.foreign_keys().filter(|(_, key)| key.parent == table.id).collect();
+        children.sort_by_key(|(_, key)| key.id);
+        Ok(Writer {
+            id: table.id,
+            types: layout::row_types(table),
+            locator: layout::locator(table),
+            not_null: table.live_columns().filter(|(_, column)| column.not_null).map(|(at, _)| at).collect(),
+            generated,
+            checks,
+            uniques: uniques.map(|index| self.unique(table, index)).collect::<Result<_>>()?,
+            parents: table.foreign_keys.iter().map(|key| self.link(table, key)).collect::<Result<_>>()?,
+            children: children
+                .into_iter()
+                .map(|(child, key)| self.referrer(table, child, key))
+                .collect::<Result<_>>()?,
+            insert: format!("INSERT INTO {name} VALUES ({})", join(table.columns.iter().map(|_| "?"), ", ")),
+            width: table.columns.len(),
+            delete: format!("DELETE FROM {name} WHERE {}", located(table)),
+        })
+    }
+
+    fn unique(&mut self, table: &Table, index: &Index) -> Result<Unique> {
+        let (stored, keys) =
+            (self.index_keys(table, index, STORED)?, self.index_keys(table, index, AT_HAND)?);
+        let mut conditions = vec![self.equal(stored, keys.clone())?];
+        if let Some(predicate) = &index.predicate {
+            conditions.push(self.stored_condition(predicate, table, STORED)?);
+            conditions.push(self.stored_condition(predicate, table, AT_HAND)?);
+        }
+        let keys = keys.into_iter().map(|key| (key.ty, key.into_scalar())).collect();
+        Ok(Unique { index: index.id, probe: rows(table, &connect(&conditions, "AND")), keys })
+    }
+
+    fn equal(&mut self, left: Vec<Typed>, right: Vec<Typed>) -> Result<Typed> {
+        let pairs = left.into_iter().zip(right).map(|(left, right)| self.operator(left, "=", right));
+        Ok(connect(&pairs.collect::<Result<Vec<_>>>()?, "AND"))
+    }
+
+    /// That a row of `child` refers to a row of the key's parent.
+    pub fn refers(&mut self, child: (&Table, Place), key: &ForeignKey, parent: Place) -> Result<Typed> {
+        let parent = values(self.catalog.table(key.parent), parent, &key.parent_columns);
+        self.equal(parent, values(child.0, child.1, &key.columns))
+    }
+
+    fn link(&mut self, table: &Table, key: &ForeignKey) -> Result<Link> {
+        let exists = |table, condition: Typed| {
+            finish(&format!("SELECT 1 FROM {} t WHERE {}", layout::table(table), condition.sql))
+        };
+        let same = self.equal(values(table, STORED, &key.columns), values(table, AT_HAND, &key.columns))?;
+        Ok(Link {
+            key: key.clone(),
+            parent_exists: exists(
+                self.catalog.table(key.parent),
+                self.refers((table, AT_HAND), key, STORED)?,
+            ),
+            sibling_exists: exists(table, same),
+        })
+    }
+
+    fn referrer(&mut self, parent: &Table, child: &Table, key: &ForeignKey) -> Result<Referrer> {
+        let mut replacement = |action| -> Result<Vec<Scalar>> {
+            let value = |(&own, &theirs): (&usize, &usize)| {
+                let column = &child.columns[own];
+                let value = match action {
+                    Action::Cascade => self.assign(AT_HAND.value(parent, theirs), column)?,
+                    Action::SetDefault => self.fill(column)?,
+                    _ => Typed::constant(Value::Null, column.ty),
+                };
+                Ok(value.into_scalar())
+            };
+            key.columns.iter().zip(&key.parent_columns).map(value).collect()
+        };
+        Ok(Referrer {
+            table: child.id,
+            key: key.clone(),
+            on_update: replacement(key.on_update)?,
+            on_delete: replacement(key.on_delete)?,
+            rows: rows(child, &self.refers((child, STORED), key, AT_HAND)?),
+            assignment: assignment(child, key.columns.clone()),
+        })
+    }
+}
+
+fn values(table: &Table, place: Place, positions: &[usize]) -> Vec<Typed> {
+    positions.iter().map(|&position| place.value(table, position)).collect()
+}
+
+/// Whole rows.
+fn rows(table: &Table, condition: &Typed) -> Sql {
+    let row =
+        join((0..layout::row_types(table).len()).map(|position| STORED.value(table, position).sql), ", ");
+    finish(&format!("SELECT {row} FROM {} t WHERE {}", layout::table(table), condition.sql))
+}
+
+fn located(table: &Table) -> String {
+    let equal = |position| format!("{} = ?", Place::Bare.value(table, position).collated());
+    join(layout::locator(table).into_iter().map(equal), " AND ")
+}
+
+pub fn assignment(table: &Table, columns: Vec<usize>) -> Assignment {
+    let generated = table
+        .live_columns()
+        .filter(|(at, column)| matches!(column.fill, Fill::Generated(_)) && !columns.contains(at));
+    let stored: Vec<_> = columns.iter().copied().chain(generated.map(|(position, _)| position)).collect();
+    let set = join(stored.iter().map(|&position| format!("{} = ?", layout::column(table, position))), ", ");
+    Assignment {
+        sql: format!("UPDATE {} SET {set} WHERE {}", layout::table(table), located(table)),
+        columns,
+        stored,
+    }
+}

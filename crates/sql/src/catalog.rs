@@ -1,0 +1,341 @@
+//! What a database holds, in PostgreSQL's terms.
+//!
+//! SQLite knows only tables, columns and indexes. Types, defaults, constraints, views and sequences
+//! are here, stored as one value inside the database, so they change with it in one transaction.
+//! A catalog never holds its database's name: databases with the same definitions have the same one.
+
+use serde::{Deserialize, Serialize};
+use values::{Result, SqlError, SqlState, Type, Typmod, fail};
+
+/// An object's oid. Never reused within a database.
+pub type Id = u32;
+
+/// Lower oids are PostgreSQL's own.
+const FIRST_ID: Id = 16384;
+const FORMAT: u8 = 1;
+pub const MAX_COLUMNS: usize = 1600;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    ids_taken: u32,
+    pub tables: Vec<Table>,
+    pub views: Vec<View>,
+    pub sequences: Vec<Sequence>,
+    pub comments: Vec<(Part, String)>,
+}
+
+/// A relation, or one of its columns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub relation: Id,
+    pub column: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Table {
+    pub id: Id,
+    pub name: String,
+    /// A dropped column keeps its place, so positions are for ever.
+    pub columns: Vec<Column>,
+    /// In the order in which PostgreSQL checks them: that of creation.
+    pub indexes: Vec<Index>,
+    pub checks: Vec<Check>,
+    pub foreign_keys: Vec<ForeignKey>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+    pub typmod: Typmod,
+    pub not_null: bool,
+    pub fill: Fill,
+    pub dropped: bool,
+}
+
+/// Where a column's value comes from when a statement gives none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fill {
+    Null,
+    Default(String),
+    /// A serial column, or any other whose default is a plain `nextval`.
+    Serial(Id),
+    Identity {
+        sequence: Id,
+        always: bool,
+    },
+    Generated(Expression),
+}
+
+/// An expression over one row of a table, as SQL text.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Expression {
+    pub text: String,
+    pub columns: Vec<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Index {
+    pub id: Id,
+    pub name: String,
+    pub kind: IndexKind,
+    pub keys: Vec<Key>,
+    pub predicate: Option<Expression>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexKind {
+    Plain,
+    Unique,
+    UniqueConstraint,
+    PrimaryKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Key {
+    pub term: Term,
+    pub descending: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Term {
+    Column(usize),
+    Expression(Expression),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Check {
+    pub id: Id,
+    pub name: String,
+    pub condition: Expression,
+    pub validated: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForeignKey {
+    pub id: Id,
+    pub name: String,
+    pub columns: Vec<usize>,
+    pub parent: Id,
+    pub parent_columns: Vec<usize>,
+    /// The parent's unique index on those columns.
+    pub parent_index: Id,
+    pub on_delete: Action,
+    pub on_update: Action,
+    pub deferrable: bool,
+    pub deferred: bool,
+    pub validated: bool,
+}
+
+/// What happens to the rows that refer to a key when it goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    Nothing,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct View {
+    pub id: Id,
+    pub name: String,
+    pub query: String,
+    pub columns: Vec<Column>,
+    pub uses: Vec<Part>,
+    /// How many columns each relation that it reads had then. `*` never grows to take in later ones.
+    pub widths: Vec<(Id, usize)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sequence {
+    pub id: Id,
+    pub name: String,
+    pub ty: Type,
+    pub start: i64,
+    pub increment: i64,
+    pub min: i64,
+    pub max: i64,
+    pub cycle: bool,
+    /// The column with which it is dropped.
+    pub owner: Option<Part>,
+}
+
+/// The things that share one namespace.
+#[derive(Clone, Copy)]
+pub enum Relation<'a> {
+    Table(&'a Table),
+    Index(&'a Table, &'a Index),
+    View(&'a View),
+    Sequence(&'a Sequence),
+}
+
+impl<'a> Relation<'a> {
+    pub fn id(self) -> Id {
+        match self {
+            Self::Table(Table { id, .. })
+            | Self::Index(_, Index { id, .. })
+            | Self::View(View { id, .. })
+            | Self::Sequence(Sequence { id, .. }) => *id,
+        }
+    }
+
+    pub fn name(self) -> &'a str {
+        match self {
+            Self::Table(Table { name, .. })
+            | Self::Index(_, Index { name, .. })
+            | Self::View(View { name, .. })
+            | Self::Sequence(Sequence { name, .. }) => name,
+        }
+    }
+
+    pub fn columns(self) -> &'a [Column] {
+        match self {
+            Self::Table(Table { columns, .. }) | Self::View(View { columns, .. }) => columns,
+            Self::Index(..) | Self::Sequence(_) => &[],
+        }
+    }
+}
+
+impl Catalog {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![FORMAT]).expect("plain data serializes")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        match bytes.split_first() {
+            Some((&FORMAT, rest)) if let Ok(catalog) = postcard::from_bytes(rest) => Ok(catalog),
+            _ => fail!(CORRUPT, "the database's catalog is damaged, or of a newer format"),
+        }
+    }
+
+    pub fn new_id(&mut self) -> Id {
+        self.ids_taken += 1;
+        FIRST_ID + self.ids_taken
+    }
+
+    pub fn relations(&self) -> impl Iterator<Item = Relation<'_>> {
+        let indexes = self
+            .tables
+            .iter()
+            .flat_map(|table| table.indexes.iter().map(|index| Relation::Index(table, index)));
+        (self.tables.iter().map(Relation::Table))
+            .chain(self.views.iter().map(Relation::View))
+            .chain(self.sequences.iter().map(Relation::Sequence))
+            .chain(indexes)
+    }
+
+    pub fn find(&self, name: &str) -> Option<Relation<'_>> {
+        self.relations().find(|relation| relation.name() == name)
+    }
+
+    pub fn find_id(&self, id: Id) -> Option<Relation<'_>> {
+        self.relations().find(|relation| relation.id() == id)
+    }
+
+    pub fn relation(&self, name: &str) -> Result<Relation<'_>> {
+        self.find(name).ok_or_else(|| no_relation(name))
+    }
+
+    pub fn table_named(&self, name: &str) -> Result<&Table> {
+        match self.relation(name)? {
+            Relation::Table(table) => Ok(table),
+            _ => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"),
+        }
+    }
+
+    pub fn table(&self, id: Id) -> &Table {
+        self.tables.iter().find(|table| table.id == id).expect("the catalog refers only to its own tables")
+    }
+
+    pub fn table_mut(&mut self, id: Id) -> &mut Table {
+        self.tables
+            .iter_mut()
+            .find(|table| table.id == id)
+            .expect("the catalog refers only to its own tables")
+    }
+
+    pub fn sequence(&self, id: Id) -> Result<&Sequence> {
+        match self.find_id(id) {
+            Some(Relation::Sequence(sequence)) => Ok(sequence),
+            Some(other) => fail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", other.name()),
+            None => fail!(UNDEFINED_TABLE, "relation with OID {id} does not exist"),
+        }
+    }
+
+    /// Every foreign key, with the table that has it.
+    pub fn foreign_keys(&self) -> impl Iterator<Item = (&Table, &ForeignKey)> {
+        self.tables.iter().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
+    }
+}
+
+pub fn no_relation(name: &str) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+}
+
+impl Table {
+    pub fn live_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| !column.dropped)
+    }
+
+    pub fn position(&self, name: &str) -> Result<usize> {
+        match self.live_columns().find(|(_, column)| column.name == name) {
+            Some((position, _)) => Ok(position),
+            None => fail!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", self.name),
+        }
+    }
+
+    pub fn primary_key(&self) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.kind == IndexKind::PrimaryKey)
+    }
+
+    pub fn constraint_names(&self) -> impl Iterator<Item = &str> {
+        (self.indexes.iter().filter(|index| index.is_constraint()).map(|index| &*index.name))
+            .chain(self.checks.iter().map(|check| &*check.name))
+            .chain(self.foreign_keys.iter().map(|key| &*key.name))
+    }
+
+    pub fn names(&self, columns: &[usize]) -> Vec<&str> {
+        columns.iter().map(|&column| &*self.columns[column].name).collect()
+    }
+}
+
+impl Column {
+    pub fn new(name: String, ty: Type, typmod: Typmod) -> Self {
+        Self { name, ty, typmod, not_null: false, fill: Fill::Null, dropped: false }
+    }
+}
+
+impl Index {
+    pub fn is_unique(&self) -> bool {
+        self.kind != IndexKind::Plain
+    }
+
+    pub fn is_constraint(&self) -> bool {
+        matches!(self.kind, IndexKind::UniqueConstraint | IndexKind::PrimaryKey)
+    }
+
+    /// Its keys' columns, unless a key is an expression.
+    pub fn columns(&self) -> Option<Vec<usize>> {
+        self.keys
+            .iter()
+            .map(|key| if let Term::Column(column) = key.term { Some(column) } else { None })
+            .collect()
+    }
+
+    /// Whether it makes exactly these columns, in any order, unique among the rows that it covers.
+    pub fn makes_unique(&self, columns: &[usize]) -> bool {
+        let same =
+            |own: Vec<_>| own.iter().all(|c| columns.contains(c)) && columns.iter().all(|c| own.contains(c));
+        self.is_unique() && self.columns().is_some_and(same)
+    }
+
+    pub fn mentions(&self, column: usize) -> bool {
+        let in_key = |key: &Key| match &key.term {
+            Term::Column(own) => *own == column,
+            Term::Expression(expression) => expression.columns.contains(&column),
+        };
+        self.keys.iter().any(in_key) || self.predicate.as_ref().is_some_and(|p| p.columns.contains(&column))
+    }
+}

@@ -1,0 +1,406 @@
+//! ALTER TABLE. Most forms touch only the catalog. Changing the primary key, or a type in a way that
+//! changes its cells, copies the table.
+
+use std::ops::ControlFlow;
+
+use sqlparser::ast::{
+    self, AlterColumnOperation, AlterTableOperation, DropBehavior, Expr, Ident, RenameTableNameKind,
+};
+use values::{Cell, Result, SqlError, SqlState, fail};
+
+use super::{
+    Definer, STORED,
+    constraint::{Clause, Written, no_constraint},
+    index::duplicated,
+    refuse_subquery,
+};
+use crate::{
+    bind::Place,
+    catalog::{Column, Expression, Fill, Id, IndexKind, Part, Relation, Table, Term},
+    run::Inputs,
+    sqlite::layout,
+    syntax::{self, refuse},
+};
+
+const OLD_TABLE: &str = "\"bucketbound old\"";
+
+impl Definer<'_> {
+    pub(super) fn alter_table(&mut self, alter: &ast::AlterTable) -> Result<()> {
+        let name = syntax::local(&alter.name)?;
+        if alter.if_exists && self.catalog.find(&name).is_none() {
+            return Ok(());
+        }
+        if let [AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(to) }] =
+            &alter.operations[..]
+        {
+            return self.rename(self.catalog.relation(&name)?.id(), to);
+        }
+        let id = self.catalog.table_named(&name)?.id;
+        alter.operations.iter().try_for_each(|operation| self.alter(id, operation))?;
+        self.check_fills(id)
+    }
+
+    fn alter(&mut self, id: Id, operation: &AlterTableOperation) -> Result<()> {
+        use AlterTableOperation::*;
+        let table = self.catalog.table(id);
+        let position = |name: &Ident| table.position(&syntax::name(name));
+        let cascades = |behavior: &Option<DropBehavior>| *behavior == Some(DropBehavior::Cascade);
+        match operation {
+            AddColumn { if_not_exists: true, column_def, .. } if position(&column_def.name).is_ok() => Ok(()),
+            AddColumn { column_def, .. } => self.add_column(id, column_def),
+            AddConstraint { constraint, not_valid } => {
+                self.add_constraint(id, &Written::of_table(constraint)?, !not_valid)
+            }
+            ValidateConstraint { name } => self.validate(id, &syntax::name(name)),
+            DropConstraint { if_exists, name, drop_behavior } => match syntax::name(name) {
+                name if table.constraint_names().any(|own| own == name) => {
+                    self.drop_constraint(id, &name, cascades(drop_behavior))
+                }
+                _ if *if_exists => Ok(()),
+                name => Err(no_constraint(table, &name)),
+            },
+            DropColumn { column_names, if_exists, drop_behavior, .. } if let [name] = &column_names[..] => {
+                match position(name) {
+                    Err(_) if *if_exists => Ok(()),
+                    position => self.drop_column(id, position?, cascades(drop_behavior)),
+                }
+            }
+            RenameColumn { old_column_name, new_column_name } => {
+                self.rename_column(id, position(old_column_name)?, new_column_name)
+            }
+            RenameConstraint { old_name, new_name } => {
+                self.rename_constraint(id, &syntax::name(old_name), syntax::name(new_name))
+            }
+            AlterColumn { column_name, op } => self.alter_column(id, position(column_name)?, op),
+            // How a table is stored is ours to say.
+            SetOptionsParens { .. } | ResetOptions { .. } | SetLogged | SetUnlogged => Ok(()),
+            other => refuse(format_args!("ALTER TABLE ... {other}")),
+        }
+    }
+
+    fn add_column(&mut self, id: Id, definition: &ast::ColumnDef) -> Result<()> {
+        let position = self.declare_column(id, definition)?;
+        let constraints = self.column_options(id, position, definition)?;
+        self.check_fills(id)?;
+        let table = self.catalog.table(id);
+        let (column, name) = (&table.columns[position], layout::table(table));
+        let mut binder = self.binder();
+        let generated = binder.generated(column, table, Place::Bare)?;
+        let (varies, value) = (generated.is_some(), generated.map_or_else(|| binder.fill(column), Ok)?);
+
+        // Old rows are not rewritten for a value that they all share: SQLite supplies it on reading.
+        let mut shared = None;
+        if !varies && binder.volatile_calls == 0 {
+            let value = self.runner.value(&value.clone().into_scalar(), Inputs::default())?;
+            let cell = column.ty.to_cell(&value);
+            shared =
+                layout::literal(&cell).filter(|_| !matches!(&cell, Cell::Text(text) if text.contains('$')));
+        }
+        let default = shared.as_deref().unwrap_or("NULL");
+        self.sqlite(&format!(
+            "ALTER TABLE {name} ADD COLUMN {} DEFAULT {default}",
+            layout::column_definition(table, position)
+        ))?;
+        if shared.is_none() {
+            self.run(&format!("UPDATE {name} SET {} = {}", layout::column(table, position), value.sql))?;
+        }
+        if column.not_null && default == "NULL" {
+            self.validate_not_null(table, position, &STORED.value(table, position).sql)?;
+        }
+        constraints.iter().try_for_each(|constraint| self.add_constraint(id, constraint, true))
+    }
+
+    fn add_constraint(&mut self, id: Id, written: &Written, validate: bool) -> Result<()> {
+        self.declare_constraint(id, written, false)?;
+        let table = self.catalog.table(id);
+        let name = match written.clause {
+            Clause::Key(IndexKind::PrimaryKey, _) => {
+                let not_null =
+                    |position| self.validate_not_null(table, position, &STORED.value(table, position).sql);
+                layout::locator(table).into_iter().try_for_each(not_null)?;
+                return self.rebuild(id, None);
+            }
+            Clause::Key(..) => {
+                return self.store_index(table, table.indexes.last().expect("it was just declared"));
+            }
+            Clause::Check(_) => table.checks.last().map(|check| check.name.clone()),
+            Clause::Foreign(_) => table.foreign_keys.last().map(|key| key.name.clone()),
+        };
+        name.filter(|_| validate).map_or(Ok(()), |name| self.validate(id, &name))
+    }
+
+    fn drop_constraint(&mut self, id: Id, name: &str, cascade: bool) -> Result<()> {
+        if let Some(index) =
+            self.catalog.table(id).indexes.iter().find(|index| index.name == name && index.is_constraint())
+        {
+            return self.drop_index(id, index.id, cascade);
+        }
+        self.catalog.table_mut(id).checks.retain(|check| check.name != name);
+        self.drop_foreign_keys(|table, key| table == id && key.name == name, true)
+    }
+
+    /// Its cells stay where they are, as in PostgreSQL.
+    fn drop_column(&mut self, id: Id, position: usize, cascade: bool) -> Result<()> {
+        let table = self.catalog.table_mut(id);
+        table.columns[position].fill = Fill::Null;
+        table.checks.retain(|check| !check.condition.columns.contains(&position));
+        if let Some(generated) = generated_from(table, position) {
+            fail!(
+                DEPENDENT_OBJECTS,
+                "cannot drop this column because column {} depends on it",
+                generated.name
+            );
+        }
+        self.drop_dependents(|part| *part == Part { relation: id, column: Some(position) }, cascade)?;
+        self.drop_foreign_keys(|table, key| table == id && key.columns.contains(&position), true)?;
+        while let Some(index) = self.catalog.table(id).indexes.iter().find(|index| index.mentions(position)) {
+            self.drop_index(id, index.id, cascade)?;
+        }
+        self.set_column_name(id, position, format!("........pg.dropped.{}........", position + 1))?;
+        let column = &mut self.catalog.table_mut(id).columns[position];
+        (column.dropped, column.not_null) = (true, false);
+        Ok(())
+    }
+
+    fn alter_column(&mut self, id: Id, position: usize, operation: &AlterColumnOperation) -> Result<()> {
+        use AlterColumnOperation::*;
+        let table = self.catalog.table(id);
+        let mut column = table.columns[position].clone();
+        let name = &column.name;
+        match (operation, &column.fill) {
+            (SetDefault { .. } | DropDefault, Fill::Identity { .. } | Fill::Generated(_))
+            | (DropNotNull, Fill::Identity { .. }) => {
+                fail!(
+                    SYNTAX_ERROR,
+                    "column \"{name}\" of relation \"{}\" is an identity or generated column",
+                    table.name
+                )
+            }
+            (SetDefault { value }, _) => column.fill = self.default(value)?,
+            (DropDefault, _) => column.fill = Fill::Null,
+            (SetNotNull, _) => {
+                self.validate_not_null(table, position, &STORED.value(table, position).sql)?;
+                column.not_null = true;
+            }
+            (DropNotNull, _) if table.primary_key().is_some_and(|key| key.mentions(position)) => {
+                fail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in a primary key")
+            }
+            (DropNotNull, _) => column.not_null = false,
+            (AddGenerated { generated_as, sequence_options }, Fill::Null) if column.not_null => {
+                return self.make_identity(id, position, generated_as.as_ref(), sequence_options.as_deref());
+            }
+            (AddGenerated { .. }, _) => {
+                fail!(WRONG_OBJECT_STATE, "column \"{name}\" must be NOT NULL and have no default")
+            }
+            (SetDataType { data_type, using, .. }, _) => {
+                (column.ty, column.typmod) = syntax::data_type(data_type)?;
+                return self.retype(id, position, column, using.as_ref());
+            }
+            (other, _) => return refuse(format_args!("ALTER COLUMN ... {other}")),
+        }
+        self.catalog.table_mut(id).columns[position] = column;
+        Ok(())
+    }
+
+    fn retype(&mut self, id: Id, position: usize, column: Column, using: Option<&Expr>) -> Result<()> {
+        self.refuse_if_viewed(Part { relation: id, column: Some(position) })?;
+        let table = self.catalog.table(id);
+        if generated_from(table, position).is_some() {
+            return refuse("changing the type of a column that a generated column uses");
+        }
+        let (mut binder, old) = (self.binder(), STORED.value(table, position));
+        using.into_iter().try_for_each(|using| refuse_subquery(using, "USING"))?;
+        let value = using.map_or(Ok(old.clone()), |using| {
+            binder.over_row(using, table, STORED, "transform expressions")
+        })?;
+        let value = binder.assign(value, &column).map_err(|error| match error.state {
+            SqlState::DATATYPE_MISMATCH => SqlError::new(
+                error.state,
+                format!("column \"{}\" cannot be cast automatically to type {}", column.name, column.ty),
+            )
+            .with_hint("You might need to specify USING."),
+            _ => error,
+        })?;
+        let in_expression = |index: &crate::catalog::Index| {
+            index.mentions(position) && (index.predicate.is_some() || index.columns().is_none())
+        };
+        let same_cells = value.sql == old.sql
+            && value.ty.collation() == old.ty.collation()
+            && !table.indexes.iter().any(in_expression);
+        if column.not_null && !same_cells {
+            self.validate_not_null(table, position, &value.sql)?;
+        }
+        if let Fill::Identity { sequence, .. } = column.fill {
+            self.retype_sequence(sequence, column.ty)?;
+        }
+        self.catalog.table_mut(id).columns[position] = column;
+        if !same_cells {
+            self.rebuild(id, Some((position, &value.sql)))?;
+        }
+
+        let checks =
+            self.catalog.table(id).checks.iter().filter(|check| check.condition.columns.contains(&position));
+        let mut affected: Vec<_> = checks.map(|check| (id, check.name.clone())).collect();
+        for (table, key) in self.catalog.foreign_keys() {
+            if (table.id == id && key.columns.contains(&position))
+                || (key.parent == id && key.parent_columns.contains(&position))
+            {
+                self.check_key_types(table, key)?;
+                affected.push((table.id, key.name.clone()));
+            }
+        }
+        affected.into_iter().try_for_each(|(table, name)| self.validate(table, &name))
+    }
+
+    /// An identity's sequence has its column's type, and that type's bounds unless it was given others.
+    fn retype_sequence(&mut self, id: Id, ty: values::Type) -> Result<()> {
+        if !ty.is_integer() {
+            fail!(INVALID_PARAMETER, "identity column type must be smallint, integer, or bigint");
+        }
+        for sequence in self.catalog.sequences.iter_mut().filter(|sequence| sequence.id == id) {
+            let (old, new) = (super::largest(sequence.ty), super::largest(ty));
+            sequence.max = if sequence.max == old { new } else { sequence.max };
+            sequence.min = if sequence.min == !old { !new } else { sequence.min };
+            sequence.ty = ty;
+        }
+        Ok(())
+    }
+
+    /// Copies a table into the layout that the catalog now asks for, perhaps with a new value for one column.
+    pub(super) fn rebuild(&self, id: Id, changed: Option<(usize, &str)>) -> Result<()> {
+        let table = self.catalog.table(id);
+        let name = layout::table(table);
+        self.sqlite(&format!("ALTER TABLE {name} RENAME TO {OLD_TABLE}"))?;
+        self.store_table(id)?;
+        let value = |(position, column): (usize, &Column)| match changed {
+            Some((at, value)) if at == position => value.to_owned(),
+            _ if column.dropped => "NULL".into(),
+            _ => STORED.value(table, position).sql,
+        };
+        let values = table.columns.iter().enumerate().map(value).collect::<Vec<_>>().join(", ");
+        self.run(&format!("INSERT INTO {name} SELECT {values} FROM {OLD_TABLE} t")).map_err(|error| {
+            table.primary_key().into_iter().fold(error, |error, key| duplicated(error, table, key))
+        })?;
+        self.sqlite(&format!("DROP TABLE {OLD_TABLE}"))?;
+        self.store_indexes(id)
+    }
+
+    /// A view is kept as text, which would no longer mean the same.
+    fn refuse_if_viewed(&self, part: Part) -> Result<()> {
+        let Some(view) = self.catalog.views.iter().find(|view| view.uses.contains(&part)) else {
+            return Ok(());
+        };
+        Err(SqlError::unsupported(
+            format_args!("renaming or retyping what view \"{}\" uses", view.name),
+            "Drop the view first, and create it again afterwards.",
+        ))
+    }
+
+    pub(super) fn rename(&mut self, id: Id, to: &ast::ObjectName) -> Result<()> {
+        let name = self.free(syntax::local(to)?)?;
+        self.refuse_if_viewed(Part { relation: id, column: None })?;
+        if let Some(Relation::Table(table)) = self.catalog.find_id(id) {
+            let renamed = Table { name: name.clone(), ..table.clone() };
+            self.sqlite(&format!("ALTER TABLE {} RENAME TO {OLD_TABLE}", layout::table(table)))?;
+            self.sqlite(&format!("ALTER TABLE {OLD_TABLE} RENAME TO {}", layout::table(&renamed)))?;
+            self.respell(id, None)?;
+        }
+        let crate::catalog::Catalog { tables, views, sequences, .. } = &mut self.catalog;
+        let mut names: Vec<_> = views.iter_mut().map(|view| (view.id, &mut view.name)).collect();
+        names.extend(sequences.iter_mut().map(|sequence| (sequence.id, &mut sequence.name)));
+        for table in tables {
+            names.push((table.id, &mut table.name));
+            names.extend(table.indexes.iter_mut().map(|index| (index.id, &mut index.name)));
+        }
+        names.into_iter().filter(|(own, _)| *own == id).for_each(|(_, own)| own.clone_from(&name));
+        Ok(())
+    }
+
+    fn rename_constraint(&mut self, id: Id, old: &str, new: String) -> Result<()> {
+        let table = self.catalog.table(id);
+        if !table.constraint_names().any(|own| own == old) {
+            return Err(no_constraint(table, old));
+        } else if table.indexes.iter().any(|index| index.name == old) {
+            self.free(new.clone())?;
+        }
+        if table.constraint_names().any(|own| own == new) {
+            fail!(DUPLICATE_OBJECT, "constraint \"{new}\" for relation \"{}\" already exists", table.name);
+        }
+        let Table { indexes, checks, foreign_keys, .. } = self.catalog.table_mut(id);
+        let names = (indexes.iter_mut().filter(|index| index.is_constraint()).map(|index| &mut index.name))
+            .chain(checks.iter_mut().map(|check| &mut check.name))
+            .chain(foreign_keys.iter_mut().map(|key| &mut key.name));
+        names.filter(|name| *name == old).for_each(|name| name.clone_from(&new));
+        Ok(())
+    }
+
+    fn rename_column(&mut self, id: Id, position: usize, to: &Ident) -> Result<()> {
+        let (table, name) = (self.catalog.table(id), syntax::name(to));
+        if table.position(&name).is_ok() {
+            fail!(DUPLICATE_COLUMN, "column \"{name}\" of relation \"{}\" already exists", table.name);
+        }
+        self.refuse_if_viewed(Part { relation: id, column: Some(position) })?;
+        self.respell(id, Some((&table.columns[position].name.clone(), to)))?;
+        self.set_column_name(id, position, name)
+    }
+
+    fn set_column_name(&mut self, id: Id, position: usize, name: String) -> Result<()> {
+        let table = self.catalog.table_mut(id);
+        let old = layout::column(table, position);
+        table.columns[position].name = name;
+        let sql = format!(
+            "ALTER TABLE {} RENAME COLUMN {old} TO {}",
+            layout::table(table),
+            layout::column(table, position)
+        );
+        self.sqlite(&sql)
+    }
+
+    /// Rewrites a table's expressions without the table's name, and perhaps with a column renamed.
+    fn respell(&mut self, id: Id, renamed: Option<(&str, &Ident)>) -> Result<()> {
+        for expression in expressions(self.catalog.table_mut(id)) {
+            let mut tree = syntax::expression(&expression.text)?;
+            let _: ControlFlow<()> = ast::visit_expressions_mut(&mut tree, |expr| {
+                if let Expr::CompoundIdentifier(parts) = expr
+                    && let Some(column) = parts.pop()
+                {
+                    *expr = Expr::Identifier(column);
+                }
+                if let (Expr::Identifier(name), Some((old, new))) = (expr, renamed)
+                    && syntax::name(name) == old
+                {
+                    name.clone_from(new);
+                }
+                ControlFlow::Continue(())
+            });
+            expression.text = syntax::stored(&tree, syntax::expression)?;
+        }
+        Ok(())
+    }
+}
+
+fn generated_from(table: &Table, position: usize) -> Option<&Column> {
+    table
+        .columns
+        .iter()
+        .find(|column| matches!(&column.fill, Fill::Generated(from) if from.columns.contains(&position)))
+}
+
+fn expressions(table: &mut Table) -> Vec<&mut Expression> {
+    let mut all: Vec<_> = table.checks.iter_mut().map(|check| &mut check.condition).collect();
+    all.extend(
+        table.columns.iter_mut().filter_map(|column| {
+            if let Fill::Generated(from) = &mut column.fill { Some(from) } else { None }
+        }),
+    );
+    for index in &mut table.indexes {
+        all.extend(&mut index.predicate);
+        all.extend(
+            index
+                .keys
+                .iter_mut()
+                .filter_map(|key| if let Term::Expression(of) = &mut key.term { Some(of) } else { None }),
+        );
+    }
+    all
+}

@@ -1,0 +1,161 @@
+//! DROP and TRUNCATE, and what depends on what.
+
+use sqlparser::ast::{self, CascadeOption, ObjectType, TruncateIdentityOption};
+use values::{Result, SqlError, SqlState, fail};
+
+use super::Definer;
+use crate::{
+    catalog::{Fill, ForeignKey, Id, IndexKind, Part, Relation},
+    sqlite::layout,
+    syntax,
+};
+
+fn may_go(cascade: bool, dependent: std::fmt::Arguments) -> Result<()> {
+    if cascade {
+        return Ok(());
+    }
+    Err(SqlError::new(
+        SqlState::DEPENDENT_OBJECTS,
+        format!("cannot drop this because {dependent} depends on it"),
+    )
+    .with_hint("Use DROP ... CASCADE to drop the dependent objects too."))
+}
+
+impl Definer<'_> {
+    pub(super) fn drop(
+        &mut self,
+        kind: ObjectType,
+        names: &[ast::ObjectName],
+        if_exists: bool,
+        cascade: bool,
+    ) -> Result<()> {
+        let noun = kind.to_string().to_lowercase();
+        let mut doomed = Vec::new();
+        for name in names {
+            let name = syntax::local(name)?;
+            match (self.catalog.find(&name), kind) {
+                (None, _) if if_exists => {}
+                (None, ObjectType::Index) => fail!(UNDEFINED_OBJECT, "index \"{name}\" does not exist"),
+                (None, _) => fail!(UNDEFINED_TABLE, "{noun} \"{name}\" does not exist"),
+                (Some(Relation::Index(_, index)), ObjectType::Index) if index.is_constraint() => {
+                    fail!(DEPENDENT_OBJECTS, "cannot drop index {name} because constraint {name} requires it")
+                }
+                (Some(found @ Relation::Table(_)), ObjectType::Table)
+                | (Some(found @ Relation::Index(..)), ObjectType::Index)
+                | (Some(found @ Relation::View(_)), ObjectType::View)
+                | (Some(found @ Relation::Sequence(_)), ObjectType::Sequence) => doomed.push(found.id()),
+                _ => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not of type {noun}"),
+            }
+        }
+        // Things that go together may depend on each other.
+        self.catalog.views.retain(|view| !doomed.contains(&view.id));
+        self.drop_foreign_keys(|table, _| doomed.contains(&table), true)?;
+        for table in self.catalog.tables.iter_mut().filter(|table| doomed.contains(&table.id)) {
+            table.columns.iter_mut().for_each(|column| column.fill = Fill::Null);
+        }
+        for id in doomed {
+            self.drop_dependents(|part| part.relation == id, cascade)?;
+            match self.catalog.find_id(id) {
+                Some(Relation::Table(table)) => {
+                    self.sqlite(&format!("DROP TABLE {}", layout::table(table)))?;
+                    self.drop_foreign_keys(|_, key| key.parent == id, cascade)?;
+                    self.catalog.tables.retain(|table| table.id != id);
+                }
+                Some(Relation::Index(table, _)) => self.drop_index(table.id, id, cascade)?,
+                Some(Relation::Sequence(_)) => self.drop_sequence(id, cascade)?,
+                Some(Relation::View(_)) | None => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The views, sequences and comments that go with some relation or column.
+    pub(super) fn drop_dependents(&mut self, goes: impl Fn(&Part) -> bool, cascade: bool) -> Result<()> {
+        while let Some(view) = self.catalog.views.iter().find(|view| view.uses.iter().any(&goes)) {
+            may_go(cascade, format_args!("view {}", view.name))?;
+            let views = self.views_over(view.id);
+            self.catalog.views.retain(|view| !views.contains(&view.id));
+        }
+        while let Some(sequence) =
+            self.catalog.sequences.iter().find(|sequence| sequence.owner.as_ref().is_some_and(&goes))
+        {
+            self.drop_sequence(sequence.id, cascade)?;
+        }
+        self.catalog.comments.retain(|(part, _)| !goes(part));
+        Ok(())
+    }
+
+    pub(super) fn drop_foreign_keys(
+        &mut self,
+        goes: impl Fn(Id, &ForeignKey) -> bool,
+        cascade: bool,
+    ) -> Result<()> {
+        for (table, key) in self.catalog.foreign_keys().filter(|(table, key)| goes(table.id, key)) {
+            may_go(cascade, format_args!("constraint {} on table {}", key.name, table.name))?;
+            self.forget_deferred(key.id)?;
+        }
+        for table in &mut self.catalog.tables {
+            table.foreign_keys.retain(|key| !goes(table.id, key));
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_index(&mut self, table: Id, id: Id, cascade: bool) -> Result<()> {
+        self.drop_foreign_keys(|_, key| key.parent_index == id, cascade)?;
+        let indexes = &mut self.catalog.table_mut(table).indexes;
+        let dropped = indexes.extract_if(.., |index| index.id == id).next().expect("the table has the index");
+        match dropped.kind {
+            IndexKind::PrimaryKey => self.rebuild(table, None),
+            _ => self.sqlite(&format!("DROP INDEX {}", layout::index(id))),
+        }
+    }
+
+    fn drop_sequence(&mut self, id: Id, cascade: bool) -> Result<()> {
+        for column in self.catalog.tables.iter_mut().flat_map(|table| &mut table.columns) {
+            match column.fill {
+                Fill::Serial(own) if own == id => {
+                    may_go(cascade, format_args!("the default of column {}", column.name))?
+                }
+                Fill::Identity { sequence, .. } if sequence == id => {
+                    may_go(false, format_args!("column {}", column.name))?
+                }
+                _ => continue,
+            }
+            column.fill = Fill::Null;
+        }
+        self.catalog.sequences.retain(|sequence| sequence.id != id);
+        self.sqlite(&format!("DELETE FROM {} WHERE id = {id}", layout::SEQUENCES))
+    }
+
+    pub(super) fn truncate(&mut self, truncate: &ast::Truncate) -> Result<()> {
+        let id = |target: &ast::TruncateTableTarget| {
+            Ok(self.catalog.table_named(&syntax::local(&target.name)?)?.id)
+        };
+        let mut tables = truncate.table_names.iter().map(id).collect::<Result<Vec<_>>>()?;
+        while let Some((child, _)) = self
+            .catalog
+            .foreign_keys()
+            .find(|(child, key)| tables.contains(&key.parent) && !tables.contains(&child.id))
+        {
+            if truncate.cascade != Some(CascadeOption::Cascade) {
+                let message = "cannot truncate a table referenced in a foreign key constraint";
+                let hint = format!(
+                    "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
+                    child.name
+                );
+                return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint(hint));
+            }
+            tables.push(child.id);
+        }
+        for &id in &tables {
+            self.sqlite(&format!("DELETE FROM {}", layout::table(self.catalog.table(id))))?;
+        }
+        let restarts = truncate.identity == Some(TruncateIdentityOption::Restart);
+        let owned = self
+            .catalog
+            .sequences
+            .iter()
+            .filter(|sequence| sequence.owner.is_some_and(|owner| tables.contains(&owner.relation)));
+        owned.filter(|_| restarts).try_for_each(|sequence| self.restart(sequence))
+    }
+}

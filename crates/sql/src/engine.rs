@@ -1,0 +1,147 @@
+//! Runs statements on images.
+//!
+//! Each thread has a [`Worker`] of its own, so nothing is shared or contended on the way. A worker's
+//! caches change how long a run takes and never what it gives.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicUsize, Ordering},
+};
+
+use pages::{Image, Miss, OnMiss, PageError};
+use parking_lot::Mutex;
+use values::SqlError;
+
+use crate::{
+    Answer, Description, Shortage, Statement,
+    database::{self, Management},
+    worker::Worker,
+};
+
+/// Threads beyond this many take turns with the same workers.
+const SEATS: usize = 64;
+
+pub struct RunOptions<'a> {
+    /// The database's name, for error messages and `current_database()`.
+    pub database: &'a str,
+    /// Whether these statements end their transaction, so that deferred constraints are due.
+    pub last: bool,
+    /// Stop with [`Stop::OverBudget`] after about this many SQLite VM steps (some 20 ns each).
+    pub budget: Option<u64>,
+    pub on_miss: OnMiss,
+    /// Polled while running. Once set, the run stops with [`Stop::Canceled`].
+    pub cancel: Option<Arc<AtomicBool>>,
+}
+
+/// What running statements on an image gave.
+pub struct Run {
+    /// One for each statement before the first that failed.
+    pub answers: Vec<Answer>,
+    /// The image after all of them, or the first error. A deferred constraint's error comes after
+    /// the last answer.
+    pub result: Result<Image, SqlError>,
+}
+
+/// Why a run has no result yet. None of these says anything about the data.
+#[derive(Debug)]
+pub enum Stop {
+    Miss(Miss),
+    Unreadable(PageError),
+    OverBudget,
+    Canceled,
+    /// The statement at this index needs a grant.
+    Short(usize, Shortage),
+}
+
+/// Runs statements on images. Holds the plans and SQLite connections that databases with the same
+/// schema share. Nothing in it belongs to one database, and no result depends on what it caches.
+pub struct Engine {
+    seats: Box<[Seat]>,
+}
+
+/// Empty while its worker is out. Aligned so that no two share a cache line.
+#[derive(Default)]
+#[repr(align(128))]
+struct Seat(Mutex<Option<Box<Worker>>>);
+
+impl Default for Engine {
+    fn default() -> Self {
+        Self { seats: (0..SEATS).map(|_| Seat::default()).collect() }
+    }
+}
+
+impl Engine {
+    /// An empty image is a database that does not exist, except for `postgres`, which always does.
+    pub fn run(&self, image: &Image, statements: &[&Statement], options: &RunOptions) -> Result<Run, Stop> {
+        let mut answers = Vec::with_capacity(statements.len());
+        let result = self.with_worker(|worker| run(worker, image, statements, options, &mut answers))?;
+        Ok(Run { answers, result })
+    }
+
+    pub fn describe(
+        &self,
+        image: &Image,
+        statement: &Statement,
+        options: &RunOptions,
+    ) -> Result<Result<Description, SqlError>, Stop> {
+        if Management::is(statement) {
+            return Ok(
+                Management::parse(statement).map(|_| Description { parameters: Vec::new(), columns: None })
+            );
+        }
+        let image = match database::existing(image, options.database) {
+            Ok(image) => image,
+            Err(error) => return Ok(Err(error)),
+        };
+        let described =
+            self.with_worker(|worker| worker.transact(&image, options, |open| open.describe(statement)))?;
+        Ok(described.map(|(description, _)| description))
+    }
+
+    fn with_worker<T>(&self, work: impl FnOnce(&mut Worker) -> T) -> T {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static SEAT: usize = THREADS.fetch_add(1, Ordering::Relaxed) % SEATS);
+        let Seat(seat) = &self.seats[SEAT.with(|seat| *seat)];
+        let mut worker = seat.lock().take().unwrap_or_default();
+        let done = work(&mut worker);
+        *seat.lock() = Some(worker);
+        done
+    }
+}
+
+/// Creating or dropping the database replaces its file, so it parts the statements around it.
+fn run(
+    worker: &mut Worker,
+    image: &Image,
+    statements: &[&Statement],
+    options: &RunOptions,
+    answers: &mut Vec<Answer>,
+) -> Result<Result<Image, SqlError>, Stop> {
+    let mut image = image.clone();
+    let mut rest = statements;
+    loop {
+        let ordinary;
+        (ordinary, rest) = rest.split_at(rest.iter().position(|s| Management::is(s)).unwrap_or(rest.len()));
+        let last = options.last && rest.is_empty();
+        let management = rest.split_off_first().map(|statement| Management::parse(statement));
+        let mut holds_objects = false;
+        if !ordinary.is_empty() || (!image.is_empty() && (last || management.is_some())) {
+            let before = match database::existing(&image, options.database) {
+                Ok(before) => before,
+                Err(error) => return Ok(Err(error)),
+            };
+            match worker.transact(&before, options, |open| open.run(ordinary, last, answers))? {
+                // The database `postgres` gets a file only when something is put in it.
+                Ok((false, _)) if image.is_empty() => {}
+                Ok(after) => (holds_objects, image) = after,
+                Err(error) => return Ok(Err(error)),
+            }
+        }
+        let Some(management) = management else { return Ok(Ok(image)) };
+        match management.and_then(|management| management.apply(&mut image, options.database, holds_objects))
+        {
+            Ok(answer) => answers.push(answer),
+            Err(error) => return Ok(Err(error)),
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! What the typed pass makes of a template: SQLite statements, and what to do with their rows.
+//!
+//! A plan depends on the catalog, the template and the arguments' types, and on nothing else: not on
+//! the database's name, the session, or the data.
+
+use std::sync::Arc;
+
+use sqlparser::ast;
+use values::{Function, Type, Value};
+
+use crate::{
+    Column, Command,
+    catalog::{ForeignKey, Id},
+    system::Builtin,
+};
+
+pub struct Plan {
+    /// The type of each argument.
+    pub parameters: Vec<Type>,
+    /// The lifted literals whose values shaped the plan, which is good for those values only.
+    pub pinned: Vec<(usize, Box<[u8]>)>,
+    pub command: Command,
+    pub columns: Option<Arc<[Column]>>,
+    /// The types of the result's columns.
+    pub types: Vec<Type>,
+    pub writes: bool,
+    pub work: Work,
+}
+
+impl Plan {
+    pub fn holds_tree(&self) -> bool {
+        matches!(self.work, Work::Define(_))
+    }
+}
+
+pub enum Work {
+    /// The members of a WITH that writes, each leaving its rows for those after it, then the statement itself.
+    Steps(Vec<Member>, Step),
+    Define(Arc<ast::Statement>),
+    Nothing,
+}
+
+pub struct Member {
+    pub step: Step,
+    pub types: Vec<Type>,
+    /// Whether anything reads its rows.
+    pub needed: bool,
+}
+
+pub enum Step {
+    Query(Sql),
+    Write(Box<Write>),
+}
+
+/// A SQLite statement. Its k-th parameter is bound to the k-th slot.
+#[derive(Clone, Debug)]
+pub struct Sql {
+    pub text: String,
+    pub slots: Vec<Slot>,
+    /// Whether it calls a sequence function.
+    pub draws: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Slot {
+    Argument(usize),
+    /// A value of the row at hand.
+    Input(usize, Type),
+}
+
+/// An expression over the arguments and the row at hand.
+pub enum Scalar {
+    Direct(Direct),
+    Query(Box<Sql>, Type),
+}
+
+/// An expression that is simple enough to work out without SQLite.
+#[derive(Clone)]
+pub enum Direct {
+    Constant(Value),
+    Slot(Slot),
+    Call(Arc<Function>, Vec<Direct>),
+    Builtin(&'static Builtin, Vec<Direct>),
+}
+
+pub struct Write {
+    pub table: Arc<Writer>,
+    pub kind: WriteKind,
+    /// Over the row written (or deleted), followed by the columns of FROM or USING.
+    pub returning: Option<Vec<Scalar>>,
+    /// Whether each row may be written as soon as it is known, because nothing here reads the table.
+    pub streams: bool,
+}
+
+pub enum WriteKind {
+    Insert(Source, Option<OnConflict>),
+    /// The query gives each old row, its assigned values, and what else RETURNING may read.
+    Update(Sql, Vec<Type>, Assignment),
+    /// The query gives each row, and what else RETURNING may read.
+    Delete(Sql, Vec<Type>),
+}
+
+/// Rows to insert. Each list of scalars has one for every column of the table.
+pub enum Source {
+    Values(Vec<Vec<Scalar>>),
+    /// Over each row of the query.
+    Query(Sql, Vec<Type>, Vec<Scalar>),
+    /// Over the arguments, taken a row at a time.
+    Copy(Vec<Scalar>),
+}
+
+pub struct OnConflict {
+    /// Positions among the table's unique indexes.
+    pub arbiters: Vec<usize>,
+    pub update: Option<Upsert>,
+}
+
+/// Its scalars are over the row that is in the way, followed by the row proposed.
+pub struct Upsert {
+    pub condition: Option<Scalar>,
+    pub values: Vec<Scalar>,
+    pub assignment: Assignment,
+}
+
+/// How to change some columns of one row.
+pub struct Assignment {
+    pub columns: Vec<usize>,
+    /// Its parameters are the new values of `stored`, then the old row's locator.
+    pub sql: String,
+    /// `columns`, and the generated columns.
+    pub stored: Vec<usize>,
+}
+
+/// All that is needed to change one table's rows and keep its constraints. A row is a value for each
+/// column, dropped ones too, and then the rowid if the table has no primary key.
+pub struct Writer {
+    pub id: Id,
+    pub types: Vec<Type>,
+    /// The positions that identify a row.
+    pub locator: Vec<usize>,
+    pub not_null: Vec<usize>,
+    pub generated: Vec<(usize, Scalar)>,
+    /// By name, which is the order in which PostgreSQL checks them.
+    pub checks: Vec<(String, Scalar)>,
+    pub uniques: Vec<Unique>,
+    /// Its own foreign keys.
+    pub parents: Vec<Link>,
+    /// The foreign keys that refer to it.
+    pub children: Vec<Referrer>,
+    /// Its parameters are the columns.
+    pub insert: String,
+    pub width: usize,
+    /// Its parameters are the locator.
+    pub delete: String,
+}
+
+pub struct Unique {
+    pub index: Id,
+    /// Finds the row that has the same key as the row at hand.
+    pub probe: Sql,
+    pub keys: Vec<(Type, Scalar)>,
+}
+
+/// A foreign key, seen from a row of the table that has it.
+pub struct Link {
+    pub key: ForeignKey,
+    pub parent_exists: Sql,
+    pub sibling_exists: Sql,
+}
+
+/// A foreign key, seen from a row of the table that it refers to.
+pub struct Referrer {
+    pub table: Id,
+    pub key: ForeignKey,
+    pub rows: Sql,
+    /// What the key's columns become when the row at hand is the new one, or has been deleted.
+    pub on_update: Vec<Scalar>,
+    pub on_delete: Vec<Scalar>,
+    pub assignment: Assignment,
+}

@@ -1,0 +1,229 @@
+//! Carrying out a plan.
+
+mod foreign;
+mod table;
+mod write;
+
+use std::ops::ControlFlow;
+
+use values::{Result, Type, Value};
+
+pub use foreign::{check_deferred, orphan};
+
+use self::table::Changer;
+use crate::{
+    Answer, Format, Formats,
+    plan::{Direct, Member, Plan, Scalar, Slot, Sql, Step},
+    schema::Schema,
+    sequence::Counters,
+    sqlite::{Bound, Connection, context, failure, read},
+};
+
+pub type Row = Vec<Value>;
+
+/// The row at hand, in two pieces so that two rows can be seen as one without copying.
+#[derive(Clone, Copy, Default)]
+pub struct Inputs<'a>(&'a [Value], &'a [Value]);
+
+impl<'a> Inputs<'a> {
+    fn of(row: &'a [Value]) -> Self {
+        Self(row, &[])
+    }
+}
+
+/// Evaluates one statement's SQL and scalars.
+#[derive(Clone, Copy)]
+pub struct Runner<'a> {
+    pub connection: &'a Connection,
+    pub arguments: &'a [Value],
+    pub types: &'a [Type],
+}
+
+impl<'a> Runner<'a> {
+    fn slot(self, slot: Slot, inputs: Inputs<'a>) -> Bound<&'a Value> {
+        match slot {
+            Slot::Argument(index) => Bound(self.types[index], &self.arguments[index]),
+            Slot::Input(index, ty) => {
+                Bound(ty, inputs.0.get(index).unwrap_or_else(|| &inputs.1[index - inputs.0.len()]))
+            }
+        }
+    }
+
+    /// Hands `visit` each row, as values of these types. It may take the row.
+    pub fn each(
+        self,
+        sql: &Sql,
+        inputs: Inputs<'a>,
+        types: &[Type],
+        mut visit: impl FnMut(&mut Row) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        if sql.draws {
+            Counters::load(self.connection, None)?;
+        }
+        let mut statement = self.connection.prepare(&sql.text)?;
+        for (at, &slot) in sql.slots.iter().enumerate() {
+            statement.raw_bind_parameter(at + 1, self.slot(slot, inputs)).map_err(failure)?;
+        }
+        let (mut rows, mut values) = (statement.raw_query(), Row::new());
+        while let Some(row) = rows.next().map_err(failure)? {
+            values.clear();
+            values.reserve_exact(types.len());
+            for (at, &ty) in types.iter().enumerate() {
+                // A literal of unknown type is taken from the plan by whoever gave it a type.
+                values.push(if ty == Type::Unknown {
+                    Value::Null
+                } else {
+                    read(ty, row.get_ref_unwrap(at))?
+                });
+            }
+            if visit(&mut values)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn first(self, sql: &Sql, inputs: Inputs<'a>, types: &[Type]) -> Result<Option<Row>> {
+        let mut first = None;
+        self.each(sql, inputs, types, |row| {
+            first = Some(std::mem::take(row));
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok(first)
+    }
+
+    fn exists(self, sql: &Sql, row: &'a [Value]) -> Result<bool> {
+        Ok(self.first(sql, Inputs::of(row), &[])?.is_some())
+    }
+
+    pub fn value(self, scalar: &Scalar, inputs: Inputs<'a>) -> Result<Value> {
+        match scalar {
+            Scalar::Direct(direct) => self.direct(direct, inputs),
+            Scalar::Query(sql, ty) => {
+                Ok(self.first(sql, inputs, &[*ty])?.and_then(|mut row| row.pop()).unwrap_or_default())
+            }
+        }
+    }
+
+    fn values(self, scalars: &[Scalar], inputs: Inputs<'a>) -> Result<Row> {
+        // With room for a rowid.
+        let mut row = Row::with_capacity(scalars.len() + 1);
+        for scalar in scalars {
+            row.push(self.value(scalar, inputs)?);
+        }
+        Ok(row)
+    }
+
+    fn direct(self, direct: &Direct, inputs: Inputs<'a>) -> Result<Value> {
+        let all = |arguments: &[Direct]| {
+            arguments.iter().map(|argument| self.direct(argument, inputs)).collect::<Result<Row>>()
+        };
+        match direct {
+            Direct::Constant(value) => Ok(value.clone()),
+            Direct::Slot(slot) => Ok(self.slot(*slot, inputs).1.clone()),
+            Direct::Call(function, arguments) => {
+                function.call(&all(arguments)?, &self.connection.context().env)
+            }
+            Direct::Builtin(builtin, arguments) => {
+                let arguments = all(arguments)?;
+                if let (true, Some(&Value::Int(sequence))) = (builtin.draws, arguments.first()) {
+                    Counters::load(self.connection, Some(sequence as u32))?;
+                }
+                builtin.call(&mut self.connection.context(), &arguments)
+            }
+        }
+    }
+
+    /// Accounts for a row that is kept until the statement ends.
+    fn hold(self, row: &[Value]) -> Result<()> {
+        self.connection.context().hold(size_of::<Row>() + row.iter().map(size_in_memory).sum::<usize>())
+    }
+}
+
+fn size_in_memory(value: &Value) -> usize {
+    let heap = match value {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        Value::Array(elements) => elements.iter().map(size_in_memory).sum(),
+        _ => 0,
+    };
+    size_of::<Value>() + heap
+}
+
+/// Where a step's result goes.
+enum Output<'a> {
+    Client(&'a [Type], &'a Formats, &'a mut Vec<u8>),
+    /// A WITH member's rows, as handles.
+    Shelf(&'a [Type], &'a mut Vec<usize>),
+}
+
+impl<'a> Output<'a> {
+    fn types(&self) -> &'a [Type] {
+        let (Self::Client(types, ..) | Self::Shelf(types, _)) = self;
+        types
+    }
+
+    fn push(&mut self, connection: &Connection, row: &[Value]) -> Result<()> {
+        let context = &mut *connection.context();
+        let (types, formats, buffer) = match self {
+            Self::Client(types, formats, buffer) => (types, formats, buffer),
+            Self::Shelf(types, handles) => {
+                return context.shelve_values(types, row).map(|handle| handles.push(handle));
+            }
+        };
+        let bytes = length_prefixed(buffer, |buffer| {
+            for (column, (ty, value)) in types.iter().zip(row).enumerate() {
+                match (value, formats.of(column)) {
+                    (Value::Null, _) => buffer.extend((-1i32).to_be_bytes()),
+                    (_, Format::Text) => {
+                        _ = length_prefixed(buffer, |buffer| ty.write_text(value, &context.env, buffer))
+                    }
+                    (_, Format::Binary) => {
+                        _ = length_prefixed(buffer, |buffer| ty.write_binary(value, buffer))
+                    }
+                }
+            }
+        });
+        context.hold(bytes)
+    }
+}
+
+/// Returns how many bytes it added.
+fn length_prefixed(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+    let start = buffer.len();
+    buffer.extend([0; 4]);
+    write(buffer);
+    let bytes = buffer.len() - start;
+    buffer[start..start + 4].copy_from_slice(&(bytes as u32 - 4).to_be_bytes());
+    bytes
+}
+
+/// All parts of a statement see the database as it was before it. So when there are several, each
+/// only works out its changes, and they are made at the end, in the order in which PostgreSQL would
+/// come to them: a member that nothing reads runs last.
+pub fn steps(
+    runner: Runner,
+    schema: &Schema,
+    plan: &Plan,
+    members: &[Member],
+    last: &Step,
+    formats: &Formats,
+) -> Result<Answer> {
+    let mut changer = Changer::new(runner, schema);
+    let (mut changes, mut unread) = (Vec::new(), Vec::new());
+    for Member { step, types, needed } in members {
+        let mut handles = Vec::new();
+        if *needed || matches!(step, Step::Write(_)) {
+            let later = if *needed { &mut changes } else { &mut unread };
+            changer.step(step, &mut Output::Shelf(types, &mut handles), Some(later))?;
+        }
+        runner.connection.context().shelf.members.push(context::list(handles));
+    }
+    let mut rows = Vec::with_capacity(if plan.columns.is_some() { 256 } else { 0 });
+    let later = (!members.is_empty()).then_some(&mut changes);
+    let count = changer.step(last, &mut Output::Client(&plan.types, formats, &mut rows), later)?;
+    changes.append(&mut unread);
+    changer.apply_together(changes)?;
+    changer.keep_foreign_keys()?;
+    Ok(Answer { command: plan.command, count, columns: plan.columns.clone(), rows: rows.into() })
+}

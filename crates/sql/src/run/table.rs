@@ -1,0 +1,190 @@
+//! Changing one row, with its constraints checked in PostgreSQL's order: NOT NULL, CHECK by name,
+//! unique indexes by age, and foreign keys when the statement ends. The order shows: a payment sent
+//! twice must hear of its duplicate key, whatever else is wrong with it by then.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use values::{Result, SqlError, SqlState, Type, Value};
+
+use super::{Inputs, Row, Runner, foreign::Unsettled};
+use crate::{
+    catalog::{Relation, Term},
+    plan::{Assignment, Writer},
+    schema::Schema,
+    sqlite::{Bound, failure},
+};
+
+#[derive(Clone)]
+pub enum Change<'p> {
+    Insert(Row),
+    Update { old: Row, new: Row, assignment: &'p Assignment },
+    Delete(Row),
+}
+
+impl Change<'_> {
+    /// The row that RETURNING sees.
+    pub fn row(&self) -> &Row {
+        let (Self::Insert(row) | Self::Update { new: row, .. } | Self::Delete(row)) = self;
+        row
+    }
+}
+
+/// Makes one statement's changes.
+pub struct Changer<'a> {
+    pub runner: Runner<'a>,
+    pub schema: &'a Schema,
+    /// What foreign keys still ask for.
+    pub unsettled: VecDeque<Unsettled>,
+}
+
+/// Equal for two versions of a row only if they are the same row.
+pub fn identity(table: &Writer, row: &[Value]) -> Vec<u8> {
+    let locator: Vec<_> = table.locator.iter().map(|&position| &row[position]).collect();
+    postcard::to_stdvec(&locator).expect("plain data serializes")
+}
+
+impl<'a> Changer<'a> {
+    pub fn new(runner: Runner<'a>, schema: &'a Schema) -> Self {
+        Self { runner, schema, unsettled: VecDeque::new() }
+    }
+
+    pub fn generate(&self, table: &Writer, row: &mut Row) -> Result<()> {
+        for (position, value) in &table.generated {
+            row[*position] = self.runner.value(value, Inputs::of(row))?;
+        }
+        Ok(())
+    }
+
+    pub fn updated<'p>(
+        &self,
+        table: &Writer,
+        old: Row,
+        assignment: &'p Assignment,
+        values: Row,
+    ) -> Result<Change<'p>> {
+        let mut new = old.clone();
+        assignment.columns.iter().zip(values).for_each(|(&position, value)| new[position] = value);
+        self.generate(table, &mut new)?;
+        Ok(Change::Update { old, new, assignment })
+    }
+
+    pub fn apply(&mut self, table: &Arc<Writer>, change: Change) -> Result<()> {
+        fn at<'r>(table: &Writer, row: &'r Row) -> impl Fn(&usize) -> Bound<&'r Value> {
+            |&position| Bound(table.types[position], &row[position])
+        }
+        match change {
+            Change::Insert(new) => {
+                self.check(table, &new)?;
+                let values = (0..table.width).map(|position| at(table, &new)(&position));
+                self.execute(&table.insert, values)
+                    .map_err(|error| self.explain(error, table, None, &new))?;
+                self.changed(table, None, Some(new))
+            }
+            Change::Update { old, new, assignment } => {
+                self.check(table, &new)?;
+                let values = assignment
+                    .stored
+                    .iter()
+                    .map(at(table, &new))
+                    .chain(table.locator.iter().map(at(table, &old)));
+                self.execute(&assignment.sql, values)
+                    .map_err(|error| self.explain(error, table, Some(&old), &new))?;
+                self.changed(table, Some(old), Some(new))
+            }
+            Change::Delete(old) => {
+                self.execute(&table.delete, table.locator.iter().map(at(table, &old)))?;
+                self.changed(table, Some(old), None)
+            }
+        }
+    }
+
+    fn execute<'v>(&self, sql: &str, values: impl Iterator<Item = Bound<&'v Value>>) -> Result<()> {
+        let mut statement = self.runner.connection.prepare(sql)?;
+        for (at, value) in values.enumerate() {
+            statement.raw_bind_parameter(at + 1, value).map_err(failure)?;
+        }
+        statement.raw_execute().map(drop).map_err(failure)
+    }
+
+    /// The constraints that concern one row alone.
+    pub fn check(&self, table: &Writer, row: &[Value]) -> Result<()> {
+        let violation = |state, message: String| {
+            let definition = self.schema.catalog.table(table.id);
+            let values =
+                self.spell(definition.live_columns().map(|(position, column)| (column.ty, &row[position])));
+            SqlError::new(state, message)
+                .with_table(&definition.name)
+                .with_detail(format!("Failing row contains ({values})."))
+        };
+        if let Some(&position) = table.not_null.iter().find(|&&position| row[position].is_null()) {
+            let table = self.schema.catalog.table(table.id);
+            let (table, column) = (&table.name, &table.columns[position].name);
+            let message = format!(
+                "null value in column \"{column}\" of relation \"{table}\" violates not-null constraint"
+            );
+            return Err(violation(SqlState::NOT_NULL_VIOLATION, message).with_column(column));
+        }
+        for (name, condition) in &table.checks {
+            if self.runner.value(condition, Inputs::of(row))? == Value::Bool(false) {
+                let table = &self.schema.catalog.table(table.id).name;
+                let message =
+                    format!("new row for relation \"{table}\" violates check constraint \"{name}\"");
+                return Err(violation(SqlState::CHECK_VIOLATION, message).with_constraint(name));
+            }
+        }
+        Ok(())
+    }
+
+    /// SQLite says only that some index objected. This finds the one that PostgreSQL would name.
+    fn explain(&self, error: SqlError, table: &Writer, old: Option<&Row>, new: &Row) -> SqlError {
+        if error.state != SqlState::UNIQUE_VIOLATION {
+            return error;
+        }
+        let culprit = || -> Result<Option<SqlError>> {
+            for unique in &table.uniques {
+                let holder = self.runner.first(&unique.probe, Inputs::of(new), &table.types)?;
+                if holder.is_none_or(|holder| {
+                    old.is_some_and(|old| identity(table, old) == identity(table, &holder))
+                }) {
+                    continue;
+                }
+                let Some(Relation::Index(definition, index)) = self.schema.catalog.find_id(unique.index)
+                else {
+                    continue;
+                };
+                let names = index.keys.iter().map(|key| match &key.term {
+                    Term::Column(position) => &*definition.columns[*position].name,
+                    Term::Expression(expression) => &*expression.text,
+                });
+                let values = unique
+                    .keys
+                    .iter()
+                    .map(|(_, key)| self.runner.value(key, Inputs::of(new)))
+                    .collect::<Result<Row>>()?;
+                let values = self.spell(unique.keys.iter().map(|(ty, _)| *ty).zip(&values));
+                let message = format!("duplicate key value violates unique constraint \"{}\"", index.name);
+                let error = SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+                    .with_table(&definition.name)
+                    .with_constraint(&index.name);
+                return Ok(Some(error.with_detail(format!(
+                    "Key ({})=({values}) already exists.",
+                    names.collect::<Vec<_>>().join(", ")
+                ))));
+            }
+            Ok(None)
+        };
+        culprit().unwrap_or_else(Some).unwrap_or(error)
+    }
+
+    /// Values as an error's detail lists them.
+    pub fn spell<'v>(&self, values: impl Iterator<Item = (Type, &'v Value)>) -> String {
+        const MAX_BYTES: usize = 64;
+        let env = &self.runner.connection.context().env;
+        let spell = |(ty, value): (Type, &Value)| match ty.to_text(value, env) {
+            _ if value.is_null() => "null".into(),
+            long if long.len() > MAX_BYTES => format!("{}...", &long[..long.floor_char_boundary(MAX_BYTES)]),
+            text => text,
+        };
+        values.map(spell).collect::<Vec<_>>().join(", ")
+    }
+}

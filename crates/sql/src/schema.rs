@@ -1,0 +1,81 @@
+//! The two identities of a schema.
+//!
+//! Plans depend on the catalog alone, and are shared by its *digest*. SQLite's prepared statements
+//! also depend on where each table's root page is, and are shared by the *fingerprint*, which every
+//! change of schema writes into the file's header, where it can be read without SQLite.
+
+use std::sync::Arc;
+
+use pages::Image;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use values::Result;
+
+use crate::{
+    bind::Binder,
+    catalog::{Catalog, Id},
+    plan::Writer,
+    sqlite::{Connection, failure, layout::CATALOG},
+};
+
+const USER_VERSION: usize = 60;
+const APPLICATION_ID: usize = 68;
+
+pub struct Schema {
+    pub catalog: Arc<Catalog>,
+    pub digest: blake3::Hash,
+    pub has_deferred_keys: bool,
+    writers: Mutex<FxHashMap<Id, Arc<Writer>>>,
+}
+
+impl Schema {
+    pub fn new(catalog: Catalog, digest: blake3::Hash) -> Self {
+        let has_deferred_keys = catalog.foreign_keys().any(|(_, key)| key.deferred);
+        Self { catalog: Arc::new(catalog), digest, has_deferred_keys, writers: Mutex::default() }
+    }
+
+    pub fn writer(&self, table: Id) -> Result<Arc<Writer>> {
+        let mut writers = self.writers.lock();
+        if let Some(writer) = writers.get(&table) {
+            return Ok(writer.clone());
+        }
+        let writer = Binder::for_definition(&self.catalog, true).writer(self.catalog.table(table))?;
+        Ok(writers.entry(table).or_insert(Arc::new(writer)).clone())
+    }
+}
+
+/// Equal for two images only if their schemas are. Reads nothing but the header.
+pub fn schema_fingerprint(image: &Image) -> u64 {
+    let Some(header) = image.header() else { return 0 };
+    let bytes = [APPLICATION_ID, USER_VERSION].map(|offset| &header[offset..offset + 4]);
+    bytes.into_iter().flatten().fold(0, |number, &byte| number << 8 | u64::from(byte))
+}
+
+/// The stored form of the catalog.
+pub fn load(connection: &Connection) -> Result<Vec<u8>> {
+    connection
+        .prepare(&format!("SELECT catalog FROM {CATALOG}"))?
+        .query_row((), |row| row.get(0))
+        .map_err(failure)
+}
+
+/// Ends a change of schema: stores the catalog, and the fingerprint of it and of SQLite's own.
+pub fn store(connection: &Connection, catalog: &Catalog) -> Result<()> {
+    let encoded = catalog.encode();
+    connection.execute(&format!("REPLACE INTO {CATALOG} VALUES (1, ?)"), [&encoded])?;
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(blake3::hash(&encoded).as_bytes());
+    let mut objects = connection.prepare("SELECT rootpage, coalesce(sql, name) FROM sqlite_schema")?;
+    for object in
+        objects.query_map((), |row| Ok((row.get::<_, u32>(0)?, row.get::<_, String>(1)?))).map_err(failure)?
+    {
+        let (root, definition) = object.map_err(failure)?;
+        hasher
+            .update(&root.to_le_bytes())
+            .update(&(definition.len() as u64).to_le_bytes())
+            .update(definition.as_bytes());
+    }
+    let [a, b, c, d, e, f, g, h, ..] = *hasher.finalize().as_bytes();
+    let (high, low) = (i32::from_le_bytes([a, b, c, d]), i32::from_le_bytes([e, f, g, h]));
+    connection.execute_once(&format!("PRAGMA application_id = {high}; PRAGMA user_version = {low}"))
+}

@@ -1,0 +1,299 @@
+//! The few functions through which SQLite reaches all of ours. Each takes a routine's symbol as its
+//! first argument, so a new connection has little to register, and an index can name any routine.
+
+use std::{cell::RefCell, panic::AssertUnwindSafe, sync::Arc};
+
+use parking_lot::Mutex;
+use rusqlite::{
+    functions::{self, FunctionFlags, WindowAggregate},
+    types::{Value as Held, ValueRef},
+};
+use rustc_hash::FxHashMap;
+use values::{Accumulator, Aggregate, Function, Result, SetFunction, SqlError, SqlState, Type, Value};
+
+use super::{
+    Bound,
+    context::{self, Context},
+    read,
+};
+use crate::system;
+
+pub mod names {
+    /// `(symbol, arguments...)`. Stored in the definitions of indexes.
+    pub const CALL: &str = "pg_call";
+    pub const CALL_VOLATILE: &str = "pg_call_volatile";
+    /// `(name, arguments...)`, for functions that see the catalog or the session.
+    pub const BUILTIN: &str = "pg_builtin";
+    pub const BUILTIN_VOLATILE: &str = "pg_builtin_volatile";
+    /// `(operator, value, array type, array, decisive)`: ANY if `true` decides, ALL if `false` does.
+    pub const QUANTIFY: &str = "pg_quantify";
+
+    /// `(symbol, arguments...)`, for aggregates.
+    pub const FOLD: &str = "pg_fold";
+    /// Skips a row that equals the one before it.
+    pub const FOLD_DISTINCT: &str = "pg_fold_distinct";
+    pub const FOLD_MOVING: &str = "pg_fold_moving";
+    /// The aggregate that gives its one row, and fails on a second.
+    pub const ONLY: &str = "pg_only";
+
+    /// These give the handles of shelved rows. `(symbol, arguments..., symbol, arguments...)` runs
+    /// set-returning functions side by side.
+    pub const GENERATE: &str = "pg_generate";
+    pub const COLLECT: &str = "pg_collect";
+    pub const MEMBER: &str = "pg_member";
+    pub const SYSTEM: &str = "pg_system";
+    /// `(handle, column)`
+    pub const CELL: &str = "pg_cell";
+}
+
+const STEPS_BETWEEN_POLLS: u16 = 1000;
+const CACHED_ROUTINES: usize = 1024;
+
+type Call<'a> = functions::Context<'a>;
+
+#[derive(Clone)]
+struct Shared(Arc<Mutex<Context>>);
+
+impl Shared {
+    /// Runs `body` with the context, and leaves its error there.
+    fn with<T>(&self, body: impl FnOnce(&mut Context) -> Result<T>) -> rusqlite::Result<T> {
+        let mut context = self.0.lock();
+        body(&mut context).map_err(|error| {
+            context.error.get_or_insert(error);
+            rusqlite::Error::UserFunctionError("see the context".into())
+        })
+    }
+}
+
+/// Routines by their symbols.
+struct Resolved<R>(RefCell<FxHashMap<Box<[u8]>, Arc<R>>>, fn(&str) -> Option<R>);
+
+impl<R> Resolved<R> {
+    fn new(from_symbol: fn(&str) -> Option<R>) -> Self {
+        Self(RefCell::default(), from_symbol)
+    }
+
+    fn get(&self, symbol: ValueRef) -> Result<Arc<R>> {
+        let mut known = self.0.borrow_mut();
+        if let Some(routine) = known.get(symbol.as_bytes().unwrap_or_default()) {
+            return Ok(routine.clone());
+        }
+        if known.len() >= CACHED_ROUTINES {
+            known.clear();
+        }
+        let symbol = symbol.as_str().unwrap_or_default();
+        let routine = Arc::new(self.1(symbol).ok_or_else(|| unknown(symbol))?);
+        known.insert(symbol.as_bytes().into(), routine.clone());
+        Ok(routine)
+    }
+}
+
+fn unknown(symbol: &str) -> SqlError {
+    SqlError::new(SqlState::INTERNAL, format!("there is no routine {symbol}"))
+}
+
+fn arguments(call: &Call, first: usize, types: &[Type]) -> Result<Vec<Value>> {
+    types.iter().zip(first..call.len()).map(|(&ty, at)| read(ty, call.get_raw(at))).collect()
+}
+
+fn text<'a>(call: &'a Call, at: usize) -> &'a str {
+    call.get_raw(at).as_str().unwrap_or_default()
+}
+
+pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>) -> rusqlite::Result<()> {
+    let shared = || Shared(context.clone());
+    let volatile = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
+    let steady = volatile | FunctionFlags::SQLITE_DETERMINISTIC;
+    macro_rules! scalar {
+        ($name:expr, $flags:expr, |$call:ident, $context:ident| $body:expr) => {
+            let shared = shared();
+            sqlite.create_scalar_function($name, -1, $flags, move |$call| shared.with(|$context| $body))?;
+        };
+    }
+
+    for (name, flags) in [(names::CALL, steady), (names::CALL_VOLATILE, volatile)] {
+        let functions = Resolved::new(Function::from_symbol);
+        scalar!(name, flags, |call, context| {
+            let function = functions.get(call.get_raw(0))?;
+            Ok(Bound(function.result, function.call(&arguments(call, 1, &function.args)?, &context.env)?))
+        });
+    }
+    for (name, flags) in [(names::BUILTIN, steady), (names::BUILTIN_VOLATILE, volatile)] {
+        scalar!(name, flags, |call, context| {
+            let builtin = system::builtin(text(call, 0)).ok_or_else(|| unknown(text(call, 0)))?;
+            Ok(Bound(builtin.result, builtin.call(context, &arguments(call, 1, builtin.args)?)?))
+        });
+    }
+    let operators = Resolved::new(Function::from_symbol);
+    scalar!(names::QUANTIFY, steady, |call, context| quantify(
+        &*operators.get(call.get_raw(0))?,
+        call,
+        context
+    ));
+
+    let generators = Resolved::new(SetFunction::from_symbol);
+    scalar!(names::GENERATE, volatile, |call, context| generate(&generators, call, context));
+    scalar!(names::MEMBER, steady, |call, context| {
+        Ok(context.shelf.members[call.get_raw(0).as_i64().unwrap_or_default() as usize].clone())
+    });
+    scalar!(names::SYSTEM, steady, |call, context| system::shelve(text(call, 0), context).map(context::list));
+    scalar!(names::CELL, steady, |call, context| match (call.get_raw(0), call.get_raw(1)) {
+        (ValueRef::Integer(row), ValueRef::Integer(at)) =>
+            Ok(context.shelf.rows[row as usize][at as usize].clone()),
+        _ => Ok(Held::Null),
+    });
+
+    for (name, distinct, moving) in
+        [(names::FOLD, false, false), (names::FOLD_DISTINCT, true, false), (names::FOLD_MOVING, false, true)]
+    {
+        let fold =
+            Fold { shared: shared(), aggregates: Resolved::new(Aggregate::from_symbol), distinct, moving };
+        sqlite.create_window_function(name, -1, steady, fold)?;
+    }
+    sqlite.create_aggregate_function(names::ONLY, 1, steady, Only(shared()))?;
+    sqlite.create_aggregate_function(names::COLLECT, -1, volatile, Collect(shared()))?;
+
+    let context = context.clone();
+    let poll = move || context.lock().meter.spend(STEPS_BETWEEN_POLLS.into()).is_err();
+    sqlite.progress_handler(STEPS_BETWEEN_POLLS.into(), Some(poll))
+}
+
+fn quantify(operator: &Function, call: &Call, context: &mut Context) -> Result<Option<bool>> {
+    let array_type = Type::try_from(call.get_raw(2).as_i64().unwrap_or_default() as u32)?;
+    let Value::Array(elements) = read(array_type, call.get_raw(3))? else { return Ok(None) };
+    context.meter.spend(elements.len() as u64)?;
+    let decisive = call.get_raw(4) == ValueRef::Integer(1);
+    let mut operands = [read(operator.args[0], call.get_raw(1))?, Value::Null];
+    let mut answer = Some(!decisive);
+    for element in elements {
+        operands[1] = element;
+        match operator.call(&operands, &context.env)? {
+            Value::Null => answer = None,
+            holds if holds.bool() == decisive => return Ok(Some(decisive)),
+            _ => {}
+        }
+    }
+    Ok(answer)
+}
+
+fn generate(generators: &Resolved<SetFunction>, call: &Call, context: &mut Context) -> Result<String> {
+    let (mut at, mut types, mut columns) = (0, Vec::new(), Vec::new());
+    while at < call.len() {
+        let function = generators.get(call.get_raw(at))?;
+        columns.push(function.call(&arguments(call, at + 1, &function.args)?, &context.env)?.fuse());
+        types.push(function.result);
+        at += 1 + function.args.len();
+    }
+    let first = context.shelf.rows.len();
+    loop {
+        let row = columns.iter_mut().map(|column| column.next().transpose()).collect::<Result<Vec<_>>>()?;
+        if row.iter().all(Option::is_none) {
+            return Ok(context::list(first..context.shelf.rows.len()));
+        }
+        context.shelve_values(&types, &row.into_iter().map(Option::unwrap_or_default).collect::<Vec<_>>())?;
+    }
+}
+
+struct Fold {
+    shared: Shared,
+    aggregates: Resolved<Aggregate>,
+    distinct: bool,
+    moving: bool,
+}
+
+struct Group {
+    aggregate: Arc<Aggregate>,
+    accumulator: Accumulator,
+    previous: Option<Vec<Value>>,
+}
+
+/// A panic ends the process, so nobody sees a state that it left half changed.
+type Folding = AssertUnwindSafe<Group>;
+
+impl functions::Aggregate<Folding, Bound<Value>> for Fold {
+    fn init(&self, call: &mut Call) -> rusqlite::Result<Folding> {
+        let aggregate = self.shared.with(|_| self.aggregates.get(call.get_raw(0)))?;
+        let accumulator = if self.moving { aggregate.start_moving() } else { aggregate.start() };
+        Ok(AssertUnwindSafe(Group { aggregate, accumulator, previous: None }))
+    }
+
+    fn step(&self, call: &mut Call, group: &mut Folding) -> rusqlite::Result<()> {
+        let Group { aggregate, accumulator, previous } = &mut group.0;
+        self.shared.with(|context| {
+            let row = arguments(call, 1, &aggregate.args)?;
+            let repeats = |previous: &Vec<Value>| {
+                (0..row.len()).all(|at| aggregate.args[at].compare(&row[at], &previous[at]).is_eq())
+            };
+            if !previous.as_ref().is_some_and(repeats) {
+                aggregate.step(accumulator, &row, &context.env)?;
+            }
+            *previous = self.distinct.then_some(row);
+            Ok(())
+        })
+    }
+
+    fn finalize(&self, _: &mut Call, mut group: Option<Folding>) -> rusqlite::Result<Bound<Value>> {
+        self.value(group.as_mut())
+    }
+}
+
+impl WindowAggregate<Folding, Bound<Value>> for Fold {
+    /// Over no rows, every aggregate is NULL except `count`, which is SQLite's own.
+    fn value(&self, group: Option<&mut Folding>) -> rusqlite::Result<Bound<Value>> {
+        let Some(AssertUnwindSafe(Group { aggregate, accumulator, .. })) = group else {
+            return Ok(Bound(Type::Unknown, Value::Null));
+        };
+        self.shared.with(|context| Ok(Bound(aggregate.result, aggregate.value(accumulator, &context.env)?)))
+    }
+
+    fn inverse(&self, _: &mut Call, group: &mut Folding) -> rusqlite::Result<()> {
+        group.accumulator.remove_oldest();
+        Ok(())
+    }
+}
+
+fn held(call: &Call, at: usize) -> rusqlite::Result<Held> {
+    call.get(at)
+}
+
+struct Only(Shared);
+
+impl functions::Aggregate<Option<Held>, Option<Held>> for Only {
+    fn init(&self, _: &mut Call) -> rusqlite::Result<Option<Held>> {
+        Ok(None)
+    }
+
+    fn step(&self, call: &mut Call, value: &mut Option<Held>) -> rusqlite::Result<()> {
+        if value.replace(held(call, 0)?).is_none() {
+            return Ok(());
+        }
+        self.0.with(|_| {
+            values::fail!(
+                CARDINALITY_VIOLATION,
+                "more than one row returned by a subquery used as an expression"
+            )
+        })
+    }
+
+    fn finalize(&self, _: &mut Call, value: Option<Option<Held>>) -> rusqlite::Result<Option<Held>> {
+        Ok(value.flatten())
+    }
+}
+
+struct Collect(Shared);
+
+impl functions::Aggregate<Vec<usize>, String> for Collect {
+    fn init(&self, _: &mut Call) -> rusqlite::Result<Vec<usize>> {
+        Ok(Vec::new())
+    }
+
+    fn step(&self, call: &mut Call, handles: &mut Vec<usize>) -> rusqlite::Result<()> {
+        let row = (0..call.len()).map(|at| held(call, at)).collect::<rusqlite::Result<_>>()?;
+        handles.push(self.0.with(|context| context.shelve(row))?);
+        Ok(())
+    }
+
+    fn finalize(&self, _: &mut Call, handles: Option<Vec<usize>>) -> rusqlite::Result<String> {
+        Ok(context::list(handles.unwrap_or_default()))
+    }
+}

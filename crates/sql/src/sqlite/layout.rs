@@ -1,0 +1,97 @@
+//! How a catalog's tables lie in SQLite. The layout follows from the catalog alone.
+//!
+//! Plain names are kept, so an exported file reads naturally. Any other name is replaced by one that
+//! holds a space, as do our own, so no client's text ever reaches SQLite as a name.
+
+use values::{Cell, Type};
+
+use crate::{
+    catalog::{Id, Table},
+    syntax,
+};
+
+pub const CATALOG: &str = "\"bucketbound catalog\"";
+pub const SEQUENCES: &str = "\"bucketbound sequences\"";
+/// Checks of deferred foreign keys that have failed so far. Empty in every committed version.
+pub const DEFERRED: &str = "\"bucketbound deferred\"";
+
+fn stored(name: &str, number: usize) -> String {
+    let taken = name.starts_with("sqlite_") || ["rowid", "json_each", "generate_series"].contains(&name);
+    if syntax::is_plain(name) && !taken {
+        return format!("\"{name}\"");
+    }
+    let letters: String = name.chars().filter(char::is_ascii_alphanumeric).collect();
+    format!("\"{letters} {number}\"")
+}
+
+pub fn table(table: &Table) -> String {
+    stored(&table.name, table.id as usize)
+}
+
+/// The position after the last column is the rowid's.
+pub fn column(table: &Table, position: usize) -> String {
+    table.columns.get(position).map_or("rowid".into(), |column| stored(&column.name, position + 1))
+}
+
+pub fn index(id: Id) -> String {
+    format!("\"index {id}\"")
+}
+
+/// The positions that identify a row: its primary key, or else its rowid.
+pub fn locator(table: &Table) -> Vec<usize> {
+    table.primary_key().and_then(|index| index.columns()).unwrap_or_else(|| vec![table.columns.len()])
+}
+
+/// The types of a row's values.
+pub fn row_types(table: &Table) -> Vec<Type> {
+    let rowid = table.primary_key().is_none().then_some(Type::Int8);
+    table.columns.iter().map(|column| column.ty).chain(rowid).collect()
+}
+
+/// Tables are not STRICT, which would make ADD COLUMN read every row, so any value is spelt BLOB.
+pub fn column_definition(table: &Table, position: usize) -> String {
+    let storage = table.columns[position].ty.storage();
+    format!("{} {}", column(table, position), if storage == "ANY" { "BLOB" } else { storage })
+}
+
+/// Rows lie in the order of their primary key, so finding or adding one touches one tree.
+pub fn create_table(definition: &Table) -> String {
+    let mut parts: Vec<_> =
+        (0..definition.columns.len()).map(|at| column_definition(definition, at)).collect();
+    let mut options = "";
+    if let Some(key) = definition.primary_key().and_then(|index| index.columns()) {
+        let ty = |position: usize| definition.columns[position].ty;
+        if !matches!(key[..], [only] if ty(only).storage() == "INTEGER") {
+            options = " WITHOUT ROWID";
+        }
+        let key: Vec<_> = key.iter().map(|&at| collate(&column(definition, at), ty(at))).collect();
+        parts.push(format!("PRIMARY KEY ({})", key.join(", ")));
+    }
+    format!("CREATE TABLE {} ({}){options}", table(definition), parts.join(", "))
+}
+
+/// For wherever SQLite compares. Even plain text gets its collation spelt out, because SQLite would
+/// otherwise borrow one from any comparison deeper in the expression.
+pub fn collate(sql: &str, ty: Type) -> String {
+    match ty.collation() {
+        Some(collation) => format!("{sql} COLLATE \"{}\"", collation.name()),
+        None if ty.storage() == "TEXT" => format!("{sql} COLLATE BINARY"),
+        None => sql.into(),
+    }
+}
+
+/// `None` for a float, which SQLite might not read back exactly. Never holds a `$`, which marks slots.
+pub fn literal(cell: &Cell) -> Option<String> {
+    let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    Some(match cell {
+        Cell::Null => "NULL".into(),
+        Cell::Integer(number @ 0..) => number.to_string(),
+        Cell::Integer(number) => format!("({number})"),
+        Cell::Real(_) => return None,
+        Cell::Text(text) if text.contains(['$', '\0']) => {
+            format!("CAST(x'{}' AS TEXT)", hex(text.as_bytes()))
+        }
+        Cell::Text(text) => format!("'{}'", text.replace('\'', "''")),
+        Cell::Blob(bytes) => format!("x'{}'", hex(bytes)),
+    })
+}

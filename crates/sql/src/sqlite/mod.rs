@@ -1,0 +1,132 @@
+//! A SQLite connection that speaks our values and calls our functions.
+
+mod callbacks;
+pub mod context;
+pub mod layout;
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use rusqlite::{
+    CachedStatement, ErrorCode, ToSql,
+    config::DbConfig,
+    limits::Limit,
+    types::{Assign, ValueRef},
+};
+use values::{Cell, Collation, Result, SqlError, SqlState, Type, Value, fail};
+
+pub use callbacks::names;
+use context::Context;
+
+use crate::syntax;
+
+/// Prepared statements kept by one connection, at a few KiB each.
+const PREPARED_STATEMENTS: usize = 256;
+const MAX_VALUE_BYTES: i32 = 256 << 20;
+
+pub struct Connection {
+    pub file: pages::Connection,
+    context: Arc<Mutex<Context>>,
+}
+
+impl Connection {
+    pub fn open() -> Result<Self> {
+        let mut file = pages::Connection::open().map_err(failure)?;
+        let context = Arc::default();
+        file.configure(|sqlite| configure(sqlite, &context)).map_err(failure)?;
+        Ok(Self { file, context })
+    }
+
+    pub fn sqlite(&self) -> &rusqlite::Connection {
+        self.file.sqlite()
+    }
+
+    /// Must not be held while SQLite runs, since its callbacks take it.
+    pub fn context(&self) -> MutexGuard<'_, Context> {
+        self.context.lock()
+    }
+
+    pub fn prepare(&self, sql: &str) -> Result<CachedStatement<'_>> {
+        self.sqlite().prepare_cached(sql).map_err(failure)
+    }
+
+    /// Runs a statement that is worth keeping prepared.
+    pub fn execute(&self, sql: &str, parameters: impl rusqlite::Params) -> Result<()> {
+        self.prepare(sql)?.execute(parameters).map(drop).map_err(failure)
+    }
+
+    pub fn execute_once(&self, sql: &str) -> Result<()> {
+        self.sqlite().execute_batch(sql).map_err(failure)
+    }
+
+    /// Makes it as good as new, for a file of any schema.
+    pub fn forget_schema(&self) -> Result<()> {
+        self.sqlite().flush_prepared_statement_cache();
+        self.execute_once("PRAGMA writable_schema = RESET")
+    }
+}
+
+fn configure(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>) -> rusqlite::Result<()> {
+    sqlite.set_prepared_statement_cache_capacity(PREPARED_STATEMENTS);
+    sqlite.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
+    for option in [
+        DbConfig::SQLITE_DBCONFIG_DQS_DML,
+        DbConfig::SQLITE_DBCONFIG_DQS_DDL,
+        DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY,
+    ] {
+        sqlite.set_db_config(option, false)?;
+    }
+    rusqlite::vtab::series::load_module(sqlite)?;
+    for collation in Collation::all() {
+        sqlite.create_collation(&*collation.name(), move |left, right| collation.compare(left, right))?;
+    }
+    callbacks::register(sqlite, context)
+}
+
+/// What SQLite's error means to a client. If one of our callbacks failed, the context has the cause.
+pub fn failure(error: rusqlite::Error) -> SqlError {
+    let message = match &error {
+        rusqlite::Error::SqlInputError { msg, .. } => msg.clone(),
+        other => other.to_string(),
+    };
+    let state = match error.sqlite_error_code() {
+        // Uniqueness is the only constraint that SQLite keeps.
+        Some(ErrorCode::ConstraintViolation) => SqlState::UNIQUE_VIOLATION,
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => SqlState::CORRUPT,
+        Some(ErrorCode::TooBig | ErrorCode::OutOfMemory | ErrorCode::DiskFull) => SqlState::LIMIT_EXCEEDED,
+        Some(ErrorCode::Unknown) | None if message.contains("too large") => return syntax::too_deep(),
+        Some(ErrorCode::Unknown) | None => {
+            return SqlError::unsupported("a statement of this shape", "Try writing it more simply.")
+                .with_detail(format!("SQLite said: {message}"));
+        }
+        Some(_) => SqlState::INTERNAL,
+    };
+    SqlError::new(state, message)
+}
+
+/// A value on its way into SQLite.
+pub struct Bound<V>(pub Type, pub V);
+
+impl<V: std::borrow::Borrow<Value>> ToSql for Bound<V> {
+    fn to_sql(&self, target: Assign) -> rusqlite::Result<()> {
+        match self.0.to_cell(self.1.borrow()) {
+            Cell::Null => target.assign_null(),
+            Cell::Integer(number) => target.assign_int(number),
+            Cell::Real(number) => target.assign_real(number),
+            Cell::Text(text) => target.assign_transient_text(text),
+            Cell::Blob(bytes) => target.assign_transient_blob(bytes),
+        }
+    }
+}
+
+/// A value on its way out of SQLite.
+pub fn read(ty: Type, cell: ValueRef) -> Result<Value> {
+    ty.from_cell(match cell {
+        ValueRef::Null => Cell::Null,
+        ValueRef::Integer(number) => Cell::Integer(number),
+        ValueRef::Real(number) => Cell::Real(number),
+        ValueRef::Text(bytes) if let Ok(text) = str::from_utf8(bytes) => Cell::Text(text.into()),
+        ValueRef::Text(_) => fail!(CORRUPT, "stored text is not UTF-8"),
+        ValueRef::Blob(bytes) => Cell::Blob(bytes),
+    })
+}

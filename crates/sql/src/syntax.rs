@@ -1,0 +1,243 @@
+//! From text to a syntax tree, and the names and types written in one.
+
+use sqlparser::{
+    ast::{self, DataType, Expr, Ident, ObjectName, ObjectNamePart},
+    dialect::PostgreSqlDialect,
+    keywords::Keyword,
+    parser::{Parser, ParserError},
+    tokenizer::{Token, TokenWithSpan, Tokenizer},
+};
+use values::{Result, SqlError, SqlState, Type, Typmod, fail};
+
+/// PostgreSQL cuts longer names short.
+pub const MAX_NAME_BYTES: usize = 63;
+const MAX_NESTING: usize = 120;
+/// The parser builds `1 + 1 + ...` without recursing, but dropping that tree recurses. A level takes a
+/// token at least, and some 100 bytes of stack.
+const MAX_CHAIN_TOKENS: usize = 10_000;
+/// A syntax tree takes some 300 bytes a token, so this is about 300 MB.
+const MAX_TOKENS: usize = 1 << 20;
+const MAX_TEXT_BYTES: usize = 8 << 20;
+
+pub fn statement(text: &str) -> Result<ast::Statement> {
+    parse(text, |parser| parser.parse_statement())
+}
+
+pub fn expression(text: &str) -> Result<Expr> {
+    parse(text, |parser| parser.parse_expr())
+}
+
+pub fn query(text: &str) -> Result<Box<ast::Query>> {
+    parse(text, |parser| parser.parse_query())
+}
+
+/// Reads all of `text` with `rule`.
+pub fn parse<T>(text: &str, rule: impl FnOnce(&mut Parser) -> Result<T, ParserError>) -> Result<T> {
+    let too_long = || {
+        SqlError::new(SqlState::LIMIT_EXCEEDED, "statement is too long")
+            .with_hint("Send the rows in several statements, or with COPY.")
+    };
+    if text.len() > MAX_TEXT_BYTES {
+        return Err(too_long());
+    }
+    let dialect = PostgreSqlDialect {};
+    let mut tokens = Tokenizer::new(&dialect, text)
+        .tokenize_with_location()
+        .map_err(|error| syntax_error(error.into()))?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    if tokens.len() > MAX_TOKENS {
+        return Err(too_long());
+    }
+    if longest_chain(&tokens) > MAX_CHAIN_TOKENS {
+        return Err(too_deep());
+    }
+    let mut parser =
+        Parser::new(&dialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+    let tree = rule(&mut parser).map_err(syntax_error)?;
+    while parser.consume_token(&Token::SemiColon) {}
+    match parser.peek_token().token {
+        Token::EOF => Ok(tree),
+        token => fail!(SYNTAX_ERROR, "syntax error at or near \"{token}\""),
+    }
+}
+
+/// A bound on the height of the tree that these tokens could make.
+fn longest_chain(tokens: &[TokenWithSpan]) -> usize {
+    #[derive(Default)]
+    struct Level {
+        since_comma: usize,
+        longest: usize,
+        set_operators: usize,
+        inner: usize,
+    }
+    fn close(level: Level, outer: &mut Level) {
+        outer.inner = outer.inner.max(level.longest + level.set_operators + level.inner);
+    }
+    let (mut level, mut open) = (Level::default(), Vec::new());
+    for token in tokens {
+        level.since_comma += 1;
+        level.longest = level.longest.max(level.since_comma);
+        match &token.token {
+            Token::Comma => level.since_comma = 0,
+            Token::LParen | Token::LBracket => open.push(std::mem::take(&mut level)),
+            Token::RParen | Token::RBracket if let Some(outer) = open.pop() => {
+                close(std::mem::replace(&mut level, outer), &mut level);
+            }
+            Token::Word(word)
+                if matches!(
+                    word.keyword,
+                    Keyword::UNION | Keyword::EXCEPT | Keyword::INTERSECT | Keyword::MINUS
+                ) =>
+            {
+                level.set_operators += 1;
+            }
+            _ => {}
+        }
+    }
+    for outer in open.into_iter().rev().chain([Level::default()]) {
+        close(std::mem::replace(&mut level, outer), &mut level);
+    }
+    level.inner
+}
+
+fn syntax_error(error: ParserError) -> SqlError {
+    match error {
+        ParserError::RecursionLimitExceeded => too_deep(),
+        ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+            // Positions are the template's, which the client never saw.
+            let message = message.split(" at Line:").next().unwrap_or_default();
+            SqlError::new(SqlState::SYNTAX_ERROR, format!("syntax error: {message}"))
+        }
+    }
+}
+
+pub fn too_deep() -> SqlError {
+    SqlError::new(SqlState::TOO_COMPLEX, "statement is too complex").with_hint("Nest less deeply.")
+}
+
+/// Refuses a construct, pointing to the list of those that work.
+pub fn refuse<T>(what: impl std::fmt::Display) -> Result<T> {
+    Err(SqlError::unsupported(what, "docs/sql.md says what works, and what to write instead."))
+}
+
+/// Refuses the first of these constructs that is present.
+pub fn refuse_any(constructs: &[(bool, &str)]) -> Result<()> {
+    constructs.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, what)| refuse(what))
+}
+
+/// Text for the catalog, having checked that it reads back as the same tree.
+pub fn stored<T: std::fmt::Display + PartialEq>(tree: &T, read: fn(&str) -> Result<T>) -> Result<String> {
+    let text = tree.to_string();
+    if read(&text).is_ok_and(|again| again == *tree) {
+        Ok(text)
+    } else {
+        refuse(format_args!("storing {text}"))
+    }
+}
+
+pub fn name(ident: &Ident) -> String {
+    let mut name = ident.value[..ident.value.floor_char_boundary(MAX_NAME_BYTES)].to_owned();
+    if ident.quote_style.is_none() {
+        name.make_ascii_lowercase();
+    }
+    name
+}
+
+/// A name with the schema that qualifies it, if any.
+pub fn qualified(object: &ObjectName) -> Result<(Option<String>, String)> {
+    match &object.0[..] {
+        [ObjectNamePart::Identifier(last)] => Ok((None, name(last))),
+        [ObjectNamePart::Identifier(schema), ObjectNamePart::Identifier(last)] => {
+            Ok((Some(name(schema)), name(last)))
+        }
+        _ => refuse(format_args!("the name {object}")),
+    }
+}
+
+/// The name of something in this database. The scanner has removed the database's own name.
+pub fn local(object: &ObjectName) -> Result<String> {
+    match qualified(object)? {
+        (None, name) => Ok(name),
+        (Some(schema), _) if schema == "pg_catalog" || schema == "information_schema" => {
+            fail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{object}\" is in a system catalog")
+        }
+        (Some(_), _) => Err(SqlError::unsupported(
+            format_args!("the qualified name {object}"),
+            "One statement touches one database.",
+        )),
+    }
+}
+
+/// As an identifier must be written for PostgreSQL to read it back.
+pub fn quote(name: &str) -> String {
+    let plain =
+        is_plain(name) && !["user", "order", "group", "table", "select", "end", "to", "from"].contains(&name);
+    if plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+pub fn is_plain(name: &str) -> bool {
+    name.starts_with(|first: char| !first.is_ascii_digit())
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+}
+
+pub fn unparenthesized(mut expr: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
+/// A type's name in lower case, without its schema and modifiers, and those modifiers.
+pub fn type_name(data_type: &DataType) -> (String, Vec<i64>) {
+    let text = data_type.to_string().to_ascii_lowercase().replace("pg_catalog.", "");
+    let (mut name, mut numbers) = (String::new(), Vec::new());
+    let mut rest = &*text;
+    while let Some((before, after)) = rest.split_once(['(', '[']) {
+        let (inside, after) = after.split_once([')', ']']).unwrap_or((after, ""));
+        name.push_str(before);
+        if rest[before.len()..].starts_with('[') {
+            name.push_str("[]");
+        } else {
+            numbers.extend(inside.split(',').map(|number| number.trim().parse().unwrap_or(i64::MIN)));
+        }
+        rest = after;
+    }
+    name.push_str(rest);
+    if name != "\"char\"" {
+        name.retain(|letter| letter != '"');
+    }
+    (name.replace(" array", "[]"), numbers)
+}
+
+pub fn data_type(data_type: &DataType) -> Result<(Type, Typmod)> {
+    let (name, numbers) = type_name(data_type);
+    let numbers = match (name.trim_end_matches("[]"), &numbers[..]) {
+        ("char" | "character", []) => &[1][..],
+        ("float", [1..=24]) => return Ok((Type::Float4, Typmod::NONE)),
+        ("float", [25..=53]) => &[],
+        (_, numbers) => numbers,
+    };
+    match Type::from_name(&name) {
+        Some(ty) => Ok((ty, ty.typmod(numbers)?)),
+        None if matches!(data_type, DataType::Custom(..)) && !LACKING.contains(&&*name) => {
+            fail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")
+        }
+        None => refuse(format_args!("type {name}")),
+    }
+}
+
+/// Types that PostgreSQL has, and that the parser does not know as such.
+const LACKING: &[&str] = &[
+    "money",
+    "inet",
+    "cidr",
+    "macaddr",
+    "xml",
+    "jsonpath",
+    "int4range",
+    "int8range",
+    "numrange",
+    "daterange",
+    "tsrange",
+    "tstzrange",
+];

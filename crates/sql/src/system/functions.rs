@@ -1,0 +1,281 @@
+//! Functions that see the catalog or the session, which `values` knows nothing of.
+
+use values::{
+    Result, SqlError,
+    Type::{self, Bool, Int4, Int8, Name, Oid, Text},
+    Typmod, Value, fail,
+};
+
+use super::{ADMINISTRATOR, Datum, OWN_NAMESPACE, SYSTEM_NAMESPACE, describe, pg_catalog};
+use crate::{
+    catalog::{Id, Part, Relation, no_relation},
+    sequence,
+    sqlite::context::Context,
+    syntax::{self, quote},
+};
+
+/// A type that is an oid inside and a name outside.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Alias {
+    Class,
+    Type,
+    Namespace,
+}
+
+impl Alias {
+    pub fn named(type_name: &str) -> Option<Self> {
+        [Self::Class, Self::Type, Self::Namespace]
+            .into_iter()
+            .find(|alias| alias.input().strip_suffix("in") == Some(type_name))
+    }
+
+    /// The builtin that reads one.
+    pub fn input(self) -> &'static str {
+        match self {
+            Self::Class => "regclassin",
+            Self::Type => "regtypein",
+            Self::Namespace => "regnamespacein",
+        }
+    }
+
+    pub fn output(self) -> &'static str {
+        match self {
+            Self::Class => "regclassout",
+            Self::Type => "regtypeout",
+            Self::Namespace => "regnamespaceout",
+        }
+    }
+}
+
+type Body = fn(&mut Context, &[Value]) -> Result<Value>;
+
+pub struct Builtin {
+    name: &'static str,
+    pub args: &'static [Type],
+    /// How many of the last arguments may be left out.
+    pub optional: usize,
+    pub result: Type,
+    /// Whether its first argument, and its result, are of an alias type.
+    pub takes: Option<Alias>,
+    pub gives: Option<Alias>,
+    /// Whether it changes the sequence that is its first argument.
+    pub draws: bool,
+    strict: bool,
+    body: Body,
+}
+
+impl Builtin {
+    const fn optional(self, optional: usize) -> Self {
+        Self { optional, ..self }
+    }
+
+    const fn takes_nulls(self) -> Self {
+        Self { strict: false, ..self }
+    }
+
+    const fn gives(self, alias: Alias) -> Self {
+        Self { gives: Some(alias), ..self }
+    }
+
+    const fn of_relation(self) -> Self {
+        Self { takes: Some(Alias::Class), ..self }
+    }
+
+    const fn draws(self) -> Self {
+        Self { draws: true, ..self.of_relation() }
+    }
+
+    pub fn call(&self, context: &mut Context, arguments: &[Value]) -> Result<Value> {
+        if self.strict && arguments.iter().any(Value::is_null) {
+            Ok(Value::Null)
+        } else {
+            (self.body)(context, arguments)
+        }
+    }
+}
+
+pub fn builtin(name: &str) -> Option<&'static Builtin> {
+    BUILTINS.iter().find(|builtin| builtin.name == name)
+}
+
+const fn define(name: &'static str, args: &'static [Type], result: Type, body: Body) -> Builtin {
+    Builtin { name, args, optional: 0, result, takes: None, gives: None, draws: false, strict: true, body }
+}
+
+static BUILTINS: &[Builtin] = &[
+    define("pg_limit", &[Int8], Int8, |_, count| match count[0] {
+        Value::Int(..0) => fail!(INVALID_LIMIT, "LIMIT must not be negative"),
+        Value::Null => Ok((-1).into()),
+        _ => Ok(count[0].clone()),
+    })
+    .takes_nulls(),
+    define("pg_offset", &[Int8], Int8, |_, count| match count[0] {
+        Value::Int(..0) => fail!(INVALID_OFFSET, "OFFSET must not be negative"),
+        Value::Null => Ok(0.into()),
+        _ => Ok(count[0].clone()),
+    })
+    .takes_nulls(),
+    // SQLite's series would overflow near the ends of the range.
+    define("pg_series_bound", &[Int8], Int8, |_, bound| match bound[0].int().unsigned_abs() >> 62 {
+        0 => Ok(bound[0].clone()),
+        _ => Err(SqlError::unsupported(
+            "a series with a bound beyond 2^62",
+            "Give generate_series a step of 1.",
+        )),
+    }),
+    define("nextval", &[Oid], Int8, sequence::nextval).draws(),
+    define("setval", &[Oid, Int8, Bool], Int8, sequence::setval).optional(1).draws(),
+    define("bucketbound_reserve", &[Oid, Int8], Text, sequence::reserve).draws(),
+    define("current_database", &[], Name, |context, _| Ok(context.database.as_str().into())),
+    define("current_schema", &[], Name, |context, _| Ok(context.database.as_str().into())),
+    define("current_schemas", &[Bool], Type::Array(&Name), |context, implicit| {
+        Ok(["pg_catalog", &context.database][usize::from(!implicit[0].bool())..].to_vec().datum())
+    }),
+    define("current_user", &[], Name, |context, _| Ok(context.user().into())),
+    define("pg_get_userbyid", &[Oid], Name, |_, role| {
+        Ok(if id(role) == ADMINISTRATOR {
+            "postgres".into()
+        } else {
+            format!("unknown (OID={})", id(role)).into()
+        })
+    }),
+    define("pg_encoding_to_char", &[Int4], Name, |_, code| {
+        Ok(if code[0].int() == 6 { "UTF8" } else { "" }.into())
+    }),
+    define("regclassin", &[Text], Oid, |context, name| {
+        read(name, |name| class(context, name).ok_or_else(|| no_relation(name)))
+    })
+    .gives(Alias::Class),
+    define("to_regclass", &[Text], Oid, |context, name| Ok(class(context, name[0].text()).datum()))
+        .gives(Alias::Class),
+    define("regclassout", &[Oid], Text, |context, oid| {
+        let system = || pg_catalog::CLASSES.iter().find(|(_, own)| *own == id(oid)).map(|(name, _)| *name);
+        Ok(written(oid, context.catalog.find_id(id(oid)).map(Relation::name).or_else(system).map(quote)))
+    }),
+    define("regtypein", &[Text], Oid, |_, name| read(name, |name| Ok(type_named(name)?.oid())))
+        .gives(Alias::Type),
+    define("to_regtype", &[Text], Oid, |_, name| Ok(type_named(name[0].text()).ok().map(Type::oid).datum()))
+        .gives(Alias::Type),
+    define("regtypeout", &[Oid], Text, |_, oid| {
+        Ok(written(oid, Type::from_oid(id(oid)).map(|ty| ty.to_string())))
+    }),
+    define("regnamespacein", &[Text], Oid, |context, name| {
+        read(name, |name| match name.trim_matches('"') {
+            "pg_catalog" => Ok(SYSTEM_NAMESPACE),
+            own if own == "public" || own == context.database => Ok(OWN_NAMESPACE),
+            _ => fail!(UNKNOWN_SCHEMA, "schema \"{name}\" does not exist"),
+        })
+    })
+    .gives(Alias::Namespace),
+    define("regnamespaceout", &[Oid], Text, |context, oid| {
+        let names = [(SYSTEM_NAMESPACE, "pg_catalog"), (OWN_NAMESPACE, &context.database)];
+        Ok(written(oid, names.into_iter().find(|(own, _)| *own == id(oid)).map(|(_, name)| quote(name))))
+    }),
+    define("format_type", &[Oid, Int4], Text, |_, arguments| {
+        let typmod =
+            if let Value::Int(typmod @ 0..) = arguments[1] { Typmod(typmod as i32) } else { Typmod::NONE };
+        let name = || Type::from_oid(id(arguments)).map_or("???".into(), |ty| ty.format(typmod));
+        Ok((!arguments[0].is_null()).then(name).into())
+    })
+    .takes_nulls(),
+    define("pg_table_is_visible", &[Oid], Bool, |context, oid| {
+        Ok(context.catalog.find_id(id(oid)).map(|_| true).into())
+    }),
+    define("pg_type_is_visible", &[Oid], Bool, |_, oid| Ok(Type::from_oid(id(oid)).map(|_| true).into())),
+    define("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_get_expr", &[Text, Oid, Bool], Text, |_, expression| Ok(expression[0].clone())).optional(1),
+    define("pg_get_constraintdef", &[Oid, Bool], Text, |context, oid| {
+        Ok(describe::constraint(&context.catalog, id(oid)).into())
+    })
+    .optional(1),
+    define("pg_get_indexdef", &[Oid, Int4, Bool], Text, |context, arguments| {
+        let Some(Relation::Index(table, index)) = context.catalog.find_id(id(arguments)) else {
+            return Ok(Value::Null);
+        };
+        let schema = (!arguments.get(2).is_some_and(Value::bool)).then_some(&*context.database);
+        Ok(match arguments.get(1).map_or(0, Value::int) {
+            0 => describe::index(schema, table, index).into(),
+            number => index
+                .keys
+                .get((number - 1) as usize)
+                .map(|key| describe::key(table, key))
+                .unwrap_or_default()
+                .into(),
+        })
+    })
+    .optional(2),
+    define("pg_get_viewdef", &[Oid, Bool], Text, |context, oid| {
+        Ok(context
+            .catalog
+            .views
+            .iter()
+            .find(|view| view.id == id(oid))
+            .map(|view| format!(" {};", view.query))
+            .into())
+    })
+    .optional(1)
+    .of_relation(),
+    define("pg_get_serial_sequence", &[Oid, Text], Text, |context, arguments| {
+        let Some(Relation::Table(table)) = context.catalog.find_id(id(arguments)) else {
+            return Ok(Value::Null);
+        };
+        let owner = Some(Part { relation: table.id, column: Some(table.position(arguments[1].text())?) });
+        let sequence = context.catalog.sequences.iter().find(|sequence| sequence.owner == owner);
+        Ok(sequence.map(|sequence| format!("{}.{}", quote(&context.database), quote(&sequence.name))).into())
+    })
+    .of_relation(),
+    define("obj_description", &[Oid, Name], Text, |context, oid| Ok(comment(context, id(oid), None)))
+        .optional(1),
+    define("col_description", &[Oid, Int4], Text, |context, arguments| {
+        Ok(comment(context, id(arguments), Some((arguments[1].int() - 1) as usize)))
+    }),
+    // What we have none of.
+    define("shobj_description", &[Oid, Name], Text, |_, _| Ok(Value::Null)),
+    define("pg_get_triggerdef", &[Oid, Bool], Text, |_, _| Ok(Value::Null)).optional(1),
+    define("pg_get_partkeydef", &[Oid], Text, |_, _| Ok(Value::Null)),
+    define("pg_get_statisticsobjdef_columns", &[Oid], Text, |_, _| Ok(Value::Null)),
+    define("pg_relation_is_publishable", &[Oid], Bool, |_, _| Ok(false.into())).of_relation(),
+];
+
+fn id(arguments: &[Value]) -> Id {
+    arguments[0].int() as Id
+}
+
+/// An alias type's input is a name, or the oid itself.
+fn read(text: &[Value], find: impl FnOnce(&str) -> Result<Id>) -> Result<Value> {
+    text[0].text().parse().or_else(|_| find(text[0].text())).map(Datum::datum)
+}
+
+fn written(oid: &[Value], name: Option<String>) -> Value {
+    name.unwrap_or_else(|| if id(oid) == 0 { "-".into() } else { id(oid).to_string() }).into()
+}
+
+fn class(context: &Context, text: &str) -> Option<Id> {
+    let (schema, name) = match syntax::is_plain(text) {
+        true => (None, text.into()),
+        false => {
+            syntax::qualified(&syntax::parse(text, |parser| parser.parse_object_name(false)).ok()?).ok()?
+        }
+    };
+    let system = || pg_catalog::CLASSES.iter().find(|(own, _)| *own == name).map(|(_, id)| *id);
+    let own = || context.catalog.find(&name).map(Relation::id);
+    match schema.as_deref() {
+        None => system().or_else(own),
+        Some("pg_catalog") => system(),
+        Some(schema) => own().filter(|_| schema == "public" || schema == context.database),
+    }
+}
+
+fn type_named(text: &str) -> Result<Type> {
+    Ok(syntax::data_type(&syntax::parse(text, |parser| parser.parse_data_type())?)?.0)
+}
+
+fn comment(context: &Context, relation: Id, column: Option<usize>) -> Value {
+    context
+        .catalog
+        .comments
+        .iter()
+        .find(|(part, _)| *part == Part { relation, column })
+        .map(|(_, text)| text)
+        .datum()
+}

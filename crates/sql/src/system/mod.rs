@@ -1,0 +1,130 @@
+//! What PostgreSQL's clients ask about a database: `pg_catalog`, `information_schema`, and the
+//! functions that go with them. All of it is made from the catalog when it is read, and shows that
+//! one database only, as a schema of the same name.
+
+mod describe;
+mod functions;
+mod information_schema;
+mod pg_catalog;
+
+use std::ops::Range;
+
+use values::{Result, Type, Value};
+
+pub use functions::{Alias, Builtin, builtin};
+
+use crate::sqlite::context::Context;
+
+/// The oids that PostgreSQL gives these.
+const SYSTEM_NAMESPACE: u32 = 11;
+const OWN_NAMESPACE: u32 = 2200;
+const ADMINISTRATOR: u32 = 10;
+
+/// The values of some columns. The others have their defaults.
+type Row = Vec<(&'static str, Value)>;
+
+macro_rules! row {
+    ($($column:ident: $value:expr),* $(,)?) => {
+        vec![$((stringify!($column), $crate::system::Datum::datum($value))),*]
+    };
+}
+use row;
+
+/// What can stand in a [`row!`].
+trait Datum {
+    fn datum(self) -> Value;
+}
+
+macro_rules! data {
+    ($($type:ty: |$own:ident| $value:expr;)+) => {$(
+        impl Datum for $type {
+            fn datum(self) -> Value {
+                let $own = self;
+                $value.into()
+            }
+        }
+    )+};
+}
+
+data! {
+    bool: |own| own;
+    i32: |own| own;
+    i64: |own| own;
+    u32: |own| i64::from(own);
+    usize: |own| own as i64;
+    &str: |own| own;
+    &String: |own| own.as_str();
+    String: |own| own;
+}
+
+impl<T: Datum> Datum for Option<T> {
+    fn datum(self) -> Value {
+        self.map_or(Value::Null, Datum::datum)
+    }
+}
+
+impl<T: Datum> Datum for Vec<T> {
+    fn datum(self) -> Value {
+        Value::Array(self.into_iter().map(Datum::datum).collect())
+    }
+}
+
+pub struct Table {
+    pub name: &'static str,
+    /// Each is `name:type`, or `name:type=default`. Without a default it is NULL.
+    columns: &'static str,
+    rows: fn(&Context) -> Vec<Row>,
+}
+
+impl Table {
+    fn definitions(&self) -> impl Iterator<Item = (&'static str, Type, Option<&'static str>)> {
+        self.columns.split_whitespace().map(|column| {
+            let (column, default) =
+                column.split_once('=').map_or((column, None), |(column, default)| (column, Some(default)));
+            let (name, ty) = column.split_once(':').expect("a column has a type");
+            (name, Type::from_name(&ty.replace("byte", "\"char\"")).expect("a type that we know"), default)
+        })
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = (&'static str, Type)> {
+        self.definitions().map(|(name, ty, _)| (name, ty))
+    }
+}
+
+/// As in PostgreSQL, `pg_catalog` is searched before the database's own tables.
+pub fn table(schema: Option<&str>, name: &str) -> Option<&'static Table> {
+    let tables = match schema {
+        None | Some("pg_catalog") => pg_catalog::TABLES,
+        Some("information_schema") => information_schema::TABLES,
+        Some(_) => &[],
+    };
+    tables.iter().find(|table| table.name == name)
+}
+
+/// Puts a table's rows on the shelf, unless the statement has already.
+pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
+    if let Some((_, handles)) = context.shelf.system.iter().find(|(own, _)| *own == name) {
+        return Ok(handles.clone());
+    }
+    let table = table(None, name)
+        .or(table(Some("information_schema"), name))
+        .expect("plans name only tables that exist");
+    let types: Vec<_> = table.columns().map(|(_, ty)| ty).collect();
+    let default = |(_, ty, text): (_, Type, Option<&str>)| {
+        text.map_or(Ok(Value::Null), |text| ty.parse_text(text, &context.env))
+    };
+    let defaults = table.definitions().map(default).collect::<Result<Vec<_>>>()?;
+    let names: Vec<_> = table.columns().map(|(name, _)| name).collect();
+    let first = context.shelf.rows.len();
+    for given in (table.rows)(context) {
+        let mut row = defaults.clone();
+        for (column, value) in given {
+            row[names.iter().position(|own| *own == column).expect("a row has only its table's columns")] =
+                value;
+        }
+        context.shelve_values(&types, &row)?;
+    }
+    let handles = first..context.shelf.rows.len();
+    context.shelf.system.push((table.name, handles.clone()));
+    Ok(handles)
+}

@@ -1,0 +1,292 @@
+//! The tables of `pg_catalog` that clients are known to read. The system's own relations and
+//! functions are not listed in them, and those for features that we lack are empty.
+
+use values::{Category, Type};
+
+use super::{ADMINISTRATOR, OWN_NAMESPACE, Row, SYSTEM_NAMESPACE, Table, describe, row};
+use crate::{
+    catalog::{self, Action, Column, Fill, Id, IndexKind, Relation, Term},
+    sqlite::context::Context,
+};
+
+const PG_CLASS: Id = 1259;
+/// The system tables that clients name as a `regclass`.
+pub const CLASSES: &[(&str, Id)] = &[
+    ("pg_class", PG_CLASS),
+    ("pg_type", 1247),
+    ("pg_attribute", 1249),
+    ("pg_constraint", 2606),
+    ("pg_namespace", 2615),
+];
+const HEAP: Id = 2;
+const BTREE: Id = 403;
+const DEFAULT_COLLATION: Id = 100;
+
+const fn empty(name: &'static str, columns: &'static str) -> Table {
+    Table { name, columns, rows: |_| Vec::new() }
+}
+
+pub const TABLES: &[Table] = &[
+    Table {
+        name: "pg_class",
+        columns: "oid:oid relname:name relnamespace:oid=2200 reltype:oid=0 reloftype:oid=0 relowner:oid=10 relam:oid
+            relfilenode:oid reltablespace:oid=0 relpages:int4=0 reltuples:float4=-1 relallvisible:int4=0
+            reltoastrelid:oid=0 relhasindex:bool=f relisshared:bool=f relpersistence:byte=p relkind:byte relnatts:int2
+            relchecks:int2=0 relhasrules:bool=f relhastriggers:bool=f relhassubclass:bool=f relrowsecurity:bool=f
+            relforcerowsecurity:bool=f relispopulated:bool=t relreplident:byte=n relispartition:bool=f relacl:text[]
+            reloptions:text[] relpartbound:text",
+        rows: |context| context.catalog.relations().map(|relation| class(context, relation)).collect(),
+    },
+    Table {
+        name: "pg_namespace",
+        columns: "oid:oid nspname:name nspowner:oid=10 nspacl:text[]",
+        rows: |context| vec![row![oid: SYSTEM_NAMESPACE, nspname: "pg_catalog"], row![oid: OWN_NAMESPACE, nspname: &context.database]],
+    },
+    Table {
+        name: "pg_attribute",
+        columns: "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2 attnum:int2 attndims:int4
+            atttypmod:int4 attstorage:byte attcompression:byte= attnotnull:bool atthasdef:bool atthasmissing:bool=f
+            attidentity:byte attgenerated:byte attisdropped:bool attislocal:bool=t attinhcount:int4=0 attcollation:oid
+            attacl:text[] attoptions:text[] attfdwoptions:text[]",
+        rows: |context| context.catalog.relations().flat_map(attributes).collect(),
+    },
+    Table {
+        name: "pg_attrdef",
+        columns: "oid:oid=0 adrelid:oid adnum:int2 adbin:text",
+        rows: |context| {
+            let of = |table: &catalog::Table, (at, column): (usize, &Column)| {
+                Some(row![adrelid: table.id, adnum: at + 1, adbin: describe::default(&context.catalog, column)?])
+            };
+            context.catalog.tables.iter().flat_map(|table| table.live_columns().filter_map(move |column| of(table, column))).collect()
+        },
+    },
+    Table {
+        name: "pg_type",
+        columns: "oid:oid typname:name typnamespace:oid=11 typowner:oid=10 typlen:int2 typbyval:bool typtype:byte
+            typcategory:byte typispreferred:bool typisdefined:bool=t typdelim:byte=, typrelid:oid=0 typelem:oid
+            typarray:oid typinput:text typreceive:text typstorage:byte typnotnull:bool=f typbasetype:oid=0 typtypmod:int4=-1
+            typndims:int4=0 typcollation:oid typdefault:text",
+        rows: |_| Type::all().map(data_type).collect(),
+    },
+    Table {
+        name: "pg_index",
+        columns: "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool indnullsnotdistinct:bool=f
+            indisprimary:bool indisexclusion:bool=f indimmediate:bool=t indisclustered:bool=f indisvalid:bool=t
+            indcheckxmin:bool=f indisready:bool=t indislive:bool=t indisreplident:bool=f indkey:int2[] indcollation:oid[]
+            indclass:oid[] indoption:int2[] indexprs:text indpred:text",
+        rows: |context| indexes(context).map(|(table, own)| index(table, own)).collect(),
+    },
+    Table {
+        name: "pg_constraint",
+        columns: "oid:oid conname:name connamespace:oid=2200 contype:byte condeferrable:bool=f condeferred:bool=f
+            convalidated:bool=t conrelid:oid contypid:oid=0 conindid:oid=0 conparentid:oid=0 confrelid:oid=0
+            confupdtype:byte= confdeltype:byte= confmatchtype:byte= conislocal:bool=t coninhcount:int4=0
+            connoinherit:bool=f conkey:int2[] confkey:int2[] conbin:text",
+        rows: |context| context.catalog.tables.iter().flat_map(constraints).collect(),
+    },
+    Table {
+        name: "pg_sequence",
+        columns: "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 seqcache:int8=1 seqcycle:bool",
+        rows: |context| {
+            let of = |own: &catalog::Sequence| {
+                row![seqrelid: own.id, seqtypid: own.ty.oid(), seqstart: own.start, seqincrement: own.increment,
+                     seqmax: own.max, seqmin: own.min, seqcycle: own.cycle]
+            };
+            context.catalog.sequences.iter().map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_depend",
+        columns: "classid:oid=1259 objid:oid objsubid:int4=0 refclassid:oid=1259 refobjid:oid refobjsubid:int4 deptype:byte",
+        rows: |context| {
+            let of = |sequence: &catalog::Sequence| {
+                let (table, column) = (sequence.owner?.relation, sequence.owner?.column?);
+                let identity = matches!(context.catalog.table(table).columns[column].fill, Fill::Identity { .. });
+                Some(row![objid: sequence.id, refobjid: table, refobjsubid: column + 1, deptype: if identity { "i" } else { "a" }])
+            };
+            context.catalog.sequences.iter().filter_map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_description",
+        columns: "objoid:oid classoid:oid=1259 objsubid:int4 description:text",
+        rows: |context| {
+            let of = |(part, text): &(catalog::Part, String)| {
+                row![objoid: part.relation, objsubid: part.column.map_or(0, |at| at + 1), description: text]
+            };
+            context.catalog.comments.iter().map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_am",
+        columns: "oid:oid amname:name amtype:byte",
+        rows: |_| vec![row![oid: HEAP, amname: "heap", amtype: "t"], row![oid: BTREE, amname: "btree", amtype: "i"]],
+    },
+    Table {
+        name: "pg_collation",
+        columns: "oid:oid collname:name collnamespace:oid=11 collisdeterministic:bool=t",
+        rows: |_| vec![row![oid: DEFAULT_COLLATION, collname: "default"], row![oid: 950, collname: "C"]],
+    },
+    Table {
+        name: "pg_database",
+        columns: "oid:oid=5 datname:name datdba:oid=10 encoding:int4=6 datlocprovider:byte=c datistemplate:bool=f
+            datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=1663 datcollate:text=C datctype:text=C
+            daticulocale:text datacl:text[]",
+        rows: |context| vec![row![datname: &context.database]],
+    },
+    Table {
+        name: "pg_roles",
+        columns: "rolname:name rolsuper:bool=t rolinherit:bool=t rolcreaterole:bool=t rolcreatedb:bool=t rolcanlogin:bool=t oid:oid",
+        rows: |_| vec![row![oid: ADMINISTRATOR, rolname: "postgres"]],
+    },
+    Table {
+        name: "pg_tables",
+        columns: "schemaname:name tablename:name tableowner:name=postgres tablespace:name hasindexes:bool hasrules:bool=f
+            hastriggers:bool=f rowsecurity:bool=f",
+        rows: |context| {
+            let of = |table: &catalog::Table| row![schemaname: &context.database, tablename: &table.name, hasindexes: !table.indexes.is_empty()];
+            context.catalog.tables.iter().map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_indexes",
+        columns: "schemaname:name tablename:name indexname:name tablespace:name indexdef:text",
+        rows: |context| {
+            let of = |(table, index): (&catalog::Table, &catalog::Index)| {
+                row![schemaname: &context.database, tablename: &table.name, indexname: &index.name,
+                     indexdef: describe::index(Some(&context.database), table, index)]
+            };
+            indexes(context).map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_views",
+        columns: "schemaname:name viewname:name viewowner:name=postgres definition:text",
+        rows: |context| {
+            let of = |view: &catalog::View| row![schemaname: &context.database, viewname: &view.name, definition: &view.query];
+            context.catalog.views.iter().map(of).collect()
+        },
+    },
+    empty("pg_enum", "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"),
+    empty("pg_extension", "oid:oid extname:name extowner:oid extnamespace:oid extversion:text"),
+    empty("pg_inherits", "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"),
+    empty("pg_opclass", "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcintype:oid opcdefault:bool"),
+    empty("pg_partitioned_table", "partrelid:oid partstrat:byte partnatts:int2"),
+    empty("pg_policy", "oid:oid polname:name polrelid:oid polcmd:byte polpermissive:bool polroles:oid[] polqual:text polwithcheck:text"),
+    empty("pg_publication", "oid:oid pubname:name puballtables:bool"),
+    empty("pg_publication_namespace", "oid:oid pnpubid:oid pnnspid:oid"),
+    empty("pg_publication_rel", "oid:oid prpubid:oid prrelid:oid prqual:text prattrs:int2[]"),
+    empty("pg_range", "rngtypid:oid rngsubtype:oid rngmultitypid:oid"),
+    empty("pg_rewrite", "oid:oid rulename:name ev_class:oid ev_enabled:byte"),
+    empty("pg_statistic_ext", "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxstattarget:int4 stxkeys:int2[] stxkind:byte[]"),
+    empty("pg_tablespace", "oid:oid spcname:name"),
+    empty("pg_trigger", "oid:oid tgrelid:oid tgparentid:oid tgname:name tgenabled:byte tgisinternal:bool tgconstraint:oid"),
+];
+
+fn indexes(context: &Context) -> impl Iterator<Item = (&catalog::Table, &catalog::Index)> {
+    context.catalog.tables.iter().flat_map(|table| table.indexes.iter().map(move |index| (table, index)))
+}
+
+fn class(context: &Context, relation: Relation) -> Row {
+    let mut row = row![oid: relation.id(), relname: relation.name(), relfilenode: relation.id()];
+    row.extend(match relation {
+        Relation::Table(table) => {
+            // PostgreSQL keeps foreign keys with triggers, and psql looks for them only if there are any.
+            let linked = context.catalog.foreign_keys().any(|(child, key)| child.id == table.id || key.parent == table.id);
+            row![relkind: "r", relam: HEAP, relnatts: table.columns.len(), relhasindex: !table.indexes.is_empty(),
+                 relchecks: table.checks.len(), relhastriggers: linked, relreplident: "d"]
+        }
+        Relation::Index(_, index) => row![relkind: "i", relam: BTREE, relnatts: index.keys.len()],
+        Relation::View(view) => row![relkind: "v", relam: 0, relnatts: view.columns.len()],
+        Relation::Sequence(_) => row![relkind: "S", relam: 0, relnatts: 3],
+    });
+    row
+}
+
+fn collation(ty: Type) -> Id {
+    if ty.element().unwrap_or(ty).category() == Category::String { DEFAULT_COLLATION } else { 0 }
+}
+
+fn storage(ty: Type) -> &'static str {
+    match ty {
+        Type::Numeric => "m",
+        _ if ty.length() < 0 => "x",
+        _ => "p",
+    }
+}
+
+fn attributes(relation: Relation) -> Vec<Row> {
+    let of = |(at, column): (usize, &Column)| {
+        let Column { name, ty, typmod, not_null, fill, dropped } = column;
+        let identity = match fill {
+            Fill::Identity { always, .. } => ["d", "a"][usize::from(*always)],
+            _ => "",
+        };
+        row![attrelid: relation.id(), attname: name, atttypid: if *dropped { 0 } else { ty.oid() }, attlen: i32::from(ty.length()),
+             attnum: at + 1, attndims: i32::from(ty.is_array()), atttypmod: typmod.0, attstorage: storage(*ty), attnotnull: *not_null,
+             atthasdef: !matches!(fill, Fill::Null | Fill::Identity { .. }), attidentity: identity,
+             attgenerated: if matches!(fill, Fill::Generated(_)) { "s" } else { "" }, attisdropped: *dropped, attcollation: collation(*ty)]
+    };
+    let Relation::Index(table, index) = relation else {
+        return relation.columns().iter().enumerate().map(of).collect();
+    };
+    let key = |key: &catalog::Key| match key.term {
+        Term::Column(position) => {
+            Column { not_null: false, fill: Fill::Null, ..table.columns[position].clone() }
+        }
+        Term::Expression(_) => Column::new("expr".into(), Type::Text, Default::default()),
+    };
+    index.keys.iter().map(key).collect::<Vec<_>>().iter().enumerate().map(of).collect()
+}
+
+fn data_type(ty: Type) -> Row {
+    let (name, routine) =
+        if ty.is_array() { (format!("_{}", ty.name()), "array_") } else { (ty.name().into(), ty.name()) };
+    row![oid: ty.oid(), typname: name, typlen: i32::from(ty.length()), typbyval: (1..=8).contains(&ty.length()),
+         typtype: if matches!(ty, Type::Unknown | Type::Void) { "p" } else { "b" }, typcategory: char::from(ty.category() as u8).to_string(),
+         typispreferred: ty.is_preferred(), typelem: ty.element().map_or(0, Type::oid), typarray: ty.array().map_or(0, Type::oid),
+         typinput: format!("{routine}in"), typreceive: format!("{routine}recv"), typstorage: storage(ty), typcollation: collation(ty)]
+}
+
+fn index(table: &catalog::Table, index: &catalog::Index) -> Row {
+    const DESCENDING_NULLS_FIRST: i32 = 3;
+    let (mut numbers, mut expressions) = (Vec::new(), Vec::new());
+    for key in &index.keys {
+        numbers.push(if let Term::Column(position) = key.term { position + 1 } else { 0 });
+        expressions.extend(matches!(key.term, Term::Expression(_)).then(|| describe::key(table, key)));
+    }
+    let options: Vec<_> =
+        index.keys.iter().map(|key| if key.descending { DESCENDING_NULLS_FIRST } else { 0 }).collect();
+    let count = index.keys.len();
+    row![indexrelid: index.id, indrelid: table.id, indnatts: count, indnkeyatts: count, indisunique: index.is_unique(),
+         indisprimary: index.kind == IndexKind::PrimaryKey, indkey: numbers, indoption: options, indclass: vec![0; count],
+         indcollation: vec![0; count], indexprs: (!expressions.is_empty()).then(|| expressions.join(", ")),
+         indpred: index.predicate.as_ref().map(|predicate| &predicate.text)]
+}
+
+/// A key's constraint shares its index's oid.
+fn constraints(table: &catalog::Table) -> Vec<Row> {
+    let numbers = |columns: &[usize]| columns.iter().map(|at| at + 1).collect::<Vec<_>>();
+    let letter = |action| match action {
+        Action::Nothing => "a",
+        Action::Restrict => "r",
+        Action::Cascade => "c",
+        Action::SetNull => "n",
+        Action::SetDefault => "d",
+    };
+    let keys = table.indexes.iter().filter(|index| index.is_constraint()).map(|index| {
+        row![oid: index.id, conname: &index.name, contype: if index.kind == IndexKind::PrimaryKey { "p" } else { "u" },
+             conrelid: table.id, conindid: index.id, connoinherit: true, conkey: index.columns().as_deref().map(numbers)]
+    });
+    let checks = table.checks.iter().map(|check| {
+        row![oid: check.id, conname: &check.name, contype: "c", conrelid: table.id, convalidated: check.validated,
+             conkey: numbers(&check.condition.columns), conbin: &check.condition.text]
+    });
+    let foreign = table.foreign_keys.iter().map(|key| {
+        row![oid: key.id, conname: &key.name, contype: "f", conrelid: table.id, convalidated: key.validated, connoinherit: true,
+             condeferrable: key.deferrable, condeferred: key.deferred, conindid: key.parent_index, confrelid: key.parent,
+             confupdtype: letter(key.on_update), confdeltype: letter(key.on_delete), confmatchtype: "s",
+             conkey: numbers(&key.columns), confkey: numbers(&key.parent_columns)]
+    });
+    keys.chain(checks).chain(foreign).collect()
+}

@@ -1,0 +1,166 @@
+//! Statements on one attached image, as one SQLite transaction. After an error nothing of it is
+//! kept, so no statement needs to be undone by itself.
+
+use std::sync::Arc;
+
+use values::{Env, Result, SqlError, SqlState, Value, Zone, fail};
+
+use crate::{
+    Answer, Command, Description, Format, Formats, Source, Statement, Stop,
+    define::Definer,
+    plan::{Plan, Work},
+    run::{self, Runner},
+    schema::{self, Schema},
+    sequence::Counters,
+    sqlite::{Connection, context::Shelf},
+    worker::{Cached, Caches},
+};
+
+pub struct Transaction<'a> {
+    connection: &'a Connection,
+    caches: &'a mut Caches,
+    schema: Arc<Schema>,
+    /// Set before anything changes SQLite's schema.
+    defined: &'a mut bool,
+}
+
+impl<'a> Transaction<'a> {
+    pub fn new(
+        connection: &'a Connection,
+        caches: &'a mut Caches,
+        schema: Arc<Schema>,
+        defined: &'a mut bool,
+    ) -> Self {
+        Self { connection, caches, schema, defined }
+    }
+
+    fn plan(&mut self, statement: &Statement) -> Result<Arc<Cached>> {
+        self.caches.plan(&self.schema, statement, &mut self.connection.context().meter)
+    }
+
+    pub fn describe(&mut self, statement: &Statement) -> Result<Description> {
+        let plan = &self.plan(statement)?.plan;
+        let mut literals = statement.arguments.iter().map(|argument| argument.source == Source::Literal);
+        let parameters = plan.parameters.iter().filter(|_| literals.next() != Some(true));
+        Ok(Description { parameters: parameters.map(|ty| ty.oid()).collect(), columns: plan.columns.clone() })
+    }
+
+    /// Runs the statements and commits them. Returns whether the database then holds anything.
+    pub fn run(&mut self, statements: &[&Statement], last: bool, answers: &mut Vec<Answer>) -> Result<bool> {
+        let one_read = matches!(statements, [only] if !only.may_write()) && !self.schema.has_deferred_keys;
+        if !one_read {
+            self.connection.execute("BEGIN", ())?;
+        }
+        let mut answer_bytes = 0;
+        for statement in statements {
+            let answer = self.statement(statement, answer_bytes);
+            let mut context = self.connection.context();
+            if let Some(shortage) = context.counters.shortage.take() {
+                context.meter.stop.get_or_insert(Stop::Short(answers.len(), shortage));
+                context.meter.spend(0)?;
+            }
+            answer_bytes += answers.push_mut(answer?).size_in_bytes();
+        }
+        if last && self.schema.has_deferred_keys {
+            run::check_deferred(self.connection, &self.schema)?;
+        }
+        if *self.defined {
+            schema::store(self.connection, &self.schema.catalog)?;
+        }
+        if !one_read {
+            self.connection.execute("COMMIT", ())?;
+        }
+        Ok(self.schema.catalog.relations().next().is_some())
+    }
+
+    fn statement(&mut self, statement: &Statement, answer_bytes: usize) -> Result<Answer> {
+        let plan = &self.plan(statement)?.plan;
+        check(plan, statement)?;
+        let arguments = self.begin(plan, statement, answer_bytes)?;
+        let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
+        let answer = match &plan.work {
+            Work::Steps(members, step) => {
+                run::steps(runner, &self.schema, plan, members, step, &statement.result_formats)?
+            }
+            Work::Define(definition) => {
+                *self.defined = true;
+                let mut definer = Definer::new(runner, (*self.schema.catalog).clone());
+                let answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));
+                self.schema = self.caches.schema(&definer.catalog.encode(), || Ok(definer.catalog))?;
+                answer
+            }
+            Work::Nothing => Answer::counted(plan.command, 0),
+        };
+        if plan.writes {
+            Counters::store(self.connection)?;
+        }
+        Ok(answer)
+    }
+
+    /// Readies the context for a statement, and decodes its arguments.
+    fn begin(&mut self, plan: &Plan, statement: &Statement, answer_bytes: usize) -> Result<Vec<Value>> {
+        let context = &mut *self.connection.context();
+        let zone = match &statement.settings {
+            None => Zone::UTC,
+            same if *same == context.settings => context.env.zone.clone(),
+            Some(settings) => Zone::named(&settings.time_zone)?,
+        };
+        let seed = u128::from(statement.seed) << 64 | u128::from(statement.now as u64);
+        context.env = Env::new(statement.now, statement.now, zone, seed);
+        context.settings.clone_from(&statement.settings);
+        context.shelf = Shelf::after(answer_bytes);
+        context.counters.begin(statement.grants.as_deref());
+        if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {
+            context.catalog = self.schema.catalog.clone();
+        }
+        context.meter.spend(statement.arguments.size_in_bytes() as u64 / 4)?;
+
+        let wanted = plan.parameters.len();
+        let mut values = Vec::with_capacity(wanted);
+        // The fields of a COPY go round its columns.
+        for (argument, ty) in statement.arguments.iter().zip(plan.parameters.iter().cycle()) {
+            values.push(match (argument.bytes, argument.source) {
+                (None, _) => Value::Null,
+                (Some(bytes), Source::Parameter(Format::Binary)) => ty.read_binary(bytes, &context.env)?,
+                (Some(bytes), _) => ty.read_text(bytes, &context.env)?,
+            });
+        }
+        match plan.command {
+            Command::Copy if values.len() % wanted.max(1) != 0 => {
+                fail!(BAD_COPY_FORMAT, "missing data for a column")
+            }
+            Command::Copy => {}
+            _ if values.len() < wanted => fail!(UNDEFINED_PARAMETER, "there is no parameter ${wanted}"),
+            _ => {}
+        }
+        Ok(values)
+    }
+}
+
+fn check(plan: &Plan, statement: &Statement) -> Result<()> {
+    if plan.writes && statement.read_only {
+        return Err(read_only(plan.command));
+    }
+    if plan.writes && !statement.may_write() {
+        return Err(SqlError::unsupported(
+            "a view that draws from a sequence",
+            "Call nextval() in the query itself.",
+        ));
+    }
+    match (&statement.result_formats, plan.types.len()) {
+        (Formats::Each(formats), columns @ 1..) if formats.len() != columns => {
+            fail!(
+                PROTOCOL_VIOLATION,
+                "bind message has {} result formats but query has {columns} columns",
+                formats.len()
+            )
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn read_only(command: Command) -> SqlError {
+    let tag = command.tag(0).to_string();
+    let message = format!("cannot execute {} in a read-only transaction", tag.trim_end_matches([' ', '0']));
+    SqlError::new(SqlState::READ_ONLY_TRANSACTION, message)
+}
