@@ -39,6 +39,8 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Run the benchmark cases, and write their tables and plots into docs/performance.md
     Suite(lab::suite::Args),
+    /// Kill, pause and cut off nodes under load, and check what clients saw against each promise
+    Chaos(lab::chaos::Args),
 }
 
 impl Command {
@@ -51,6 +53,7 @@ impl Command {
             Self::Demo(args) => demo::run(args).await,
             Self::Suite(args) => lab::suite::run(args).await,
             Self::Bucket(args) => lab::bucket::run(args).await,
+            Self::Chaos(args) => lab::chaos::run(args).await,
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use host::{Host, Tcp};
-use lab::units;
+use host::{Host, RealMachine, Tcp};
+use lab::{chaos::FaultyClock, units};
 use node::{Config, Node, Tuning};
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -44,6 +44,9 @@ pub struct Args {
     /// Snapshot and delete as early as the rules allow, for testing them
     #[arg(long, hide = true, env = "BUCKETBOUND_COLLECT_EAGERLY")]
     collect_eagerly: bool,
+    /// Let this file make the clock jump, drift or stand still, as `chaos` does
+    #[arg(long, hide = true, env = "BUCKETBOUND_CLOCK_FILE")]
+    clock_file: Option<PathBuf>,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -83,7 +86,10 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         args.peer_listen
     );
 
-    let host = Host::real();
+    let host = match args.clock_file {
+        Some(file) => Host::new(Arc::new(FaultyClock::new(Arc::new(RealMachine::new()), file))),
+        None => Host::real(),
+    };
     let bucket = args.location.open(&host)?;
     bucket.probe().await.map_err(anyhow::Error::msg).context("refusing this bucket")?;
     let mut tuning = if args.collect_eagerly { Tuning::eager() } else { Tuning::default() };

@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod bucket;
+pub mod chaos;
 pub mod client;
 pub mod cluster;
 pub mod history;

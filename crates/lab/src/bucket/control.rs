@@ -27,6 +27,9 @@ pub struct Stats {
 pub(super) struct Switch {
     pub client: Option<String>,
     pub faults: Faults,
+    /// Narrows a client's faults to the keys that contain this.
+    #[serde(default)]
+    pub keys: String,
 }
 
 #[derive(Clone)]
@@ -52,7 +55,15 @@ impl Control {
     /// Replaces the faults of one access key id, or with `None` those that everyone suffers.
     /// A client gets the worse of the two.
     pub async fn set_faults(&self, client: Option<&str>, faults: Faults) -> anyhow::Result<()> {
-        let switch = Switch { client: client.map(str::to_owned), faults };
+        self.switch(Switch { client: client.map(str::to_owned), faults, keys: String::new() }).await
+    }
+
+    /// Replaces the faults of one access key id with some that strike only keys containing `keys`.
+    pub async fn set_faults_on(&self, client: &str, keys: &str, faults: Faults) -> anyhow::Result<()> {
+        self.switch(Switch { client: Some(client.to_owned()), faults, keys: keys.to_owned() }).await
+    }
+
+    async fn switch(&self, switch: Switch) -> anyhow::Result<()> {
         self.call(Method::PUT, "_faults", serde_json::to_vec(&switch)?).await.map(drop)
     }
 

@@ -96,12 +96,14 @@ impl Fate {
 #[derive(Default)]
 pub(super) struct Switchboard {
     pub everyone: Faults,
-    pub clients: HashMap<String, Faults>,
+    /// Each client's faults, and what a key must contain for them to strike.
+    pub clients: HashMap<String, (Faults, String)>,
 }
 
 impl Switchboard {
-    pub fn draw(&self, client: &str, verb: Verb) -> Fate {
-        let faults = self.clients.get(client).map_or(self.everyone, |own| own.worse(self.everyone));
+    pub fn draw(&self, client: &str, verb: Verb, paths: &[String]) -> Fate {
+        let own = self.clients.get(client).filter(|(_, keys)| paths.iter().any(|path| path.contains(keys)));
+        let faults = own.map_or(self.everyone, |(own, _)| own.worse(self.everyone));
         faults.draw(verb, &mut rand::rng())
     }
 }

@@ -68,9 +68,9 @@ async fn route(
         (&Method::PUT, "/_faults") => {
             let body = Limited::new(request.into_body(), 64 << 10).collect().await;
             match serde_json::from_slice(&body.map_err(anyhow::Error::from_boxed)?.to_bytes()) {
-                Ok(Switch { client: None, faults }) => state.faults.write().everyone = faults,
-                Ok(Switch { client: Some(id), faults }) => {
-                    state.faults.write().clients.insert(id, faults);
+                Ok(Switch { client: None, faults, .. }) => state.faults.write().everyone = faults,
+                Ok(Switch { client: Some(id), faults, keys }) => {
+                    state.faults.write().clients.insert(id, (faults, keys));
                 }
                 Err(error) => return refusal(StatusCode::BAD_REQUEST, error),
             }

@@ -73,7 +73,7 @@ impl Operations {
     }
 
     fn admit(&self, client: &str, verb: Verb, paths: &[String]) -> Fate {
-        let mut fate = self.0.faults.read().draw(client, verb);
+        let mut fate = self.0.faults.read().draw(client, verb, paths);
         if fate.takes_effect
             && self.0.limits.as_ref().is_some_and(|limits| !limits.admit(paths, verb.writes()))
         {

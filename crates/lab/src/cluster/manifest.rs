@@ -45,6 +45,30 @@ impl Manifest {
         Ok(serde_json::from_slice(&text)?)
     }
 
+    /// Which of these nodes says that it owns each database, according to `bucketbound status`.
+    pub async fn owners(&self) -> anyhow::Result<BTreeMap<String, usize>> {
+        let NodeEntry { argv, env, .. } = self.nodes.first().context("there are no nodes")?;
+        let bucket = argv.iter().skip_while(|word| *word != "--bucket").take(2);
+        let mut status = tokio::process::Command::new(&argv[0]);
+        status.args(["status", "--json", "--databases", "1000000"]).args(bucket).env_clear().envs(env);
+        let output = status.output().await.context("cannot run status")?;
+        anyhow::ensure!(
+            output.status.success(),
+            "status failed: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+
+        let said: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+        let mut owners = BTreeMap::new();
+        for node in said["nodes"].as_array().into_iter().flatten() {
+            let index =
+                self.nodes.iter().position(|entry| entry.argv.iter().any(|word| node["address"] == *word));
+            let owned = node["status"]["busiest"].as_array().into_iter().flatten();
+            owners.extend(owned.filter_map(|shard| Some((shard["database"].as_str()?.to_owned(), index?))));
+        }
+        Ok(owners)
+    }
+
     /// It appears whole, and only its owner can read it, since it may hold a password.
     pub fn write(&self, dir: &Path) -> anyhow::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(dir)?;

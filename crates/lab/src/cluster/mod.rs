@@ -225,6 +225,11 @@ impl Cluster {
         self.control()?.set_faults(node.map(node_name).as_deref(), faults).await
     }
 
+    /// Replaces the bucket faults of one node with some that strike only keys containing `keys`.
+    pub async fn set_faults_on(&self, node: usize, keys: &str, faults: Faults) -> anyhow::Result<()> {
+        self.control()?.set_faults_on(&node_name(node), keys, faults).await
+    }
+
     pub async fn clear_faults(&self) -> anyhow::Result<()> {
         self.control()?.clear_faults().await
     }

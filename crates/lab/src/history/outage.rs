@@ -35,7 +35,10 @@ impl Outage {
 ///
 /// A transaction over several databases shows that they all serve when it commits, and nothing
 /// when it fails, since any of them may be to blame.
-pub fn outages(transactions: &[Transaction], shortest: Duration) -> Vec<Outage> {
+pub fn outages<'a>(
+    transactions: impl IntoIterator<Item = &'a Transaction>,
+    shortest: Duration,
+) -> Vec<Outage> {
     let mut requests = BTreeMap::<u32, Vec<&Transaction>>::new();
     for transaction in transactions {
         let databases = transaction.databases();
