@@ -166,10 +166,10 @@ async fn main() {
 
     let (node, _) = bench.node(1 << 30, Tuning { inline_pages: 0, warm_pages: 0, ..Tuning::default() });
     let (mut archive, mut tip) = bench.open(&node, 2).await;
-    tip = run(&Connection::open().unwrap(), &tip, |sqlite| {
-        billing::load(sqlite, bench.accounts * 2..bench.accounts * 2 + 50)
-    })
-    .await;
+    let connection = Connection::open().unwrap();
+    for draw in rand::random::<[u64; 10]>() {
+        tip = run(&connection, &tip, |sqlite| billing::bill(sqlite, bench.accounts, draw)).await;
+    }
     bench.publish(&mut archive, &mut tip).await;
     bench.report("without").await;
 }

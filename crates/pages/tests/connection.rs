@@ -103,6 +103,17 @@ fn a_dropped_database_is_created_again_in_one_delta_or_two() {
 }
 
 #[test]
+fn pages_that_sqlite_allocates_and_frees_without_writing_are_replayed_too() {
+    let connection = Connection::open().unwrap();
+    let mut replayed = one_row(&connection, "start");
+    let fill = format!("{ENDLESS} INSERT INTO t SELECT zeroblob(500) FROM n LIMIT 500");
+    let holed = run(&connection, &replayed, &format!("BEGIN; {fill}; DELETE FROM t; COMMIT"));
+    replayed.apply(&holed.delta_from(&replayed)).unwrap();
+    assert_eq!(replayed.dirty_bytes(), replayed.page_count() as usize * pages::PAGE_SIZE);
+    assert_eq!(ask(&connection, &run(&connection, &replayed, &fill), "PRAGMA integrity_check"), "ok");
+}
+
+#[test]
 fn a_delta_that_is_damaged_or_meant_for_another_version_is_refused() {
     let connection = Connection::open().unwrap();
     let start = one_row(&connection, "start");

@@ -219,3 +219,19 @@ async fn the_objects_of_an_abandoned_manifest_are_spared_since_it_may_have_lande
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_snapshot_is_collected_after_the_next_without_a_sweep() {
+    for patience in (0..60).map(|step| step * ROUND_TRIP / 3) {
+        let world = World::new(1, Tuning { sweep_snapshots: 100, ..Tuning::tiny() });
+        let mut owner = world.open(&world.node(1 << 20), 1).await.unwrap();
+        owner.write(&table(300)).await;
+        owner.publish().await;
+        owner.collect().await;
+        rewrite(&mut owner, 'a').await;
+        drop(world.host.timeout(patience, owner.archive.publish(&owner.tip, Bytes::new())).await);
+        owner.publish().await;
+        assert_eq!(world.cost(owner.collect()).await.1.list, 0);
+        assert_eq!(world.keys(), needed_by(&[&owner]).await, "abandoned after {patience:?}");
+    }
+}
