@@ -1,0 +1,226 @@
+//! Real nodes on simulated machines, their clients, and the things that can be done to them.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bucket::Bucket;
+use host::{Host, Stream};
+use lab::{
+    client::Style,
+    history::{Action, Connect, Outcome, Plan, Row, Table, Workload, database_name},
+};
+use node::{Config, Node, NodeStatus};
+use pages::{CacheConfig, PageStore};
+use parking_lot::Mutex;
+use tokio::sync::{SetOnce, oneshot};
+
+use crate::{
+    Dice, Executor, Setup, SimulatedBucket, Traps,
+    executor::Process,
+    millis,
+    network::{CLIENTS, Wires},
+};
+
+/// A node's process, from its start to its death.
+#[derive(Clone)]
+struct Started {
+    process: Process,
+    /// Set once it has joined.
+    node: Arc<SetOnce<Arc<Node>>>,
+}
+
+type Machines = Arc<Mutex<Vec<Option<Started>>>>;
+
+/// Nodes are known by the number of their machine.
+pub struct Cluster {
+    pub setup: Setup,
+    pub dice: Dice,
+    pub world: Host,
+    pub bucket: Arc<SimulatedBucket>,
+    pub wires: Arc<Wires>,
+    pub traps: Arc<Traps>,
+    pub workload: Workload,
+    executor: Executor,
+    machines: Machines,
+}
+
+impl Cluster {
+    /// With no node running yet.
+    pub fn new(executor: &Executor, setup: Setup) -> Self {
+        let (traps, world, dice) = (Arc::<Traps>::default(), executor.world().host(), executor.dice.clone());
+        let bucket = SimulatedBucket::new(executor, &traps, setup.bucket_latency);
+        let wires = Wires::new(executor, &traps, setup.network_latency);
+        let machines = Machines::new(Mutex::new(vec![None; setup.shape.nodes]));
+        let connect: Connect = {
+            let (wires, machines, world) = (wires.clone(), machines.clone(), executor.world());
+            Arc::new(move |node| Box::pin(std::future::ready(connect(&wires, &machines, &world, node))))
+        };
+        let workload = Workload::new(&world, setup.shape, connect, dice.bits());
+        Self { setup, dice, world, bucket, wires, traps, workload, executor: executor.clone(), machines }
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        self.world.sleep(duration).await;
+    }
+
+    /// Whether `condition` came true within `limit`.
+    pub async fn until(&self, limit: Duration, mut condition: impl AsyncFnMut() -> bool) -> bool {
+        let waiting = async {
+            while !condition().await {
+                self.sleep(millis(50)).await;
+            }
+        };
+        self.world.timeout(limit, waiting).await.is_some()
+    }
+
+    pub fn machines(&self) -> std::ops::Range<usize> {
+        0..self.setup.shape.nodes
+    }
+
+    pub fn databases(&self) -> std::ops::Range<u32> {
+        0..self.setup.shape.databases
+    }
+
+    /// The machines that have a process, paused or not.
+    pub fn alive(&self) -> Vec<usize> {
+        self.machines().filter(|&node| self.started(node).is_some()).collect()
+    }
+
+    fn started(&self, node: usize) -> Option<Started> {
+        self.machines.lock()[node].clone().filter(|started| started.process.is_alive())
+    }
+
+    /// Does something to a node's process, if it has one.
+    pub fn process(&self, node: usize, act: impl FnOnce(&Process)) {
+        self.started(node).inspect(|started| act(&started.process));
+    }
+
+    /// `None` unless it has joined.
+    pub fn status(&self, node: usize) -> Option<NodeStatus> {
+        Some(self.started(node)?.node.get()?.status())
+    }
+
+    /// The node that holds a database's highest epoch among those that are open.
+    pub fn owner(&self, database: u32) -> Option<usize> {
+        let name = database_name(database);
+        let epoch = |node| Some(self.status(node)?.busiest.iter().find(|shard| shard.database == name)?.epoch);
+        self.machines().filter_map(|node| Some((epoch(node)?, node))).max().map(|(_, node)| node)
+    }
+
+    /// Starts a node with empty caches, unless one is there. It may get its predecessor's port.
+    pub fn start(&self, node: usize) {
+        if self.started(node).is_some() {
+            return;
+        }
+        tracing::info!(node, "starting");
+        let (setup, process) = (&self.setup, self.executor.start_process(node));
+        let (host, advertise) = (process.host(), format!("node{node}:{}", self.dice.pick(&[7000, 7001])));
+        let bucket = Bucket::new(host.clone(), self.bucket.store(node, &process));
+        let network = self.wires.listen(node, &process, &advertise);
+        let caches = CacheConfig { memory_bytes: setup.cache_bytes, disk: None };
+        let pages = PageStore::with_tuning(host.clone(), bucket.clone(), caches, setup.pages);
+        let (front, tuning) = (front::Config::default(), setup.node.clone());
+        let config = Config { advertise, memory_bytes: 64 << 20, disk_cache: None, front, tuning };
+
+        let joined = Arc::<SetOnce<_>>::default();
+        self.machines.lock()[node] = Some(Started { process, node: joined.clone() });
+        host.clone().spawn(async move {
+            let _ = joined.set(Node::start_with(host, bucket, network, pages, config).await);
+        });
+    }
+
+    /// Starts a node, and waits until it takes clients.
+    pub async fn join(&self, node: usize) {
+        self.start(node);
+        self.started(node).expect("it was just started").node.wait().await;
+    }
+
+    /// As `kill -9`: its connections close, and its port refuses.
+    pub fn kill(&self, node: usize) {
+        let started = self.machines.lock()[node].take();
+        if let Some(started) = started {
+            tracing::info!(node, "killed");
+            started.process.kill();
+        }
+    }
+
+    /// As SIGTERM. Returns when the process has ended, for whatever reason.
+    pub async fn shut_down(&self, node: usize) {
+        let Some(Started { process, node: joined }) = self.started(node) else { return };
+        tracing::info!(node, "shutting down");
+        let (done, exited) = oneshot::channel();
+        process.host().spawn(async move {
+            joined.wait().await.shut_down().await;
+            let _ = done.send(());
+        });
+        if exited.await.is_ok() {
+            self.kill(node);
+        }
+    }
+
+    pub fn pause(&self, node: usize) {
+        tracing::info!(node, "paused");
+        self.process(node, Process::pause);
+    }
+
+    /// Makes a node's peers take it for dead at once, as they would once its lease had run out.
+    pub fn denounce(&self, node: usize) {
+        tracing::info!(node, "denounced");
+        self.wires.set_refusing(node, true);
+        self.machines().for_each(|peer| self.wires.reset(node, peer));
+    }
+
+    /// Ends a pause, and what [`Cluster::denounce`] began.
+    pub fn wake(&self, node: usize) {
+        tracing::info!(node, "woken");
+        self.wires.set_refusing(node, false);
+        self.process(node, Process::resume);
+    }
+
+    /// Cuts a node off from its peers both ways, or joins it up again. Its clients still reach it.
+    pub fn set_isolated(&self, node: usize, isolated: bool) {
+        tracing::info!(node, isolated, "network");
+        for peer in self.machines() {
+            self.wires.set_cut(node, peer, isolated);
+            self.wires.set_cut(peer, node, isolated);
+        }
+    }
+
+    /// Sends one recorded transaction, whole, on a new connection.
+    pub async fn run(&self, node: usize, actions: &[Action]) -> Outcome {
+        match self.workload.session(node).await {
+            Some(mut session) => session.run(&whole(actions)).await,
+            None => Outcome::Refused,
+        }
+    }
+
+    /// Whether a write to a database commits through `node`.
+    pub async fn serves(&self, node: usize, database: u32) -> bool {
+        self.run(node, &[Action::Append(list(database))]).await == Outcome::Committed
+    }
+}
+
+impl Drop for Cluster {
+    /// Nodes hold their connections, which would keep the cluster's machines, and so them, alive.
+    fn drop(&mut self) {
+        let machines = std::mem::take(&mut *self.machines.lock());
+        drop(machines);
+    }
+}
+
+pub fn whole(actions: &[Action]) -> Plan {
+    Plan { style: Style::Text, actions: actions.to_vec(), commits: true }
+}
+
+/// A list that the workload's own clients never reach.
+pub fn list(database: u32) -> Row {
+    Row { database, table: Table::Lists, key: 1_000_000 }
+}
+
+fn connect(wires: &Arc<Wires>, machines: &Machines, world: &Process, node: usize) -> io::Result<Box<dyn Stream>> {
+    let started = machines.lock()[node].clone().ok_or(io::ErrorKind::ConnectionRefused)?;
+    let server = started.node.get().ok_or(io::ErrorKind::ConnectionRefused)?.clone();
+    let (ours, theirs) = wires.pair(CLIENTS, node);
+    let theirs = theirs.held_by(&started.process);
+    started.process.host().spawn(async move { server.serve(theirs).await });
+    Ok(ours.held_by(world))
+}

@@ -1,0 +1,364 @@
+//! Runs every task of every machine on one thread, in an order that the seed decides.
+//!
+//! Time passes only here: a little with each poll, so that timers fall between the steps of a busy
+//! node, and in one leap when nothing is ready. A [`Process`] is a set of tasks with a clock of its
+//! own, and can be paused or killed between any two polls.
+
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    mem,
+    panic::{AssertUnwindSafe, catch_unwind},
+    pin::{Pin, pin},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Wake, Waker},
+    time::Duration,
+};
+
+use futures::future::{BoxFuture, poll_fn};
+use host::{Host, Instant, Machine, Map};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Dice, clock::Clock, micros, millis};
+
+/// The process that holds the bucket, the clients and the script. Its clock is the true one.
+const WORLD: usize = 0;
+const MAIN_TASK: u64 = 0;
+/// Far more than any run needs, so reaching it means that some task is spinning.
+const MOST_POLLS: u64 = 20_000_000;
+/// The first of January 2027, in microseconds.
+const WALL_START: i64 = 1_798_761_600_000_000;
+
+thread_local! {
+    static POLLING: Cell<(Duration, Option<usize>)> = const { Cell::new((Duration::ZERO, None)) };
+}
+
+/// The true time, and the node that is running, for stamping logs.
+pub fn polling() -> (Duration, Option<usize>) {
+    POLLING.get()
+}
+
+type Ready = Arc<Mutex<Vec<Arc<Handle>>>>;
+
+struct Handle {
+    task: u64,
+    process: usize,
+    queued: AtomicBool,
+    ready: Ready,
+}
+
+impl Wake for Handle {
+    fn wake(self: Arc<Self>) {
+        if !self.queued.swap(true, Relaxed) {
+            self.ready.lock().push(self.clone());
+        }
+    }
+}
+
+struct Tenant {
+    node: Option<usize>,
+    clock: Clock,
+    wall_offset: i64,
+    paused: bool,
+    /// By what its own clock must read.
+    timers: BTreeMap<(Duration, u64), Waker>,
+    tasks: Map<u64, BoxFuture<'static, ()>>,
+    /// Tasks that were woken while it was paused.
+    parked: Vec<Arc<Handle>>,
+}
+
+#[derive(Default)]
+struct State {
+    now: Duration,
+    /// Numbers processes, tasks and timers.
+    serial: u64,
+    living: BTreeMap<usize, Tenant>,
+    trace: u64,
+    first_panic: Option<String>,
+}
+
+impl State {
+    fn number(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn next_timer(&self) -> Option<Duration> {
+        let running = self.living.values().filter(|tenant| !tenant.paused);
+        running.filter_map(|tenant| tenant.clock.reaches(tenant.timers.first_key_value()?.0.0)).min()
+    }
+
+    fn fire_timers(&mut self) {
+        for tenant in self.living.values_mut().filter(|tenant| !tenant.paused) {
+            let reading = tenant.clock.read(self.now);
+            while let Some(due) = tenant.timers.first_entry().filter(|first| first.key().0 <= reading) {
+                due.remove().wake();
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Executor {
+    state: Arc<Mutex<State>>,
+    ready: Ready,
+    pub dice: Dice,
+}
+
+impl Executor {
+    pub fn new(seed: u64) -> Self {
+        let executor = Self { state: Arc::default(), ready: Ready::default(), dice: Dice::new(seed) };
+        executor.admit(WORLD, None);
+        executor
+    }
+
+    pub fn world(&self) -> Process {
+        Process { executor: self.clone(), id: WORLD }
+    }
+
+    pub fn start_process(&self, node: usize) -> Process {
+        let id = self.state.lock().number() as usize;
+        self.admit(id, Some(node));
+        Process { executor: self.clone(), id }
+    }
+
+    fn admit(&self, id: usize, node: Option<usize>) {
+        let mut state = self.state.lock();
+        let (timers, tasks, parked) = Default::default();
+        let (clock, wall_offset) = (Clock::starting_at(state.now), state.now.as_micros() as i64);
+        state.living.insert(id, Tenant { node, clock, wall_offset, paused: false, timers, tasks, parked });
+    }
+
+    pub fn now(&self) -> Duration {
+        self.state.lock().now
+    }
+
+    pub fn wake_at(&self, time: Duration, waker: Waker) {
+        let mut state = self.state.lock();
+        let key = (time, state.number());
+        state.living.get_mut(&WORLD).map(|world| world.timers.insert(key, waker));
+    }
+
+    /// Adds bytes that a node has sent to the trace.
+    pub fn witness(&self, bytes: &[u8]) {
+        let mut state = self.state.lock();
+        state.trace = xxh3_64_with_seed(bytes, state.trace);
+    }
+
+    /// A digest of every poll so far, with its time, and of every byte sent.
+    pub fn trace(&self) -> u64 {
+        self.state.lock().trace
+    }
+
+    fn queue(&self, task: u64, process: usize) {
+        Arc::new(Handle { task, process, queued: AtomicBool::new(false), ready: self.ready.clone() }).wake();
+    }
+
+    pub fn first_panic(&self) -> Option<String> {
+        self.state.lock().first_panic.clone()
+    }
+
+    /// `None` if `main` never ends: some task is spinning, or the world itself has panicked.
+    pub fn block_on<T>(&self, main: impl Future<Output = T>) -> Option<T> {
+        let mut main = pin!(main);
+        let stride = self.dice.any_scale(micros(1), micros(60));
+        // A thread that the kernel has put aside lets other tasks overtake the one that it holds.
+        let preemption = self.dice.pick(&[0.0, 0.001, 0.02]);
+        self.queue(MAIN_TASK, WORLD);
+        for _ in 0..MOST_POLLS {
+            let handle = self.next_ready(stride)?;
+            let (task, process) = (handle.task, handle.process);
+            let waker = Waker::from(handle);
+            let context = &mut Context::from_waker(&waker);
+            if process != WORLD && self.dice.chance(preemption) {
+                self.wake_at(self.now() + self.dice.any_scale(micros(100), millis(30)), waker);
+            } else if task == MAIN_TASK {
+                if let Poll::Ready(result) = self.guard(WORLD, || main.as_mut().poll(context))? {
+                    return Some(result);
+                }
+            } else if let Some(mut future) = self.with(process, |tenant, _| tenant.tasks.remove(&task)).flatten()
+                && self.guard(process, || future.as_mut().poll(context)) == Some(Poll::Pending)
+            {
+                self.with(process, |tenant, _| tenant.tasks.insert(task, future));
+            }
+        }
+        None
+    }
+
+    /// A panic ends its process, as it does in a release build, and the rest go on without it.
+    fn guard<T>(&self, process: usize, poll: impl FnOnce() -> T) -> Option<T> {
+        let panic = match catch_unwind(AssertUnwindSafe(poll)) {
+            Ok(polled) => return Some(polled),
+            Err(panic) => panic,
+        };
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        self.state.lock().first_panic.get_or_insert(message.unwrap_or_default().to_owned());
+        Process { executor: self.clone(), id: process }.kill();
+        None
+    }
+
+    /// Lets time pass until some task may run.
+    fn next_ready(&self, stride: Duration) -> Option<Arc<Handle>> {
+        let state = &mut *self.state.lock();
+        state.now += stride;
+        loop {
+            state.fire_timers();
+            let mut ready = self.ready.lock();
+            if ready.is_empty() {
+                state.now = state.now.max(state.next_timer()?);
+                continue;
+            }
+            let chosen = self.dice.within(0..ready.len());
+            let handle = ready.swap_remove(chosen);
+            match state.living.get_mut(&handle.process) {
+                Some(tenant) if tenant.paused => tenant.parked.push(handle),
+                Some(tenant) => {
+                    handle.queued.store(false, Relaxed);
+                    POLLING.set((state.now, tenant.node));
+                    let step = handle.task ^ state.now.as_nanos() as u64;
+                    state.trace = xxh3_64_with_seed(&step.to_le_bytes(), state.trace);
+                    return Some(handle);
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// `None` if the process is dead. What `act` has captured is dropped outside the lock.
+    fn with<T>(&self, process: usize, act: impl FnOnce(&mut Tenant, Duration) -> T) -> Option<T> {
+        let state = &mut *self.state.lock();
+        Some(act(state.living.get_mut(&process)?, state.now))
+    }
+
+    /// Drops every task, since tasks and the executor keep each other alive.
+    pub fn clear(&self) {
+        let living = mem::take(&mut self.state.lock().living);
+        drop(living);
+        self.ready.lock().clear();
+    }
+}
+
+#[derive(Clone)]
+pub struct Process {
+    executor: Executor,
+    id: usize,
+}
+
+impl Process {
+    pub fn host(&self) -> Host {
+        Host::new(Arc::new(self.clone()))
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.executor.with(self.id, |_, _| ()).is_some()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.executor.with(self.id, |tenant, _| !tenant.paused) == Some(true)
+    }
+
+    /// A pause can begin in the middle of a poll. Whatever leaves the process waits here first.
+    pub fn poll_running(&self, context: &mut Context) -> Poll<()> {
+        if self.is_running() {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    pub async fn running(&self) {
+        poll_fn(|context| self.poll_running(context)).await;
+    }
+
+    pub fn pause(&self) {
+        self.executor.with(self.id, |tenant, _| tenant.paused = true);
+    }
+
+    pub fn resume(&self) {
+        self.executor.with(self.id, |tenant, _| {
+            tenant.paused = false;
+            self.executor.ready.lock().append(&mut tenant.parked);
+        });
+    }
+
+    pub fn kill(&self) {
+        let tenant = self.executor.state.lock().living.remove(&self.id);
+        drop(tenant);
+    }
+
+    pub fn set_clock_speed(&self, percent: u64) {
+        self.executor.with(self.id, |tenant, now| tenant.clock.set_speed(now, percent));
+    }
+
+    /// The monotonic clock can only jump ahead, but the wall clock goes either way.
+    pub fn jump_clocks(&self, ahead: Duration, wall_micros: i64) {
+        self.executor.with(self.id, |tenant, now| {
+            tenant.clock.jump(now, ahead);
+            tenant.wall_offset += wall_micros;
+        });
+    }
+}
+
+impl Machine for Process {
+    fn now(&self) -> Instant {
+        Instant(self.executor.with(self.id, |tenant, now| tenant.clock.read(now)).unwrap_or_default())
+    }
+
+    fn wall_micros(&self) -> i64 {
+        let offset = self.executor.with(self.id, |tenant, _| tenant.wall_offset).unwrap_or_default();
+        WALL_START + offset + self.now().0.as_micros() as i64
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let key = (self.now().0.saturating_add(duration), self.executor.state.lock().number());
+        Box::pin(Sleep { process: self.clone(), key })
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        let number = self.executor.state.lock().number();
+        self.executor.with(self.id, |tenant, _| tenant.tasks.insert(number, task));
+        self.executor.queue(number, self.id);
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        let delay = self.sleep(self.executor.dice.any_scale(micros(10), millis(20)));
+        self.spawn(Box::pin(async move {
+            delay.await;
+            work();
+        }));
+    }
+
+    fn random(&self) -> u64 {
+        self.executor.dice.bits()
+    }
+}
+
+struct Sleep {
+    process: Process,
+    key: (Duration, u64),
+}
+
+impl Future for Sleep {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        let poll = |tenant: &mut Tenant, now| {
+            if tenant.clock.read(now) >= self.key.0 {
+                return Poll::Ready(());
+            }
+            tenant.timers.insert(self.key, context.waker().clone());
+            Poll::Pending
+        };
+        self.process.executor.with(self.process.id, poll).unwrap_or(Poll::Pending)
+    }
+}
+
+impl Drop for Sleep {
+    fn drop(&mut self) {
+        self.process.executor.with(self.process.id, |tenant, _| tenant.timers.remove(&self.key));
+    }
+}

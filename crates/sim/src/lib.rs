@@ -1,0 +1,49 @@
+//! Whole clusters of real nodes on a simulated clock, network and bucket.
+//!
+//! Nothing of a node is modelled: the wire protocol, SQLite, the page store and the commit protocol
+//! are the code that ships. They take the world from a [`host::Host`], and here the world is one
+//! thread and one seed, so any run can be replayed exactly.
+//!
+//! - [`Executor`], [`SimulatedBucket`] and the network are that world.
+//! - [`Cluster`] puts nodes and the clients of [`lab::history`] in it.
+//! - A [`Story`] says what happens to them. The storm draws faults at random, and the other
+//!   [`STORIES`] steer towards one race each, with [`Traps`].
+//! - [`VARIANTS`] are deliberate mistakes, each of which some story must catch.
+
+mod clock;
+mod cluster;
+mod dice;
+mod executor;
+mod network;
+mod run;
+mod setup;
+mod store;
+mod stories;
+mod storm;
+mod sweep;
+mod trap;
+mod variants;
+
+use std::time::Duration;
+
+pub use cluster::Cluster;
+pub use dice::Dice;
+pub use executor::{Executor, polling};
+pub use run::{Failure, Halt, Report, Story};
+pub use setup::Setup;
+pub use store::{Census, SimulatedBucket, Weather};
+pub use trap::{Point, Side, Trap, Traps, Verb};
+pub use stories::STORIES;
+pub use variants::{VARIANTS, Variant};
+
+const fn micros(micros: u64) -> Duration {
+    Duration::from_micros(micros)
+}
+
+const fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}

@@ -1,0 +1,122 @@
+//! Runs many seeds, or one with its logs.
+
+use std::{
+    fmt,
+    ops::{ControlFlow, Range},
+    process::ExitCode,
+    time::{Duration, Instant},
+};
+
+use clap::Parser;
+use indicatif::ProgressBar;
+use sim::{Census, Report, STORIES, Story, VARIANTS, Variant};
+use tracing_subscriber::{EnvFilter, fmt::format::Writer};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Simulates clusters of real nodes under faults, and checks what their clients saw.
+#[derive(Parser)]
+struct Args {
+    /// The seeds to run
+    #[arg(long, default_value = "0..1000", value_parser = seeds, value_name = "A..B")]
+    seeds: Range<u64>,
+    /// Run one seed with its logs. RUST_LOG=debug,sim=trace adds every bucket request
+    #[arg(long, conflicts_with = "seeds")]
+    seed: Option<u64>,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// What happens to the cluster [default: storm, or what catches the --broken variant]
+    #[arg(long, value_parser = story)]
+    story: Option<Story>,
+    /// Make the nodes commit this deliberate mistake. Not in a release build
+    #[arg(long, value_parser = variant, value_name = "VARIANT")]
+    broken: Option<&'static Variant>,
+}
+
+fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
+    let range = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    range.ok_or("expected a range, such as 0..1000")
+}
+
+fn story(name: &str) -> Result<Story, String> {
+    let names = || STORIES.iter().map(|story| story.name).collect::<Vec<_>>().join(", ");
+    Story::named(name).ok_or_else(|| format!("the stories are {}", names()))
+}
+
+fn variant(name: &str) -> Result<&'static Variant, String> {
+    let list = || VARIANTS.iter().map(|it| format!("\n  {:24}{}", it.name, it.mistake)).collect::<String>();
+    VARIANTS.iter().find(|variant| variant.name == name).ok_or_else(|| format!("the variants are{}", list()))
+}
+
+#[derive(Default)]
+struct Totals {
+    runs: u64,
+    failed: Vec<u64>,
+    simulated: Duration,
+    committed: usize,
+    refused: usize,
+    unknown: usize,
+    census: Census,
+}
+
+impl Totals {
+    fn add(&mut self, report: Report) {
+        self.runs += 1;
+        self.simulated += report.simulated;
+        report.census.iter().for_each(|(&kind, count)| *self.census.entry(kind).or_default() += count);
+        match report.result {
+            Ok(findings) => {
+                self.committed += findings.committed;
+                self.refused += findings.refused;
+                self.unknown += findings.unknown;
+            }
+            Err(_) => self.failed.push(report.seed),
+        }
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { runs, failed, simulated, committed, refused, unknown, census } = self;
+        let requests: Vec<_> =
+            census.iter().map(|((verb, kind), count)| format!("{verb:?} {} {count}", kind.trim_matches('/'))).collect();
+        writeln!(f, "Bucket requests: {}", requests.join(", "))?;
+        writeln!(f, "Transactions: {committed} committed, {refused} refused, {unknown} unknown")?;
+        write!(f, "{runs} seeds, {simulated:.0?} simulated, {} failed {:?}", failed.len(), &failed[..failed.len().min(20)])
+    }
+}
+
+fn stamp(line: &mut Writer) -> fmt::Result {
+    let (now, node) = sim::polling();
+    write!(line, "{:10.6} {}", now.as_secs_f64(), node.map_or("world".into(), |node| format!("node{node}")))
+}
+
+fn main() -> ExitCode {
+    let Args { seeds, seed, threads, story, broken } = Args::parse();
+    let story = story.or_else(|| Story::named(broken.map_or("storm", |it| it.story))).expect("it is listed");
+    let seeds = seed.map_or(seeds, |seed| seed..seed + 1);
+    let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let mut progress = ProgressBar::new(seeds.end.saturating_sub(seeds.start));
+    if seed.is_some() {
+        progress = ProgressBar::hidden();
+        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("debug,sqlparser=off"));
+        let stamp: fn(&mut Writer) -> fmt::Result = stamp;
+        tracing_subscriber::fmt().with_env_filter(filter).with_timer(stamp).with_ansi(false).init();
+    }
+
+    let (began, mut totals) = (Instant::now(), Totals::default());
+    story.sweep(seeds, broken.map(|variant| variant.name), threads, |report| {
+        if let Err(failure) = &report.result {
+            progress.suspend(|| println!("seed {}: {failure}", report.seed));
+        }
+        totals.add(report);
+        progress.inc(1);
+        ControlFlow::Continue(())
+    });
+    progress.finish_and_clear();
+    totals.failed.sort_unstable();
+    println!("{totals}, in {:.1?}", began.elapsed());
+    if totals.failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,246 @@
+//! Byte streams between simulated machines, which behave as TCP's do.
+//!
+//! Bytes arrive late but in order. A cut holds them until it is healed, a reset loses them, and a
+//! paused reader finds them waiting when it wakes.
+
+use std::{
+    collections::VecDeque,
+    io,
+    pin::Pin,
+    sync::{Arc, Weak},
+    task::{Context, Poll, Waker, ready},
+    time::Duration,
+};
+
+use bytes::{Buf, Bytes};
+use futures::future::BoxFuture;
+use host::{ConnectError, Map, Network, Set, Stream};
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::mpsc,
+};
+
+use crate::{
+    Executor,
+    executor::Process,
+    micros, millis,
+    trap::{Event, Side, Traps, Verb},
+};
+
+/// The machine that all clients run on.
+pub const CLIENTS: usize = usize::MAX;
+
+/// One direction of a connection.
+#[derive(Default)]
+struct Pipe {
+    /// With when each arrives. An empty one is the end of the stream.
+    chunks: VecDeque<(Duration, Bytes)>,
+    is_reset: bool,
+    reader: Option<Waker>,
+}
+
+struct Listener {
+    node: usize,
+    backlog: mpsc::UnboundedSender<Socket>,
+}
+
+#[derive(Default)]
+struct State {
+    listeners: Map<String, Listener>,
+    /// From one machine to another.
+    pipes: Vec<(usize, usize, Weak<Mutex<Pipe>>)>,
+    cuts: Set<(usize, usize)>,
+    refusing: Set<usize>,
+}
+
+pub struct Wires {
+    executor: Executor,
+    traps: Arc<Traps>,
+    /// The most that bytes take to arrive.
+    latency: Duration,
+    state: Mutex<State>,
+}
+
+impl Wires {
+    pub fn new(executor: &Executor, traps: &Arc<Traps>, latency: Duration) -> Arc<Self> {
+        Arc::new(Self { executor: executor.clone(), traps: traps.clone(), latency, state: Mutex::default() })
+    }
+
+    /// The port is open until the result is dropped.
+    pub fn listen(self: &Arc<Self>, node: usize, process: &Process, address: &str) -> Arc<dyn Network> {
+        let (backlog, accepted) = mpsc::unbounded_channel();
+        self.state.lock().listeners.insert(address.to_owned(), Listener { node, backlog });
+        Arc::new(Port { wires: self.clone(), node, process: process.clone(), accepted: accepted.into() })
+    }
+
+    /// A connection, as each of two machines sees it.
+    pub fn pair(self: &Arc<Self>, one: usize, other: usize) -> (Socket, Socket) {
+        let (there, back) = (Arc::<Mutex<Pipe>>::default(), Arc::<Mutex<Pipe>>::default());
+        let pipes = &mut self.state.lock().pipes;
+        pipes.retain(|(.., pipe)| pipe.strong_count() > 0);
+        pipes.extend([(one, other, Arc::downgrade(&there)), (other, one, Arc::downgrade(&back))]);
+        let socket = |local, remote, incoming, outgoing| {
+            Socket { wires: self.clone(), process: self.executor.world(), local, remote, incoming, outgoing }
+        };
+        (socket(one, other, back.clone(), there.clone()), socket(other, one, there, back))
+    }
+
+    /// Holds or lets through what `from` sends to `to`.
+    pub fn set_cut(&self, from: usize, to: usize, is_cut: bool) {
+        let mut state = self.state.lock();
+        let _ = if is_cut { state.cuts.insert((from, to)) } else { state.cuts.remove(&(from, to)) };
+        drop(state);
+        self.disturb(|ends| ends == (from, to), |_| {});
+    }
+
+    /// Makes a living node's port refuse, as a firewall can, so that its peers take it for dead.
+    pub fn set_refusing(&self, node: usize, refuses: bool) {
+        let refusing = &mut self.state.lock().refusing;
+        let _ = if refuses { refusing.insert(node) } else { refusing.remove(&node) };
+    }
+
+    pub fn reset(&self, one: usize, other: usize) {
+        self.disturb(|ends| ends == (one, other) || ends == (other, one), |pipe| pipe.is_reset = true);
+    }
+
+    fn disturb(&self, chosen: impl Fn((usize, usize)) -> bool, change: impl Fn(&mut Pipe)) {
+        let state = self.state.lock();
+        let pipes = state.pipes.iter().filter(|(from, to, _)| chosen((*from, *to)));
+        for pipe in pipes.filter_map(|(.., pipe)| pipe.upgrade()) {
+            let mut pipe = pipe.lock();
+            change(&mut pipe);
+            pipe.reader.take().map(Waker::wake);
+        }
+    }
+
+    fn is_cut(&self, from: usize, to: usize) -> bool {
+        self.state.lock().cuts.contains(&(from, to))
+    }
+
+    fn delay(&self) -> Duration {
+        micros(20) + self.executor.dice.up_to(self.latency)
+    }
+}
+
+struct Port {
+    wires: Arc<Wires>,
+    node: usize,
+    process: Process,
+    accepted: tokio::sync::Mutex<mpsc::UnboundedReceiver<Socket>>,
+}
+
+impl Network for Port {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Box<dyn Stream>, ConnectError>> {
+        Box::pin(async move {
+            let (wires, world) = (&self.wires, self.wires.executor.world().host());
+            world.sleep(wires.delay() * 2).await;
+            let callee = wires.state.lock().listeners.get(address).ok_or(ConnectError::Unreachable)?.node;
+            while wires.is_cut(self.node, callee) || wires.is_cut(callee, self.node) {
+                world.sleep(millis(500)).await;
+            }
+            let state = wires.state.lock();
+            let (backlog, refuses) = (state.listeners[address].backlog.clone(), state.refusing.contains(&callee));
+            drop(state);
+            let (ours, theirs) = wires.pair(self.node, callee);
+            if refuses || backlog.send(theirs).is_err() {
+                return Err(ConnectError::Refused);
+            }
+            Ok(ours.held_by(&self.process))
+        })
+    }
+
+    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+        Box::pin(async move {
+            let socket = self.accepted.lock().await.recv().await.ok_or(io::ErrorKind::AddrInUse)?;
+            Ok(socket.held_by(&self.process))
+        })
+    }
+}
+
+pub struct Socket {
+    wires: Arc<Wires>,
+    process: Process,
+    local: usize,
+    remote: usize,
+    incoming: Arc<Mutex<Pipe>>,
+    outgoing: Arc<Mutex<Pipe>>,
+}
+
+impl Socket {
+    pub fn held_by(mut self, process: &Process) -> Box<dyn Stream> {
+        self.process = process.clone();
+        Box::new(self)
+    }
+
+    fn pass(&self, side: Side, verb: Verb) {
+        if self.local != CLIENTS {
+            self.wires.traps.freeze_if_due(side, Event { node: self.local, verb, keys: &[] }, &self.process);
+        }
+    }
+
+    fn send(&self, chunk: Bytes) {
+        let (executor, mut pipe) = (&self.wires.executor, self.outgoing.lock());
+        executor.witness(&chunk);
+        let arrival = executor.now() + self.wires.delay();
+        pipe.chunks.push_back((arrival, chunk));
+        if let Some(reader) = pipe.reader.take() {
+            executor.wake_at(arrival, reader);
+        }
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let (executor, pipe) = (&self.wires.executor, &mut *self.incoming.lock());
+        match pipe.chunks.front_mut().filter(|_| !self.wires.is_cut(self.remote, self.local)) {
+            _ if pipe.is_reset => return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
+            Some((arrival, chunk)) if *arrival <= executor.now() => {
+                self.pass(Side::Before, Verb::Receive);
+                ready!(self.process.poll_running(context));
+                let length = chunk.len().min(buffer.remaining());
+                buffer.put_slice(&chunk[..length]);
+                chunk.advance(length);
+                pipe.chunks.pop_front_if(|(_, rest)| length > 0 && rest.is_empty());
+                self.pass(Side::After, Verb::Receive);
+                return Poll::Ready(Ok(()));
+            }
+            Some((arrival, _)) => executor.wake_at(*arrival, context.waker().clone()),
+            None => pipe.reader = Some(context.waker().clone()),
+        }
+        Poll::Pending
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.pass(Side::Before, Verb::Send);
+        ready!(self.process.poll_running(context));
+        if self.outgoing.lock().is_reset {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
+        }
+        // A short write now and then, so that a connection can end inside a message.
+        let dice = &self.wires.executor.dice;
+        let length = if bytes.len() > 1 && dice.chance(0.05) { dice.within(1..bytes.len()) } else { bytes.len() };
+        if length > 0 {
+            self.send(Bytes::copy_from_slice(&bytes[..length]));
+        }
+        self.pass(Side::After, Verb::Send);
+        Poll::Ready(Ok(length))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.send(Bytes::new());
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.send(Bytes::new());
+    }
+}

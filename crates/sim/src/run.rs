@@ -1,0 +1,154 @@
+//! One run: set up, play a story, calm down, read everything back, and judge.
+//!
+//! The judge is the same for every story, and sees only what clients saw, whether each database
+//! serves again, and whether any node panicked.
+
+use std::{fmt, time::Duration};
+
+use futures::future::{LocalBoxFuture, join_all};
+use lab::history::{Findings, check};
+
+use crate::{Census, Cluster, Executor, STORIES, Setup, Weather, millis, secs};
+
+/// Promise 5.
+const RECOVERY_LIMIT: Duration = secs(30);
+
+/// What happens to a cluster. The seed decides everything that the story leaves open.
+#[derive(Clone, Copy)]
+pub struct Story {
+    pub name: &'static str,
+    pub prepare: fn(&mut Setup),
+    /// Begins once the databases exist.
+    pub play: fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>,
+}
+
+/// Why a story ended early.
+pub enum Halt {
+    /// Under this seed, the cluster did not do what the next step was waiting for.
+    Astray,
+    Stuck(String),
+}
+
+pub struct Report {
+    pub seed: u64,
+    pub result: Result<Findings, Failure>,
+    pub trace: u64,
+    pub simulated: Duration,
+    pub census: Census,
+}
+
+#[derive(Debug)]
+pub enum Failure {
+    /// What clients saw breaks a promise.
+    Violation(Box<Findings>),
+    /// The cluster did not recover once the faults had stopped.
+    Stuck(String),
+    Panic(String),
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Violation(findings) => write!(f, "{findings}"),
+            Self::Stuck(problem) => write!(f, "stuck: {problem}"),
+            Self::Panic(message) => write!(f, "panic: {message}"),
+        }
+    }
+}
+
+impl Story {
+    pub fn named(name: &str) -> Option<Self> {
+        STORIES.iter().find(|story| story.name == name).copied()
+    }
+
+    /// With a `variant`, the nodes make that deliberate mistake.
+    pub fn run(&self, seed: u64, variant: Option<&'static str>) -> Report {
+        host::set_broken(variant);
+        let executor = Executor::new(seed);
+        let mut setup = Setup::draw(&executor.dice);
+        (self.prepare)(&mut setup);
+        let cluster = Cluster::new(&executor, setup);
+        let result = match (executor.block_on(self.unfold(&cluster)), executor.first_panic()) {
+            (Some(Err(violation @ Failure::Violation(_))), _) => Err(violation),
+            (_, Some(message)) => Err(Failure::Panic(message)),
+            (result, None) => result.unwrap_or_else(|| Err(Failure::Stuck("the run never ends".into()))),
+        };
+        let (trace, simulated, census) = (executor.trace(), executor.now(), cluster.bucket.census());
+        executor.clear();
+        host::set_broken(None);
+        Report { seed, result, trace, simulated, census }
+    }
+
+    async fn unfold(&self, cluster: &Cluster) -> Result<Findings, Failure> {
+        tracing::info!(setup = ?cluster.setup);
+        join_all((0..cluster.setup.running).map(|node| cluster.join(node))).await;
+        cluster.workload.create().await.map_err(|error| Failure::Stuck(error.to_string()))?;
+        match (self.play)(cluster).await {
+            Ok(()) => {}
+            Err(Halt::Astray) => tracing::info!("the story has gone astray"),
+            Err(Halt::Stuck(problem)) => return Err(Failure::Stuck(problem)),
+        }
+
+        let faults_ended = cluster.workload.now();
+        let recovered = calm(cluster).await;
+        tracing::info!("reading back through fresh nodes");
+        cluster.machines().for_each(|node| cluster.kill(node));
+        join_all(cluster.machines().map(|node| cluster.join(node))).await;
+        let mut history = cluster.workload.finish().await;
+        history.excused.push(Duration::ZERO..faults_ended);
+
+        let findings = check(&history);
+        if !findings.passed() {
+            return Err(Failure::Violation(findings.into()));
+        }
+        recovered.map(|()| findings).map_err(Failure::Stuck)
+    }
+}
+
+/// Ends every fault, except that one machine may be lost for good without a word. Every database
+/// must then serve through every node, and nothing may stay in doubt.
+async fn calm(cluster: &Cluster) -> Result<(), String> {
+    tracing::info!("the calm begins");
+    cluster.bucket.set_weather(Weather::default());
+    for node in cluster.machines() {
+        cluster.bucket.set_reachable(node, true);
+        cluster.set_isolated(node, false);
+        cluster.process(node, |process| process.set_clock_speed(100));
+        cluster.wake(node);
+    }
+    if cluster.alive().len() > 1 && cluster.dice.chance(0.1) {
+        let lost = cluster.dice.pick(&cluster.alive());
+        cluster.set_isolated(lost, true);
+        cluster.kill(lost);
+    } else if cluster.alive().is_empty() {
+        cluster.start(0);
+    }
+
+    let asked = |node| cluster.databases().map(move |database| (node, database));
+    let serving = cluster.alive().into_iter().flat_map(asked).map(|(node, database)| async move {
+        let attempt = async || {
+            cluster.serves(node, database).await || {
+                cluster.sleep(millis(400)).await;
+                false
+            }
+        };
+        // An attempt that is cut short would go unrecorded, so the limit is checked between them.
+        let deadline = cluster.world.now() + RECOVERY_LIMIT;
+        while !attempt().await && cluster.world.now() <= deadline {}
+        let in_time = cluster.world.now() <= deadline;
+        in_time.then_some(()).ok_or(format!("database {database} does not serve through node {node}"))
+    });
+    let (served, ()) = futures::join!(join_all(serving), cluster.workload.stop());
+    served.into_iter().collect::<Result<(), _>>()?;
+
+    let troubled = || {
+        let mut statuses = cluster.machines().filter_map(|node| cluster.status(node));
+        statuses.find(|status| status.in_doubt > 0 || status.trouble.is_some())
+    };
+    cluster.until(RECOVERY_LIMIT, async || troubled().is_none()).await;
+    troubled().map_or(Ok(()), |status| Err(format!("a node has not come to rest: {status:?}")))?;
+    // The collectors get a chance to delete what they should not.
+    cluster.sleep(cluster.dice.any_scale(millis(10), secs(5))).await;
+    cluster.machines().for_each(|node| cluster.set_isolated(node, false));
+    Ok(())
+}

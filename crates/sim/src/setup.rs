@@ -1,0 +1,69 @@
+//! What a seed decides before anything runs: the cluster's size and settings, and its load.
+
+use std::time::Duration;
+
+use bucket::Latency;
+use lab::history::Shape;
+
+use crate::{Dice, micros, millis, secs};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// `shape.nodes` counts machines. Those beyond this many start empty, and may join later.
+    pub running: usize,
+    pub shape: Shape,
+    /// How long faults keep coming.
+    pub storm: Duration,
+    pub bucket_latency: Latency,
+    pub network_latency: Duration,
+    pub node: node::Tuning,
+    pub pages: pages::Tuning,
+    pub cache_bytes: usize,
+}
+
+impl Setup {
+    pub fn draw(dice: &Dice) -> Self {
+        // Most runs are short and dense. Some are sparse, and long enough for leases to expire.
+        let (storm, clients, pause) = match dice.within(0..10) {
+            0..6 => (millis(1500) + dice.up_to(secs(3)), dice.within(3..10), millis(dice.pick(&[2, 20, 60]))),
+            6..9 => (secs(5) + dice.up_to(secs(7)), dice.within(3..7), millis(dice.pick(&[100, 250]))),
+            _ => (secs(20) + dice.up_to(secs(25)), dice.within(2..6), millis(700)),
+        };
+        let running = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 5]);
+        let shape = Shape {
+            nodes: running + dice.within(0..2),
+            databases: dice.pick(&[1, 2, 2, 3, 3, 4, 6]),
+            clients,
+            pause,
+            patience: secs(dice.pick(&[3, 10, 40])),
+            probe_interval: storm / 4,
+        };
+        let tiny = dice.chance(0.7);
+        Self {
+            running,
+            shape,
+            storm,
+            bucket_latency: dice.pick(&[Latency::S3, Latency::S3, Latency::millis(5, 150), Latency::millis(10, 30)]),
+            network_latency: dice.pick(&[micros(200), millis(2), millis(15)]),
+            node: tuning(dice),
+            pages: if tiny { pages::Tuning::tiny() } else { pages::Tuning::default() },
+            cache_bytes: if tiny { dice.pick(&[48 << 10, 128 << 10, 1 << 20]) } else { 1 << 20 },
+        }
+    }
+}
+
+/// The defaults, or each chore at some pace between frantic and eager.
+fn tuning(dice: &Dice) -> node::Tuning {
+    let mut tuning = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
+    if dice.chance(0.85) {
+        let soon = || dice.any_scale(millis(50), secs(2));
+        tuning.protocol.roll_up_every = soon();
+        tuning.protocol.summarize_every = soon();
+        tuning.protocol.batch_window = millis(dice.pick(&[1, 10, 10, 40]));
+        tuning.protocol.positions_in_flight = dice.pick(&[1, 3, 64, 64]);
+        tuning.snapshot_after = dice.any_scale(millis(200), secs(10));
+        tuning.snapshot_bytes = dice.pick(&[8 << 10, 8 << 20]);
+        tuning.collect_estates_after = soon();
+    }
+    tuning
+}

@@ -1,0 +1,233 @@
+//! A bucket that does everything that S3 may do to a request, short of breaking its contract.
+//!
+//! A request that has been sent belongs to the world: it takes effect in its own time, though its
+//! sender has given up on it or died.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+
+use bucket::{Fault, Latency, Listed, MemoryStore, Store};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use host::{Host, Set};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::{
+    Dice, Executor, millis, secs,
+    executor::Process,
+    trap::{Event, Side, Traps, Verb},
+};
+
+/// The chance of each mishap, for each request.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    /// Up to two seconds more.
+    pub slow: f64,
+    /// 409: a create is told that the key is taken, and it may not be.
+    pub conflict: f64,
+    /// 500, with no effect.
+    pub error: f64,
+    /// 503.
+    pub throttle: f64,
+    /// It takes effect, and then fails or is never answered.
+    pub lost_reply: f64,
+    /// A write fails or is never answered, and takes effect up to a minute later.
+    pub late: f64,
+    /// A listing is not of one instant: it reads its later keys later.
+    pub torn: f64,
+}
+
+impl Weather {
+    /// Some of the mishaps, each with a chance of up to `worst`.
+    pub fn draw(dice: &Dice, worst: f64) -> Self {
+        let chance = || worst * dice.pick(&[0.0, 0.0, 0.0, 0.1, 0.3, 1.0]);
+        let [slow, conflict, error, throttle, lost_reply, late] = [(); 6].map(|()| chance());
+        Self { slow, conflict, error, throttle, lost_reply, late, torn: dice.pick(&[0.0, 0.5]) }
+    }
+}
+
+/// How many requests took effect, by verb and by the kind of object.
+pub type Census = BTreeMap<(Verb, &'static str), u64>;
+
+/// Parts of keys that tell the kinds of object apart.
+pub const KINDS: [&str; 9] =
+    ["/log/", "/floor/", "/rollup/", "/record/", "/summary/", "/lease/", "/image/", "nodes/", "/db/"];
+
+#[derive(Default)]
+struct Conditions {
+    weather: Weather,
+    unreachable_from: Set<usize>,
+    census: Census,
+}
+
+pub struct SimulatedBucket {
+    executor: Executor,
+    world: Host,
+    traps: Arc<Traps>,
+    latency: Latency,
+    objects: MemoryStore,
+    conditions: Mutex<Conditions>,
+}
+
+impl SimulatedBucket {
+    pub fn new(executor: &Executor, traps: &Arc<Traps>, latency: Latency) -> Arc<Self> {
+        let (executor, world, traps) = (executor.clone(), executor.world().host(), traps.clone());
+        let objects = MemoryStore::new(world.clone(), Latency::NONE);
+        Arc::new(Self { executor, world, traps, latency, objects, conditions: Mutex::default() })
+    }
+
+    /// The bucket as `node` reaches it.
+    pub fn store(self: &Arc<Self>, node: usize, process: &Process) -> Arc<dyn Store> {
+        Arc::new(Access { bucket: self.clone(), node, process: process.clone() })
+    }
+
+    pub fn set_weather(&self, weather: Weather) {
+        self.conditions.lock().weather = weather;
+    }
+
+    pub fn set_reachable(&self, node: usize, reachable: bool) {
+        let unreachable = &mut self.conditions.lock().unreachable_from;
+        let _ = if reachable { unreachable.remove(&node) } else { unreachable.insert(node) };
+    }
+
+    /// The keys that contain `part`.
+    pub fn keys(&self, part: &str) -> Vec<String> {
+        self.objects.objects().keys().filter(|key| key.contains(part)).cloned().collect()
+    }
+
+    pub fn census(&self) -> Census {
+        self.conditions.lock().census.clone()
+    }
+
+    fn draw_fate(&self, node: usize, verb: Verb) -> Fate {
+        let (dice, conditions) = (&self.executor.dice, self.conditions.lock());
+        let weather = conditions.weather;
+        if conditions.unreachable_from.contains(&node) || dice.chance(weather.error) {
+            Fate::Fails
+        } else if dice.chance(weather.throttle) {
+            Fate::Throttled
+        } else if verb >= Verb::Put && dice.chance(weather.late) {
+            Fate::Late
+        } else if dice.chance(weather.lost_reply) {
+            Fate::ReplyLost
+        } else {
+            Fate::Answered { slowly: dice.chance(weather.slow) }
+        }
+    }
+
+    fn count(&self, event: Event) {
+        let census = &mut self.conditions.lock().census;
+        for key in event.keys {
+            tracing::trace!(node = event.node, "{:?} {key}", event.verb);
+            let kind = KINDS.into_iter().find(|kind| key.contains(kind)).unwrap_or_default();
+            *census.entry((event.verb, kind)).or_default() += 1;
+        }
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Result<Vec<Listed>, Fault> {
+        let (dice, torn) = (&self.executor.dice, self.conditions.lock().weather.torn);
+        let mut listed = self.objects.list(prefix, after, limit).await?;
+        if !listed.is_empty() && dice.chance(torn) {
+            listed.truncate(1 + dice.within(0..listed.len()));
+            self.world.sleep(dice.up_to(self.latency.most)).await;
+            let rest = self.objects.list(prefix, listed.last().map(|last| &*last.key), limit - listed.len());
+            listed.extend(rest.await?);
+        }
+        Ok(listed)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Answered { slowly: bool },
+    Fails,
+    Throttled,
+    ReplyLost,
+    Late,
+}
+
+type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
+
+#[derive(Clone)]
+struct Access {
+    bucket: Arc<SimulatedBucket>,
+    node: usize,
+    process: Process,
+}
+
+impl Access {
+    /// `effect` must do nothing until it is polled.
+    fn request<T: Send + 'static>(&self, verb: Verb, keys: Vec<String>, effect: Reply<T>) -> Reply<T> {
+        let access = self.clone();
+        Box::pin(async move {
+            let Self { bucket, node, process } = access.clone();
+            bucket.traps.freeze_if_due(Side::Before, Event { node, verb, keys: &keys }, &process);
+            process.running().await;
+            keys.iter().for_each(|key| bucket.executor.witness(key.as_bytes()));
+
+            let (fate, dice) = (bucket.draw_fate(node, verb), &bucket.executor.dice);
+            let (mut there, mut back) = bucket.latency.draw(dice.bits());
+            match fate {
+                Fate::Answered { slowly: true } if dice.chance(0.5) => there += dice.up_to(secs(2)),
+                Fate::Answered { slowly: true } => back += dice.up_to(secs(2)),
+                Fate::Late => there += dice.any_scale(millis(200), secs(60)),
+                _ => {}
+            }
+            let (answer, answered) = oneshot::channel();
+            if !matches!(fate, Fate::Fails | Fate::Throttled) {
+                bucket.world.spawn(async move {
+                    let _ = answer.send(access.serve(Event { node, verb, keys: &keys }, there, effect).await);
+                });
+            }
+            let reply = match fate {
+                Fate::Answered { .. } => answered.await.expect("the world outlives its nodes"),
+                Fate::Throttled => Err(Fault::Throttled),
+                _ if dice.chance(0.5) => Err(Fault::Unknown("500 Internal Server Error".into())),
+                _ => std::future::pending().await,
+            };
+            bucket.world.sleep(back).await;
+            reply
+        })
+    }
+
+    async fn serve<T>(&self, event: Event<'_>, delay: Duration, effect: Reply<T>) -> Result<T, Fault> {
+        let SimulatedBucket { world, traps, .. } = &*self.bucket;
+        traps.stall_if_due(Side::Before, event).await;
+        world.sleep(delay).await;
+        let reply = effect.await;
+        self.bucket.count(event);
+        traps.freeze_if_due(Side::After, event, &self.process);
+        traps.stall_if_due(Side::After, event).await;
+        reply
+    }
+}
+
+impl Store for Access {
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Reply<Option<Bytes>> {
+        self.request(Verb::Get, vec![key.into()], self.bucket.objects.get(key, range))
+    }
+
+    fn put(&self, key: &str, body: Bytes) -> Reply<()> {
+        self.bucket.executor.witness(&body);
+        self.request(Verb::Put, vec![key.into()], self.bucket.objects.put(key, body))
+    }
+
+    fn create(&self, key: &str, body: Bytes) -> Reply<bool> {
+        self.bucket.executor.witness(&body);
+        let effect = match self.bucket.executor.dice.chance(self.bucket.conditions.lock().weather.conflict) {
+            true => Box::pin(async { Ok(false) }),
+            false => self.bucket.objects.create(key, body),
+        };
+        self.request(Verb::Create, vec![key.into()], effect)
+    }
+
+    fn delete(&self, keys: Vec<String>) -> Reply<()> {
+        self.request(Verb::Delete, keys.clone(), self.bucket.objects.delete(keys))
+    }
+
+    fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>> {
+        let (bucket, prefix, after) = (self.bucket.clone(), prefix.to_owned(), after.map(str::to_owned));
+        let keys = vec![prefix.clone()];
+        self.request(Verb::List, keys, Box::pin(async move { bucket.list(&prefix, after.as_deref(), limit).await }))
+    }
+}

@@ -1,0 +1,83 @@
+//! Deleting while someone else recovers.
+
+use futures::join;
+
+use super::Step;
+use crate::{Cluster, Point, Verb, millis, secs};
+
+/// A successor lists the snapshots. The old owner then publishes a newer one, and drops from its
+/// log what that holds.
+pub async fn the_floor_rises_behind_a_listing(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    let floor_read = cluster.traps.stall(Point::before(Verb::List, "/floor/"));
+    let _old_snapshot_stays = cluster.traps.stall(Point::before(Verb::Delete, "/db/").by(owner));
+    let _ignorance = cluster.make_zombie(owner);
+    cluster.sleep(millis(500)).await;
+    cluster.read(other, 0).await;
+    cluster.commit(owner).await?;
+    cluster.sleep(secs(2)).await;
+    drop(floor_read);
+    cluster.commit(other).await
+}
+
+pub async fn an_estate_is_collected_before_its_floor_is_read(cluster: &Cluster) -> Step {
+    an_estate_is_collected_before(cluster, Verb::List, "floor").await
+}
+
+pub async fn an_estate_is_collected_before_its_roll_up_is_read(cluster: &Cluster) -> Step {
+    an_estate_is_collected_before(cluster, Verb::Get, "rollup").await
+}
+
+/// The third owner chooses a snapshot that needs the first owner's log. The second, deposed but
+/// unaware, then publishes a newer one and collects that log.
+async fn an_estate_is_collected_before(cluster: &Cluster, verb: Verb, kind: &str) -> Step {
+    let ([first, ..], traps) = (cluster.cast()?, &cluster.traps);
+    let (second, third, dead) = (1 - first, 2, cluster.incarnation(first)?);
+    cluster.commit(first).await?;
+    let publishing = traps.stall(Point::before(Verb::Create, "/d0/image/").by(second));
+    cluster.kill(first);
+    cluster.reach(&publishing).await?;
+
+    let reading = traps.stall(Point::before(verb, format!("/{kind}/{dead}/")).by(third));
+    cluster.join(third).await;
+    let _ignorance = cluster.make_zombie(second);
+    cluster.sleep(millis(500)).await;
+    cluster.read(third, 0).await;
+    cluster.reach(&reading).await?;
+    drop(publishing);
+    cluster.expect(async || cluster.bucket.keys(&format!("/rollup/{dead}/")).is_empty()).await?;
+    drop(reading);
+    cluster.await_service(third).await
+}
+
+/// Whatever its last floor names must still be there.
+pub async fn the_owner_dies_before_its_next_floor(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, other, _] = cluster.cast()?;
+    let raising = cluster.traps.freeze(Point::before(Verb::Create, "/floor/").by(owner));
+    cluster.reach(&raising).await?;
+    cluster.kill(owner);
+    cluster.commit(other).await
+}
+
+/// Its pages were uploaded before it was deposed. Its successor stands on the snapshot before, and
+/// dies without one of its own.
+pub async fn a_deposed_owner_publishes_a_snapshot(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let ([owner, one, another], traps) = (cluster.cast()?, &cluster.traps);
+    let publishing = |node| traps.stall(Point::before(Verb::Create, "/d0/image/").by(node));
+    let late_snapshot = publishing(owner);
+    cluster.reach(&late_snapshot).await?;
+    cluster.sleep(millis(200)).await;
+    // Its next write would tell it that it has been sealed.
+    let no_news = traps.stall(Point::before(Verb::Create, "/log/").by(owner));
+    let _held = [publishing(one), publishing(another), cluster.make_zombie(owner), no_news];
+    cluster.commit(one).await?;
+    cluster.sleep(millis(300)).await;
+    drop(late_snapshot);
+    cluster.sleep(secs(1)).await;
+
+    let successor = cluster.owner(0).filter(|&node| node != owner).unwrap_or(one);
+    cluster.kill(successor);
+    join!(cluster.commit(one + another - successor), cluster.sleep(secs(1))).0
+}

@@ -1,0 +1,126 @@
+//! Stories that steer a cluster into one race each, which random faults would take long to find.
+//!
+//! A story fixes the order of a few requests and leaves the rest to the seed, so it outlives
+//! changes to the code that a failing seed would not. Under some seeds it goes astray, and the run
+//! is judged all the same. That it does reach its race is shown by the [variants](crate::VARIANTS).
+
+mod collection;
+mod handovers;
+mod payments;
+mod sealing;
+
+use std::time::Duration;
+
+use bucket::Latency;
+use lab::history::{Action, Outcome, Shape};
+
+use crate::{Cluster, Halt, Point, Setup, Story, Trap, Verb, cluster::list, micros, millis, secs, storm};
+
+type Step<T = ()> = Result<T, Halt>;
+
+macro_rules! stories {
+    ($($module:ident::$name:ident in $prepare:expr,)*) => {
+        [$(Story { name: stringify!($name), prepare: $prepare, play: |it| Box::pin($module::$name(it)) }),*]
+    };
+}
+
+pub const STORIES: &[Story] = &stories![
+    storm::storm in |_| {},
+    sealing::the_owner_dies_with_a_gap_in_its_log in trio,
+    sealing::a_deposed_owner_goes_on_serving in trio,
+    sealing::an_old_write_is_answered_after_the_seal in trio,
+    sealing::a_write_lands_after_its_log_is_collected in trio,
+    sealing::a_sealer_sleeps_while_the_floor_rises in trio,
+    sealing::a_void_floor_takes_a_freed_key in trio,
+    sealing::two_successors_claim in trio,
+    collection::the_floor_rises_behind_a_listing in trio,
+    collection::an_estate_is_collected_before_its_floor_is_read in pair_and_spare,
+    collection::an_estate_is_collected_before_its_roll_up_is_read in pair_and_spare,
+    collection::the_owner_dies_before_its_next_floor in trio,
+    collection::a_deposed_owner_publishes_a_snapshot in trio,
+    handovers::a_handover_is_slow_to_land in loner_and_spare,
+    payments::a_record_comes_too_late in trio,
+    payments::a_record_lands_after_its_coordinator_is_collected in trio,
+    payments::participants_miss_their_verdicts in trio,
+    payments::an_abort_overtakes_a_vote in trio,
+    payments::an_audit_sees_half_a_prepare in trio,
+    payments::a_coordinator_sleeps_on_its_lock in trio,
+];
+
+/// Three nodes that collect eagerly, in fair weather.
+fn trio(setup: &mut Setup) {
+    let soon = millis(150);
+    setup.running = 3;
+    setup.shape =
+        Shape { nodes: 3, databases: 4, clients: 5, pause: millis(40), patience: secs(40), probe_interval: secs(5) };
+    (setup.bucket_latency, setup.network_latency) = (Latency::S3, micros(200));
+    (setup.pages, setup.cache_bytes) = (pages::Tuning::tiny(), 48 << 10);
+    setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
+    (setup.node.protocol.roll_up_every, setup.node.protocol.summarize_every) = (soon, soon);
+    (setup.node.snapshot_after, setup.node.collect_estates_after) = (millis(500), soon);
+}
+
+fn pair_and_spare(setup: &mut Setup) {
+    trio(setup);
+    (setup.running, setup.node.snapshot_after) = (2, secs(100));
+}
+
+fn loner_and_spare(setup: &mut Setup) {
+    trio(setup);
+    (setup.running, setup.shape.nodes, setup.shape.pause) = (1, 2, millis(200));
+}
+
+/// Longer than any step of a story takes, and shorter than a lease.
+const STEP_LIMIT: Duration = secs(10);
+
+impl Cluster {
+    async fn reach(&self, trap: &Trap) -> Step<usize> {
+        self.world.timeout(STEP_LIMIT, trap.sprung()).await.ok_or(Halt::Astray)
+    }
+
+    async fn expect(&self, condition: impl AsyncFnMut() -> bool) -> Step {
+        self.until(STEP_LIMIT, condition).await.then_some(()).ok_or(Halt::Astray)
+    }
+
+    /// The owner of database 0, and the two other machines.
+    fn cast(&self) -> Step<[usize; 3]> {
+        let owner = self.owner(0).ok_or(Halt::Astray)?;
+        Ok([owner, (owner + 1) % 3, (owner + 2) % 3])
+    }
+
+    fn incarnation(&self, node: usize) -> Step<String> {
+        Ok(self.status(node).ok_or(Halt::Astray)?.incarnation)
+    }
+
+    /// Has a node given up by its peers, and keeps the news from it until the result is dropped.
+    fn make_zombie(&self, node: usize) -> Trap {
+        let ignorance = self.traps.stall(Point::before(Verb::List, "nodes/").by(node));
+        self.denounce(node);
+        ignorance
+    }
+
+    /// At a tenth of the speed, none of a node's deadlines passes during a story.
+    fn slow_clock(&self, node: usize) {
+        self.process(node, |process| process.set_clock_speed(10));
+    }
+
+    /// Retries a write to database 0 until it commits.
+    async fn commit(&self, node: usize) -> Step {
+        self.expect(async || self.serves(node, 0).await).await
+    }
+
+    async fn read(&self, node: usize, database: u32) -> Outcome {
+        self.run(node, &[Action::Read(list(database))]).await
+    }
+
+    /// Retries a read of database 0 until it is answered.
+    async fn await_service(&self, node: usize) -> Step {
+        self.expect(async || self.read(node, 0).await == Outcome::Committed).await
+    }
+
+    /// Starts the workload, and lets it run for a while.
+    async fn warm_up(&self) {
+        self.workload.start();
+        self.sleep(millis(600) + self.dice.up_to(secs(1))).await;
+    }
+}

@@ -1,0 +1,154 @@
+//! Cross-shard transactions whose coordinator, record or messages are late.
+
+use futures::join;
+use lab::history::{Action, Outcome, Row, Table};
+
+use super::Step;
+use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
+
+/// Two databases on different nodes. While neither is busy, the owner of the later name coordinates.
+struct Payment {
+    near: u32,
+    far: u32,
+    coordinator: usize,
+    participant: usize,
+}
+
+impl Payment {
+    fn cast(cluster: &Cluster) -> Step<Self> {
+        let near = cluster.databases().end - 1;
+        let coordinator = cluster.owner(near).ok_or(Halt::Astray)?;
+        let elsewhere = |far| Some((far, cluster.owner(far).filter(|&owner| owner != coordinator)?));
+        let (far, participant) = cluster.databases().find_map(elsewhere).ok_or(Halt::Astray)?;
+        Ok(Self { near, far, coordinator, participant })
+    }
+
+    async fn send(&self, cluster: &Cluster) -> Outcome {
+        let key = Row { database: self.far, table: Table::Payments, key: 1 };
+        let actions = [Action::Claim(key), Action::Append(list(self.far)), Action::Append(list(self.near))];
+        cluster.run(self.coordinator, &actions).await
+    }
+
+    /// Sends it, and runs `meanwhile` with the participant paused as it is about to grant its lock.
+    async fn send_as_far_as_the_lock(&self, cluster: &Cluster, meanwhile: impl Future<Output = ()>) -> Step {
+        let granting = cluster.traps.freeze(Point::before(Verb::Send, "").by(self.participant));
+        let watch = async {
+            cluster.reach(&granting).await?;
+            meanwhile.await;
+            Ok(())
+        };
+        join!(self.send(cluster), watch).1
+    }
+}
+
+/// A second delivery, another payment and a local write are built on it before it is forced empty.
+pub async fn a_record_comes_too_late(cluster: &Cluster) -> Step {
+    let payment @ Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
+    let record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(coordinator));
+    let follower = [Action::Append(list(near)), Action::Append(list(far))];
+    let meanwhile = async {
+        cluster.reach(&record).await?;
+        join!(payment.send(cluster), cluster.run(coordinator, &follower), cluster.serves(participant, far));
+        cluster.sleep(secs(1)).await;
+        drop(record);
+        Ok(())
+    };
+    join!(payment.send(cluster), meanwhile).1?;
+    // A version after the rewind goes into a snapshot, with the dropped ones still in the log.
+    cluster.serves(participant, far).await;
+    cluster.sleep(secs(1)).await;
+    cluster.kill(participant);
+    Ok(())
+}
+
+/// One side has long been told abort when the other wakes and looks for the record.
+pub async fn a_record_lands_after_its_coordinator_is_collected(cluster: &Cluster) -> Step {
+    let payment @ Payment { coordinator, participant, .. } = Payment::cast(cluster)?;
+    let summaries = format!("/summary/{}/", cluster.incarnation(coordinator)?);
+    let record = cluster.traps.stall(Point::before(Verb::Create, "/record/").by(coordinator));
+    let meanwhile = async {
+        cluster.reach(&record).await?;
+        cluster.pause(participant);
+        cluster.kill(coordinator);
+        cluster.expect(async || !cluster.bucket.keys(&summaries).is_empty()).await?;
+        cluster.sleep(millis(500)).await;
+        drop(record);
+        cluster.sleep(millis(200)).await;
+        Ok(())
+    };
+    join!(payment.send(cluster), meanwhile).1
+}
+
+/// By the time that they ask the bucket, the records have been summarized and deleted.
+pub async fn participants_miss_their_verdicts(cluster: &Cluster) -> Step {
+    let payment @ Payment { far, coordinator, participant, .. } = Payment::cast(cluster)?;
+    let recorded = cluster.traps.freeze(Point::before(Verb::Create, "/record/").by(coordinator));
+    let meanwhile = async {
+        cluster.reach(&recorded).await?;
+        cluster.wires.set_cut(coordinator, participant, true);
+        cluster.wake(coordinator);
+        Ok(())
+    };
+    join!(payment.send(cluster), meanwhile).1?;
+    cluster.read(participant, far).await;
+    cluster.sleep(secs(1)).await;
+    cluster.wires.reset(coordinator, participant);
+    Ok(())
+}
+
+/// A second payment is prepared on the first, which aborts before that prepare is durable.
+pub async fn an_abort_overtakes_a_vote(cluster: &Cluster) -> Step {
+    let payment @ Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
+    let record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(coordinator));
+    let meanwhile = async {
+        cluster.reach(&record).await?;
+        cluster.sleep(millis(700)).await;
+        let logs = [coordinator, participant].map(|node| Point::before(Verb::Create, "/log/").by(node));
+        let votes = logs.map(|log| cluster.traps.stall(log));
+        let follower = [Action::Append(list(near)), Action::Append(list(far))];
+        join!(cluster.run(coordinator, &follower), async {
+            cluster.sleep(millis(450)).await;
+            drop(votes);
+        });
+        drop(record);
+        Ok(())
+    };
+    join!(payment.send(cluster), meanwhile).1
+}
+
+/// The audit sees a payment on one side, and reads a third database. A write to that one must not
+/// be acknowledged while a read can still miss the payment on its other side.
+pub async fn an_audit_sees_half_a_prepare(cluster: &Cluster) -> Step {
+    let payment @ Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
+    let third = (0..near).find(|&third| cluster.owner(third) != Some(participant)).ok_or(Halt::Astray)?;
+    let audit = [Action::Read(list(near)), Action::Read(list(third))];
+    let write_then_read = async {
+        cluster.sleep(millis(20)).await;
+        cluster.serves(coordinator, third).await;
+        cluster.read(participant, far).await;
+    };
+    let meanwhile = async {
+        cluster.wires.set_cut(coordinator, participant, true);
+        cluster.wake(participant);
+        cluster.sleep(millis(20)).await;
+        join!(cluster.run(coordinator, &audit), write_then_read, async {
+            cluster.sleep(millis(300)).await;
+            cluster.wires.set_cut(coordinator, participant, false);
+        });
+    };
+    payment.send_as_far_as_the_lock(cluster, meanwhile).await
+}
+
+/// The lock lapses and another write commits. The coordinator wakes with no idea that time has passed.
+pub async fn a_coordinator_sleeps_on_its_lock(cluster: &Cluster) -> Step {
+    let payment @ Payment { far, coordinator, participant, .. } = Payment::cast(cluster)?;
+    let meanwhile = async {
+        cluster.pause(coordinator);
+        cluster.process(coordinator, |process| process.set_clock_speed(0));
+        cluster.wake(participant);
+        cluster.serves(participant, far).await;
+        cluster.process(coordinator, |process| process.set_clock_speed(100));
+        cluster.wake(coordinator);
+    };
+    payment.send_as_far_as_the_lock(cluster, meanwhile).await
+}

@@ -1,0 +1,126 @@
+//! Ending the log of a node that may not be dead.
+
+use futures::join;
+
+use super::Step;
+use crate::{Cluster, Halt, Point, Verb, millis, secs};
+
+/// Later positions land, and are dead behind the seal that takes the gap.
+pub async fn the_owner_dies_with_a_gap_in_its_log(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, other, _] = cluster.cast()?;
+    let gap = cluster.traps.stall_one_key(Point::before(Verb::Create, "/log/").by(owner));
+    cluster.reach(&gap).await?;
+    cluster.sleep(millis(400)).await;
+    cluster.kill(owner);
+    cluster.commit(other).await
+}
+
+pub async fn a_deposed_owner_goes_on_serving(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    cluster.sleep(secs(2)).await;
+    let _ignorance = cluster.make_zombie(owner);
+    cluster.commit(other).await?;
+    join!(cluster.read(owner, 0), cluster.serves(owner, 0));
+    Ok(())
+}
+
+/// The write was stored before the seal, so its answer says nothing about a read that came since.
+pub async fn an_old_write_is_answered_after_the_seal(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    cluster.sleep(secs(2)).await;
+    cluster.slow_clock(owner);
+    let answer = cluster.traps.stall(Point::after(Verb::Create, "/log/").by(owner));
+    let meanwhile = async {
+        cluster.reach(&answer).await?;
+        let _ignorance = cluster.make_zombie(owner);
+        cluster.commit(other).await?;
+        join!(cluster.read(owner, 0), async {
+            cluster.sleep(millis(20)).await;
+            drop(answer);
+        });
+        Ok(())
+    };
+    join!(cluster.serves(owner, 0), meanwhile).1
+}
+
+/// Only the seal is left to stop it. The first sealer dies, so the second finds a seal in mid-log.
+pub async fn a_write_lands_after_its_log_is_collected(cluster: &Cluster) -> Step {
+    let [owner, ..] = cluster.cast()?;
+    let heartbeat = format!("nodes/{}", cluster.incarnation(owner)?);
+    cluster.sleep(secs(2)).await;
+    cluster.slow_clock(owner);
+    let write = cluster.traps.stall_one_key(Point::before(Verb::Create, "/log/").by(owner));
+    let meanwhile = async {
+        cluster.reach(&write).await?;
+        let _ignorance = cluster.make_zombie(owner);
+        let sealed = cluster.traps.freeze(Point::after(Verb::Create, "/log/"));
+        let sealer = cluster.reach(&sealed).await?;
+        cluster.kill(sealer);
+        cluster.expect(async || cluster.bucket.keys(&heartbeat).is_empty()).await?;
+        drop(write);
+        cluster.sleep(secs(1)).await;
+        Ok(())
+    };
+    join!(cluster.serves(owner, 0), meanwhile).1
+}
+
+/// It wakes to seal a position that has been deleted, and to take a floor's freed number.
+pub async fn a_sealer_sleeps_while_the_floor_rises(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    let sealing = cluster.traps.stall(Point::before(Verb::List, "/log/"));
+    let _ignorance = cluster.make_zombie(owner);
+    cluster.reach(&sealing).await?;
+    for _ in 0..4 {
+        cluster.commit(owner).await?;
+        cluster.sleep(millis(400)).await;
+    }
+    drop(sealing);
+    cluster.commit(other).await
+}
+
+/// A second sealer lists floor n + 1. Before it reads that key, the writer has deleted its own
+/// floor there, and the first sealer has put a last floor with a void seal in its place.
+pub async fn a_void_floor_takes_a_freed_key(cluster: &Cluster) -> Step {
+    let ([owner, ..], Cluster { traps, bucket, .. }) = (cluster.cast()?, cluster);
+    cluster.sleep(secs(2)).await;
+    let floors = format!("/floor/{}/", cluster.incarnation(owner)?);
+    let newest = bucket.keys(&floors).pop().and_then(|key| key.rsplit('/').next()?.parse::<u64>().ok());
+    let floor = |ahead| Ok(format!("{floors}{:012}", newest.ok_or(Halt::Astray)? + ahead));
+    let (current, next, after_next) = (floor(0)?, floor(1)?, floor(2)?);
+
+    let sealing = traps.stall(Point::before(Verb::List, "/log/"));
+    let rising = traps.stall(Point::before(Verb::Create, after_next).by(owner));
+    let _ignorance = cluster.make_zombie(owner);
+    let first_sealer = cluster.reach(&sealing).await?;
+    cluster.commit(owner).await?;
+    cluster.expect(async || bucket.keys(&current).is_empty()).await?;
+    cluster.commit(owner).await?;
+
+    let void_floor = traps.stall(Point::before(Verb::Create, &next).by(first_sealer));
+    drop(sealing);
+    cluster.reach(&void_floor).await?;
+    let reading = traps.stall(Point::before(Verb::Get, &next));
+    cluster.kill(first_sealer);
+    let second_sealer = cluster.reach(&reading).await?;
+    drop(rising);
+    cluster.expect(async || bucket.keys(&next).is_empty()).await?;
+    drop(void_floor);
+    cluster.sleep(millis(200)).await;
+    drop(reading);
+    cluster.commit(second_sealer).await
+}
+
+/// The first sleeps just before its claim, long enough for the other to claim in its place.
+pub async fn two_successors_claim(cluster: &Cluster) -> Step {
+    let [owner, one, another] = cluster.cast()?;
+    let claiming = cluster.traps.freeze(Point::before(Verb::Create, "/d0/lease/"));
+    cluster.kill(owner);
+    let (_, sleeper) = join!(cluster.read(one, 0), cluster.reach(&claiming));
+    let sleeper = sleeper?;
+    let rival = one + another - sleeper;
+    cluster.commit(rival).await?;
+    cluster.wake(sleeper);
+    cluster.commit(sleeper).await?;
+    cluster.commit(rival).await
+}

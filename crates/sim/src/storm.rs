@@ -1,0 +1,224 @@
+//! Faults at random, under the recorded workload.
+//!
+//! Each seed draws a few kinds of fault and uses only those. With every kind in every run, the rare
+//! states that take several faults of one kind would be crowded out.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use crate::{
+    Cluster, Halt, Point, Side, Verb, Weather, millis,
+    network::CLIENTS,
+    secs,
+    store::KINDS,
+};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    /// One of the [`Blow`]s, at a moment that has nothing to do with what the node is doing.
+    Strike,
+    /// The same, at some request or message.
+    StrikeAtPoint,
+    /// The same, and again at whoever takes over, in mid-recovery.
+    StrikeSuccessor,
+    KillAll,
+    /// Its peers give it up while it runs on.
+    Denounce,
+    /// One kind of request is held up on its way there or back.
+    Stall,
+    Cut,
+    Isolate,
+    Reset,
+    CutFromBucket,
+    Outage,
+    Squall,
+    Drift,
+    Jump,
+    ShutDown,
+    Join,
+}
+
+/// More often those that lead to a takeover.
+const FAULTS: [Fault; 24] = {
+    use Fault::*;
+    [
+        Strike, Strike, StrikeAtPoint, StrikeAtPoint, StrikeAtPoint, StrikeSuccessor, StrikeSuccessor, KillAll,
+        Denounce, Denounce, Stall, Stall, Stall, Cut, Isolate, Reset, CutFromBucket, Outage, Squall, Drift, Jump,
+        ShutDown, ShutDown, Join,
+    ]
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Blow {
+    Kill,
+    /// The machine vanishes, so nothing tells its peers.
+    PowerCut,
+    Pause,
+    /// A pause during which it is taken over, however short.
+    Depose,
+}
+
+pub async fn storm(cluster: &Cluster) -> Result<(), Halt> {
+    let (dice, length) = (&cluster.dice, cluster.setup.storm);
+    let climate = Weather::draw(dice, dice.pick(&[0.0, 0.02, 0.15]));
+    let kinds: Vec<_> = (0..dice.within(1..6)).map(|_| dice.pick(&FAULTS)).collect();
+    tracing::info!(?climate, ?kinds, "the storm begins");
+    cluster.bucket.set_weather(climate);
+    cluster.workload.start();
+
+    let faults = (0..dice.within(1..9)).map(|_| {
+        let (fault, delay) = (dice.pick(&kinds), dice.up_to(length));
+        let lasts = if dice.chance(0.5) { dice.up_to(length) } else { dice.any_scale(millis(10), length) };
+        async move {
+            cluster.sleep(delay).await;
+            inflict(cluster, fault, lasts.min(length - delay + millis(500)), climate).await;
+        }
+    });
+    futures::join!(join_all(faults), cluster.sleep(length));
+    // Those who have just woken get their chance to do harm.
+    cluster.sleep(millis(300)).await;
+    Ok(())
+}
+
+async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weather) {
+    let Cluster { dice, wires, bucket, traps, .. } = cluster;
+    let anyone = || dice.within(cluster.machines());
+    let owner = cluster.owner(dice.within(0..cluster.databases().len()) as u32);
+    let node = owner.filter(|_| dice.chance(0.6)).unwrap_or_else(anyone);
+    tracing::info!(?fault, node, ?lasts);
+    let hold = async |set: &dyn Fn(bool)| {
+        set(true);
+        cluster.sleep(lasts).await;
+        set(false);
+    };
+    match fault {
+        Fault::Strike => strike(cluster, node, lasts).await,
+        Fault::StrikeAtPoint => strike_at(cluster, any_point(cluster), lasts).await,
+        Fault::StrikeSuccessor => {
+            futures::join!(strike(cluster, node, lasts), strike_at(cluster, recovery_point(cluster), lasts));
+        }
+        Fault::KillAll => {
+            let were_alive = cluster.alive();
+            were_alive.iter().for_each(|&node| cluster.kill(node));
+            cluster.sleep(lasts / 8).await;
+            were_alive.iter().for_each(|&node| cluster.start(node));
+        }
+        Fault::Denounce => {
+            cluster.denounce(node);
+            cluster.sleep(lasts.min(millis(400))).await;
+            wires.set_refusing(node, false);
+        }
+        Fault::Stall => {
+            let point = if dice.chance(0.5) { any_point(cluster) } else { recovery_point(cluster) };
+            let point = Point { node: dice.chance(0.8).then_some(node), ..point };
+            tracing::info!(?point, "stalling");
+            let _trap = if dice.chance(0.5) { traps.stall(point) } else { traps.stall_one_key(point) };
+            cluster.sleep(lasts).await;
+        }
+        Fault::Cut => {
+            let (other, both_ways) = (anyone(), dice.chance(0.5));
+            hold(&|is_cut| {
+                wires.set_cut(node, other, is_cut);
+                wires.set_cut(other, node, is_cut && both_ways);
+            })
+            .await;
+        }
+        Fault::Isolate => hold(&|isolated| cluster.set_isolated(node, isolated)).await,
+        Fault::Reset => {
+            for _ in 0..5 {
+                wires.reset(node, if dice.chance(0.2) { CLIENTS } else { anyone() });
+                cluster.sleep(lasts / 5).await;
+            }
+        }
+        Fault::CutFromBucket => hold(&|is_cut| bucket.set_reachable(node, !is_cut)).await,
+        Fault::Outage => hold(&|is_out| cluster.machines().for_each(|node| bucket.set_reachable(node, !is_out))).await,
+        Fault::Squall => {
+            let squall = Weather::draw(dice, 0.6);
+            hold(&|blows| bucket.set_weather(if blows { squall } else { climate })).await;
+        }
+        Fault::Drift => {
+            let percent = dice.pick(&[0, 10, 70, 150, 400, 1500]);
+            hold(&|drifts| cluster.process(node, |it| it.set_clock_speed(if drifts { percent } else { 100 }))).await;
+        }
+        Fault::Jump => {
+            let (ahead, wall_micros) = (dice.any_scale(millis(50), secs(1000)), dice.bits() as i64 >> 32);
+            cluster.process(node, |process| process.jump_clocks(ahead, wall_micros));
+        }
+        Fault::ShutDown => {
+            // An operator's patience ends too.
+            cluster.world.timeout(secs(35), cluster.shut_down(node)).await.unwrap_or_else(|| cluster.kill(node));
+            cluster.sleep(lasts / 4).await;
+            cluster.start(node);
+        }
+        Fault::Join => cluster.machines().for_each(|node| cluster.start(node)),
+    }
+}
+
+async fn strike_at(cluster: &Cluster, point: Point, lasts: Duration) {
+    let trap = cluster.traps.freeze(point);
+    if let Some(node) = cluster.world.timeout(lasts.max(secs(1)), trap.sprung()).await {
+        strike(cluster, node, lasts).await;
+    }
+}
+
+async fn strike(cluster: &Cluster, node: usize, lasts: Duration) {
+    let dice = &cluster.dice;
+    let blow = dice.pick(&[Blow::Kill, Blow::Kill, Blow::PowerCut, Blow::Pause, Blow::Depose, Blow::Depose]);
+    tracing::info!(?blow, node);
+    if matches!(blow, Blow::Kill | Blow::PowerCut) {
+        cluster.set_isolated(node, blow == Blow::PowerCut);
+        cluster.kill(node);
+        cluster.sleep(lasts).await;
+        cluster.set_isolated(node, false);
+        return cluster.start(node);
+    }
+    let mut is_running = false;
+    cluster.process(node, |process| is_running = process.is_running());
+    if is_running {
+        cluster.workload.ambush(node, lasts.mul_f64(0.9)).await;
+    }
+    cluster.pause(node);
+    // A virtual machine's clock may stop with it, so that it cannot tell.
+    cluster.process(node, |process| process.set_clock_speed(dice.pick(&[0, 100])));
+    if blow == Blow::Depose {
+        cluster.denounce(node);
+    }
+    cluster.sleep(lasts).await;
+    cluster.process(node, |process| process.set_clock_speed(100));
+    cluster.wake(node);
+}
+
+/// Either side of any message or write, or of any read.
+fn any_point(cluster: &Cluster) -> Point {
+    let dice = &cluster.dice;
+    let (verb, about) = match dice.within(0..10) {
+        0 => (Verb::Send, ""),
+        1 => (Verb::Receive, ""),
+        2..5 => (Verb::Create, dice.pick(&["/log/", "/record/"])),
+        5..7 => (Verb::Create, dice.pick(&["/floor/", "/summary/", "/lease/", "/image/"])),
+        7 => (Verb::Put, dice.pick(&["/rollup/", "/db/", "nodes/"])),
+        8 => (Verb::Delete, dice.pick(&KINDS)),
+        _ => (dice.pick(&[Verb::Get, Verb::List]), dice.pick(&KINDS)),
+    };
+    Point { side: dice.pick(&[Side::Before, Side::After]), ..Point::before(verb, about) }
+}
+
+/// Either side of a step of winding up a log, or of taking a shard over.
+fn recovery_point(cluster: &Cluster) -> Point {
+    let (verb, about) = cluster.dice.pick(&[
+        (Verb::List, "/floor/"),
+        (Verb::Get, "/floor/"),
+        (Verb::List, "/log/"),
+        (Verb::Get, "/log/"),
+        (Verb::Get, "/record/"),
+        (Verb::List, "/summary/"),
+        (Verb::Create, "/floor/"),
+        (Verb::List, "/db/"),
+        (Verb::Get, "/lease/"),
+        (Verb::Create, "/lease/"),
+        (Verb::Get, "/image/"),
+        (Verb::Get, "/rollup/"),
+    ]);
+    Point { side: cluster.dice.pick(&[Side::Before, Side::After]), ..Point::before(verb, about) }
+}

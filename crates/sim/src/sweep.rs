@@ -1,0 +1,40 @@
+//! Many seeds, on several threads.
+
+use std::{
+    ops::{ControlFlow, Range},
+    thread,
+};
+
+use parking_lot::Mutex;
+
+use crate::{Report, Story};
+
+/// Unoptimised futures of a whole node need more than a thread's usual two megabytes.
+const STACK_BYTES: usize = 32 << 20;
+
+impl Story {
+    /// Runs `seeds` in order, and shows each report to `judge` until it has seen enough.
+    pub fn sweep(
+        &self,
+        seeds: Range<u64>,
+        variant: Option<&'static str>,
+        threads: usize,
+        judge: impl FnMut(Report) -> ControlFlow<()> + Send,
+    ) {
+        let (seeds, judge) = (Mutex::new(seeds), Mutex::new(judge));
+        let next = || seeds.lock().next();
+        let work = || {
+            while let Some(seed) = next() {
+                let report = self.run(seed, variant);
+                if judge.lock()(report).is_break() {
+                    *seeds.lock() = 0..0;
+                }
+            }
+        };
+        thread::scope(|scope| {
+            for _ in 0..threads {
+                thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work).expect("threads start");
+            }
+        });
+    }
+}

@@ -1,0 +1,97 @@
+//! The deliberate mistakes that [`host::broken`] can switch on, and a story that catches each.
+//!
+//! They test the tests: a rule whose absence no run notices is a rule that no run is checking.
+
+pub struct Variant {
+    pub name: &'static str,
+    pub mistake: &'static str,
+    pub story: &'static str,
+}
+
+macro_rules! variants {
+    ($($name:literal: $mistake:literal, $story:ident;)*) => {
+        [$(Variant { name: $name, mistake: $mistake, story: stringify!($story) }),*]
+    };
+}
+
+pub const VARIANTS: &[Variant] = &variants![
+    // Logs.
+    "ack-with-gap": "acknowledge a position while an earlier one is unknown",
+        the_owner_dies_with_a_gap_in_its_log;
+    "taken-is-ours": "take a position that is taken for our own first try",
+        a_deposed_owner_goes_on_serving;
+    "unconfirmed-read": "answer a read without writing to the log",
+        a_deposed_owner_goes_on_serving;
+    "resend-confirms": "let a position that was first sent before a read confirm it",
+        an_old_write_is_answered_after_the_seal;
+    "trust-own-seal": "step over others' seals, to the first position that was free",
+        a_write_lands_after_its_log_is_collected;
+    "no-floor-recheck": "trust our last floor without looking for a newer one",
+        a_sealer_sleeps_while_the_floor_rises;
+    "no-second-listing": "trust a last floor because its key was the newest when listed",
+        a_void_floor_takes_a_freed_key;
+    "snapshot-before-floor": "choose the snapshot first, then read the floors",
+        the_floor_rises_behind_a_listing;
+    "missing-is-end": "take a missing roll-up for the end of the log",
+        an_estate_is_collected_before_its_roll_up_is_read;
+    "floor-past-seal": "raise a dead log's floor over its seal, and delete all below",
+        a_write_lands_after_its_log_is_collected;
+    "delete-seal": "delete a seal with the rest of its log",
+        a_write_lands_after_its_log_is_collected;
+
+    // Leases and snapshots.
+    "claim-without-seal": "take the first free position for the end of a log, without sealing it",
+        a_deposed_owner_goes_on_serving;
+    "claim-any-epoch": "on losing a claim, take the next epoch",
+        two_successors_claim;
+    "last-log-only": "replay only the previous epoch",
+        storm;
+    "one-floor-first": "read only the previous holder's floor before choosing the snapshot",
+        an_estate_is_collected_before_its_floor_is_read;
+    "unnamed-rollups": "delete roll-ups before publishing the floor that no longer names them",
+        the_owner_dies_before_its_next_floor;
+    "no-confirm": "delete pages without confirming",
+        a_deposed_owner_publishes_a_snapshot;
+    "confirm-then-list": "confirm before the snapshot that fixes the list of garbage",
+        a_deposed_owner_publishes_a_snapshot;
+    "inherited-snapshot": "collect against a snapshot of an earlier epoch",
+        a_deposed_owner_publishes_a_snapshot;
+    "list-own-upload": "take our own uploads for garbage",
+        storm;
+    "order-by-version": "order snapshots by their count, not by their epoch",
+        storm;
+    "replay-handed-epoch": "look for the end of an epoch that was handed over in its log",
+        a_handover_is_slow_to_land;
+    "adopt-again": "adopt a lease that names us, though we have held it before",
+        a_handover_is_slow_to_land;
+    "serve-until-stored": "go on serving while a handover's outcome is unknown",
+        a_handover_is_slow_to_land;
+    "collect-after-handover": "go on collecting a shard that was handed over",
+        a_handover_is_slow_to_land;
+
+    // Cross-shard commits.
+    "no-empty-prepare": "a participant that only read votes, but appends nothing",
+        an_audit_sees_half_a_prepare;
+    "read-last-settled": "read the last settled version, not the tip",
+        participants_miss_their_verdicts;
+    "error-does-not-wait": "a failed transaction tells at once what it saw",
+        a_record_comes_too_late;
+    "listed-is-commit": "commit whatever a record lists, whatever it follows",
+        a_record_comes_too_late;
+    "vote-skips-aborted": "a vote names only a prepare whose verdict is unknown",
+        an_abort_overtakes_a_vote;
+    "vote-before-durable": "vote as soon as the prepare is appended",
+        the_owner_dies_with_a_gap_in_its_log;
+    "reuse-versions": "a rewind takes its version numbers back",
+        a_record_comes_too_late;
+    "prepare-without-lock": "accept a prepare whose lock has lapsed",
+        a_coordinator_sleeps_on_its_lock;
+    "no-lock-order": "each coordinator locks in an order of its own, and waits for ever",
+        storm;
+    "no-summary-check": "believe an empty record without looking for a summary",
+        participants_miss_their_verdicts;
+    "delete-summary": "delete a summary with its records",
+        participants_miss_their_verdicts;
+    "delete-empty-record": "summarize and delete an empty record",
+        a_record_lands_after_its_coordinator_is_collected;
+];
