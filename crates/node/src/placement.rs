@@ -113,7 +113,9 @@ impl Life {
         // Once the create is sent, it may land at any time, so there is no going back.
         {
             let _not_collecting = shard.archive.lock().await;
-            shard.state.lock().tenure = Tenure::Left;
+            let mut state = shard.state.lock();
+            assert_eq!(state.covered, Some(state.history.newest()), "a handover would lose commits");
+            state.tenure = Tenure::Left;
         }
         let lease = Lease { holder: to, handed_over_at: Some(snapshot), for_load };
         if !lease.create(&self.bucket, &shard.id, shard.epoch.next()).await {

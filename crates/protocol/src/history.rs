@@ -70,6 +70,13 @@ struct Unsettled<S> {
     is_prepare: bool,
 }
 
+impl<S> Unsettled<S> {
+    fn has_settled(&self) -> bool {
+        self.gate.is_durable()
+            && self.tip.follows.as_ref().is_none_or(|outcome| outcome.get() == Some(Verdict::Commit))
+    }
+}
+
 pub struct History<S> {
     shard: ShardId,
     settled: Tip<S>,
@@ -146,17 +153,21 @@ impl<S: Clone> History<S> {
         Ok(Ticket { gate, follows: base.follows.clone() })
     }
 
-    /// Catches up with what has settled. Returns the versions let go, to be freed outside any lock.
+    /// Catches up with what has settled, as far as the first version that we do not know to have.
+    /// Returns the versions let go, to be freed outside any lock.
     pub fn advance(&mut self) -> Vec<S> {
-        let settled = |first: &mut Unsettled<S>| {
-            first.gate.is_durable()
-                && first.tip.follows.as_ref().is_none_or(|outcome| outcome.get() == Some(Verdict::Commit))
-        };
-        let mut released = Vec::new();
-        while let Some(first) = self.unsettled.pop_front_if(settled) {
-            released.push(std::mem::replace(&mut self.settled, Tip { follows: None, ..first.tip }).state);
-        }
-        released
+        self.settle(self.unsettled.iter().take_while(|version| version.has_settled()).count())
+    }
+
+    /// As [`History::advance`], but as far as every answer given so far. Verdicts arrive in any
+    /// order, so a version can settle, and be acknowledged, before we hear of an earlier one.
+    pub fn advance_fully(&mut self) -> Vec<S> {
+        self.settle(self.unsettled.iter().rposition(Unsettled::has_settled).map_or(0, |last| last + 1))
+    }
+
+    fn settle(&mut self, count: usize) -> Vec<S> {
+        let settled = self.unsettled.drain(..count).map(|version| Tip { follows: None, ..version.tip });
+        settled.map(|tip| std::mem::replace(&mut self.settled, tip).state).collect()
     }
 
     /// Drops an aborted prepare and all that was built on it. Returns the later prepares among

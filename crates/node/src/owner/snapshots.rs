@@ -172,7 +172,8 @@ impl Life {
     }
 
     async fn publish(&self, shard: &Shard, archive: &mut Archive) -> Result<SnapshotId, Refusal> {
-        shard.advance();
+        let released = shard.state.lock().history.advance_fully();
+        drop(released);
         let (settled, through, is_news) = {
             let mut state = shard.state.lock();
             if state.tenure == Tenure::Left {
