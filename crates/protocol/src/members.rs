@@ -68,6 +68,14 @@ struct Watched {
     /// When we first heard of it. A listing begun before then need not show it.
     met_at: u64,
     gone: bool,
+    /// Whether the bucket says that it is gone.
+    announced: bool,
+}
+
+impl Watched {
+    fn new(member: Member, met_at: u64) -> Self {
+        Self { member, etag: String::new(), still_for: Duration::ZERO, met_at, gone: false, announced: false }
+    }
 }
 
 #[derive(Default)]
@@ -157,8 +165,7 @@ impl Members {
         let mut state = self.state.lock();
         let member = Member { address, aside, beat_at: self.host.now() };
         let met_at = state.listings_begun;
-        let new = || Watched { member, etag: String::new(), still_for: Duration::ZERO, met_at, gone: false };
-        let watched = state.watched.entry(node).or_insert_with(new);
+        let watched = state.watched.entry(node).or_insert_with(|| Watched::new(member, met_at));
         (watched.member.aside, watched.met_at) = (aside, met_at);
         self.publish(&state);
     }
@@ -225,11 +232,19 @@ impl Members {
 
     async fn watch(self: Arc<Self>) {
         loop {
+            let given_up = self.roster().gone.clone();
             let stillest =
                 self.state.lock().watched.values().filter(|it| !it.gone).map(|it| it.still_for).max();
             let until_expiry = LEASE_TERM.saturating_sub(stillest.unwrap_or_default());
             self.host.sleep(until_expiry.clamp(Duration::from_millis(100), WATCH_EVERY)).await;
             self.refresh().await;
+            // That is its executor's job, but the executor may not share our view. A node that only
+            // we have given up would keep its shards, out of our clients' reach for ever.
+            for node in given_up {
+                if self.state.lock().watched.get(&node).is_some_and(|watched| !watched.announced) {
+                    self.announce_gone(node).await;
+                }
+            }
         }
     }
 
@@ -261,9 +276,8 @@ impl Members {
         for (node, marks) in seen {
             let (address, etag) = marks.beat.unwrap_or_default();
             let member = Member { address, aside: marks.aside, beat_at: now };
-            let new =
-                || Watched { member, etag: String::new(), still_for: Duration::ZERO, met_at: 0, gone: false };
-            let watched = state.watched.entry(node).or_insert_with(new);
+            let watched = state.watched.entry(node).or_insert_with(|| Watched::new(member, 0));
+            watched.announced = marks.gone;
             if watched.met_at < listing {
                 watched.member.aside = marks.aside;
             }
