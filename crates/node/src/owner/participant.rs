@@ -85,7 +85,8 @@ impl Life {
         if pin {
             // Its token reaches the client's node only if the verdict is commit, which vouches for it.
             let overlay = ran.image.unwrap_or_else(|| tip.state.clone());
-            self.owner.pins.insert(hold, Pin { base: tip, overlay, vouched: true, used_at: self.host.now() });
+            let (epoch, used_at) = (shard.epoch, self.host.now());
+            self.owner.pins.insert(hold, Pin { epoch, base: tip, overlay, vouched: true, used_at });
         }
         self.host.duty(self.clone().await_verdict(shard, outcome, pin.then_some(hold)));
 

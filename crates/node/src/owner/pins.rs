@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use host::{Instant, Map};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::Tip;
+use protocol::{Epoch, Tip};
 use sql::{Answer, Statement, Stop, schema_fingerprint};
 
 use super::{
@@ -25,6 +25,7 @@ const PIN_TERM: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub struct Pin {
+    pub epoch: Epoch,
     pub base: Tip<Image>,
     pub overlay: Image,
     /// Whether `base` is known to be settled and confirmed.
@@ -48,8 +49,9 @@ impl Pins {
         self.0.lock().retain(|_, pin| now - pin.used_at < PIN_TERM);
     }
 
-    fn get(&self, token: Token) -> Result<Pin, Cause> {
-        self.0.lock().get(&token).cloned().ok_or(Cause::PinLost)
+    /// If the shard has left us and come back, those who held it since have not spared the pin's pages.
+    fn get(&self, token: Token, shard: &Shard) -> Result<Pin, Cause> {
+        self.0.lock().get(&token).filter(|pin| pin.epoch == shard.epoch).cloned().ok_or(Cause::PinLost)
     }
 }
 
@@ -65,12 +67,13 @@ impl Life {
         let now = self.host.now();
         let mut pin = match footing {
             Footing::Tip => shard.tip(now, false).map(|base| Pin {
+                epoch: shard.epoch,
                 overlay: base.state.clone(),
                 base,
                 vouched: false,
                 used_at: now,
             })?,
-            Footing::Pinned | Footing::Overlay => self.owner.pins.get(token)?,
+            Footing::Pinned | Footing::Overlay => self.owner.pins.get(token, shard)?,
         };
         let image = if footing == Footing::Overlay { &pin.overlay } else { &pin.base.state };
         let ran = self.run_unlocked(shard, image, part, Goal::Pin, Effort::default()).await?;
@@ -99,7 +102,7 @@ impl Life {
         pin: Option<Token>,
     ) -> Result<Reply, Refusal> {
         let tip = shard.tip(self.host.now(), false)?;
-        let pin = pin.map(|token| self.owner.pins.get(token)).transpose()?;
+        let pin = pin.map(|token| self.owner.pins.get(token, shard)).transpose()?;
         let own_schema =
             pin.filter(|pin| schema_fingerprint(&pin.overlay) != schema_fingerprint(&pin.base.state));
         let image = own_schema.as_ref().map_or(&tip.state, |pin| &pin.overlay);
