@@ -102,7 +102,8 @@ impl Cluster {
     /// The node that holds a database's highest epoch among those that are open.
     pub fn owner(&self, database: u32) -> Option<usize> {
         let name = database_name(database);
-        let epoch = |node| Some(self.status(node)?.busiest.iter().find(|shard| shard.database == name)?.epoch);
+        let epoch =
+            |node| Some(self.status(node)?.busiest.iter().find(|shard| shard.database == name)?.epoch);
         self.machines().filter_map(|node| Some((epoch(node)?, node))).max().map(|(_, node)| node)
     }
 
@@ -216,7 +217,12 @@ pub fn list(database: u32) -> Row {
     Row { database, table: Table::Lists, key: 1_000_000 }
 }
 
-fn connect(wires: &Arc<Wires>, machines: &Machines, world: &Process, node: usize) -> io::Result<Box<dyn Stream>> {
+fn connect(
+    wires: &Arc<Wires>,
+    machines: &Machines,
+    world: &Process,
+    node: usize,
+) -> io::Result<Box<dyn Stream>> {
     let started = machines.lock()[node].clone().ok_or(io::ErrorKind::ConnectionRefused)?;
     let server = started.node.get().ok_or(io::ErrorKind::ConnectionRefused)?.clone();
     let (ours, theirs) = wires.pair(CLIENTS, node);

@@ -180,7 +180,8 @@ impl Executor {
                 if let Poll::Ready(result) = self.guard(WORLD, || main.as_mut().poll(context))? {
                     return Some(result);
                 }
-            } else if let Some(mut future) = self.with(process, |tenant, _| tenant.tasks.remove(&task)).flatten()
+            } else if let Some(mut future) =
+                self.with(process, |tenant, _| tenant.tasks.remove(&task)).flatten()
                 && self.guard(process, || future.as_mut().poll(context)) == Some(Poll::Pending)
             {
                 self.with(process, |tenant, _| tenant.tasks.insert(task, future));

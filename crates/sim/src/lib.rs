@@ -32,8 +32,8 @@ pub use executor::{Executor, polling};
 pub use run::{Failure, Halt, Report, Story};
 pub use setup::Setup;
 pub use store::{Census, SimulatedBucket, Weather};
-pub use trap::{Point, Side, Trap, Traps, Verb};
 pub use stories::STORIES;
+pub use trap::{Point, Side, Trap, Traps, Verb};
 pub use variants::{VARIANTS, Variant};
 
 const fn micros(micros: u64) -> Duration {

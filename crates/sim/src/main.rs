@@ -80,11 +80,18 @@ impl Totals {
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { runs, failed, simulated, committed, refused, unknown, census } = self;
-        let requests: Vec<_> =
-            census.iter().map(|((verb, kind), count)| format!("{verb:?} {} {count}", kind.trim_matches('/'))).collect();
+        let requests: Vec<_> = census
+            .iter()
+            .map(|((verb, kind), count)| format!("{verb:?} {} {count}", kind.trim_matches('/')))
+            .collect();
         writeln!(f, "Bucket requests: {}", requests.join(", "))?;
         writeln!(f, "Transactions: {committed} committed, {refused} refused, {unknown} unknown")?;
-        write!(f, "{runs} seeds, {simulated:.0?} simulated, {} failed {:?}", failed.len(), &failed[..failed.len().min(20)])
+        write!(
+            f,
+            "{runs} seeds, {simulated:.0?} simulated, {} failed {:?}",
+            failed.len(),
+            &failed[..failed.len().min(20)]
+        )
     }
 }
 
@@ -101,7 +108,8 @@ fn main() -> ExitCode {
     let mut progress = ProgressBar::new(seeds.end.saturating_sub(seeds.start));
     if seed.is_some() {
         progress = ProgressBar::hidden();
-        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("debug,sqlparser=off"));
+        let filter =
+            EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("debug,sqlparser=off"));
         let stamp: fn(&mut Writer) -> fmt::Result = stamp;
         tracing_subscriber::fmt().with_env_filter(filter).with_timer(stamp).with_ansi(false).init();
     }

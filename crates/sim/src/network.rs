@@ -80,8 +80,13 @@ impl Wires {
         let pipes = &mut self.state.lock().pipes;
         pipes.retain(|(.., pipe)| pipe.strong_count() > 0);
         pipes.extend([(one, other, Arc::downgrade(&there)), (other, one, Arc::downgrade(&back))]);
-        let socket = |local, remote, incoming, outgoing| {
-            Socket { wires: self.clone(), process: self.executor.world(), local, remote, incoming, outgoing }
+        let socket = |local, remote, incoming, outgoing| Socket {
+            wires: self.clone(),
+            process: self.executor.world(),
+            local,
+            remote,
+            incoming,
+            outgoing,
         };
         (socket(one, other, back.clone(), there.clone()), socket(other, one, there, back))
     }
@@ -140,7 +145,8 @@ impl Network for Port {
                 world.sleep(millis(500)).await;
             }
             let state = wires.state.lock();
-            let (backlog, refuses) = (state.listeners[address].backlog.clone(), state.refusing.contains(&callee));
+            let (backlog, refuses) =
+                (state.listeners[address].backlog.clone(), state.refusing.contains(&callee));
             drop(state);
             let (ours, theirs) = wires.pair(self.node, callee);
             if refuses || backlog.send(theirs).is_err() {
@@ -221,7 +227,8 @@ impl AsyncWrite for Socket {
         }
         // A short write now and then, so that a connection can end inside a message.
         let dice = &self.wires.executor.dice;
-        let length = if bytes.len() > 1 && dice.chance(0.05) { dice.within(1..bytes.len()) } else { bytes.len() };
+        let length =
+            if bytes.len() > 1 && dice.chance(0.05) { dice.within(1..bytes.len()) } else { bytes.len() };
         if length > 0 {
             self.send(Bytes::copy_from_slice(&bytes[..length]));
         }

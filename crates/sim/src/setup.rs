@@ -43,7 +43,12 @@ impl Setup {
             running,
             shape,
             storm,
-            bucket_latency: dice.pick(&[Latency::S3, Latency::S3, Latency::millis(5, 150), Latency::millis(10, 30)]),
+            bucket_latency: dice.pick(&[
+                Latency::S3,
+                Latency::S3,
+                Latency::millis(5, 150),
+                Latency::millis(10, 30),
+            ]),
             network_latency: dice.pick(&[micros(200), millis(2), millis(15)]),
             node: tuning(dice),
             pages: if tiny { pages::Tuning::tiny() } else { pages::Tuning::default() },

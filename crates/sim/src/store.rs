@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
-    Dice, Executor, millis, secs,
+    Dice, Executor,
     executor::Process,
+    millis, secs,
     trap::{Event, Side, Traps, Verb},
 };
 
@@ -228,6 +229,10 @@ impl Store for Access {
     fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>> {
         let (bucket, prefix, after) = (self.bucket.clone(), prefix.to_owned(), after.map(str::to_owned));
         let keys = vec![prefix.clone()];
-        self.request(Verb::List, keys, Box::pin(async move { bucket.list(&prefix, after.as_deref(), limit).await }))
+        self.request(
+            Verb::List,
+            keys,
+            Box::pin(async move { bucket.list(&prefix, after.as_deref(), limit).await }),
+        )
     }
 }

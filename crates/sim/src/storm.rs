@@ -7,12 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 
-use crate::{
-    Cluster, Halt, Point, Side, Verb, Weather, millis,
-    network::CLIENTS,
-    secs,
-    store::KINDS,
-};
+use crate::{Cluster, Halt, Point, Side, Verb, Weather, millis, network::CLIENTS, secs, store::KINDS};
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -43,9 +38,30 @@ enum Fault {
 const FAULTS: [Fault; 24] = {
     use Fault::*;
     [
-        Strike, Strike, StrikeAtPoint, StrikeAtPoint, StrikeAtPoint, StrikeSuccessor, StrikeSuccessor, KillAll,
-        Denounce, Denounce, Stall, Stall, Stall, Cut, Isolate, Reset, CutFromBucket, Outage, Squall, Drift, Jump,
-        ShutDown, ShutDown, Join,
+        Strike,
+        Strike,
+        StrikeAtPoint,
+        StrikeAtPoint,
+        StrikeAtPoint,
+        StrikeSuccessor,
+        StrikeSuccessor,
+        KillAll,
+        Denounce,
+        Denounce,
+        Stall,
+        Stall,
+        Stall,
+        Cut,
+        Isolate,
+        Reset,
+        CutFromBucket,
+        Outage,
+        Squall,
+        Drift,
+        Jump,
+        ShutDown,
+        ShutDown,
+        Join,
     ]
 };
 
@@ -132,14 +148,19 @@ async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weat
             }
         }
         Fault::CutFromBucket => hold(&|is_cut| bucket.set_reachable(node, !is_cut)).await,
-        Fault::Outage => hold(&|is_out| cluster.machines().for_each(|node| bucket.set_reachable(node, !is_out))).await,
+        Fault::Outage => {
+            hold(&|is_out| cluster.machines().for_each(|node| bucket.set_reachable(node, !is_out))).await
+        }
         Fault::Squall => {
             let squall = Weather::draw(dice, 0.6);
             hold(&|blows| bucket.set_weather(if blows { squall } else { climate })).await;
         }
         Fault::Drift => {
             let percent = dice.pick(&[0, 10, 70, 150, 400, 1500]);
-            hold(&|drifts| cluster.process(node, |it| it.set_clock_speed(if drifts { percent } else { 100 }))).await;
+            hold(&|drifts| {
+                cluster.process(node, |it| it.set_clock_speed(if drifts { percent } else { 100 }))
+            })
+            .await;
         }
         Fault::Jump => {
             let (ahead, wall_micros) = (dice.any_scale(millis(50), secs(1000)), dice.bits() as i64 >> 32);
@@ -147,7 +168,11 @@ async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weat
         }
         Fault::ShutDown => {
             // An operator's patience ends too.
-            cluster.world.timeout(secs(35), cluster.shut_down(node)).await.unwrap_or_else(|| cluster.kill(node));
+            cluster
+                .world
+                .timeout(secs(35), cluster.shut_down(node))
+                .await
+                .unwrap_or_else(|| cluster.kill(node));
             cluster.sleep(lasts / 4).await;
             cluster.start(node);
         }

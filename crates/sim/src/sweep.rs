@@ -33,7 +33,10 @@ impl Story {
         };
         thread::scope(|scope| {
             for _ in 0..threads {
-                thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work).expect("threads start");
+                thread::Builder::new()
+                    .stack_size(STACK_BYTES)
+                    .spawn_scoped(scope, work)
+                    .expect("threads start");
             }
         });
     }

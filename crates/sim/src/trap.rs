@@ -105,7 +105,10 @@ impl Snares {
         snares.retain(|armed| armed.strong_count() > 0);
         let is_for = |armed: &Arc<Armed>| {
             armed.point.matches(side, event)
-                && armed.only.as_ref().is_none_or(|keys| keys.get_or_init(|| event.keys.to_vec()) == event.keys)
+                && armed
+                    .only
+                    .as_ref()
+                    .is_none_or(|keys| keys.get_or_init(|| event.keys.to_vec()) == event.keys)
         };
         snares.iter().filter_map(Weak::upgrade).filter(is_for).collect()
     }

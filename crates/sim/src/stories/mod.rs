@@ -51,8 +51,14 @@ pub const STORIES: &[Story] = &stories![
 fn trio(setup: &mut Setup) {
     let soon = millis(150);
     setup.running = 3;
-    setup.shape =
-        Shape { nodes: 3, databases: 4, clients: 5, pause: millis(40), patience: secs(40), probe_interval: secs(5) };
+    setup.shape = Shape {
+        nodes: 3,
+        databases: 4,
+        clients: 5,
+        pause: millis(40),
+        patience: secs(40),
+        probe_interval: secs(5),
+    };
     (setup.bucket_latency, setup.network_latency) = (Latency::S3, micros(200));
     (setup.pages, setup.cache_bytes) = (pages::Tuning::tiny(), 48 << 10);
     setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
