@@ -1,9 +1,9 @@
 //! The month-end workload: loads merchants, bills them, pays between them, and checks every answer.
 //!
 //! A figure counts only if the answers behind it were right, so measuring and checking are one
-//! thing here. The [`ledger`] knows what was sent and acknowledged; [`read`] and [`write`] hold each
-//! answer against it as it arrives, and [`audit`] holds every row against it at the end. A [`stage`]
-//! offers one rate through several [`lane`]s. All of it speaks only SQL, so it runs against
+//! thing here. The `ledger` knows what was sent and acknowledged; `read` and `write` hold each
+//! answer against it as it arrives, and `audit` holds every row against it at the end. A `stage`
+//! offers one rate through several `lane`s. All of it speaks only SQL, so it runs against
 //! PostgreSQL just the same.
 
 mod audit;

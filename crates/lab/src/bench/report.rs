@@ -102,7 +102,7 @@ pub struct MachineUse {
     pub server_cpu_us: Option<f64>,
     pub bucket_cpu_us: Option<f64>,
     pub generator_cpu_us: Option<f64>,
-    /// Of the largest server process.
+    /// Of the largest node.
     pub peak_resident_bytes: Option<u64>,
 }
 
@@ -196,6 +196,10 @@ impl StageReport {
                 format!("{count} first requests took {p50_ms:.0} ms at p50 and {p99_ms:.0} ms at p99")
             },
         ));
+        let due: u64 = self.latency.values().map(|latency| latency.count).sum();
+        if due > self.waits.count {
+            remarks.push(format!("{} transactions never got a connection", due - self.waits.count));
+        }
         if self.refusals.count > 0 {
             let Percentiles { count, p50_ms, p99_ms, .. } = self.refusals;
             remarks.push(format!(
@@ -297,7 +301,7 @@ impl fmt::Display for StageReport {
         let cpu: Vec<_> =
             cpu.iter().filter_map(|(name, micros)| Some(format!("{name} {:.0} us", (*micros)?))).collect();
         if !cpu.is_empty() {
-            let memory = peak_resident_bytes.map(|bytes| format!("; largest server {} MiB", bytes >> 20));
+            let memory = peak_resident_bytes.map(|bytes| format!("; largest node {} MiB", bytes >> 20));
             writeln!(out, "  CPU per transaction: {}{}", cpu.join(", "), memory.unwrap_or_default())?;
         }
         self.remarks().iter().try_for_each(|remark| writeln!(out, "  {remark}"))

@@ -175,7 +175,8 @@ impl Gauge {
         for (role, pid) in target.processes() {
             let Ok(usage) = Usage::of(pid) else { continue };
             self.last.cpu.insert((role, pid), usage.cpu);
-            if role == Role::Server {
+            // Each of PostgreSQL's processes counts the memory that they share.
+            if role == Role::Server && target.cluster().is_some() {
                 self.peak_resident_bytes = self.peak_resident_bytes.max(usage.resident_bytes);
             }
         }

@@ -57,7 +57,7 @@ pub const CASES: &[Case] = &[
         "--nodes 8 --rate 30000 --connections 16000 --fault pause@10s+25s --timeout 2s --tick 500ms"),
     case("restarts", "Every node restarted in turn", "Nothing fails; no pause over 2 s",
         "--nodes 4 --rate 20000 --fault restart@5s,restart@20s,restart@35s,restart@50s --duration 65s --tick 500ms"),
-    case("overload", "Twice the ceiling offered", "80% of the ceiling commits; prompt refusals; bounded memory",
+    case("overload", "Overload: 200,000 tx/s offered", "80% of the ceiling commits; prompt refusals; bounded memory",
         "--nodes 8 --rate 200000 --retries 0 --patience 1s --duration 30s"),
     case("runaway", "One merchant's runaway query", "The others hold; it can be cancelled",
         "--nodes 8 --rate 60000 --runaway"),

@@ -20,8 +20,8 @@ const START: &str = "<!-- `bucketbound suite` writes from here -->";
 const END: &str = "<!-- to here -->";
 
 const FIGURES: &str =
-    "Committed tx/s | p50 ms | p99 ms | Server µs | PUTs per 1,000 | $ per million | Answers |";
-const RULES: &str = "---:|---:|---:|---:|---:|---:|---|";
+    "Committed tx/s | p50 ms | p99 ms | Server µs | Peak MiB | PUTs per 1,000 | $ per million | Answers |";
+const RULES: &str = "---:|---:|---:|---:|---:|---:|---:|---|";
 
 type Kept<'a> = (&'a Case, Results);
 
@@ -132,8 +132,8 @@ impl Page<'_> {
 fn figures(run: &Result<Report, String>) -> String {
     let (report, stage) = match run.as_ref().map(|report| (report, report.best_stage())) {
         Ok((report, Some(stage))) => (report, stage),
-        Ok((_, None)) => return "| | | | | | nothing was run |".into(),
-        Err(error) => return format!("| | | | | | **{error}** |"),
+        Ok((_, None)) => return "| | | | | | | nothing was run |".into(),
+        Err(error) => return format!("| | | | | | | **{error}** |"),
     };
     let by_kind = |pick: fn(&Percentiles) -> f64| {
         let kinds = [Kind::Read, Kind::Write, Kind::Payment];
@@ -145,6 +145,7 @@ fn figures(run: &Result<Report, String>) -> String {
         by_kind(|latency| latency.p50_ms),
         format!("{bold}{}{bold}", by_kind(|latency| latency.p99_ms)),
         number(stage.machine.server_cpu_us, 0),
+        number(stage.machine.peak_resident_bytes.map(|bytes| (bytes >> 20) as f64), 0),
         number(stage.bucket.map(|bucket| bucket.puts_per_thousand), 1),
         number(stage.bucket.map(|bucket| bucket.dollars_per_million), 2),
         match report.violations.count {
