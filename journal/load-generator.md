@@ -18,7 +18,7 @@ Measured generator CPU per committed transaction, on a machine whose load averag
 | 8 nodes (`bench --nodes 8 --rate 20000,60000 --duration 10 --warm-up 5 --patience 5s`) | 20,000 | 27 |
 | A throwaway server that acknowledges anything after 50 ms; writes and payments only | 60,000 and 100,000 | 25 |
 
-About half of the last was the kernel, by `perf`. The aim was under 25 µs, so it is only just met, and only at high
+About half of the last was the kernel, by `perf`. The aim was under 25 µs, so it is nearly met, and only at high
 rates, where one wake-up serves many transactions. The 8-node run loaded 40,000 databases in 16 s and audited
 them in 3 s.
 
