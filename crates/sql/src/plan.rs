@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use sqlparser::ast;
 use values::{Function, Type, Value};
 
 use crate::{
     Column, Command,
     catalog::{ForeignKey, Id},
+    syntax::Tree,
     system::Builtin,
 };
 
@@ -36,7 +36,7 @@ impl Plan {
 pub enum Work {
     /// The members of a WITH that writes, each leaving its rows for those after it, then the statement itself.
     Steps(Vec<Member>, Step),
-    Define(Arc<ast::Statement>),
+    Define(Arc<Tree>),
     Nothing,
 }
 

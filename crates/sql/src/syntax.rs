@@ -1,7 +1,7 @@
 //! From text to a syntax tree, and the names and types written in one.
 
 use sqlparser::{
-    ast::{self, DataType, Expr, Ident, ObjectName, ObjectNamePart},
+    ast::{self, DataType, Expr, Ident, ObjectName, ObjectNamePart, SequenceOptions},
     dialect::PostgreSqlDialect,
     keywords::Keyword,
     parser::{Parser, ParserError},
@@ -9,18 +9,106 @@ use sqlparser::{
 };
 use values::{Result, SqlError, SqlState, Type, Typmod, fail};
 
+use crate::Command;
+
 /// PostgreSQL cuts longer names short.
 pub const MAX_NAME_BYTES: usize = 63;
 const MAX_NESTING: usize = 120;
 /// The parser builds `1 + 1 + ...` without recursing, but dropping that tree recurses. A level takes a
 /// token at least, and some 100 bytes of stack.
 const MAX_CHAIN_TOKENS: usize = 10_000;
+/// Printing `int[][]...` or a chain of UNIONs recurses too, with larger frames.
+const TOKENS_PER_DIMENSION: usize = 200;
+const TOKENS_PER_SET_OPERATOR: usize = 16;
 /// A syntax tree takes some 300 bytes a token, so this is about 300 MB.
 const MAX_TOKENS: usize = 1 << 20;
 const MAX_TEXT_BYTES: usize = 8 << 20;
 
-pub fn statement(text: &str) -> Result<ast::Statement> {
-    parse(text, |parser| parser.parse_statement())
+/// A statement, of which the parser knows most kinds.
+pub enum Tree {
+    Parsed(Box<ast::Statement>),
+    AlterSequence(AlterSequence),
+    /// VACUUM or ANALYZE, for which there is nothing to do.
+    Upkeep(Command),
+}
+
+pub struct AlterSequence {
+    pub name: ObjectName,
+    pub if_exists: bool,
+    pub options: Vec<SequenceOptions>,
+    /// RESTART, perhaps with a value.
+    pub restart: Option<Option<Expr>>,
+}
+
+pub fn statement(text: &str) -> Result<Tree> {
+    use Keyword::*;
+    let tree = parse(text, |parser| {
+        if let Some(verb) = parser.parse_one_of_keywords(&[VACUUM, ANALYZE]) {
+            while parser.next_token().token != Token::EOF {}
+            return Ok(Tree::Upkeep(if verb == VACUUM { Command::Vacuum } else { Command::Analyze }));
+        }
+        if parser.parse_keywords(&[ALTER, SEQUENCE]) {
+            return alter_sequence(parser).map(Tree::AlterSequence);
+        }
+        let starts_with_table = parser.peek_keyword(TABLE);
+        let statement = if starts_with_table {
+            ast::Statement::Query(parser.parse_query()?)
+        } else {
+            parser.parse_statement()?
+        };
+        Ok(Tree::Parsed(Box::new(statement)))
+    });
+    // The parser lacks much of these, so its complaint need not mean that the client is wrong.
+    let patchy =
+        ["alter", "call", "checkpoint", "cluster", "comment", "do", "explain", "merge", "reindex", "refresh"];
+    let verb = text.split(|letter: char| !letter.is_ascii_alphabetic()).next().unwrap_or_default();
+    match tree {
+        Err(error)
+            if error.state == SqlState::SYNTAX_ERROR && patchy.contains(&&*verb.to_ascii_lowercase()) =>
+        {
+            Err(refusal(format_args!("this form of {}", verb.to_ascii_uppercase()))
+                .with_detail(error.message))
+        }
+        tree => tree,
+    }
+}
+
+fn alter_sequence(parser: &mut Parser) -> Result<AlterSequence, ParserError> {
+    use Keyword::*;
+    let if_exists = parser.parse_keywords(&[IF, EXISTS]);
+    let mut alter = AlterSequence {
+        name: parser.parse_object_name(false)?,
+        if_exists,
+        options: Vec::new(),
+        restart: None,
+    };
+    let words = [RESTART, AS, INCREMENT, MINVALUE, MAXVALUE, START, CACHE, CYCLE, NO, OWNED];
+    while let Some(word) = parser.parse_one_of_keywords(&words) {
+        let with = parser.parse_one_of_keywords(&[BY, WITH]).is_some();
+        let option = match word {
+            RESTART => {
+                let has_value = with || matches!(parser.peek_token().token, Token::Number(..) | Token::Minus);
+                alter.restart = Some(has_value.then(|| parser.parse_number()).transpose()?);
+                continue;
+            }
+            AS => SequenceOptions::DataType(parser.parse_data_type()?),
+            INCREMENT => SequenceOptions::IncrementBy(parser.parse_number()?, with),
+            MINVALUE => SequenceOptions::MinValue(Some(parser.parse_number()?)),
+            MAXVALUE => SequenceOptions::MaxValue(Some(parser.parse_number()?)),
+            START => SequenceOptions::StartWith(parser.parse_number()?, with),
+            CACHE => SequenceOptions::Cache(parser.parse_number()?),
+            CYCLE => SequenceOptions::Cycle(false),
+            OWNED if parser.parse_keyword(NONE) => SequenceOptions::OwnedBy(None),
+            OWNED => SequenceOptions::OwnedBy(Some(parser.parse_object_name(false)?)),
+            _ => match parser.expect_one_of_keywords(&[MINVALUE, MAXVALUE, CYCLE])? {
+                MINVALUE => SequenceOptions::MinValue(None),
+                MAXVALUE => SequenceOptions::MaxValue(None),
+                _ => SequenceOptions::Cycle(true),
+            },
+        };
+        alter.options.push(option);
+    }
+    Ok(alter)
 }
 
 pub fn expression(text: &str) -> Result<Expr> {
@@ -73,9 +161,16 @@ fn longest_chain(tokens: &[TokenWithSpan]) -> usize {
     fn close(level: Level, outer: &mut Level) {
         outer.inner = outer.inner.max(level.longest + level.set_operators + level.inner);
     }
+    let is_array = |token: &Token| matches!(token, Token::Word(word) if word.keyword == Keyword::ARRAY);
     let (mut level, mut open) = (Level::default(), Vec::new());
+    let mut previous = &Token::EOF;
     for token in tokens {
-        level.since_comma += 1;
+        let is_dimension = match previous {
+            Token::RBracket => token.token == Token::LBracket || is_array(&token.token),
+            other => is_array(other) && is_array(&token.token),
+        };
+        previous = &token.token;
+        level.since_comma += if is_dimension { TOKENS_PER_DIMENSION } else { 1 };
         level.longest = level.longest.max(level.since_comma);
         match &token.token {
             Token::Comma => level.since_comma = 0,
@@ -89,7 +184,7 @@ fn longest_chain(tokens: &[TokenWithSpan]) -> usize {
                     Keyword::UNION | Keyword::EXCEPT | Keyword::INTERSECT | Keyword::MINUS
                 ) =>
             {
-                level.set_operators += 1;
+                level.set_operators += TOKENS_PER_SET_OPERATOR;
             }
             _ => {}
         }
@@ -117,7 +212,11 @@ pub fn too_deep() -> SqlError {
 
 /// Refuses a construct, pointing to the list of those that work.
 pub fn refuse<T>(what: impl std::fmt::Display) -> Result<T> {
-    Err(SqlError::unsupported(what, "docs/sql.md says what works, and what to write instead."))
+    Err(refusal(what))
+}
+
+fn refusal(what: impl std::fmt::Display) -> SqlError {
+    SqlError::unsupported(what, "docs/sql.md says what works, and what to write instead.")
 }
 
 /// Refuses the first of these constructs that is present.

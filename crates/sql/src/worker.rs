@@ -10,7 +10,6 @@ use std::{
 
 use pages::{Image, ReadFailure};
 use rustc_hash::FxHasher;
-use sqlparser::ast;
 use values::{Result, SqlError};
 
 use crate::{
@@ -23,7 +22,7 @@ use crate::{
         Connection,
         context::{Meter, Shelf},
     },
-    syntax,
+    syntax::{self, Tree},
     transaction::Transaction,
 };
 
@@ -113,7 +112,7 @@ impl Worker {
 
 pub struct Caches {
     schemas: Cache<blake3::Hash, Arc<Schema>>,
-    trees: Cache<Arc<str>, Arc<ast::Statement>>,
+    trees: Cache<Arc<str>, Arc<Tree>>,
     /// By a weak hash, so each says in full what it is for.
     plans: Cache<u64, Arc<Cached>>,
 }
@@ -207,7 +206,7 @@ impl Caches {
         Ok(cached)
     }
 
-    fn tree(&mut self, template: &Arc<str>) -> Result<Arc<ast::Statement>> {
+    fn tree(&mut self, template: &Arc<str>) -> Result<Arc<Tree>> {
         if let Some(tree) = self.trees.get(template) {
             return Ok(tree);
         }

@@ -77,6 +77,10 @@ impl Binder<'_> {
             Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
                 self.connective(op, expr)
             }
+            // PostgreSQL would apply the prefix operator to the whole sum.
+            Expr::BinaryOp { left, op: BinaryOperator::Plus | BinaryOperator::Minus, .. } if matches!(**left, Expr::UnaryOp { op, .. } if op != UnaryOperator::Minus && op != UnaryOperator::Plus) => {
+                refuse("a prefix operator before a sum, without brackets,")
+            }
             Expr::BinaryOp { left, op, right } => self.infix(left, &operator_name(op), right),
             Expr::IsNull(operand) => self.null_test(operand, "IS"),
             Expr::IsNotNull(operand) => self.null_test(operand, "IS NOT"),
@@ -132,6 +136,12 @@ impl Binder<'_> {
                 if let ast::Value::Number(digits, _) = &value.value =>
             {
                 number(&format!("-{digits}"))
+            }
+            // The parser lets `^` bind tighter than a sign, and PostgreSQL does not.
+            (UnaryOperator::Minus, Expr::BinaryOp { left, op: BinaryOperator::PGExp, right }) => {
+                let (base, power) =
+                    (self.nested(1, |binder| binder.prefix(operator, left))?, self.expression(right)?);
+                self.operator(base, "^", power)
             }
             _ => {
                 let operand = self.expression(operand)?;
@@ -267,56 +277,55 @@ fn operator_name(operator: &BinaryOperator) -> String {
     }
 }
 
-/// The name of an output that was given none.
-pub fn column_name(expr: &Expr) -> String {
-    figure(expr).map_or_else(|| "?column?".into(), |(name, _)| name)
-}
-
-/// With whether the name is strong enough to survive a cast.
-fn figure(expr: &Expr) -> Option<(String, bool)> {
-    let strong = |name: &str| Some((name.to_owned(), true));
+/// The name of an output that was given none: that of the column or function inside it, or failing
+/// that, of the outermost cast's type.
+pub fn column_name(mut expr: &Expr) -> String {
     let of_type = |data_type| match syntax::data_type(data_type) {
-        Ok((ty, _)) => Some((ty.name().to_owned(), false)),
-        Err(_) => Some((syntax::type_name(data_type).0, false)),
+        Ok((ty, _)) => ty.name().to_owned(),
+        Err(_) => syntax::type_name(data_type).0,
     };
-    match expr {
-        Expr::Identifier(ident) => strong(&syntax::name(ident)),
-        Expr::CompoundIdentifier(parts) => strong(&syntax::name(parts.last()?)),
-        Expr::CompoundFieldAccess { root, access_chain } => match access_chain.first()? {
-            AccessExpr::Dot(field) => figure(field),
-            AccessExpr::Subscript(_) => figure(root),
-        },
-        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => figure(inner),
-        Expr::Function(function) => strong(&syntax::qualified(&function.name).ok()?.1),
-        Expr::Cast { expr, data_type, .. } => {
-            figure(expr).filter(|(_, strong)| *strong).or_else(|| of_type(data_type))
-        }
-        Expr::TypedString(typed) => of_type(&typed.data_type),
-        Expr::Interval(_) => Some(("interval".into(), false)),
-        Expr::Case { else_result, .. } => else_result
-            .as_deref()
-            .and_then(figure)
-            .filter(|(_, strong)| *strong)
-            .or(Some(("case".into(), false))),
-        Expr::Subquery(query) => first_output(&query.body),
-        Expr::Exists { negated: false, .. } => strong("exists"),
-        Expr::Array(_) => strong("array"),
-        other => strong(super::function::special_name(other)?),
-    }
+    let mut fallback = None;
+    let name = loop {
+        expr = match expr {
+            Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => inner,
+            Expr::CompoundFieldAccess { root, access_chain } => match access_chain.first() {
+                Some(AccessExpr::Dot(field)) => field,
+                _ => root,
+            },
+            Expr::Cast { expr: inner, data_type, .. } => {
+                fallback.get_or_insert_with(|| of_type(data_type));
+                inner
+            }
+            Expr::Case { else_result, .. } => {
+                fallback.get_or_insert_with(|| "case".into());
+                let Some(otherwise) = else_result else { break None };
+                otherwise
+            }
+            Expr::TypedString(typed) => break fallback.take().or_else(|| Some(of_type(&typed.data_type))),
+            Expr::Interval(_) => break fallback.take().or_else(|| Some("interval".into())),
+            Expr::Identifier(ident) => break Some(syntax::name(ident)),
+            Expr::CompoundIdentifier(parts) => break parts.last().map(syntax::name),
+            Expr::Function(function) => break syntax::qualified(&function.name).ok().map(|(_, name)| name),
+            Expr::Subquery(query) => break first_output(&query.body),
+            Expr::Exists { negated: false, .. } => break Some("exists".into()),
+            Expr::Array(_) => break Some("array".into()),
+            other => break super::function::special_name(other).map(String::from),
+        };
+    };
+    name.or(fallback).unwrap_or_else(|| "?column?".into())
 }
 
-fn first_output(mut body: &ast::SetExpr) -> Option<(String, bool)> {
-    let name = loop {
+fn first_output(mut body: &ast::SetExpr) -> Option<String> {
+    loop {
         match body {
             ast::SetExpr::Query(query) => body = &query.body,
             ast::SetExpr::SetOperation { left, .. } => body = left,
             ast::SetExpr::Select(select) => match select.projection.first()? {
-                ast::SelectItem::ExprWithAlias { alias, .. } => break syntax::name(alias),
-                ast::SelectItem::UnnamedExpr(expr) => break column_name(expr),
+                ast::SelectItem::ExprWithAlias { alias, .. } => return Some(syntax::name(alias)),
+                ast::SelectItem::UnnamedExpr(expr) => return Some(column_name(expr)),
                 _ => return None,
             },
-            _ => break "column1".into(),
+            _ => return Some("column1".into()),
         }
-    };
-    Some((name, true))
+    }
 }

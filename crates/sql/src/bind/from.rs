@@ -181,7 +181,8 @@ impl Binder<'_> {
             let (fields, rows) = (member.fields.clone(), member.rows.clone());
             let source = self.new_source();
             return match rows {
-                Rows::Named(name) => {
+                Rows::Named(name, bytes) => {
+                    self.copied_bytes += bytes;
                     Ok(Source { sql: format!("{name} {source}"), fields: seen_as(&source, &fields) })
                 }
                 Rows::Member(index) => {

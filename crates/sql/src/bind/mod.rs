@@ -33,7 +33,7 @@ use crate::{
     plan::{Direct, Plan, Scalar, Slot, Sql, Work},
     schema::Schema,
     sqlite::{layout, names},
-    syntax::{self, refuse},
+    syntax::{self, Tree, refuse},
     system::Alias,
 };
 
@@ -42,6 +42,7 @@ const MAX_DEPTH: usize = 256;
 const QUERY_DEPTH: usize = 5;
 /// BETWEEN and views repeat what is inside them, so SQL can grow faster than the text it came from.
 const MAX_SQL_BYTES: usize = 16 << 20;
+const MAX_COPIED_BYTES: usize = 4 << 20;
 const MAX_SOURCES: usize = 10_000;
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
@@ -157,6 +158,8 @@ pub struct Binder<'a> {
     widths: &'a [(Id, usize)],
     depth: usize,
     sources: usize,
+    /// How much SQLite will copy, of WITH members and subqueries' outputs. That can grow exponentially.
+    copied_bytes: usize,
     /// The relations and columns named so far, not counting those behind views.
     pub used: Vec<Part>,
     /// The tables read so far, behind views too.
@@ -191,6 +194,7 @@ impl<'a> Binder<'a> {
             widths: &[],
             depth: 0,
             sources: 0,
+            copied_bytes: 0,
             used: Vec::new(),
             reads: Vec::new(),
             mutable_calls: 0,
@@ -206,7 +210,7 @@ impl<'a> Binder<'a> {
         }
         let bound = bind(self);
         self.depth -= levels;
-        bound
+        if self.copied_bytes > MAX_COPIED_BYTES { Err(syntax::too_deep()) } else { bound }
     }
 
     /// A name for a table or subquery that no other in the statement has.
@@ -235,22 +239,20 @@ impl<'a> Binder<'a> {
     }
 }
 
-pub fn plan(schema: &Schema, tree: &Arc<ast::Statement>, arguments: &[Argument]) -> Result<Plan> {
+pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result<Plan> {
     let mut binder = Binder::new(&schema.catalog, arguments)?;
+    let define = |command| (command, Work::Define(tree.clone()), None);
     let (command, work, fields) = match &**tree {
-        ast::Statement::Analyze(_) => (Command::Analyze, Work::Nothing, None),
-        ast::Statement::Vacuum(_) => (Command::Vacuum, Work::Nothing, None),
-        ast::Statement::Lock(lock) => {
+        Tree::Upkeep(command) => (*command, Work::Nothing, None),
+        Tree::AlterSequence(_) => define(Command::Alter(Object::Sequence)),
+        Tree::Parsed(statement) if let Some(command) = definition_command(statement) => define(command),
+        Tree::Parsed(statement) if let ast::Statement::Lock(lock) = &**statement => {
             for target in &lock.tables {
                 schema.catalog.relation(&syntax::local(&target.name)?)?;
             }
             (Command::Lock, Work::Nothing, None)
         }
-        definition if let Some(command) = definition_command(definition) => {
-            binder.writes = true;
-            (command, Work::Define(tree.clone()), None)
-        }
-        statement => binder.statement(schema, statement)?,
+        Tree::Parsed(statement) => binder.statement(schema, statement)?,
     };
 
     let Binder { mut parameters, pinned, writes, .. } = binder;
@@ -271,7 +273,7 @@ pub fn plan(schema: &Schema, tree: &Arc<ast::Statement>, arguments: &[Argument])
         command,
         columns: fields.as_ref().map(|fields| fields.iter().map(column).collect()),
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
-        writes,
+        writes: writes || matches!(work, Work::Define(_)),
         work,
     })
 }

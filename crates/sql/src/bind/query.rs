@@ -51,7 +51,10 @@ impl Query {
 pub fn seen_as(source: &str, outputs: &[Field]) -> Vec<Field> {
     let seen = |(at, field): (usize, &Field)| match field.value.ty {
         Type::Unknown => field.clone(),
-        _ => Field::new(&field.name, field.value.moved_to(format!("{source}.c{at}"))),
+        _ => Field {
+            copied_bytes: field.copied_bytes + field.value.sql.len(),
+            ..Field::new(&field.name, field.value.moved_to(format!("{source}.c{at}")))
+        },
     };
     outputs.iter().enumerate().map(seen).collect()
 }
@@ -66,12 +69,27 @@ pub struct CommonTable {
 
 #[derive(Clone)]
 pub enum Rows {
-    /// SQLite has it, under this name.
-    Named(String),
+    /// SQLite has it under this name, and copies so many bytes' worth for each use.
+    Named(String, usize),
     /// It is run beforehand, as the plan's member at this index.
     Member(usize),
     /// It writes, and has no RETURNING.
     None,
+}
+
+/// PostgreSQL takes the clauses inside and outside a query's brackets for those of one query.
+fn check_brackets(outer: &ast::Query) -> Result<()> {
+    let limited = |query: &ast::Query| query.limit_clause.is_some() || query.fetch.is_some();
+    let mut body = &*outer.body;
+    while let SetExpr::Query(inner) = body {
+        if inner.order_by.is_some() && outer.order_by.is_some() {
+            fail!(SYNTAX_ERROR, "multiple ORDER BY clauses not allowed");
+        }
+        let after_limit = limited(inner) && (limited(outer) || outer.order_by.is_some());
+        refuse_any(&[(after_limit, "ORDER BY or LIMIT after a limited query in brackets")])?;
+        body = &inner.body;
+    }
+    Ok(())
 }
 
 impl Binder<'_> {
@@ -126,6 +144,7 @@ impl Binder<'_> {
             Some(OrderByKind::Expressions(keys)) => keys,
             Some(OrderByKind::All(_)) => return refuse("ORDER BY ALL"),
         };
+        check_brackets(query)?;
         let sorted = match &*query.body {
             SetExpr::Select(select) => self.select(select, order)?,
             body if order.is_empty() => self.body(body)?,
@@ -161,9 +180,7 @@ impl Binder<'_> {
         if limit.is_none() && offset.is_none() {
             return Ok(query);
         }
-        if matches!(*written.body, SetExpr::Query(_)) && written.order_by.is_none() {
-            query = self.wrap(query);
-        }
+
         query.at_most_one_row |= limit.as_deref() == Some("1");
         query.rest += &format!(" LIMIT {}", limit.as_deref().unwrap_or("-1"));
         query.rest += &offset.map(|offset| format!(" OFFSET {offset}")).unwrap_or_default();
@@ -280,6 +297,7 @@ impl Binder<'_> {
             let mut pair = self.unify(&name, vec![left.value.clone(), right.value.clone()])?;
             (right.value, left.value) = (pair.remove(1), pair.remove(0));
             left.value.nullable |= right.value.nullable;
+            left.copied_bytes += right.copied_bytes + right.value.sql.len();
             if !all {
                 comparable_key(&left.value)?;
             }
@@ -290,7 +308,7 @@ impl Binder<'_> {
     /// Makes a member of a WITH known, and returns its definition. Its siblings start at `first`.
     pub(super) fn common_table(&mut self, cte: &ast::Cte, recursive: bool, first: usize) -> Result<String> {
         let name = format!("\"with {}\"", self.new_source());
-        let volatile_calls = self.volatile_calls;
+        let (volatile_calls, copied_bytes) = (self.volatile_calls, self.copied_bytes);
         let plain =
             cte.query.with.is_none() && cte.query.order_by.is_none() && cte.query.limit_clause.is_none();
         let sql = match &*cte.query.body {
@@ -300,7 +318,7 @@ impl Binder<'_> {
                 let anchor = self.body(left).and_then(|anchor| self.resolve_outputs(anchor))?;
                 let mut anchor = self.open(anchor);
                 anchor.outputs.iter_mut().for_each(|field| field.value.nullable = true);
-                self.declare(cte, anchor.outputs.clone(), Rows::Named(name.clone()), first)?;
+                self.declare(cte, anchor.outputs.clone(), Rows::Named(name.clone(), 0), first)?;
                 let step = self.body(right)?;
                 let mut step = self.open(step);
                 let operator = self.reconcile(&mut anchor, op, set_quantifier, &mut step)?;
@@ -313,15 +331,17 @@ impl Binder<'_> {
                         declared.name
                     );
                 }
-                self.declare(cte, anchor.outputs.clone(), Rows::Named(name.clone()), first)?;
+                self.declare(cte, anchor.outputs.clone(), Rows::Named(name.clone(), 0), first)?;
                 format!("{} {operator} {}", anchor.sql(), step.sql())
             }
             _ => {
                 let query = self.subquery(&cte.query)?;
-                self.declare(cte, query.outputs.clone(), Rows::Named(name.clone()), first)?;
+                self.declare(cte, query.outputs.clone(), Rows::Named(name.clone(), 0), first)?;
                 query.sql()
             }
         };
+        let declared = self.common_tables.last_mut().expect("it was declared above");
+        declared.rows = Rows::Named(name.clone(), sql.len() + self.copied_bytes - copied_bytes);
         let once = self.volatile_calls > volatile_calls;
         Ok(format!("{name} AS {}({sql})", if once { "MATERIALIZED " } else { "" }))
     }

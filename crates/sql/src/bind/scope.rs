@@ -21,11 +21,13 @@ pub struct Field {
     pub(super) origin: Option<Part>,
     /// Its table's primary key. Grouping by that leaves this field one value in each group.
     pub(super) key: Option<Rc<[String]>>,
+    /// What SQLite adds to a statement for each use, when it merges a subquery into its parent.
+    pub(super) copied_bytes: usize,
 }
 
 impl Field {
     pub fn new(name: impl Into<String>, value: Typed) -> Self {
-        Self { name: name.into(), value, origin: None, key: None }
+        Self { name: name.into(), value, origin: None, key: None, copied_bytes: 0 }
     }
 }
 
@@ -108,6 +110,7 @@ pub fn table_fields(table: &Table, place: Place) -> Vec<Field> {
         value: place.value(table, position),
         origin: Some(Part { relation: table.id, column: Some(position) }),
         key: key.clone(),
+        copied_bytes: 0,
     };
     table.live_columns().map(field).collect()
 }
@@ -269,6 +272,7 @@ impl Binder<'_> {
             scope.ungrouped.push(field.name);
         }
         self.used.extend(field.origin);
+        self.copied_bytes += field.copied_bytes;
         field.value
     }
 }

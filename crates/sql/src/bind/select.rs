@@ -221,7 +221,12 @@ impl Binder<'_> {
     }
 
     fn fields(&mut self, items: Vec<(String, Item)>) -> Result<Vec<Field>> {
-        items.into_iter().map(|(name, item)| Ok(Field::new(name, self.item(item)?))).collect()
+        let field = |(name, item)| {
+            let before = self.copied_bytes;
+            let value = self.item(item)?;
+            Ok(Field { copied_bytes: self.copied_bytes - before, ..Field::new(name, value) })
+        };
+        items.into_iter().map(field).collect()
     }
 
     /// A RETURNING list.
@@ -266,8 +271,7 @@ impl Binder<'_> {
             }
             return Ok(Some(number as usize - 1));
         }
-        if let Expr::Value(value) = key
-            && !matches!(value.value, ast::Value::Boolean(_))
+        if let Expr::Value(_) = key
             && let Some(Direct::Constant(_)) = self.inlining(true, |binder| binder.expression(key))?.direct
         {
             fail!(SYNTAX_ERROR, "non-integer constant in {clause}");

@@ -88,7 +88,7 @@ impl<'a> Binder<'a> {
             }
             None => {
                 let definition = self.common_table(cte, recursive, 0)?;
-                let Rows::Named(name) =
+                let Rows::Named(name, _) =
                     std::mem::replace(&mut self.common_tables[index].rows, Rows::Member(index))
                 else {
                     unreachable!("SQLite has every member that only reads")

@@ -252,20 +252,6 @@ impl Definer<'_> {
         affected.into_iter().try_for_each(|(table, name)| self.validate(table, &name))
     }
 
-    /// An identity's sequence has its column's type, and that type's bounds unless it was given others.
-    fn retype_sequence(&mut self, id: Id, ty: values::Type) -> Result<()> {
-        if !ty.is_integer() {
-            fail!(INVALID_PARAMETER, "identity column type must be smallint, integer, or bigint");
-        }
-        for sequence in self.catalog.sequences.iter_mut().filter(|sequence| sequence.id == id) {
-            let (old, new) = (super::largest(sequence.ty), super::largest(ty));
-            sequence.max = if sequence.max == old { new } else { sequence.max };
-            sequence.min = if sequence.min == !old { !new } else { sequence.min };
-            sequence.ty = ty;
-        }
-        Ok(())
-    }
-
     /// Copies a table into the layout that the catalog now asks for, perhaps with a new value for one column.
     pub(super) fn rebuild(&self, id: Id, changed: Option<(usize, &str)>) -> Result<()> {
         let table = self.catalog.table(id);

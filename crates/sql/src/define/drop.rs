@@ -156,6 +156,6 @@ impl Definer<'_> {
             .sequences
             .iter()
             .filter(|sequence| sequence.owner.is_some_and(|owner| tables.contains(&owner.relation)));
-        owned.filter(|_| restarts).try_for_each(|sequence| self.restart(sequence))
+        owned.filter(|_| restarts).try_for_each(|sequence| self.restart(sequence, sequence.start))
     }
 }

@@ -7,22 +7,22 @@ mod alter;
 mod constraint;
 mod drop;
 mod index;
+mod sequence;
 mod table;
 mod view;
 
 use std::sync::Arc;
 
-use sqlparser::ast::{self, Expr, SequenceOptions, Statement};
+use sqlparser::ast::{self, Expr, Statement};
 use values::{Result, Type, Zone, fail};
 
 use crate::{
     Answer,
     bind::{Binder, Place, finish},
-    catalog::{Catalog, Expression, Id, Part, Sequence, Table},
+    catalog::{Catalog, Expression, Id, Part, Table},
     run::{Inputs, Runner},
-    sequence::Counter,
     sqlite::layout,
-    syntax::{self, MAX_NAME_BYTES, refuse},
+    syntax::{self, MAX_NAME_BYTES, Tree, refuse},
 };
 
 /// Each change of schema rewrites the catalog, and each connection loads all of it.
@@ -41,7 +41,12 @@ impl<'a> Definer<'a> {
     }
 
     /// Returns an answer only if it is not the usual one.
-    pub fn define(&mut self, statement: &Statement) -> Result<Option<Answer>> {
+    pub fn define(&mut self, tree: &Tree) -> Result<Option<Answer>> {
+        let statement = match tree {
+            Tree::Parsed(statement) => &**statement,
+            Tree::AlterSequence(alter) => return self.alter_sequence(alter).map(|()| None),
+            Tree::Upkeep(_) => return Ok(None),
+        };
         match statement {
             Statement::CreateTable(create) => return self.create_table(create),
             Statement::CreateIndex(create) => self.create_index(create),
@@ -143,58 +148,6 @@ impl<'a> Definer<'a> {
         Ok(Expression { text: syntax::stored(expr, syntax::expression)?, columns })
     }
 
-    fn create_sequence(
-        &mut self,
-        name: String,
-        mut ty: Type,
-        options: &[SequenceOptions],
-        mut owner: Option<Part>,
-    ) -> Result<Id> {
-        let number = |expr: &Expr| {
-            Type::Int8.parse_text(&expr.to_string(), &Default::default()).map(|value| value.int())
-        };
-        let (mut increment, mut min, mut max, mut start, mut cycle) = (1, None, None, None, false);
-        for option in options {
-            match option {
-                SequenceOptions::DataType(data_type) => ty = syntax::data_type(data_type)?.0,
-                SequenceOptions::IncrementBy(by, _) => increment = number(by)?,
-                SequenceOptions::MinValue(value) => min = value.as_ref().map(number).transpose()?,
-                SequenceOptions::MaxValue(value) => max = value.as_ref().map(number).transpose()?,
-                SequenceOptions::StartWith(value, _) => start = Some(number(value)?),
-                SequenceOptions::Cycle(no) => cycle = !no,
-                SequenceOptions::OwnedBy(Some(column)) => owner = Some(self.column_named(column)?),
-                SequenceOptions::Cache(_) | SequenceOptions::OwnedBy(None) => {}
-            }
-        }
-        if !ty.is_integer() {
-            fail!(INVALID_PARAMETER, "sequence type must be smallint, integer, or bigint");
-        }
-        let most = largest(ty);
-        let (min, max) = if increment > 0 {
-            (min.unwrap_or(1), max.unwrap_or(most))
-        } else {
-            (min.unwrap_or(!most), max.unwrap_or(-1))
-        };
-        let start = start.unwrap_or(if increment > 0 { min } else { max });
-        if increment == 0 || min >= max || min < !most || max > most || !(min..=max).contains(&start) {
-            fail!(
-                INVALID_PARAMETER,
-                "the increment, start and bounds of sequence \"{name}\" do not fit together"
-            );
-        }
-        let id = self.catalog.new_id();
-        let sequence = Sequence { id, name, ty, start, increment, min, max, cycle, owner };
-        self.restart(&sequence)?;
-        self.catalog.sequences.push(sequence);
-        Ok(id)
-    }
-
-    fn restart(&self, sequence: &Sequence) -> Result<()> {
-        let set_at = self.runner.connection.context().env.transaction_time;
-        Counter { sequence: sequence.id, last: sequence.start, called: false, set_at }
-            .store(self.runner.connection)
-    }
-
     /// `table.column`
     fn column_named(&self, name: &ast::ObjectName) -> Result<Part> {
         let (Some(relation), column) = syntax::qualified(name)? else {
@@ -242,10 +195,6 @@ impl Purpose {
             Self::Generated => "column generation expressions",
         }
     }
-}
-
-fn largest(integer: Type) -> i64 {
-    i64::MAX >> (64 - 8 * integer.length())
 }
 
 fn refuse_subquery(expr: &Expr, clause: &str) -> Result<()> {

@@ -16,6 +16,23 @@ use crate::{
 /// Changes that have been worked out but not yet made.
 pub type Later<'p> = Vec<(&'p Arc<Writer>, Change<'p>)>;
 
+/// One write, part of the way through its rows.
+struct Progress<'p, 's, 'o> {
+    write: &'p Write,
+    output: &'s mut Output<'o>,
+    /// If there is one, the database must be left as it is, and the changes go here.
+    later: Option<&'s mut Later<'p>>,
+    count: u64,
+    /// The rows that ON CONFLICT DO UPDATE has written.
+    affected: BTreeSet<Vec<u8>>,
+}
+
+impl Write {
+    fn on_conflict(&self) -> Option<&OnConflict> {
+        if let WriteKind::Insert(_, clause) = &self.kind { clause.as_ref() } else { None }
+    }
+}
+
 impl Changer<'_> {
     /// Returns how many rows it gave or changed. With `later`, it leaves the database as it is.
     pub(super) fn step<'p>(
@@ -24,36 +41,24 @@ impl Changer<'_> {
         output: &mut Output,
         later: Option<&mut Later<'p>>,
     ) -> Result<u64> {
-        let (runner, mut count) = (self.runner, 0);
-        match (step, later) {
-            (Step::Query(sql), _) => runner.each(sql, Inputs::default(), output.types(), |row| {
+        let (connection, mut count) = (self.runner.connection, 0);
+        match step {
+            Step::Query(sql) => self.runner.each(sql, Inputs::default(), output.types(), |row| {
                 count += 1;
-                output.push(runner.connection, row).map(ControlFlow::Continue)
+                output.push(connection, row).map(ControlFlow::Continue)
             })?,
-            (Step::Write(write), None) => {
-                count =
-                    self.write(write, output, &mut |changer, change| changer.apply(&write.table, change))?
+            Step::Write(write) => {
+                // What ON CONFLICT does to a row depends on the rows before it, so it is tried and undone.
+                let rehearses = later.is_some() && write.on_conflict().is_some();
+                if rehearses {
+                    connection.execute("SAVEPOINT rehearsal", ())?;
+                }
+                count = self.write(Progress { write, output, later, count, affected: BTreeSet::new() })?;
+                if rehearses {
+                    connection.execute_once("ROLLBACK TO rehearsal; RELEASE rehearsal")?;
+                    self.unsettled.clear();
+                }
             }
-            (Step::Write(write), Some(later)) => count = self.rehearse(write, output, later)?,
-        }
-        Ok(count)
-    }
-
-    /// What ON CONFLICT does to a row depends on the rows before it, so it is tried and undone.
-    fn rehearse<'p>(&mut self, write: &'p Write, output: &mut Output, later: &mut Later<'p>) -> Result<u64> {
-        let tries = matches!(write.kind, WriteKind::Insert(_, Some(_)));
-        if tries {
-            self.runner.connection.execute("SAVEPOINT rehearsal", ())?;
-        }
-        let count = self.write(write, output, &mut |changer, change| {
-            changer.runner.hold(change.row())?;
-            later.push((&write.table, change.clone()));
-            if tries { changer.apply(&write.table, change) } else { Ok(()) }
-        })?;
-        if tries {
-            self.runner.connection.execute("ROLLBACK TO rehearsal", ())?;
-            self.runner.connection.execute("RELEASE rehearsal", ())?;
-            self.unsettled.clear();
         }
         Ok(count)
     }
@@ -71,62 +76,64 @@ impl Changer<'_> {
         Ok(())
     }
 
-    fn write<'p>(
-        &mut self,
-        write: &'p Write,
-        output: &mut Output,
-        make: &mut dyn FnMut(&mut Self, Change<'p>) -> Result<()>,
-    ) -> Result<u64> {
-        let (runner, mut count) = (self.runner, 0);
-        let mut report = |change: &Change, others: &[Value]| {
-            count += 1;
-            let Some(returning) = &write.returning else { return Ok(()) };
-            output.push(runner.connection, &runner.values(returning, Inputs(change.row(), others))?)
-        };
-        let on_conflict = if let WriteKind::Insert(_, clause) = &write.kind { clause.as_ref() } else { None };
-        let mut affected = BTreeSet::new();
-        let mut finish = |changer: &mut Self,
-                          change: Change<'p>,
-                          report: &mut dyn FnMut(&Change, &[Value]) -> Result<()>| {
-            let change = match (on_conflict, change) {
-                (Some(clause), Change::Insert(row)) => {
-                    changer.resolve(&write.table, clause, row, &affected)?
-                }
-                (_, change) => return make(changer, change),
-            };
-            let Some(change) = change else { return Ok(()) };
-            report(&change, &[])?;
-            let mut row =
-                on_conflict.is_some_and(|clause| clause.update.is_some()).then(|| change.row().clone());
-            make(changer, change)?;
-            if let Some(row) = &mut row {
-                if let Some(rowid @ Value::Null) = row.get_mut(write.table.width) {
-                    *rowid = runner.connection.sqlite().last_insert_rowid().into();
-                }
-                affected.insert(identity(&write.table, row));
-            }
-            Ok(())
-        };
-
+    fn write(&mut self, mut progress: Progress) -> Result<u64> {
+        let write = progress.write;
         let mut waiting = Vec::new();
-        self.candidates(write, &mut |changer, change, others| {
-            if on_conflict.is_none() {
-                report(&change, others)?;
+        self.candidates(write, |changer, change, others| {
+            if write.on_conflict().is_none() {
+                changer.report(&mut progress, &change, others)?;
             }
-            if write.streams {
-                return finish(changer, change, &mut report);
+            match write.streams {
+                true => changer.make(&mut progress, change),
+                false => changer.runner.hold(waiting.push_mut(change).row()),
             }
-            runner.hold(waiting.push_mut(change).row())
         })?;
-        waiting.into_iter().try_for_each(|change| finish(self, change, &mut report))?;
-        Ok(count)
+        waiting.into_iter().try_for_each(|change| self.make(&mut progress, change))?;
+        Ok(progress.count)
+    }
+
+    fn report(&self, progress: &mut Progress, change: &Change, others: &[Value]) -> Result<()> {
+        progress.count += 1;
+        let Some(returning) = &progress.write.returning else { return Ok(()) };
+        progress
+            .output
+            .push(self.runner.connection, &self.runner.values(returning, Inputs(change.row(), others))?)
+    }
+
+    fn make<'p>(&mut self, progress: &mut Progress<'p, '_, '_>, mut change: Change<'p>) -> Result<()> {
+        let (table, clause) = (&progress.write.table, progress.write.on_conflict());
+        if let (Some(clause), Change::Insert(proposed)) = (clause, &mut change) {
+            let Some(resolved) = self.resolve(table, clause, std::mem::take(proposed), &progress.affected)?
+            else {
+                return Ok(());
+            };
+            change = resolved;
+            self.report(progress, &change, &[])?;
+        }
+        if let Some(later) = &mut progress.later {
+            self.runner.hold(change.row())?;
+            later.push((table, change.clone()));
+            if clause.is_none() {
+                return Ok(());
+            }
+        }
+        if clause.is_none_or(|clause| clause.update.is_none()) {
+            return self.apply(table, change);
+        }
+        let mut row = change.row().clone();
+        self.apply(table, change)?;
+        if let Some(rowid @ Value::Null) = row.get_mut(table.width) {
+            *rowid = self.runner.connection.sqlite().last_insert_rowid().into();
+        }
+        progress.affected.insert(identity(table, &row));
+        Ok(())
     }
 
     /// Each change that a write asks for, with the values of its FROM or USING.
     fn candidates<'p>(
         &mut self,
         write: &'p Write,
-        visit: &mut dyn FnMut(&mut Self, Change<'p>, &[Value]) -> Result<()>,
+        mut visit: impl FnMut(&mut Self, Change<'p>, &[Value]) -> Result<()>,
     ) -> Result<()> {
         let (runner, table, none) = (self.runner, &*write.table, Inputs::default());
         let width = table.types.len();

@@ -121,9 +121,12 @@ pub fn query(
     })
 }
 
-/// False for a string that only the parser can read.
+/// False for a string that only the parser can read, and for the two numbers whose type a minus changes.
 fn lift(text: &str, token: &Token, literals: &mut Arguments) -> bool {
     match (token.kind, cursor::string(text, token)) {
+        (Kind::Number, _) if matches!(token.text(text), "2147483648" | "9223372036854775808") => {
+            return false;
+        }
         (Kind::Number, _) => literals.push_number(token.text(text)),
         (_, Some(value)) => literals.push_string(&value),
         (_, None) => return false,
