@@ -3,18 +3,18 @@
 
 use std::hash::Hash;
 
-use rustc_hash::FxHashMap;
+use host::Map;
 
 pub struct Cache<K, V> {
-    young: FxHashMap<K, (V, usize)>,
-    old: FxHashMap<K, (V, usize)>,
+    young: Map<K, (V, usize)>,
+    old: Map<K, (V, usize)>,
     young_bytes: usize,
     capacity_bytes: usize,
 }
 
 impl<K: Hash + Eq, V: Clone> Cache<K, V> {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { young: FxHashMap::default(), old: FxHashMap::default(), young_bytes: 0, capacity_bytes }
+        Self { young: Map::default(), old: Map::default(), young_bytes: 0, capacity_bytes }
     }
 
     pub fn get(&mut self, key: &K) -> Option<V> {

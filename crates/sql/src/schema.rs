@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
+use host::Map;
 use pages::Image;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use values::Result;
 
 use crate::{
@@ -25,7 +25,7 @@ pub struct Schema {
     pub catalog: Arc<Catalog>,
     pub digest: blake3::Hash,
     pub has_deferred_keys: bool,
-    writers: Mutex<FxHashMap<Id, Arc<Writer>>>,
+    writers: Mutex<Map<Id, Arc<Writer>>>,
 }
 
 impl Schema {

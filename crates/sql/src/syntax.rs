@@ -27,7 +27,7 @@ const MAX_TEXT_BYTES: usize = 8 << 20;
 /// A statement, of which the parser knows most kinds.
 pub enum Tree {
     Parsed(Box<ast::Statement>),
-    AlterSequence(AlterSequence),
+    AlterSequence(Box<AlterSequence>),
     /// VACUUM or ANALYZE, for which there is nothing to do.
     Upkeep(Command),
 }
@@ -48,7 +48,7 @@ pub fn statement(text: &str) -> Result<Tree> {
             return Ok(Tree::Upkeep(if verb == VACUUM { Command::Vacuum } else { Command::Analyze }));
         }
         if parser.parse_keywords(&[ALTER, SEQUENCE]) {
-            return alter_sequence(parser).map(Tree::AlterSequence);
+            return alter_sequence(parser).map(|alter| Tree::AlterSequence(Box::new(alter)));
         }
         let starts_with_table = parser.peek_keyword(TABLE);
         let statement = if starts_with_table {

@@ -19,7 +19,7 @@ mod writer;
 
 use std::{collections::BTreeSet, fmt::Write, sync::Arc};
 
-use rustc_hash::FxHashMap;
+use host::Map;
 use sqlparser::ast;
 use values::{Result, Type, Typmod, Value, fail};
 
@@ -122,7 +122,7 @@ fn join<T: AsRef<str>>(parts: impl IntoIterator<Item = T>, separator: &str) -> S
 pub fn finish(draft: &str) -> Sql {
     let mut pieces = draft.split('$');
     let mut text = String::from(pieces.next().unwrap_or_default());
-    let (mut slots, mut numbers) = (Vec::new(), FxHashMap::default());
+    let (mut slots, mut numbers) = (Vec::new(), Map::default());
     for piece in pieces {
         let length = piece.find(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
         let (marker, rest) = piece.split_at(length.unwrap_or(piece.len()));

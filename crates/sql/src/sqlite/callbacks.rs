@@ -3,12 +3,12 @@
 
 use std::{cell::RefCell, panic::AssertUnwindSafe, sync::Arc};
 
+use host::Map;
 use parking_lot::Mutex;
 use rusqlite::{
     functions::{self, FunctionFlags, WindowAggregate},
     types::{Value as Held, ValueRef},
 };
-use rustc_hash::FxHashMap;
 use values::{Accumulator, Aggregate, Function, Result, SetFunction, SqlError, SqlState, Type, Value};
 
 use super::{
@@ -66,7 +66,7 @@ impl Shared {
 }
 
 /// Routines by their symbols.
-struct Resolved<R>(RefCell<FxHashMap<Box<[u8]>, Arc<R>>>, fn(&str) -> Option<R>);
+struct Resolved<R>(RefCell<Map<Box<[u8]>, Arc<R>>>, fn(&str) -> Option<R>);
 
 impl<R> Resolved<R> {
     fn new(from_symbol: fn(&str) -> Option<R>) -> Self {
