@@ -75,12 +75,21 @@ impl<T> Block<T> {
 impl<B: Backend> Session<'_, B> {
     /// Gets the pending statements' answers and leaves the transaction open.
     pub(super) async fn run_pending(&mut self) -> Result<()> {
+        // Outside a block, a client takes a count to mean that the write is committed.
+        self.run_interactively(matches!(self.block.status, Status::Open)).await
+    }
+
+    /// The same, when the client has sent more without waiting. Its transaction may have arrived
+    /// whole, and then an error further on says that every count before it was true.
+    async fn run_pending_in_passing(&mut self) -> Result<()> {
+        self.run_interactively(false).await
+    }
+
+    async fn run_interactively(&mut self, early_counts: bool) -> Result<()> {
         if self.pending.is_empty() {
             return Ok(());
         }
         let (limit, statements) = (self.pending.time_limit, self.pending.take());
-        // Outside a block, a client takes a count to mean that the write is committed.
-        let early_counts = matches!(self.block.status, Status::Open);
         let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
         let mut run = Box::pin(transaction.run(statements, early_counts, &self.cancel));
         let outcome = self.watch.limit(limit, &self.cancel, run.as_mut()).await;
@@ -92,7 +101,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn answer_without_keeping(&mut self) -> Result<()> {
         match self.block.interactive {
             None if !self.pending.is_empty() => self.run_whole(Ending::Rollback).await?.map_or(Ok(()), Err),
-            _ => self.run_pending().await,
+            _ => self.run_pending_in_passing().await,
         }
     }
 
@@ -113,7 +122,7 @@ impl<B: Backend> Session<'_, B> {
     async fn commit_interactive(&mut self) -> Result<Option<SqlError>> {
         // If one of these fails, the client may yet roll back to a savepoint and go on.
         if !self.block.savepoints.is_empty() {
-            self.run_pending().await?;
+            self.run_pending_in_passing().await?;
         }
         let limit = if self.pending.is_empty() { self.time_limit() } else { self.pending.time_limit };
         let Some(transaction) = self.block.interactive.take() else { return Ok(None) };
@@ -224,7 +233,7 @@ impl<B: Backend> Session<'_, B> {
         if matches!(self.block.status, Status::Idle) {
             fail!(NO_ACTIVE_TRANSACTION, "{command} can only be used in transaction blocks");
         }
-        self.run_pending().await
+        self.run_pending_in_passing().await
     }
 
     fn find_savepoint(&self, name: &str) -> Result<usize> {
