@@ -7,6 +7,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
+use host::broken;
 use protocol::{Incarnation, Outcome, TxnId, Verdict};
 
 use crate::{
@@ -48,6 +49,9 @@ impl Life {
         }
         let mut locks = self.lock_all(plan).await?;
         let told = merge(plan, &mut locks.held);
+        if broken("error-does-not-wait") && told.error.is_some() {
+            return Ok(Reply::Told(told));
+        }
         // A transaction that failed prepares too: its answers must be true of one moment.
         let keep = plan.goal == Goal::Commit && told.error.is_none();
 
@@ -82,7 +86,11 @@ impl Life {
             let mut order: Vec<usize> = (0..plan.parts.len()).collect();
             order.sort_by_cached_key(|&index| {
                 let shard = &plan.parts[index].shard;
-                (by_heat.then(|| self.routes.heat(shard)), shard)
+                (
+                    broken("no-lock-order").then(|| self.token().0),
+                    by_heat.then(|| self.routes.heat(shard)),
+                    shard,
+                )
             });
             match self
                 .lock_in_order(plan, &order, if by_heat { Patience::Brief } else { Patience::Ordered })

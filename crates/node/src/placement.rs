@@ -4,6 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
+use host::broken;
 use protocol::{Incarnation, Lease, Roster};
 
 use crate::{
@@ -115,7 +116,10 @@ impl Life {
             let _not_collecting = shard.archive.lock().await;
             let mut state = shard.state.lock();
             assert_eq!(state.covered, Some(state.history.newest()), "a handover would lose commits");
-            state.tenure = Tenure::Left;
+            state.tenure = if broken("serve-until-stored") { Tenure::Serving } else { Tenure::Left };
+        }
+        if broken("adopt-again") {
+            self.owner.shards.remove(&shard.id);
         }
         let lease = Lease { holder: to, handed_over_at: Some(snapshot), for_load };
         if !lease.create(&self.bucket, &shard.id, shard.epoch.next()).await {
@@ -127,6 +131,10 @@ impl Life {
         let adopt =
             Request::Owner { shard: shard.id.clone(), task: Task::Exists, creates: false, insist: true };
         let _ = self.call_peer(to, adopt).await;
+        if broken("collect-after-handover") {
+            self.host.sleep(CALM).await;
+            self.collect(shard.archive.lock().await.garbage().await, None);
+        }
         Ok(())
     }
 

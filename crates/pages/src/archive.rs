@@ -252,7 +252,7 @@ impl Archive {
         let first_new = self.newest.as_ref().map_or(0, |previous| previous.number);
         let new = root.needs().filter(|object| object.number >= first_new);
         let published: Set<_> = new.map(|object| object.key(&self.shelf.prefix)).collect();
-        abandoned.retain(|key| !published.contains(key));
+        abandoned.retain(|key| !published.contains(key) || broken("list-own-upload"));
         self.retired.extend(abandoned.into_iter().map(Retired::unneeded));
     }
 
@@ -263,7 +263,7 @@ impl Archive {
         let may_collect = self.has_published || broken("inherited-snapshot");
         let Some(newest) = self.newest.clone().filter(|_| may_collect) else { return Vec::new() };
         let mut garbage = Vec::new();
-        if self.own_count() >= self.next_sweep || !self.has_published {
+        if self.own_count() >= self.next_sweep || !self.has_published || broken("collect-after-handover") {
             match self.orphans(&newest).await {
                 Ok(orphans) => (garbage, self.next_sweep) = (orphans, self.sweep_after(self.own_count())),
                 Err(error) => tracing::warn!(%error, "orphans cannot be told from what a snapshot needs"),
@@ -311,7 +311,8 @@ impl Archive {
             true => {
                 SnapshotName::from_key(key).is_some_and(|name| name < newest.name && name.key(prefix) == key)
             }
-            false => manifest::uploader(folder, key).is_some_and(|epoch| epoch <= self.epoch),
+            false => manifest::uploader(folder, key)
+                .is_some_and(|epoch| epoch <= self.epoch || broken("collect-after-handover")),
         };
         let listed = folders.iter().zip(listings).flat_map(|(folder, listing)| {
             listing.into_iter().map(|listed| listed.key).filter(|key| is_outranked(folder, key))

@@ -19,7 +19,7 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use host::{Host, Instant, Map};
+use host::{Host, Instant, Map, broken};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -67,6 +67,7 @@ impl Estate {
             try_join_all(chunks.iter().map(|chunk| rollup::read_chunk(bucket, self.writer, chunk))).await?;
         let mut entries = Vec::new();
         for (chunk, read) in chunks.iter().zip(read) {
+            let read = read.or_else(|| broken("missing-is-end").then(Vec::new));
             let Some(read) = read else { return Ok(Err(keys::rollup(self.writer, chunk.rollup))) };
             entries.extend(read.into_iter().filter(|entry| entry.version.epoch == epoch));
         }
@@ -127,9 +128,8 @@ impl Estates {
         };
         let wind_up = async || {
             neighbours.delegate(writer).await;
-            let mut missing = None;
+            let (mut floor, mut missing) = (floor::newest(&self.bucket, writer).await?, None);
             loop {
-                let floor = floor::newest(&self.bucket, writer).await?;
                 if let Some(chunks) = floor.estate {
                     let (floor_number, seal, read_at) = (floor.number, floor.position, self.moment());
                     return Ok(Arc::new(Estate { writer, floor_number, seal, chunks, read_at }));
@@ -139,6 +139,12 @@ impl Estates {
                     return Err(Corrupt::new(&key, "it is missing"));
                 }
                 missing = self.close(writer, &floor, neighbours).await?.map(|key| (floor.number, key));
+                floor = match broken("no-floor-recheck") {
+                    true => floor::read(&self.bucket, &keys::floor(writer, floor.number + 1))
+                        .await?
+                        .unwrap_or(floor),
+                    false => floor::newest(&self.bucket, writer).await?,
+                };
             }
         };
         slot.get_or_try_init(wind_up).await.cloned()
@@ -212,20 +218,20 @@ impl Estates {
     /// [shards](Estate::shards) must have a snapshot from a later epoch.
     pub async fn collect(&self, estate: &Estate) -> Result<(), Corrupt> {
         let (bucket, writer) = (&self.bucket, estate.writer);
+        let position = if broken("floor-past-seal") { estate.seal.next() } else { estate.seal };
         if !estate.chunks.is_empty() {
             let number = estate.floor_number + 1;
-            let bare =
-                Floor { number, position: estate.seal, rollups: Vec::new(), estate: Some(BTreeMap::new()) };
+            let bare = Floor { number, position, rollups: Vec::new(), estate: Some(BTreeMap::new()) };
             // Whoever else took this number wrote the same.
             bucket.create(&keys::floor(writer, number), envelope::wrap(&bare)).await;
         }
-        let the_seal = keys::position(writer, estate.seal);
+        let the_seal = keys::position(writer, position);
         for folder in (0..keys::ROLLUP_PREFIXES)
             .map(|variant| keys::rollups(writer, variant))
             .chain([keys::log(writer)])
         {
-            let listed = bucket.list(&folder, None).await.into_iter();
-            bucket.delete(listed.map(|object| object.key).filter(|key| *key != the_seal).collect()).await;
+            let listed = bucket.list(&folder, None).await.into_iter().map(|object| object.key);
+            bucket.delete(listed.filter(|key| *key != the_seal || broken("delete-seal")).collect()).await;
         }
         self.forget(writer);
         self.collect_records(writer).await
@@ -250,7 +256,9 @@ impl Estates {
                 Ruling::Record(found) => {
                     let record = RecordId { coordinator, number };
                     listed.extend(found.listed.keys().map(|&serial| TxnId { record, serial }));
-                    not_empty.extend((!found.listed.is_empty()).then_some(number));
+                    not_empty.extend(
+                        (!found.listed.is_empty() || broken("delete-empty-record")).then_some(number),
+                    );
                 }
             }
         }

@@ -11,6 +11,7 @@ use bucket::{
     Bucket,
     envelope::{self, Corrupt},
 };
+use host::broken;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -34,12 +35,18 @@ pub(crate) async fn newest(bucket: &Bucket, writer: Incarnation) -> Result<Floor
     let folder = keys::floors(writer);
     loop {
         let Some(last) = bucket.list(&folder, None).await.pop() else { return Ok(Floor::default()) };
-        let Some(found) = bucket.get(&last.key).await else { continue };
-        let floor: Floor = envelope::unwrap(&last.key, &found)?;
+        let Some(floor) = read(bucket, &last.key).await? else { continue };
         // Between our LIST and our GET, the writer may have replaced this floor, and a slow
         // sealer may have put a last floor, with a void seal, in the key that it freed.
-        if floor.estate.is_none() || bucket.list_page(&folder, Some(&last.key), 1).await.is_empty() {
+        if floor.estate.is_none()
+            || broken("no-second-listing")
+            || bucket.list_page(&folder, Some(&last.key), 1).await.is_empty()
+        {
             return Ok(floor);
         }
     }
+}
+
+pub(crate) async fn read(bucket: &Bucket, key: &str) -> Result<Option<Floor>, Corrupt> {
+    bucket.get(key).await.map(|found| envelope::unwrap(key, &found)).transpose()
 }

@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use host::broken;
 
 use crate::{Durability, Entry, Epoch, Gate, Log, Outcome, ShardId, Verdict, Version};
 
@@ -134,7 +135,7 @@ impl<S: Clone> History<S> {
         prepare: Option<Outcome>,
     ) -> Result<Ticket, Rewound> {
         let doomed = base.follows.as_ref().is_some_and(|outcome| outcome.get() == Some(Verdict::Abort));
-        if doomed || self.last().version != base.version {
+        if doomed || (self.last().version != base.version && !broken("prepare-without-lock")) {
             return Err(Rewound);
         }
         self.newest.counter += 1;
@@ -177,6 +178,9 @@ impl<S: Clone> History<S> {
         let is_it =
             |version: &Unsettled<S>| version.tip.follows.as_ref().is_some_and(|it| it.txn() == aborted.txn());
         let Some(index) = self.unsettled.iter().position(is_it) else { return Vec::new() };
+        if broken("reuse-versions") {
+            self.newest.counter = self.unsettled[index].tip.version.counter - 1;
+        }
         let dropped = self.unsettled.drain(index..).skip(1);
         dropped.filter(|version| version.is_prepare).filter_map(|version| version.tip.follows).collect()
     }

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Created, envelope};
-use host::{Host, Map, Set};
+use host::{Host, Map, Set, broken};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -83,6 +83,11 @@ impl Keeper {
             }
 
             let next = Floor { number: floor.number + 1, position, rollups: names, estate: None };
+            let dropped = floor.rollups.iter().filter(|name| !next.rollups.contains(name));
+            let dropped: Vec<_> = dropped.map(|name| keys::rollup(writer, name.id)).collect();
+            if broken("unnamed-rollups") {
+                self.bucket.delete(dropped.clone()).await;
+            }
             if self.bucket.create(&keys::floor(writer, next.number), envelope::wrap(&next)).await
                 != Created::Ours
             {
@@ -90,9 +95,7 @@ impl Keeper {
             }
             let passed =
                 (floor.position.0..position.0).map(|passed| keys::position(writer, Position(passed)));
-            let dropped = floor.rollups.iter().filter(|name| !next.rollups.contains(name));
-            let mut garbage: Vec<_> =
-                passed.chain(dropped.map(|name| keys::rollup(writer, name.id))).collect();
+            let mut garbage: Vec<_> = passed.chain(dropped).collect();
             garbage.extend((floor.number > 0).then(|| keys::floor(writer, floor.number)));
             self.bucket.delete(garbage).await;
             floor = next;

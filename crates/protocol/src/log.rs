@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Created, envelope};
-use host::{Host, Instant, Set};
+use host::{Host, Instant, Set, broken};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
@@ -123,6 +123,13 @@ impl Log {
     /// A position that will first be sent after now. A resend of an earlier one would prove
     /// nothing, as its first copy may have landed before a seal.
     pub fn confirm(&self) -> Gate {
+        if broken("resend-confirms")
+            && let Some(flight) = self.state.lock().flights.back()
+        {
+            return flight.gate.clone();
+        } else if broken("unconfirmed-read") && self.lag().is_zero() {
+            return Gate(Arc::new(Durability::Durable.into()));
+        }
         self.demand(|_| {})
     }
 
@@ -224,6 +231,7 @@ impl Log {
             let body = if bytes >= LARGE_BATCH { log.host.offload(encode).await } else { encode() };
             match log.bucket.create(&crate::keys::position(log.writer, position), body).await {
                 Created::Ours => log.stored(position),
+                Created::Taken(_) if broken("taken-is-ours") => log.stored(position),
                 Created::Taken(_) => log.end("a successor sealed our log"),
             }
         });
@@ -237,6 +245,7 @@ impl Log {
             state.flights.iter_mut().find(|flight| flight.written.batch.position == position)
         {
             flight.ours = true;
+            gates.extend(broken("ack-with-gap").then(|| flight.gate.clone()));
         }
         while let Some(flight) = state.flights.pop_front_if(|flight| flight.ours) {
             state.durable.push_back(flight.written);

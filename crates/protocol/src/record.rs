@@ -11,6 +11,7 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use bytes::Bytes;
+use host::broken;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -81,7 +82,9 @@ async fn overrule(bucket: &Bucket, id: RecordId, record: Record) -> Result<Rulin
 async fn summary_of(bucket: &Bucket, id: RecordId) -> Result<Option<Summary>, Corrupt> {
     let after = id.number.checked_sub(1).map(|before| keys::summary(id.coordinator, before));
     let listed = bucket.list_page(&keys::summaries(id.coordinator), after.as_deref(), 1).await;
-    let Some(key) = listed.first().map(|object| &object.key) else { return Ok(None) };
+    let Some(key) = listed.first().map(|object| &object.key).filter(|_| !broken("no-summary-check")) else {
+        return Ok(None);
+    };
     let found = bucket.get(key).await.ok_or_else(|| Corrupt::new(key, "it has vanished"))?;
     let summary: Summary = envelope::unwrap(key, &found)?;
     match (summary.first..=summary.last).contains(&id.number) {
@@ -98,8 +101,8 @@ pub(crate) async fn summarize(
     not_empty: &[u64],
 ) {
     // If the key is taken, it is by a summary that reaches as far and agrees with this one.
-    bucket.create(&keys::summary(coordinator, summary.last), envelope::wrap(summary)).await;
-    bucket
-        .delete(not_empty.iter().map(|&number| keys::record(RecordId { coordinator, number })).collect())
-        .await;
+    let key = keys::summary(coordinator, summary.last);
+    bucket.create(&key, envelope::wrap(summary)).await;
+    let records = not_empty.iter().map(|&number| keys::record(RecordId { coordinator, number }));
+    bucket.delete(records.chain(broken("delete-summary").then_some(key)).collect()).await;
 }

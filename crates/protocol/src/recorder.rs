@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bucket::Bucket;
 use futures::{StreamExt, stream::FuturesUnordered};
-use host::Host;
+use host::{Host, broken};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -160,7 +160,7 @@ impl Recorder {
             Ruling::Summary(summary) => summary.committed.contains(txn.serial),
             Ruling::Record(record) => record.listed.contains_key(&txn.serial),
         };
-        for earlier in follows.unwrap_or_default() {
+        for earlier in follows.filter(|_| !broken("listed-is-commit")).unwrap_or_default() {
             commit = commit && earlier.wait().await == Verdict::Commit;
         }
         let verdict = if commit { Verdict::Commit } else { Verdict::Abort };

@@ -11,7 +11,7 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use futures::{StreamExt, stream};
-use host::Set;
+use host::{Set, broken};
 
 use crate::{
     Incarnation, Position,
@@ -40,14 +40,13 @@ pub(crate) async fn seal(
     loop {
         let mut occupants = stream::iter(reach.clone())
             .map(|position| occupy(bucket, writer, Position(position), by, listed.contains(&position)))
-            .buffered(READS_AT_ONCE);
-        while let Some(occupant) = occupants.next().await {
+            .buffered(READS_AT_ONCE)
+            .zip(stream::iter(reach.clone()));
+        while let Some((occupant, position)) = occupants.next().await {
             match occupant? {
                 Some(batch) => batches.push(batch),
-                None => {
-                    let seal = Position(floor.0 + batches.len() as u64);
-                    return Ok((batches, seal));
-                }
+                None if broken("trust-own-seal") && listed.contains(&position) => {}
+                None => return Ok((batches, Position(position))),
             }
         }
         reach = reach.end..reach.end + LEAP;
@@ -65,6 +64,7 @@ async fn occupy(
     let key = keys::position(writer, position);
     let found = match if listed { bucket.get(&key).await } else { None } {
         Some(found) => found,
+        None if broken("claim-without-seal") => return Ok(None),
         None => match bucket.create(&key, envelope::wrap(&LogObject::Seal { by })).await {
             Created::Ours => return Ok(None),
             Created::Taken(found) => found,

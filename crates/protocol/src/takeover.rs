@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bucket::{Bucket, envelope::Corrupt};
 use bytes::Bytes;
 use futures::future::try_join_all;
+use host::broken;
 
 use crate::{
     Entry, Epoch, Estate, Estates, Incarnation, Lease, Neighbours, ShardId, SnapshotId, Version, keys,
@@ -118,10 +119,15 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             let claim = async { adopted || lease.create(self.bucket, self.shard, epoch).await };
             let known: Vec<_> = previous.into_iter().chain([lease.clone()]).collect();
             let recover = async {
-                let listing = if floor_read_at > listing.1 { self.list().await } else { listing };
+                let is_stale = floor_read_at > listing.1 && !broken("snapshot-before-floor");
+                let listing = if is_stale { self.list().await } else { listing };
                 self.recover(listing, epoch, &known).await
             };
-            if let (true, recovered) = tokio::join!(biased; claim, recover) {
+            let (claimed, recovered) = tokio::join!(biased; claim, recover);
+            if claimed
+                || (broken("claim-any-epoch") && lease.create(self.bucket, self.shard, epoch.next()).await)
+            {
+                let epoch = if claimed { epoch } else { epoch.next() };
                 let (snapshot, deltas, version) = recovered?;
                 return Ok(Acquired { epoch, lease, snapshot, deltas, version });
             }
@@ -177,7 +183,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     ) -> Result<Option<Recovered<S::State>>, Trouble> {
         let snapshot = self.snapshots.open(self.shard, &survey.snapshots, epoch).await?;
         let first = snapshot.id.map_or(0, |id| id.epoch.0);
-        if snapshot.id.is_some() && first >= epoch.0 {
+        if snapshot.id.is_some() && first >= epoch.0 && !broken("adopt-again") {
             // Someone else has served this epoch or a later one.
             return Ok(None);
         }
@@ -190,13 +196,16 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             return Ok(None);
         }
 
-        let taken_over =
-            (first..).zip(leases.windows(2)).filter(|(_, pair)| pair[1].handed_over_at.is_none());
+        let taken_over = (first..)
+            .zip(leases.windows(2))
+            .filter(|(_, pair)| pair[1].handed_over_at.is_none() || broken("replay-handed-epoch"))
+            .filter(|(number, _)| number + 1 == epoch.0 || !broken("last-log-only"));
         let taken_over: Vec<_> = taken_over.map(|(number, pair)| (Epoch(number), pair[0].holder)).collect();
         let estates =
             try_join_all(taken_over.iter().map(|&(_, holder)| self.estates.wind_up(holder, self.rights)))
                 .await?;
-        if estates.iter().any(|estate| estate.read_at > *listed_at) {
+        let is_stale = estates.iter().any(|estate| estate.read_at > *listed_at);
+        if is_stale && !broken("one-floor-first") && !broken("snapshot-before-floor") {
             return Ok(None);
         }
 

@@ -19,6 +19,7 @@ use std::{
     time::Duration,
 };
 
+use host::broken;
 pub use open::{Shards, Snapshotted};
 use protocol::ShardId;
 use run::Effort;
@@ -113,6 +114,7 @@ impl Life {
             (ticket, appended, ran.told)
         } else {
             let tip = shard.tip(self.host.now(), false)?;
+            let tip = if broken("read-last-settled") { shard.settled() } else { tip };
             let ran = self.run_unlocked(shard, &tip.state, part, goal, Effort::default()).await?;
             (tip.read(&self.log), false, ran.told)
         };

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bucket::envelope;
-use host::Map;
+use host::{Map, broken};
 use pages::{Archive, Image, PageError, PageStore, SnapshotName};
 use parking_lot::RwLock;
 use protocol::{
@@ -132,13 +132,16 @@ impl Life {
     }
 
     async fn recover(
-        &self,
+        self: &Arc<Self>,
         id: &ShardId,
         acquired: Acquired<(Archive, Image)>,
     ) -> Result<Arc<Shard>, Refusal> {
         let Acquired { epoch, lease, snapshot, deltas, version } = acquired;
         let (entries, logged_bytes) = (deltas.len(), deltas.iter().map(|delta| delta.len()).sum::<usize>());
-        let (archive, mut image) = snapshot.state;
+        let (mut archive, mut image) = snapshot.state;
+        if broken("inherited-snapshot") {
+            self.collect(archive.garbage().await, None);
+        }
         let replay = move || deltas.iter().try_for_each(|delta| image.apply(delta)).map(|()| image);
         let image = if logged_bytes > 256 << 10 { self.host.offload(replay).await } else { replay() };
         let history = History::new(id.clone(), epoch, version, image.map_err(|error| unreadable(id, error))?);

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use host::{Instant, Map};
+use host::{Instant, Map, broken};
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::{Durability, Outcome, Tip, TxnId, Verdict};
@@ -23,7 +23,7 @@ const LOCK_TERM: Duration = Duration::from_millis(600);
 
 /// A lock held for a coordinator, and what its statements did.
 pub struct Hold {
-    _lock: Lock,
+    lock: Option<Lock>,
     shard: Arc<Shard>,
     tip: Tip<Image>,
     ran: Ran,
@@ -43,7 +43,11 @@ impl Holds {
     }
 
     pub fn lapse(&self, now: Instant) {
-        self.0.lock().retain(|_, hold| now - hold.renewed_at < LOCK_TERM);
+        self.0.lock().retain(|_, hold| {
+            let has_lapsed = now - hold.renewed_at >= LOCK_TERM;
+            hold.lock.take_if(|_| has_lapsed);
+            !has_lapsed || broken("prepare-without-lock")
+        });
     }
 }
 
@@ -62,7 +66,7 @@ impl Life {
         }
         let (lock, tip, mut ran) = self.run_locked(shard, part, goal, patience).await?;
         let told = std::mem::take(&mut ran.told);
-        let held = Hold { _lock: lock, shard: shard.clone(), tip, ran, renewed_at: self.host.now() };
+        let held = Hold { lock: Some(lock), shard: shard.clone(), tip, ran, renewed_at: self.host.now() };
         self.owner.holds.0.lock().insert(hold, held);
         Ok(Reply::Told(told))
     }
@@ -76,11 +80,14 @@ impl Life {
         keep: bool,
         pin: bool,
     ) -> Result<Reply, Refusal> {
-        let Hold { _lock: lock, shard, tip, ran, .. } = self.owner.holds.take(hold).ok_or(Cause::LockBusy)?;
+        let Hold { lock, shard, tip, ran, .. } = self.owner.holds.take(hold).ok_or(Cause::LockBusy)?;
         let (outcome, _) = self.verdicts.watch(txn);
         let change = if keep { ran.change(&tip.state) } else { None };
         let (image, delta) = change.unwrap_or_else(|| (tip.state.clone(), Bytes::new()));
-        let ticket = self.append(&shard, &tip, image, delta, Some(outcome.clone()))?;
+        let ticket = match broken("no-empty-prepare") && delta.is_empty() {
+            true => tip.read(&self.log),
+            false => self.append(&shard, &tip, image, delta, Some(outcome.clone()))?,
+        };
         drop(lock);
         if pin {
             // Its token reaches the client's node only if the verdict is commit, which vouches for it.
@@ -90,10 +97,11 @@ impl Life {
         }
         self.host.duty(self.clone().await_verdict(shard, outcome, pin.then_some(hold)));
 
-        if ticket.gate.wait().await != Durability::Durable {
+        if !broken("vote-before-durable") && ticket.gate.wait().await != Durability::Durable {
             return Err(Cause::Fenced.into());
         }
         match ticket.follows.as_ref().map(|follows| (follows.txn(), follows.get())) {
+            Some((_, Some(_))) if broken("vote-skips-aborted") => Ok(Reply::Vote(None)),
             Some((_, Some(Verdict::Abort))) => Err(Cause::Rewound.into()),
             Some((follows, None)) => Ok(Reply::Vote(Some(follows))),
             Some((_, Some(Verdict::Commit))) | None => Ok(Reply::Vote(None)),
@@ -109,7 +117,7 @@ impl Life {
         pin.inspect(|&pin| self.owner.pins.remove(pin));
         // The news must outrun the transactions that are still building on these, on other shards.
         let doomed = shard.state.lock().history.rewind(&outcome);
-        for txn in doomed.iter().map(Outcome::txn) {
+        for txn in doomed.iter().map(Outcome::txn).filter(|_| !broken("vote-skips-aborted")) {
             self.verdicts.learn(txn, Verdict::Abort);
             self.tell(txn.record.coordinator, Notice::Decided(txn, Verdict::Abort));
         }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use host::Map;
+use host::{Map, broken};
 use pages::{Held, Image, Miss, OnMiss, PageError};
 use parking_lot::Mutex;
 use protocol::Tip;
@@ -103,6 +103,7 @@ impl Life {
         patience: Patience,
     ) -> Result<(Lock, Tip<Image>, Ran), Refusal> {
         let wait = match patience {
+            _ if broken("no-lock-order") => Duration::from_secs(3600),
             Patience::Free => QUEUE_PATIENCE,
             Patience::Brief => Duration::from_millis(100),
             Patience::Ordered => Duration::from_millis(500),

@@ -14,10 +14,10 @@ use std::{
 
 use bucket::envelope;
 use bytes::Bytes;
-use host::Instant;
+use host::{Instant, broken};
 use pages::{Archive, Image};
 use parking_lot::Mutex;
-use protocol::{Durability, Outcome, ShardId, SnapshotId, Ticket, Tip};
+use protocol::{Durability, Gate, Outcome, ShardId, SnapshotId, Ticket, Tip};
 use tokio::sync::{Notify, Semaphore};
 
 use super::{
@@ -152,9 +152,10 @@ impl Life {
         scheduled: bool,
     ) -> Result<SnapshotId, Refusal> {
         let mut archive = shard.archive.lock().await;
+        let too_early = broken("confirm-then-list").then(|| self.log.confirm());
         let published = self.publish(shard, &mut archive).await;
         if published.is_ok() {
-            self.collect(archive.garbage().await);
+            self.collect(archive.garbage().await, too_early);
         }
 
         let (backlog, mut state) = (&self.owner.backlog, shard.state.lock());
@@ -205,11 +206,12 @@ impl Life {
 
     /// The list was fixed first, so whoever takes over after we are confirmed starts from a
     /// snapshot that needs none of it.
-    fn collect(self: &Arc<Self>, garbage: Vec<String>) {
+    pub fn collect(self: &Arc<Self>, garbage: Vec<String>, too_early: Option<Gate>) {
         if !garbage.is_empty() {
             let life = self.clone();
             self.host.duty(async move {
-                if life.log.confirm().wait().await == Durability::Durable {
+                let confirmed = || too_early.unwrap_or_else(|| life.log.confirm());
+                if broken("no-confirm") || confirmed().wait().await == Durability::Durable {
                     life.bucket.delete(garbage).await;
                 }
             });
