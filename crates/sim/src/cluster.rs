@@ -62,14 +62,16 @@ impl Cluster {
         self.world.sleep(duration).await;
     }
 
-    /// Whether `condition` came true within `limit`.
+    /// Whether `condition` came true within `limit`. It is never cut short, since a transaction
+    /// that it was sending would go unrecorded.
     pub async fn until(&self, limit: Duration, mut condition: impl AsyncFnMut() -> bool) -> bool {
-        let waiting = async {
-            while !condition().await {
-                self.sleep(millis(50)).await;
-            }
-        };
-        self.world.timeout(limit, waiting).await.is_some()
+        let began = self.world.now();
+        let mut pause = millis(5);
+        while !condition().await && self.world.now() - began <= limit {
+            self.sleep(pause).await;
+            pause = (self.world.now() - began).div_f32(32.0).max(pause);
+        }
+        self.world.now() - began <= limit
     }
 
     pub fn machines(&self) -> std::ops::Range<usize> {

@@ -46,6 +46,9 @@ fn story(name: &str) -> Result<Story, String> {
 }
 
 fn variant(name: &str) -> Result<&'static Variant, String> {
+    if !cfg!(debug_assertions) {
+        return Err("a release build contains no deliberate mistakes".into());
+    }
     let list = || VARIANTS.iter().map(|it| format!("\n  {:24}{}", it.name, it.mistake)).collect::<String>();
     VARIANTS.iter().find(|variant| variant.name == name).ok_or_else(|| format!("the variants are{}", list()))
 }

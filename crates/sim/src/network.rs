@@ -115,7 +115,7 @@ impl Wires {
         for pipe in pipes.filter_map(|(.., pipe)| pipe.upgrade()) {
             let mut pipe = pipe.lock();
             change(&mut pipe);
-            pipe.reader.take().map(Waker::wake);
+            pipe.reader.take().into_iter().for_each(Waker::wake);
         }
     }
 

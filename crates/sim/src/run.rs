@@ -126,16 +126,7 @@ async fn calm(cluster: &Cluster) -> Result<(), String> {
 
     let asked = |node| cluster.databases().map(move |database| (node, database));
     let serving = cluster.alive().into_iter().flat_map(asked).map(|(node, database)| async move {
-        let attempt = async || {
-            cluster.serves(node, database).await || {
-                cluster.sleep(millis(400)).await;
-                false
-            }
-        };
-        // An attempt that is cut short would go unrecorded, so the limit is checked between them.
-        let deadline = cluster.world.now() + RECOVERY_LIMIT;
-        while !attempt().await && cluster.world.now() <= deadline {}
-        let in_time = cluster.world.now() <= deadline;
+        let in_time = cluster.until(RECOVERY_LIMIT, async || cluster.serves(node, database).await).await;
         in_time.then_some(()).ok_or(format!("database {database} does not serve through node {node}"))
     });
     let (served, ()) = futures::join!(join_all(serving), cluster.workload.stop());

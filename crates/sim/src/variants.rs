@@ -51,9 +51,9 @@ pub const VARIANTS: &[Variant] = &variants![
     "unnamed-rollups": "delete roll-ups before publishing the floor that no longer names them",
         the_owner_dies_before_its_next_floor;
     "no-confirm": "delete pages without confirming",
-        a_deposed_owner_publishes_a_snapshot;
+        a_deposed_owner_collects_under_its_successor;
     "confirm-then-list": "confirm before the snapshot that fixes the list of garbage",
-        a_deposed_owner_publishes_a_snapshot;
+        a_deposed_owner_collects_under_its_successor;
     "inherited-snapshot": "collect against a snapshot of an earlier epoch",
         a_deposed_owner_publishes_a_snapshot;
     "list-own-upload": "take our own uploads for garbage",

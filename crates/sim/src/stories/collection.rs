@@ -1,9 +1,10 @@
 //! Deleting while someone else recovers.
 
 use futures::join;
+use lab::history::{Action, Row, Table};
 
 use super::Step;
-use crate::{Cluster, Point, Verb, millis, secs};
+use crate::{Cluster, Point, Verb, cluster::list, millis, secs};
 
 /// A successor lists the snapshots. The old owner then publishes a newer one, and drops from its
 /// log what that holds.
@@ -80,4 +81,26 @@ pub async fn a_deposed_owner_publishes_a_snapshot(cluster: &Cluster) -> Step {
     let successor = cluster.owner(0).filter(|&node| node != owner).unwrap_or(one);
     cluster.kill(successor);
     join!(cluster.commit(one + another - successor), cluster.sleep(secs(1))).0
+}
+
+/// The snapshot that its successor stands on is garbage to it, and only confirming says otherwise.
+pub async fn a_deposed_owner_collects_under_its_successor(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let ([owner, one, another], traps) = (cluster.cast()?, &cluster.traps);
+    let late_snapshot = traps.stall(Point::before(Verb::Create, "/d0/image/").by(owner));
+    cluster.reach(&late_snapshot).await?;
+    // Transactions under way would keep the old snapshot's pages from being garbage.
+    cluster.workload.stop().await;
+    let fetches = [one, another].map(|node| traps.stall(Point::before(Verb::Get, "/db/d0/0").by(node)));
+    let _ignorance = cluster.make_zombie(owner);
+    cluster.sleep(millis(100)).await;
+    let account = Row { database: 0, table: Table::Accounts, key: 0 };
+    let reads = [account, list(0), Row { table: Table::Payments, ..account }].map(Action::Read);
+    join!(cluster.run(one, &reads), async {
+        cluster.sleep(millis(1500)).await;
+        drop(late_snapshot);
+        cluster.sleep(millis(600)).await;
+        drop(fetches);
+    });
+    Ok(())
 }

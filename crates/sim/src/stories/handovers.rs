@@ -1,7 +1,10 @@
 //! Moving shards between living nodes.
 
+use futures::join;
+use lab::history::Action;
+
 use super::Step;
-use crate::{Cluster, Halt, Point, Verb, secs};
+use crate::{Cluster, Halt, Point, Verb, cluster::list, secs};
 
 /// A node joins and is given its share. The giver cannot know when the next lease will land, and
 /// lives on with its log unsealed.
@@ -19,4 +22,25 @@ pub async fn a_handover_is_slow_to_land(cluster: &Cluster) -> Step {
         true => Ok(()),
         false => Err(Halt::Stuck("a healthy node was fenced by its own handover".into())),
     }
+}
+
+/// The giver hears that a payment has committed, but not yet that the one before it has. Its
+/// snapshot once stopped short of both, and lost them.
+pub async fn verdicts_arrive_out_of_order_at_a_handover(cluster: &Cluster) -> Step {
+    let [giver, first, second] = cluster.cast()?;
+    let payment = |coordinator| {
+        let near = cluster.databases().find(|&near| cluster.owner(near) == Some(coordinator));
+        Ok([0, near.ok_or(Halt::Astray)?].map(|database| Action::Append(list(database))))
+    };
+    let (earlier, later) = (payment(first)?, payment(second)?);
+    let record = cluster.traps.stall(Point::before(Verb::Create, "/record/").by(first));
+    let meanwhile = async {
+        cluster.reach(&record).await?;
+        cluster.wires.set_cut(first, giver, true);
+        drop(record);
+        Ok(cluster.run(second, &later).await)
+    };
+    join!(cluster.run(first, &earlier), meanwhile).1?;
+    cluster.shut_down(giver).await;
+    Ok(())
 }

@@ -33,18 +33,22 @@ pub const STORIES: &[Story] = &stories![
     sealing::a_sealer_sleeps_while_the_floor_rises in trio,
     sealing::a_void_floor_takes_a_freed_key in trio,
     sealing::two_successors_claim in trio,
+    sealing::only_one_peer_gives_a_node_up in trio,
     collection::the_floor_rises_behind_a_listing in trio,
     collection::an_estate_is_collected_before_its_floor_is_read in pair_and_spare,
     collection::an_estate_is_collected_before_its_roll_up_is_read in pair_and_spare,
     collection::the_owner_dies_before_its_next_floor in trio,
     collection::a_deposed_owner_publishes_a_snapshot in trio,
+    collection::a_deposed_owner_collects_under_its_successor in trio,
     handovers::a_handover_is_slow_to_land in loner_and_spare,
+    handovers::verdicts_arrive_out_of_order_at_a_handover in trio,
     payments::a_record_comes_too_late in trio,
     payments::a_record_lands_after_its_coordinator_is_collected in trio,
     payments::participants_miss_their_verdicts in trio,
     payments::an_abort_overtakes_a_vote in trio,
     payments::an_audit_sees_half_a_prepare in trio,
     payments::a_coordinator_sleeps_on_its_lock in trio,
+    payments::a_savepoint_comes_between_a_count_and_an_error in trio,
 ];
 
 /// Three nodes that collect eagerly, in fair weather.

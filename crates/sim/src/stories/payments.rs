@@ -23,9 +23,13 @@ impl Payment {
         Ok(Self { near, far, coordinator, participant })
     }
 
+    fn key(&self) -> Row {
+        Row { database: self.far, table: Table::Payments, key: 1 }
+    }
+
     async fn send(&self, cluster: &Cluster) -> Outcome {
-        let key = Row { database: self.far, table: Table::Payments, key: 1 };
-        let actions = [Action::Claim(key), Action::Append(list(self.far)), Action::Append(list(self.near))];
+        let actions =
+            [Action::Claim(self.key()), Action::Append(list(self.far)), Action::Append(list(self.near))];
         cluster.run(self.coordinator, &actions).await
     }
 
@@ -98,19 +102,20 @@ pub async fn participants_miss_their_verdicts(cluster: &Cluster) -> Step {
 
 /// A second payment is prepared on the first, which aborts before that prepare is durable.
 pub async fn an_abort_overtakes_a_vote(cluster: &Cluster) -> Step {
-    let payment @ Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
+    let payment @ Payment { near, far, coordinator, .. } = Payment::cast(cluster)?;
     let record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(coordinator));
+    let follower = [Action::Append(list(near)), Action::Append(list(far))];
     let meanwhile = async {
-        cluster.reach(&record).await?;
-        cluster.sleep(millis(700)).await;
-        let logs = [coordinator, participant].map(|node| Point::before(Verb::Create, "/log/").by(node));
-        let votes = logs.map(|log| cluster.traps.stall(log));
-        let follower = [Action::Append(list(near)), Action::Append(list(far))];
+        cluster.expect(async || !cluster.bucket.keys("/record/").is_empty()).await?;
+        let news = cluster.traps.stall(Point::before(Verb::List, "/summary/"));
+        let votes = cluster.traps.stall(Point::before(Verb::Create, "/log/"));
+        drop(record);
         join!(cluster.run(coordinator, &follower), async {
-            cluster.sleep(millis(450)).await;
+            cluster.sleep(millis(100)).await;
+            drop(news);
+            cluster.sleep(millis(250)).await;
             drop(votes);
         });
-        drop(record);
         Ok(())
     };
     join!(payment.send(cluster), meanwhile).1
@@ -151,4 +156,21 @@ pub async fn a_coordinator_sleeps_on_its_lock(cluster: &Cluster) -> Step {
         cluster.wake(coordinator);
     };
     payment.send_as_far_as_the_lock(cluster, meanwhile).await
+}
+
+/// The transaction arrives whole, so its duplicate key says that the update before it found its
+/// row. That count was once given early because of the savepoint, from a write that was then lost.
+pub async fn a_savepoint_comes_between_a_count_and_an_error(cluster: &Cluster) -> Step {
+    let payment @ Payment { near, coordinator, participant, .. } = Payment::cast(cluster)?;
+    let key = Action::Claim(payment.key());
+    cluster.run(participant, &[key]).await;
+    let write = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(coordinator));
+    let actions = [Action::Extend(list(near)), Action::Savepoint, key];
+    let meanwhile = async {
+        cluster.reach(&write).await?;
+        cluster.run(participant, &actions).await;
+        cluster.kill(coordinator);
+        cluster.expect(async || cluster.serves(participant, near).await).await
+    };
+    join!(cluster.serves(coordinator, near), meanwhile).1
 }

@@ -124,3 +124,13 @@ pub async fn two_successors_claim(cluster: &Cluster) -> Step {
     cluster.commit(sleeper).await?;
     cluster.commit(rival).await
 }
+
+/// The other peer, which may be the executor, sees nothing wrong. The first once went on refusing
+/// its clients for ever.
+pub async fn only_one_peer_gives_a_node_up(cluster: &Cluster) -> Step {
+    let [owner, doubter, _] = cluster.cast()?;
+    cluster.wires.set_refusing(owner, true);
+    cluster.wires.reset(owner, doubter);
+    cluster.sleep(millis(500)).await;
+    Ok(())
+}

@@ -1,0 +1,105 @@
+//! The promises hold in every story, every deliberate mistake is caught, and a seed replays exactly.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{ControlFlow, Range},
+};
+
+use sim::{Census, Failure, STORIES, Story, VARIANTS, Verb};
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn storm() -> Story {
+    Story::named("storm").unwrap()
+}
+
+/// Returns what the runs asked of the bucket.
+fn holds(story: Story, seeds: Range<u64>) -> Census {
+    let (mut census, mut failures) = (Census::new(), Vec::new());
+    story.sweep(seeds, None, cores(), |report| {
+        census.extend(report.census);
+        let Err(failure) = report.result else { return ControlFlow::Continue(()) };
+        failures
+            .push(format!("cargo run -p sim -- --story {} --seed {}\n{failure}", story.name, report.seed));
+        ControlFlow::Break(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    census
+}
+
+#[test]
+fn the_promises_hold_in_a_storm() {
+    let census = holds(storm(), 0..1000);
+    // Or the rules for deleting would not have been tested.
+    for kind in ["/log/", "/floor/", "/rollup/", "/record/", "/image/", "/db/", "nodes/"] {
+        assert!(census.contains_key(&(Verb::Delete, kind)), "nothing under {kind} was ever deleted");
+    }
+    assert!(census.contains_key(&(Verb::Get, "/summary/")), "no summary was ever read");
+}
+
+#[test]
+#[ignore = "takes about two minutes of every core; ./test runs it"]
+fn the_promises_hold_in_a_long_storm() {
+    holds(storm(), 1000..1000 + 2500 * cores() as u64);
+}
+
+#[test]
+fn the_promises_hold_in_every_story() {
+    for &story in STORIES {
+        holds(story, 0..40);
+    }
+}
+
+/// A node's own assertion does not count: the mistake must reach a client, or leave the cluster stuck.
+#[test]
+fn every_deliberate_mistake_is_caught() {
+    let escapes = |variant: &&sim::Variant| {
+        let (story, mut caught_by) = (Story::named(variant.story).unwrap(), None);
+        story.sweep(0..500, Some(variant.name), cores().min(4), |report| {
+            let (Err(Failure::Violation(_)) | Err(Failure::Stuck(_))) = report.result else {
+                return ControlFlow::Continue(());
+            };
+            caught_by = Some(report.seed);
+            ControlFlow::Break(())
+        });
+        // It must be the mistake that fails the run.
+        caught_by.map(|seed| holds(story, seed..seed + 1)).is_none()
+    };
+    let escaped: Vec<_> = VARIANTS.iter().filter(escapes).map(|variant| variant.name).collect();
+    assert!(escaped.is_empty(), "no run noticed {escaped:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_thread() {
+    let traces = |threads| {
+        let mut traces = BTreeMap::new();
+        storm().sweep(0..60, None, threads, |report| {
+            traces.insert(report.seed, report.trace);
+            ControlFlow::Continue(())
+        });
+        traces
+    };
+    let alone = traces(1);
+    assert_eq!(alone, traces(5));
+    assert_eq!(alone.values().collect::<BTreeSet<_>>().len(), alone.len(), "two seeds ran alike");
+}
+
+/// Seeds that failed once. Any change to a node changes what a seed does, so each has a story too.
+mod once_failed {
+    macro_rules! seeds {
+        ($($name:ident: $seed:literal,)*) => {$(
+            #[test]
+            fn $name() {
+                super::holds(super::storm(), $seed..$seed + 1);
+            }
+        )*};
+    }
+
+    seeds! {
+        a_handover_lost_commits: 127,
+        a_node_given_up_by_one_peer_kept_its_shards: 1588,
+        a_count_before_a_savepoint_was_not_true: 6122,
+    }
+}
