@@ -6,10 +6,12 @@
 
 mod client;
 pub mod envelope;
+mod format;
 mod latency;
 mod memory;
 mod pace;
 mod probe;
+mod rehearsal;
 mod s3;
 
 use std::ops::Range;
@@ -19,6 +21,8 @@ pub use client::Bucket;
 use futures::future::BoxFuture;
 pub use latency::Latency;
 pub use memory::MemoryStore;
+pub use format::FORMAT_KEY;
+pub use rehearsal::Rehearsal;
 pub use s3::S3Store;
 
 /// The most keys that S3 lists, or deletes, in one request.

@@ -1,9 +1,14 @@
 //! The flag that says where a cluster lives.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use anyhow::{Context, anyhow};
 use bucket::{Bucket, S3Store};
-use host::Host;
+use host::{Host, Tcp};
+use node::{ClusterKey, Inspector, SecureNetwork, Visitor};
+
+/// A bucket is asked until it answers, but a person is waiting.
+const PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct Location {
@@ -13,8 +18,28 @@ pub struct Location {
 }
 
 impl Location {
-    pub fn open(&self, host: &Host) -> anyhow::Result<Bucket> {
-        let store = S3Store::open(&self.bucket).map_err(anyhow::Error::msg)?;
-        Ok(Bucket::new(host.clone(), Arc::new(store)))
+    fn store(&self) -> anyhow::Result<Arc<S3Store>> {
+        S3Store::open(&self.bucket).map(Arc::new).map_err(anyhow::Error::msg)
     }
+
+    pub fn open(&self, host: &Host) -> anyhow::Result<Bucket> {
+        Ok(Bucket::new(host.clone(), self.store()?))
+    }
+
+    /// For a tool, which needs a cluster to be there already.
+    pub async fn open_cluster(&self, host: &Host) -> anyhow::Result<Bucket> {
+        let bucket = self.open(host)?;
+        let format = host.timeout(PATIENCE, bucket.check_format()).await.context("the bucket does not answer")?;
+        format.map_err(|why| anyhow!("refusing {}: {why}", self.bucket))?;
+        Ok(bucket)
+    }
+
+    pub fn inspector(&self, host: &Host) -> anyhow::Result<Inspector> {
+        Ok(Inspector::new(host, self.store()?))
+    }
+}
+
+pub async fn visitor(host: &Host, bucket: &Bucket) -> anyhow::Result<Visitor> {
+    let (plain, key) = (Tcp::listen("0.0.0.0:0").await?, ClusterKey::read(bucket).await?);
+    Ok(Visitor::new(host, bucket, Arc::new(SecureNetwork::new(host, plain, &key))))
 }

@@ -3,10 +3,13 @@
 mod bench;
 mod demo;
 mod dev;
+mod export;
 mod location;
 mod node;
 mod process;
+mod progress;
 mod status;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -32,6 +35,10 @@ enum Command {
     Node(Box<node::Args>),
     /// Show the nodes, and what each owns
     Status(status::Args),
+    /// Check everything in a stopped cluster's bucket, without writing to it
+    Verify(verify::Args),
+    /// Write one database as a plain SQLite file, from a running cluster or a stopped one
+    Export(export::Args),
     /// Serve a local S3-compatible bucket, with S3's latency and limits
     Bucket(lab::bucket::Args),
     /// Load and run the month-end workload, and check every answer
@@ -48,6 +55,8 @@ impl Command {
         match self {
             Self::Node(args) => node::run(*args).await,
             Self::Status(args) => status::run(args).await,
+            Self::Verify(args) => verify::run(args).await,
+            Self::Export(args) => export::run(args).await,
             Self::Dev(args) => dev::run(args).await,
             Self::Bench(args) => bench::run(*args).await,
             Self::Demo(args) => demo::run(args).await,

@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, ensure};
 use host::{Host, RealMachine, Tcp};
 use lab::{chaos::FaultyClock, units};
-use node::{Config, Node, Tuning};
+use node::{ClusterKey, Config, Node, SecureNetwork, Tuning};
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::{location::Location, process::stop_signal};
@@ -92,6 +92,9 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     };
     let bucket = args.location.open(&host)?;
     bucket.probe().await.map_err(anyhow::Error::msg).context("refusing this bucket")?;
+    let (format, key) = tokio::join!(bucket.adopt_format(), ClusterKey::adopt(&bucket));
+    format.map_err(anyhow::Error::msg).context("refusing this bucket")?;
+    let key = key.context("refusing this bucket")?;
     let mut tuning = if args.collect_eagerly { Tuning::eager() } else { Tuning::default() };
     tuning.protocol.batch_window = args.batch_window;
     if let Some(depth) = args.log_depth {
@@ -104,7 +107,8 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         front: front::Config { password, ..front::Config::default() },
         tuning,
     };
-    let node = Node::start(host, bucket, Arc::new(peers), config).await;
+    let network = Arc::new(SecureNetwork::new(&host, peers, &key));
+    let node = Node::start(host, bucket, network, config).await;
     let clients = socket.listen(4096).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!(address = %clients.local_addr()?, "accepting clients");
     Ok((node, clients))

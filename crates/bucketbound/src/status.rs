@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use host::{Host, Tcp};
+use host::Host;
 use serde_json::json;
 
-use crate::location::Location;
+use crate::location::{Location, visitor};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,8 +22,8 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let host = Host::real();
-    let (bucket, network) = (args.location.open(&host)?, Tcp::listen("0.0.0.0:0").await?);
-    let asking = node::cluster_status(&host, &bucket, &network, args.databases);
+    let visitor = visitor(&host, &args.location.open_cluster(&host).await?).await?;
+    let asking = visitor.statuses(args.databases);
     let nodes = host.timeout(Duration::from_secs(15), asking).await.context("the bucket does not answer")?;
     if args.json {
         let nodes: Vec<_> =

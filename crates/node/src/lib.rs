@@ -12,6 +12,7 @@ mod client;
 mod coordinator;
 mod life;
 mod message;
+mod outside;
 mod owner;
 mod peers;
 mod placement;
@@ -26,10 +27,12 @@ pub use client::Client;
 use front::Front;
 use host::{Host, Network, Stream};
 use life::Life;
+pub use outside::{Inspector, Loan, Visitor};
+pub use peers::secure::{ClusterKey, SecureNetwork};
 use pages::{CacheConfig, PageStore};
 use parking_lot::RwLock;
 use sql::Engine;
-pub use status::{NodeStatus, ShardStatus, cluster_status};
+pub use status::{NodeStatus, ShardStatus};
 
 #[derive(Clone)]
 pub struct Config {

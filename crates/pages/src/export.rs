@@ -2,13 +2,16 @@
 
 use std::io;
 
+use bucket::envelope::{self, Corrupt};
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use host::Map;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::{
     Image, PageError,
-    manifest::Place,
+    frame,
+    manifest::{self, Manifest, Place, Section},
     page::{HEADER_SIZE, PageNumber},
 };
 
@@ -18,6 +21,21 @@ const PARALLEL_BATCHES: usize = 8;
 fn batches(page_count: u32) -> impl Iterator<Item = Vec<PageNumber>> {
     let batch = move |first: u32| (first..=page_count).take(BATCH_PAGES as usize).collect();
     (1..=page_count).step_by(BATCH_PAGES as usize).map(batch)
+}
+
+/// Checks a whole manifest, section or page object by itself. `Ok(false)` if the key is not of one.
+pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
+    // The two kinds of name look alike.
+    let Some((_, nonce)) = key.rsplit('/').next().and_then(manifest::parse_pair) else { return Ok(false) };
+    if key.split('/').nth(1) != Some("pages") {
+        Manifest::decode(key, body)?;
+    } else if !envelope::unwrap::<Section>(key, body).is_ok_and(|section| section.nonce == nonce) {
+        let pages = frame::unpack(nonce, 0, body).map_err(|problem| Corrupt::new(key, problem))?;
+        if pages.is_empty() {
+            return Err(Corrupt::new(key, "it is empty"));
+        }
+    }
+    Ok(true)
 }
 
 impl Image {

@@ -40,6 +40,7 @@ mod warm;
 
 pub use archive::{Archive, Published};
 use bucket::envelope::Corrupt;
+pub use export::check_object;
 pub use fetch::Held;
 pub use image::Image;
 pub use manifest::SnapshotName;

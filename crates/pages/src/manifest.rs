@@ -45,7 +45,7 @@ impl SnapshotName {
     }
 }
 
-fn parse_pair(name: &str) -> Option<(u64, u64)> {
+pub fn parse_pair(name: &str) -> Option<(u64, u64)> {
     let number = |digits: &str| u64::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 16);
     let (first, second) = name.split_once('-')?;
     Some((number(first)?, number(second)?))

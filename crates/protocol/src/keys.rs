@@ -1,6 +1,7 @@
 //! Where everything is in the bucket. Numbers are padded so that keys sort as they do.
 //!
 //! ```text
+//! cluster/format, cluster/key           written once, by the first node
 //! nodes/<incarnation>-at-<address>      heartbeat; also -aside and -gone
 //! <hash>/db/<shard>/image/...           snapshots (written by the page store)
 //! <hash>/db/<shard>/lease/<epoch>       newest first
@@ -33,6 +34,13 @@ fn numbered(folder: String, number: u64) -> String {
 /// The number that ends a key.
 pub(crate) fn number(key: &str) -> Option<u64> {
     key.rsplit('/').next()?.parse().ok()
+}
+
+/// The kind, owner and number in a key that is in one of an incarnation's folders.
+pub(crate) fn parse(key: &str) -> Option<(&str, Incarnation, u64)> {
+    let [_, kind, owner, name] = key.split('/').collect::<Vec<_>>()[..] else { return None };
+    let radix = if kind == "rollup" { 16 } else { 10 };
+    Some((kind, Incarnation::parse(owner)?, u64::from_str_radix(name, radix).ok()?))
 }
 
 pub(crate) fn log(writer: Incarnation) -> String {
@@ -80,6 +88,10 @@ pub fn shard(shard: &ShardId) -> String {
     format!("{}/db/{}/", spread(shard.0.as_bytes()), escape(&shard.0))
 }
 
+pub fn snapshots(id: &ShardId) -> String {
+    shard(id) + "image/"
+}
+
 /// The prefixes under which all shards lie.
 pub fn shard_folders() -> impl Iterator<Item = String> {
     (0..=u8::MAX).map(|hash| format!("{hash:02x}/db/"))
@@ -91,7 +103,7 @@ pub fn shard_of(key: &str) -> Option<ShardId> {
 }
 
 pub(crate) fn lease(id: &ShardId, epoch: Epoch) -> String {
-    format!("{}lease/{:010}", shard(id), LAST_EPOCH - epoch.0)
+    format!("{}lease/{:010}", shard(id), LAST_EPOCH.saturating_sub(epoch.0))
 }
 
 pub(crate) fn lease_epoch(key: &str) -> Option<Epoch> {

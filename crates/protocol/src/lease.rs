@@ -34,6 +34,12 @@ impl Lease {
         envelope::unwrap(&key, &bucket.get(&key).await.ok_or_else(|| Corrupt::new(&key, "it is missing"))?)
     }
 
+    /// The newest, which is current if its holder lives. `None` if the shard has never had one.
+    pub async fn newest(bucket: &Bucket, shard: &ShardId) -> Result<Option<(Epoch, Self)>, Corrupt> {
+        let Some(epoch) = Survey::take(bucket, shard).await.newest_lease else { return Ok(None) };
+        Ok(Some((epoch, Self::read(bucket, shard, epoch).await?)))
+    }
+
     /// Whether this is now the lease for `epoch`.
     pub async fn create(&self, bucket: &Bucket, shard: &ShardId, epoch: Epoch) -> bool {
         bucket.create(&keys::lease(shard, epoch), envelope::wrap(self)).await == Created::Ours

@@ -10,7 +10,9 @@
 //! - [`Keeper`] rolls the log up and deletes it, so that a takeover reads little.
 //! - [`Members`] watches heartbeats, [`Estates`] ends the logs of those that stop, and
 //!   [`Takeover`] claims and recovers their shards.
+//! - [`Audit`] checks a stopped cluster's objects against each other.
 
+mod audit;
 mod entry;
 mod estate;
 mod floor;
@@ -31,6 +33,7 @@ mod takeover;
 mod tuning;
 mod verdicts;
 
+pub use audit::Audit;
 pub use entry::Entry;
 pub use estate::{Estate, Estates, Neighbours};
 pub use history::{History, Rewound, Settlement, Ticket, Tip};

@@ -4,7 +4,7 @@
 //! compressed and checksummed on its own, so merging roll-ups only copies bytes. Aborted prepares
 //! are left out, so whoever reads a roll-up needs no verdicts.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bucket::{
     Bucket,
@@ -29,6 +29,12 @@ pub(crate) struct Chunk {
     offset: u64,
     length: u64,
     pub last: Version,
+}
+
+impl Chunk {
+    fn range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.length)
+    }
 }
 
 pub(crate) type Index = Vec<(ShardId, Chunk)>;
@@ -75,7 +81,7 @@ pub(crate) fn encode(id: u64, frames: &Frames) -> (RollUpName, Index, Bytes) {
 
 /// The stored index counts offsets from its own end.
 fn locate(name: RollUpName, mut index: Index) -> Index {
-    index.iter_mut().for_each(|(_, chunk)| chunk.offset += name.index_length);
+    index.iter_mut().for_each(|(_, chunk)| chunk.offset = chunk.offset.saturating_add(name.index_length));
     index
 }
 
@@ -97,16 +103,37 @@ pub(crate) async fn read_chunk(
     chunk: &Chunk,
 ) -> Result<Option<Vec<Entry>>, Corrupt> {
     let key = keys::rollup(writer, chunk.rollup);
-    let Some(mut rest) = bucket.get_range(&key, chunk.offset..chunk.offset + chunk.length).await else {
-        return Ok(None);
-    };
+    let found = bucket.get_range(&key, chunk.range()).await;
+    found.map(|bytes| decode_chunk(&key, chunk, bytes)).transpose()
+}
+
+/// All the entries of a whole roll-up. Only a floor says where the index ends, and there may be no
+/// floor, so we look for the first frame.
+pub(crate) fn decode(key: &str, id: u64, body: &Bytes) -> Result<Vec<Entry>, Corrupt> {
+    let frame_starts = (4..body.len()).filter(|&at| body[at..].starts_with(&body[..4]));
+    let read = |start: usize| Some((start as u64 - 4, envelope::unwrap::<Index>(key, &body[..start - 4]).ok()?));
+    let found = frame_starts.take(16).find_map(read);
+    let (index_length, index) = found.ok_or_else(|| Corrupt::new(key, "its index is damaged"))?;
+    let (mut entries, mut end) = (Vec::new(), index_length);
+    for (_, chunk) in locate(RollUpName { id, index_length }, index) {
+        let range = chunk.range();
+        if (chunk.rollup, range.start) != (id, end) || range.end > body.len() as u64 {
+            return Err(Corrupt::new(key, "it is cut short, or belongs at another key"));
+        }
+        end = range.end;
+        entries.extend(decode_chunk(key, &chunk, body.slice(range.start as usize..end as usize))?);
+    }
+    Ok(entries)
+}
+
+fn decode_chunk(key: &str, chunk: &Chunk, mut rest: Bytes) -> Result<Vec<Entry>, Corrupt> {
     let mut entries: Vec<Entry> = Vec::new();
     while let Ok(length) = rest.try_get_u32_le() {
         let frame = rest.split_to(rest.len().min(length as usize));
-        entries.extend(envelope::unwrap::<Vec<Entry>>(&key, &frame)?);
+        entries.extend(envelope::unwrap::<Vec<Entry>>(key, &frame)?);
     }
     match entries.last() {
-        Some(last) if last.version == chunk.last => Ok(Some(entries)),
-        _ => Err(Corrupt::new(&key, "it is cut short")),
+        Some(last) if last.version == chunk.last => Ok(entries),
+        _ => Err(Corrupt::new(key, "it is cut short")),
     }
 }

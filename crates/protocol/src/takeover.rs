@@ -136,7 +136,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     }
 
     /// What a successor would recover, without claiming anything. This ends the holder's log, so
-    /// it is for a bucket on which no node is running.
+    /// it is for a [rehearsal](bucket::Rehearsal).
     pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
         let listing = self.list().await;
         let epoch = listing.0.newest_lease.ok_or(NotAcquired::NoSuchShard)?;

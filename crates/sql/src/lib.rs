@@ -18,6 +18,7 @@ mod catalog;
 mod database;
 mod define;
 mod engine;
+pub mod file;
 mod plan;
 mod run;
 pub mod scan;

@@ -2,6 +2,7 @@
 
 pub mod channel;
 mod link;
+pub mod secure;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 

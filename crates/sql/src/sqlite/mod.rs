@@ -66,7 +66,7 @@ impl Connection {
     }
 }
 
-fn configure(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>) -> rusqlite::Result<()> {
+pub fn configure(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>) -> rusqlite::Result<()> {
     sqlite.set_prepared_statement_cache_capacity(PREPARED_STATEMENTS);
     sqlite.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
     for option in [

@@ -1,0 +1,99 @@
+//! `export`: one database as a plain SQLite file, with every commit acknowledged before it began.
+//!
+//! On a running cluster the owner publishes a snapshot, and we read that from the bucket. On a
+//! stopped one we recover the database as its next owner would. Neither way fences anyone.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, bail, ensure};
+use host::Host;
+use node::{Inspector, Visitor};
+use pages::{Image, PAGE_SIZE, PageError};
+use protocol::ShardId;
+use serde_json::json;
+
+use crate::{
+    location::{Location, visitor},
+    progress,
+};
+
+/// A snapshot is collected under us only if its shard changes owner.
+const ATTEMPTS: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    location: Location,
+    /// The database to export
+    #[arg(env = "BUCKETBOUND_DATABASE")]
+    database: String,
+    /// The file to write, which must not exist [default: DATABASE.sqlite]
+    #[arg(long, short, env = "BUCKETBOUND_OUTPUT", value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long, env = "BUCKETBOUND_JSON")]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let Args { location, database, output, json } = args;
+    let output = output.unwrap_or_else(|| format!("{}.sqlite", database.replace('/', "_")).into());
+    ensure!(!output.exists(), "{} exists already", output.display());
+    // The file appears whole or not at all.
+    let draft = tempfile::NamedTempFile::new_in(output.parent().unwrap_or(&output));
+    let draft = draft.with_context(|| format!("cannot write {}", output.display()))?;
+
+    let (host, shard) = (Host::real(), ShardId(database.as_str().into()));
+    let visitor = visitor(&host, &location.open_cluster(&host).await?).await?;
+    for attempt in 1.. {
+        match copy(&visitor, &location.inspector(&host)?, &shard, draft.path()).await {
+            Err(error) if attempt < ATTEMPTS && matches!(error.downcast_ref(), Some(PageError::Missing(_))) => {
+                tracing::warn!(%error, "the snapshot may have been collected, so we start again");
+            }
+            copied => {
+                copied?;
+                break;
+            }
+        }
+    }
+    let path = draft.path().to_owned();
+    let dropped = host.offload(move || sql::file::make_portable(&path)).await?;
+    draft.as_file().sync_all()?;
+    let bytes = draft.persist_noclobber(&output)?.metadata()?.len();
+
+    if json {
+        println!("{:#}", json!({"database": database, "file": output, "bytes": bytes, "indexes_left_out": dropped}));
+    } else {
+        println!("Wrote {database} to {} ({bytes} bytes).", output.display());
+        if dropped > 0 {
+            println!("Indexes left out, since they need PostgreSQL's orders or functions: {dropped}.");
+        }
+    }
+    Ok(())
+}
+
+async fn copy(visitor: &Visitor, inspector: &Inspector, shard: &ShardId, path: &Path) -> anyhow::Result<()> {
+    let write = async |image: Image| {
+        if image.is_empty() {
+            bail!("database \"{shard}\" does not exist");
+        }
+        let bar = progress::bar("Exporting", "bytes", u64::from(image.page_count()) * PAGE_SIZE as u64);
+        let mut file = bar.wrap_async_write(tokio::fs::File::create(path).await?);
+        image.export(&mut file).await.map_err(unwrap_page_error)
+    };
+    match visitor.borrow_snapshot(shard).await? {
+        Some(loan) => visitor.holding(loan, async { write(inspector.newest_snapshot(shard).await?).await }).await,
+        None => {
+            tracing::info!("no node answers, so we recover the database from the bucket alone");
+            write(inspector.recover(shard).await?.0).await
+        }
+    }
+}
+
+/// Tells the bucket's trouble from the disk's.
+pub fn unwrap_page_error(error: io::Error) -> anyhow::Error {
+    error.downcast::<PageError>().map_or_else(Into::into, Into::into)
+}

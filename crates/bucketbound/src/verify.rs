@@ -1,0 +1,259 @@
+//! `verify`: everything in a stopped cluster's bucket, without writing to it.
+//!
+//! First each object by itself, then the objects against each other, and then each database as its
+//! next owner would recover it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, ensure};
+use bucket::{Bucket, FORMAT_KEY, Listed, envelope::Corrupt};
+use futures::{StreamExt, stream};
+use host::{Host, Map};
+use node::{ClusterKey, Inspector};
+use pages::{PAGE_SIZE, PageError, SnapshotName};
+use parking_lot::Mutex;
+use protocol::{Audit, Epoch, ShardId, SnapshotId, Trouble, keys};
+use serde::Serialize;
+use tokio::sync::Semaphore;
+
+use crate::{
+    export::unwrap_page_error,
+    location::{Location, visitor},
+    progress,
+};
+
+/// Objects, or databases, in progress at once: no more than so many, nor so many bytes.
+const AT_ONCE: usize = 512;
+const BYTES_AT_ONCE: usize = 512 << 20;
+/// What one of them counts for at most. A larger database is streamed.
+const STREAMED_BYTES: u64 = 128 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    location: Location,
+    /// Where databases are put while SQLite checks them. It needs room for the four largest
+    #[arg(long, env = "BUCKETBOUND_SCRATCH", default_value_os_t = std::env::temp_dir(), value_name = "DIR")]
+    scratch: PathBuf,
+    /// Print JSON
+    #[arg(long, env = "BUCKETBOUND_JSON")]
+    json: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    objects: usize,
+    bytes: u64,
+    /// Keys that are none of ours. They do no harm.
+    strays: Vec<String>,
+    prepares: usize,
+    /// Those whose verdict no log had noted, so that records decided it.
+    prepares_decided_by_records: usize,
+    databases: usize,
+    /// Names with a lease and no database: dropped, or never committed.
+    empty_names: usize,
+    problems: Vec<Problem>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
+struct Problem {
+    /// A key, or the folder in which something is amiss.
+    object: String,
+    /// The database that cannot be served because of it, where that is how it was found.
+    database: Option<String>,
+    problem: String,
+}
+
+impl From<Corrupt> for Problem {
+    fn from(Corrupt { key, problem }: Corrupt) -> Self {
+        Self { object: key, database: None, problem }
+    }
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let host = Host::real();
+    let bucket = args.location.open_cluster(&host).await?;
+    // Without the key we cannot ask, and it will be reported below.
+    if let Ok(visitor) = visitor(&host, &bucket).await {
+        let running = visitor.statuses(0).await.into_iter().find(|(_, status)| status.is_some());
+        if let Some((address, _)) = running {
+            anyhow::bail!("the node at {address} is running: stop every node, or verify a copy of the bucket");
+        }
+    }
+    let scratch = tempfile::tempdir_in(&args.scratch);
+    let scratch = scratch.with_context(|| format!("cannot write in {}", args.scratch.display()))?;
+
+    let (mut report, listed) = (Report::default(), list_everything(&bucket).await);
+    let (audit, inspector) = (check_objects(&bucket, listed, &mut report).await?, args.location.inspector(&host)?);
+    decide_prepares(&audit, &inspector, &mut report).await;
+    check_databases(Arc::new((audit, inspector)), scratch.path(), &mut report).await?;
+    report.problems.sort();
+
+    match args.json {
+        true => println!("{}", serde_json::to_string_pretty(&report)?),
+        false => print(&report),
+    }
+    let bad: BTreeSet<_> = report.problems.iter().map(|problem| &problem.object).collect();
+    ensure!(bad.is_empty(), "objects that are damaged or missing: {}", bad.len());
+    Ok(())
+}
+
+async fn list_everything(bucket: &Bucket) -> Vec<Listed> {
+    let hashed = (0..=u8::MAX).map(|hash| format!("{hash:02x}/"));
+    let folders: Vec<_> = hashed.chain([keys::NODES.into(), "cluster/".into()]).collect();
+    let bar = progress::bar("Listing", "pos", folders.len() as u64);
+    let listings = stream::iter(&folders).map(|folder| bucket.list(folder, None)).buffer_unordered(AT_ONCE);
+    let mut listed = listings.inspect(|_| bar.inc(1)).concat().await;
+    // A node that dies while it probes the bucket leaves these.
+    listed.retain(|object| kind(object) != "probe");
+    // In the order of their keys, they would all be under one prefix at a time, and S3 would throttle us.
+    listed.sort_by_cached_key(|object| bucket::spread(&object.key));
+    listed
+}
+
+fn kind(object: &Listed) -> &str {
+    object.key.split('/').nth(1).unwrap_or_default()
+}
+
+/// Waits until there is memory for so many bytes.
+async fn room(budget: &Semaphore, bytes: u64) -> tokio::sync::SemaphorePermit<'_> {
+    budget.acquire_many(bytes.min(STREAMED_BYTES) as u32).await.expect("never closed")
+}
+
+async fn check_objects(bucket: &Bucket, listed: Vec<Listed>, report: &mut Report) -> anyhow::Result<Audit> {
+    (report.objects, report.bytes) = (listed.len(), listed.iter().map(|object| object.size).sum());
+    let mut snapshots: Map<ShardId, SnapshotId> = Map::default();
+    for Listed { key, .. } in listed.iter().filter(|object| kind(object) == "db") {
+        if let Some((shard, SnapshotName { epoch, count })) = keys::shard_of(key).zip(SnapshotName::from_key(key)) {
+            let id = SnapshotId { epoch: Epoch(epoch), count };
+            snapshots.entry(shard).and_modify(|newest| *newest = id.max(*newest)).or_insert(id);
+        }
+    }
+    let pages_of = |object: &Listed| keys::shard_of(object.key.split_once("/pages/")?.1);
+    let with_pages: BTreeSet<_> = listed.iter().filter(|it| kind(it) == "pages").filter_map(pages_of).collect();
+    if !listed.iter().any(|object| object.key == ClusterKey::OBJECT) {
+        report.problems.push(Corrupt::new(ClusterKey::OBJECT, "it is missing").into());
+    }
+
+    let shared = Arc::new((bucket.clone(), Mutex::new(Audit::default()), Semaphore::new(BYTES_AT_ONCE)));
+    let check = |Listed { key, size, .. }| {
+        let shared = shared.clone();
+        tokio::spawn(async move {
+            let (bucket, audit, budget) = &*shared;
+            let _room = room(budget, size).await;
+            let is_ours = match bucket.get(&key).await {
+                None => Err(Corrupt::new(&key, "it vanished while we ran")),
+                Some(_) if key == FORMAT_KEY => Ok(true),
+                Some(body) if key == ClusterKey::OBJECT => ClusterKey::decode(&body).map(|_| true),
+                Some(body) => match pages::check_object(&key, &body) {
+                    Ok(false) => audit.lock().show(&key, &body),
+                    checked => checked,
+                },
+            };
+            (key, size, is_ours)
+        })
+    };
+    let bar = progress::bar("Checking objects", "bytes", report.bytes);
+    let mut checks = stream::iter(listed).map(check).buffer_unordered(AT_ONCE);
+    while let Some(checked) = checks.next().await {
+        let (key, size, is_ours) = checked?;
+        bar.inc(size);
+        match is_ours {
+            Ok(true) => {}
+            Ok(false) => report.strays.push(key),
+            Err(corrupt) => report.problems.push(corrupt.into()),
+        }
+    }
+    let mut audit = std::mem::take(&mut *shared.1.lock());
+    with_pages.into_iter().for_each(|shard| audit.note_pages(shard));
+    report.problems.extend(audit.gaps(&snapshots).into_iter().map(Problem::from));
+    Ok(audit)
+}
+
+/// In one walk, after all that logs have noted, so that even a damaged bucket gives each one verdict.
+async fn decide_prepares(audit: &Audit, inspector: &Inspector, report: &mut Report) {
+    let mut unnoted = Vec::new();
+    for (txn, verdict) in audit.prepares() {
+        report.prepares += 1;
+        match verdict {
+            Some(verdict) => inspector.verdicts.learn(txn, verdict),
+            None => unnoted.push(txn),
+        }
+    }
+    report.prepares_decided_by_records = unnoted.len();
+    report.problems.extend(inspector.verdicts.force(unnoted).await.err().map(Problem::from));
+}
+
+async fn check_databases(tools: Arc<(Audit, Inspector)>, scratch: &Path, report: &mut Report) -> anyhow::Result<()> {
+    let (shards, budget) = (tools.0.shards().cloned().collect::<Vec<_>>(), Arc::new(Semaphore::new(BYTES_AT_ONCE)));
+    let bar = progress::bar("Checking databases", "pos", shards.len() as u64);
+    let check = |(number, shard): (usize, ShardId)| {
+        let (tools, budget, file) = (tools.clone(), budget.clone(), scratch.join(number.to_string()));
+        tokio::spawn(async move { (check_database(&tools, &budget, &shard, file).await, shard) })
+    };
+    let mut checks = stream::iter(shards.into_iter().enumerate()).map(check).buffer_unordered(AT_ONCE);
+    while let Some(checked) = checks.next().await {
+        bar.inc(1);
+        match checked? {
+            (Ok(true), _) => report.databases += 1,
+            (Ok(false), _) => report.empty_names += 1,
+            (Err(error), shard) => {
+                report.problems.push(Problem { database: Some(shard.to_string()), ..blame(error)?.into() });
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether there is a database by this name.
+async fn check_database(
+    (audit, inspector): &(Audit, Inspector),
+    budget: &Semaphore,
+    shard: &ShardId,
+    file: PathBuf,
+) -> anyhow::Result<bool> {
+    let (image, version) = inspector.recover(shard).await.map_err(|trouble| match trouble {
+        Trouble::Missing(key) => PageError::Missing(key),
+        Trouble::Corrupt(corrupt) => PageError::Corrupt(corrupt),
+    })?;
+    audit.check_recovery(shard, version).map_err(PageError::Corrupt)?;
+    if image.is_empty() {
+        return Ok(false);
+    }
+    let _room = room(budget, u64::from(image.page_count()) * PAGE_SIZE as u64).await;
+    image.audit().await?;
+    let file = tempfile::TempPath::try_from_path(file)?;
+    image.export(&mut tokio::fs::File::create(&file).await?).await.map_err(unwrap_page_error)?;
+    let findings = tokio::task::spawn_blocking(move || sql::file::check_integrity(&file)).await?;
+    let problem = format!("SQLite's integrity check fails: {}", findings.join("; "));
+    ensure!(findings.is_empty(), PageError::Corrupt(Corrupt::new(&keys::shard(shard), problem)));
+    Ok(true)
+}
+
+/// The object at fault, or the error itself if the fault is this machine's.
+fn blame(error: anyhow::Error) -> anyhow::Result<Corrupt> {
+    Ok(match error.downcast()? {
+        PageError::Missing(key) => Corrupt::new(&key, "it is missing"),
+        PageError::Corrupt(corrupt) => corrupt,
+    })
+}
+
+fn print(report: &Report) {
+    let Report { objects, bytes, prepares, databases, empty_names, .. } = report;
+    println!("Read {objects} objects ({bytes} bytes), and found a verdict for {prepares} prepares.");
+    println!("{databases} databases are sound. {empty_names} names hold no database.");
+    report.strays.iter().for_each(|key| println!("not ours: {key}"));
+    let mut by_object: BTreeMap<_, Vec<&Problem>> = BTreeMap::new();
+    report.problems.iter().for_each(|problem| by_object.entry(&problem.object).or_default().push(problem));
+    for (object, problems) in by_object {
+        println!("BAD {object}: {}", problems[0].problem);
+        let databases: Vec<_> = problems.iter().filter_map(|problem| problem.database.as_deref()).collect();
+        if !databases.is_empty() {
+            println!("    which harms {}", databases.join(", "));
+        }
+    }
+}

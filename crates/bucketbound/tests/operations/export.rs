@@ -1,0 +1,99 @@
+//! `export`, read back by a SQLite that knows nothing of ours.
+
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+
+use anyhow::Result;
+use futures::future::join_all;
+use lab::cluster::Cluster;
+use rusqlite::Connection as Sqlite;
+
+use crate::support::*;
+
+async fn exported(cluster: &Cluster, database: &str, file: &str) -> Result<Sqlite> {
+    printed(cluster, &["export", database, "--output", file]).await?;
+    let sqlite = Sqlite::open(cluster.dir().join(file))?;
+    assert_eq!(ask::<String>(&sqlite, "PRAGMA integrity_check"), "ok");
+    Ok(sqlite)
+}
+
+fn ask<T: rusqlite::types::FromSql>(sqlite: &Sqlite, sql: &str) -> T {
+    sqlite.query_row(sql, (), |row| row.get(0)).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_busy_database_is_exported_current_without_fencing_anyone_and_again_after_a_crash() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 3, &["--collect-eagerly"])).await?;
+    let mut connection = connect(&cluster, 0).await?;
+    create_large(&mut connection, "shop").await?;
+
+    // Each round rewrites a twentieth of the pages, so that objects keep being collected.
+    let acknowledged = AtomicI64::new(0);
+    let write = async {
+        for round in 1.. {
+            let change = format!(
+                "UPDATE shop.notes SET note = upper(note) || 'x' WHERE id / 1000 = {round} % 20;
+                 INSERT INTO shop.notes VALUES (-{round}, 'round')"
+            );
+            insist(&mut connection, &change).await?;
+            acknowledged.store(round, SeqCst);
+        }
+        anyhow::Ok(())
+    };
+    let rounds = "SELECT count(*) FROM notes WHERE id < 0";
+    let export = async {
+        for file in ["first", "second", "third"] {
+            tokio::time::sleep(SECOND).await;
+            let before = acknowledged.load(SeqCst);
+            assert!(ask::<i64>(&exported(&cluster, "shop", file).await?, rounds) >= before);
+        }
+        assert!(complaint(&cluster, &["export", "shop", "--output", "first"]).await?.contains("exists already"));
+        assert!(complaint(&cluster, &["export", "nobody"]).await?.contains("does not exist"));
+        for node in 0..3 {
+            assert!(!log_of(&cluster, node)?.contains("fenced"));
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        failed = write => failed?,
+        done = export => done?,
+    }
+
+    insist(&mut connect(&cluster, 1).await?, "INSERT INTO shop.notes VALUES (0, 'last')").await?;
+    join_all(cluster.nodes().iter().map(|node| node.kill())).await;
+    let sqlite = exported(&cluster, "shop", "stopped").await?;
+    assert_eq!(ask::<String>(&sqlite, "SELECT note FROM notes WHERE id = 0"), "last");
+    assert_eq!(ask::<i64>(&sqlite, "SELECT count(*) FROM notes WHERE id > 0"), 20_000);
+    assert!(complaint(&cluster, &["export", "nobody"]).await?.contains("does not exist"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn our_collations_and_functions_are_needed_to_verify_a_database_and_not_to_read_its_export() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &[])).await?;
+    let mut connection = connect(&cluster, 0).await?;
+    insist(&mut connection, "CREATE DATABASE shop").await?;
+    let schema = "
+        SET search_path = shop;
+        CREATE TABLE rates (rate NUMERIC PRIMARY KEY, name TEXT, term INTERVAL);
+        CREATE INDEX ON rates (name);
+        CREATE INDEX ON rates (lower(name));
+        CREATE UNIQUE INDEX ON rates (term);
+        INSERT INTO rates VALUES (9.5, 'Low', '2 days'), (10.25, 'High', '10 hours')";
+    insist(&mut connection, schema).await?;
+
+    let sqlite = exported(&cluster, "shop", "shop.sqlite").await?;
+    assert_eq!(ask::<String>(&sqlite, "SELECT rate FROM rates WHERE name = 'High'"), "10.25");
+    assert_eq!(ask::<i64>(&sqlite, "SELECT count(*) FROM sqlite_schema WHERE type = 'index'"), 1);
+    sqlite.execute_batch("INSERT INTO rates VALUES ('1', 'New', NULL); VACUUM")?;
+    cluster.node(0).kill().await;
+    assert!(printed(&cluster, &["verify"]).await?.contains("1 databases are sound"));
+
+    // The check can fail: this index now claims to be of another column.
+    sqlite.execute_batch(
+        "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'name', 'term') WHERE type = 'index'",
+    )?;
+    assert!(sql::file::check_integrity(&cluster.dir().join("shop.sqlite"))[0].contains("missing from index"));
+    Ok(())
+}

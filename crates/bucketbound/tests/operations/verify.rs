@@ -1,0 +1,122 @@
+//! `verify` on the bucket of a cluster that was killed under load.
+
+use std::path::Path;
+
+use anyhow::Result;
+use bucket::{Bucket, Latency};
+use bytes::Bytes;
+use futures::future::join_all;
+use host::Host;
+use lab::{
+    bucket::{Faults, Outage},
+    chaos::{self, Rig},
+    cluster::{Cluster, Options, Storage},
+};
+use serde_json::Value;
+use tokio::time::sleep;
+
+use crate::support::*;
+
+/// Leaves every kind of object behind, and gives its bucket with no node and no delay.
+async fn wreck(dir: &Path) -> Result<Cluster> {
+    let rig = Rig::start(options(dir, 3, &["--collect-eagerly"]), chaos::shape(3, 9, 40), 1).await?;
+    create_large(&mut connect(&rig.cluster, 0).await?, "large").await?;
+    assert!(complaint(&rig.cluster, &["verify"]).await?.contains("is running"));
+    sleep(2 * SECOND).await;
+    rig.kill(2).await;
+    rig.await_service().await;
+    sleep(6 * SECOND).await;
+    // With no new floors, the logs grow long tails.
+    for node in 0..2 {
+        rig.cluster.set_faults_on(node, "/floor/", Faults { outage: Outage::Refuse, ..Faults::default() }).await?;
+    }
+    sleep(3 * SECOND).await;
+    join_all(rig.nodes().map(|node| rig.kill(node))).await;
+    rig.workload.stop().await;
+    sleep(SECOND).await;
+    rig.cluster.stop().await;
+    drop(rig);
+    Cluster::start(Options { storage: Storage::Local { latency: Latency::NONE }, ..options(dir, 0, &[]) }).await
+}
+
+/// The objects that `verify` names, having checked that its exit status agrees.
+async fn blamed(cluster: &Cluster) -> Result<Vec<String>> {
+    let output = command(cluster, &["verify", "--json"]).await?;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{stderr}"));
+    let problems = report["problems"].as_array().unwrap();
+    assert_eq!(output.status.code(), Some(i32::from(!problems.is_empty())), "{stderr}");
+    Ok(problems.iter().map(|problem| problem["object"].as_str().unwrap().to_owned()).collect())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = wreck(dir.path()).await?;
+    let bucket = Bucket::new(Host::real(), std::sync::Arc::new(cluster.store()?));
+    bucket.put("00/probe/0/in-turn", "first".into()).await;
+    bucket.put("00/holiday.jpg", "not ours".into()).await;
+    let before = bucket.list("", None).await;
+
+    let report: Value = serde_json::from_str(&printed(&cluster, &["verify", "--json"]).await?)?;
+    assert_eq!((&report["databases"], &report["strays"]), (&10.into(), &["00/holiday.jpg"].into()), "{report}");
+    assert!(report["prepares_decided_by_records"].as_u64() > Some(0), "nothing was in doubt: {report}");
+    assert_eq!(bucket.list("", None).await, before, "it wrote to the bucket");
+
+    let keys = |part: &str| -> Vec<String> {
+        let keys: Vec<_> = before.iter().map(|it| it.key.clone()).filter(|key| key.contains(part)).collect();
+        assert!(!keys.is_empty(), "there is no {part}");
+        keys
+    };
+    let folder = |key: &str| key[..=key.rfind('/').unwrap()].to_owned();
+    let mut logs = keys("/log/").chunk_by(|a, b| folder(a) == folder(b)).map(<[_]>::to_vec).collect::<Vec<_>>();
+    logs.sort_by_key(Vec::len);
+    let (sealed, longest) = (&logs[0], &logs[2]);
+
+    let kinds = ["/log/", "/rollup/", "/floor/", "/record/", "/summary/", "/lease/", "/image/", "/pages/", "nodes/"];
+    for key in kinds.map(|kind| keys(kind).remove(0)).iter().chain([&sealed[0], &"cluster/key".into()]) {
+        let sound = bucket.get(key).await.unwrap();
+        let mut flipped = sound.to_vec();
+        flipped[sound.len() * 2 / 3] ^= 1;
+        for damaged in [Bytes::from(flipped), sound.slice(..sound.len() - 1)] {
+            bucket.put(key, damaged).await;
+            let blamed = blamed(&cluster).await?;
+            assert!(blamed.contains(key), "{key} is not among {blamed:?}");
+        }
+        bucket.put(key, sound).await;
+    }
+
+    let floors_of_sealed = keys(&format!("/floor/{}/", sealed[0].split('/').nth(2).unwrap()));
+    let first_summary = keys("/summary/").remove(0);
+    // Beyond the floor, and with two seconds of log after it.
+    let in_the_tail = longest[longest.len() / 2].clone();
+    let losses = [
+        (vec![in_the_tail.clone()], in_the_tail),
+        (sealed.clone(), folder(&sealed[0])),
+        (floors_of_sealed.clone(), folder(&floors_of_sealed[0])),
+        (keys("/rollup/"), "/rollup/".into()),
+        ([keys("/record/"), keys("/summary/")].concat(), "/record/".into()),
+        (vec![first_summary.clone()], first_summary),
+        (keys("/db/large/lease/"), "/db/large/lease/".into()),
+        (keys("/db/large/image/"), "/db/large/".into()),
+        (keys("/pages/"), "/pages/".into()),
+        (keys("cluster/key"), "cluster/key".into()),
+    ];
+    for (lost, named) in losses {
+        let bodies = join_all(lost.iter().map(|key| bucket.get(key))).await;
+        bucket.delete(lost.clone()).await;
+        let blamed = blamed(&cluster).await?;
+        assert!(blamed.iter().any(|object| object.contains(&named)), "{named} is not among {blamed:?}");
+        join_all(lost.iter().zip(bodies).map(|(key, body)| bucket.put(key, body.unwrap()))).await;
+    }
+    assert_eq!(blamed(&cluster).await?, [""; 0]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn it_does_not_pass_a_mistyped_prefix() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 0, &[])).await?;
+    assert!(complaint(&cluster, &["verify"]).await?.contains("no cluster lives there"));
+    Ok(())
+}

@@ -1,0 +1,75 @@
+//! Recovering shards as a successor would, over a store that keeps our writes to itself.
+
+use std::sync::Arc;
+
+use bucket::{Bucket, Rehearsal, Store};
+use host::Host;
+use pages::{CacheConfig, Image, PageStore, SnapshotName};
+use protocol::{Estates, Incarnation, Neighbours, NotAcquired, Rights, ShardId, Takeover, Trouble, TxnId, Verdicts, Version, keys};
+
+use crate::owner::Snapshotted;
+
+/// Pages are read once and in order, so this is mostly for indexes.
+const CACHE_BYTES: usize = 256 << 20;
+
+pub struct Inspector {
+    bucket: Bucket,
+    pages: Arc<PageStore>,
+    estates: Estates,
+    /// What we force here is forced in memory only.
+    pub verdicts: Arc<Verdicts>,
+}
+
+/// Takes every node for dead.
+struct Alone;
+
+impl Neighbours for Alone {
+    async fn delegate(&self, _: Incarnation) {}
+    async fn consult(&self, _: &[TxnId]) {}
+}
+
+impl Rights for Alone {
+    async fn is_gone(&self, _: Incarnation) -> bool {
+        true
+    }
+}
+
+impl Inspector {
+    pub fn new(host: &Host, store: Arc<dyn Store>) -> Self {
+        let bucket = Bucket::new(host.clone(), Arc::new(Rehearsal::new(host, store)));
+        let verdicts = Verdicts::start(host, &bucket, |_| true);
+        let caches = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
+        Self {
+            pages: PageStore::new(host.clone(), bucket.clone(), caches),
+            estates: Estates::new(host, &bucket, Incarnation(host.random()), &verdicts),
+            bucket,
+            verdicts,
+        }
+    }
+
+    /// What the shard's next owner would serve. A name that has never had a lease is empty.
+    pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Trouble> {
+        let (bucket, estates, snapshots) = (&self.bucket, &self.estates, &Snapshotted(&self.pages));
+        match (Takeover { bucket, estates, snapshots, rights: &Alone, shard }).inspect().await {
+            Ok(acquired) => {
+                let (_, mut image) = acquired.snapshot.state;
+                acquired.deltas.iter().try_for_each(|delta| image.apply(delta))?;
+                Ok((image, acquired.version))
+            }
+            Err(NotAcquired::NoSuchShard) => Ok((Image::empty(), Version::default())),
+            Err(NotAcquired::Unreadable(trouble)) => Err(trouble),
+            // No listing agreed with the leases.
+            Err(NotAcquired::Contended | NotAcquired::Held(_)) => {
+                Err(Trouble::Missing(format!("{}, a lease or a snapshot,", keys::shard(shard))))
+            }
+        }
+    }
+
+    /// The newest snapshot, without what logs add to it.
+    pub async fn newest_snapshot(&self, shard: &ShardId) -> Result<Image, pages::PageError> {
+        let prefix = keys::shard(shard);
+        let listed = self.bucket.list(&keys::snapshots(shard), None).await;
+        let names: Vec<_> = listed.iter().filter_map(|object| SnapshotName::from_key(&object.key)).collect();
+        Ok(self.pages.open(&prefix, &names, u64::MAX).await?.1)
+    }
+}

@@ -1,0 +1,66 @@
+//! A database as an ordinary file on disk, for checking it and for giving it to other programs.
+
+use std::{path::Path, sync::Arc};
+
+use rusqlite::Connection;
+use values::Collation;
+
+use crate::sqlite::{configure, names};
+
+/// SQLite's findings beyond this many add nothing.
+const MOST_FINDINGS: usize = 10;
+
+fn open(path: &Path) -> rusqlite::Result<Connection> {
+    let mut sqlite = Connection::open(path)?;
+    configure(&mut sqlite, &Arc::default())?;
+    sqlite.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -65536")?;
+    Ok(sqlite)
+}
+
+/// What SQLite's integrity check finds wrong, with our collations and functions at hand.
+pub fn check_integrity(path: &Path) -> Vec<String> {
+    let check = || {
+        let sqlite = open(path)?;
+        let mut check = sqlite.prepare(&format!("PRAGMA integrity_check({MOST_FINDINGS})"))?;
+        check.query_map((), |row| row.get(0))?.collect::<rusqlite::Result<Vec<String>>>()
+    };
+    let mut findings = check().unwrap_or_else(|error| vec![error.to_string()]);
+    findings.retain(|finding| finding != "ok");
+    findings
+}
+
+/// Rids the schema of our collations and functions, without which no other program could read a
+/// table keyed by NUMERIC, or change one with an index on an expression. Such indexes are dropped,
+/// and counted. Such tables are copied into SQLite's own order. Every row stays as it is.
+pub fn make_portable(path: &Path) -> rusqlite::Result<usize> {
+    let sqlite = open(path)?;
+    let collations: Vec<_> = Collation::all().map(|it| format!(" COLLATE \"{}\"", it.name())).collect();
+    let plain = |sql: &str| collations.iter().fold(sql.to_owned(), |sql, collation| sql.replace(collation, ""));
+    let calls_us = |sql: &str| [names::CALL, names::BUILTIN, names::QUANTIFY].iter().any(|name| sql.contains(name));
+
+    let mut dropped = 0;
+    for (table, definition) in objects(&sqlite, "type = 'table' AND name LIKE ?", "%")? {
+        let (ours, kept): (Vec<_>, Vec<_>) = objects(&sqlite, "type = 'index' AND tbl_name = ?", &table)?
+            .into_iter()
+            .partition(|(_, sql)| calls_us(sql) || plain(sql) != *sql);
+        ours.iter().try_for_each(|(index, _)| sqlite.execute_batch(&format!("DROP INDEX \"{index}\"")))?;
+        dropped += ours.len();
+        if plain(&definition) != definition {
+            sqlite.execute_batch(&format!(
+                "ALTER TABLE \"{table}\" RENAME TO \"bucketbound original\";
+                 {};
+                 INSERT INTO \"{table}\" SELECT * FROM \"bucketbound original\";
+                 DROP TABLE \"bucketbound original\"",
+                plain(&definition)
+            ))?;
+            kept.iter().try_for_each(|(_, sql)| sqlite.execute_batch(sql))?;
+        }
+    }
+    Ok(dropped)
+}
+
+/// Names and definitions. No stored name holds a quote.
+fn objects(sqlite: &Connection, filter: &str, argument: &str) -> rusqlite::Result<Vec<(String, String)>> {
+    let mut objects = sqlite.prepare(&format!("SELECT name, sql FROM sqlite_schema WHERE sql NOT NULL AND {filter}"))?;
+    objects.query_map([argument], |row| Ok((row.get(0)?, row.get(1)?)))?.collect()
+}
