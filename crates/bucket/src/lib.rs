@@ -18,10 +18,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use client::Bucket;
+pub use format::FORMAT_KEY;
 use futures::future::BoxFuture;
 pub use latency::Latency;
 pub use memory::MemoryStore;
-pub use format::FORMAT_KEY;
 pub use rehearsal::Rehearsal;
 pub use s3::S3Store;
 

@@ -50,7 +50,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let visitor = visitor(&host, &location.open_cluster(&host).await?).await?;
     for attempt in 1.. {
         match copy(&visitor, &location.inspector(&host)?, &shard, draft.path()).await {
-            Err(error) if attempt < ATTEMPTS && matches!(error.downcast_ref(), Some(PageError::Missing(_))) => {
+            Err(error)
+                if attempt < ATTEMPTS && matches!(error.downcast_ref(), Some(PageError::Missing(_))) =>
+            {
                 tracing::warn!(%error, "the snapshot may have been collected, so we start again");
             }
             copied => {
@@ -65,7 +67,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let bytes = draft.persist_noclobber(&output)?.metadata()?.len();
 
     if json {
-        println!("{:#}", json!({"database": database, "file": output, "bytes": bytes, "indexes_left_out": dropped}));
+        println!(
+            "{:#}",
+            json!({"database": database, "file": output, "bytes": bytes, "indexes_left_out": dropped})
+        );
     } else {
         println!("Wrote {database} to {} ({bytes} bytes).", output.display());
         if dropped > 0 {
@@ -85,7 +90,9 @@ async fn copy(visitor: &Visitor, inspector: &Inspector, shard: &ShardId, path: &
         image.export(&mut file).await.map_err(unwrap_page_error)
     };
     match visitor.borrow_snapshot(shard).await? {
-        Some(loan) => visitor.holding(loan, async { write(inspector.newest_snapshot(shard).await?).await }).await,
+        Some(loan) => {
+            visitor.holding(loan, async { write(inspector.newest_snapshot(shard).await?).await }).await
+        }
         None => {
             tracing::info!("no node answers, so we recover the database from the bucket alone");
             write(inspector.recover(shard).await?.0).await

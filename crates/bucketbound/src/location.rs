@@ -29,7 +29,8 @@ impl Location {
     /// For a tool, which needs a cluster to be there already.
     pub async fn open_cluster(&self, host: &Host) -> anyhow::Result<Bucket> {
         let bucket = self.open(host)?;
-        let format = host.timeout(PATIENCE, bucket.check_format()).await.context("the bucket does not answer")?;
+        let format =
+            host.timeout(PATIENCE, bucket.check_format()).await.context("the bucket does not answer")?;
         format.map_err(|why| anyhow!("refusing {}: {why}", self.bucket))?;
         Ok(bucket)
     }

@@ -81,14 +81,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Ok(visitor) = visitor(&host, &bucket).await {
         let running = visitor.statuses(0).await.into_iter().find(|(_, status)| status.is_some());
         if let Some((address, _)) = running {
-            anyhow::bail!("the node at {address} is running: stop every node, or verify a copy of the bucket");
+            anyhow::bail!(
+                "the node at {address} is running: stop every node, or verify a copy of the bucket"
+            );
         }
     }
     let scratch = tempfile::tempdir_in(&args.scratch);
     let scratch = scratch.with_context(|| format!("cannot write in {}", args.scratch.display()))?;
 
     let (mut report, listed) = (Report::default(), list_everything(&bucket).await);
-    let (audit, inspector) = (check_objects(&bucket, listed, &mut report).await?, args.location.inspector(&host)?);
+    let (audit, inspector) =
+        (check_objects(&bucket, listed, &mut report).await?, args.location.inspector(&host)?);
     decide_prepares(&audit, &inspector, &mut report).await;
     check_databases(Arc::new((audit, inspector)), scratch.path(), &mut report).await?;
     report.problems.sort();
@@ -128,13 +131,16 @@ async fn check_objects(bucket: &Bucket, listed: Vec<Listed>, report: &mut Report
     (report.objects, report.bytes) = (listed.len(), listed.iter().map(|object| object.size).sum());
     let mut snapshots: Map<ShardId, SnapshotId> = Map::default();
     for Listed { key, .. } in listed.iter().filter(|object| kind(object) == "db") {
-        if let Some((shard, SnapshotName { epoch, count })) = keys::shard_of(key).zip(SnapshotName::from_key(key)) {
+        if let Some((shard, SnapshotName { epoch, count })) =
+            keys::shard_of(key).zip(SnapshotName::from_key(key))
+        {
             let id = SnapshotId { epoch: Epoch(epoch), count };
             snapshots.entry(shard).and_modify(|newest| *newest = id.max(*newest)).or_insert(id);
         }
     }
     let pages_of = |object: &Listed| keys::shard_of(object.key.split_once("/pages/")?.1);
-    let with_pages: BTreeSet<_> = listed.iter().filter(|it| kind(it) == "pages").filter_map(pages_of).collect();
+    let with_pages: BTreeSet<_> =
+        listed.iter().filter(|it| kind(it) == "pages").filter_map(pages_of).collect();
     if !listed.iter().any(|object| object.key == ClusterKey::OBJECT) {
         report.problems.push(Corrupt::new(ClusterKey::OBJECT, "it is missing").into());
     }
@@ -188,8 +194,13 @@ async fn decide_prepares(audit: &Audit, inspector: &Inspector, report: &mut Repo
     report.problems.extend(inspector.verdicts.force(unnoted).await.err().map(Problem::from));
 }
 
-async fn check_databases(tools: Arc<(Audit, Inspector)>, scratch: &Path, report: &mut Report) -> anyhow::Result<()> {
-    let (shards, budget) = (tools.0.shards().cloned().collect::<Vec<_>>(), Arc::new(Semaphore::new(BYTES_AT_ONCE)));
+async fn check_databases(
+    tools: Arc<(Audit, Inspector)>,
+    scratch: &Path,
+    report: &mut Report,
+) -> anyhow::Result<()> {
+    let (shards, budget) =
+        (tools.0.shards().cloned().collect::<Vec<_>>(), Arc::new(Semaphore::new(BYTES_AT_ONCE)));
     let bar = progress::bar("Checking databases", "pos", shards.len() as u64);
     let check = |(number, shard): (usize, ShardId)| {
         let (tools, budget, file) = (tools.clone(), budget.clone(), scratch.join(number.to_string()));

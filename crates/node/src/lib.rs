@@ -28,9 +28,9 @@ use front::Front;
 use host::{Host, Network, Stream};
 use life::Life;
 pub use outside::{Inspector, Loan, Visitor};
-pub use peers::secure::{ClusterKey, SecureNetwork};
 use pages::{CacheConfig, PageStore};
 use parking_lot::RwLock;
+pub use peers::secure::{ClusterKey, SecureNetwork};
 use sql::Engine;
 pub use status::{NodeStatus, ShardStatus};
 

@@ -9,8 +9,7 @@ use host::Map;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::{
-    Image, PageError,
-    frame,
+    Image, PageError, frame,
     manifest::{self, Manifest, Place, Section},
     page::{HEADER_SIZE, PageNumber},
 };

@@ -69,7 +69,8 @@ impl Audit {
             return Ok(true);
         }
         let Some((kind, owner, number)) = keys::parse(key) else { return Ok(false) };
-        let expect = |fits: bool| fits.then_some(()).ok_or_else(|| Corrupt::new(key, "it belongs at another key"));
+        let expect =
+            |fits: bool| fits.then_some(()).ok_or_else(|| Corrupt::new(key, "it belongs at another key"));
         let trace = self.traces.entry(owner).or_default();
         match kind {
             "log" => {
@@ -145,7 +146,9 @@ impl Audit {
         }
         let mut contradictions = self.check_verdicts(&mut need);
         for (shard, Tenures { leases, writers, .. }) in &self.shards {
-            let usurped = writers.iter().filter(|(epoch, writer)| leases.get(epoch).is_some_and(|it| it.holder != **writer));
+            let usurped = writers
+                .iter()
+                .filter(|(epoch, writer)| leases.get(epoch).is_some_and(|it| it.holder != **writer));
             contradictions.extend(usurped.map(|(&epoch, writer)| {
                 (keys::lease(shard, epoch), format!("it does not name {writer}, who wrote in its epoch"))
             }));
@@ -170,7 +173,12 @@ impl Audit {
         }
     }
 
-    fn check_leases(&self, shard: &ShardId, snapshot: Option<SnapshotId>, need: &mut impl FnMut(String, &str)) {
+    fn check_leases(
+        &self,
+        shard: &ShardId,
+        snapshot: Option<SnapshotId>,
+        need: &mut impl FnMut(String, &str),
+    ) {
         let none = Tenures::default();
         let Tenures { leases, writers, .. } = self.shards.get(shard).unwrap_or(&none);
         for &epoch in writers.keys().chain(snapshot.iter().map(|id| &id.epoch)) {
@@ -189,9 +197,13 @@ impl Audit {
         let mut claims: Vec<_> = self.prepares().filter_map(|(txn, verdict)| Some((txn, verdict?))).collect();
         let mut claimed: BTreeSet<TxnId> = claims.iter().map(|&(txn, _)| txn).collect();
         let (mut contradictions, none) = (BTreeMap::new(), Trace::default());
-        while let Some((txn @ TxnId { record: RecordId { coordinator, number }, serial }, verdict)) = claims.pop() {
-            let (trace, commits) = (self.traces.get(&coordinator).unwrap_or(&none), verdict == Verdict::Commit);
-            let mut contradict = |key| contradictions.insert(key, format!("a log gives transaction {serial} another verdict"));
+        while let Some((txn @ TxnId { record: RecordId { coordinator, number }, serial }, verdict)) =
+            claims.pop()
+        {
+            let (trace, commits) =
+                (self.traces.get(&coordinator).unwrap_or(&none), verdict == Verdict::Commit);
+            let mut contradict =
+                |key| contradictions.insert(key, format!("a log gives transaction {serial} another verdict"));
             match (trace.summaries.range(number..).next(), trace.records.get(&number)) {
                 // Otherwise there is a gap in the summaries, which has been named.
                 (Some((&last, (first, committed))), _) => {
@@ -201,9 +213,14 @@ impl Audit {
                 }
                 // An abort needs no record.
                 _ if !commits => {}
-                (None, None) => need(keys::record(txn.record), "a log says that it commits a transaction, and no summary covers it"),
+                (None, None) => need(
+                    keys::record(txn.record),
+                    "a log says that it commits a transaction, and no summary covers it",
+                ),
                 (None, Some(listed)) if let Some(follows) = listed.get(&serial) => {
-                    claims.extend(follows.iter().filter(|&&txn| claimed.insert(txn)).map(|&txn| (txn, verdict)));
+                    claims.extend(
+                        follows.iter().filter(|&&txn| claimed.insert(txn)).map(|&txn| (txn, verdict)),
+                    );
                 }
                 (None, Some(_)) => drop(contradict(keys::record(txn.record))),
             }
@@ -217,13 +234,19 @@ impl Audit {
         if has_pages && recovered == Version::default() {
             return Err(Corrupt::new(&keys::snapshots(shard), "it is empty, though pages were uploaded"));
         }
-        let Some((settled, writer)) = settled.filter(|&(settled, _)| settled > recovered) else { return Ok(()) };
+        let Some((settled, writer)) = settled.filter(|&(settled, _)| settled > recovered) else {
+            return Ok(());
+        };
         let trace = &self.traces[&writer];
         let floor = trace.newest_floor.as_ref().map_or(0, |floor| floor.position.0);
         let held = trace.positions.keys().filter(|position| position.0 >= floor);
         let hole = (floor..=u64::MAX).zip(held).find(|(expected, found)| found.0 != *expected);
-        let key = hole.map_or_else(|| keys::snapshots(shard), |(hole, _)| keys::position(writer, Position(hole)));
+        let key =
+            hole.map_or_else(|| keys::snapshots(shard), |(hole, _)| keys::position(writer, Position(hole)));
         let (epoch, counter) = (settled.epoch.0, settled.counter);
-        Err(Corrupt::new(&key, format!("it is missing, and with it version {epoch}.{counter}, which had settled")))
+        Err(Corrupt::new(
+            &key,
+            format!("it is missing, and with it version {epoch}.{counter}, which had settled"),
+        ))
     }
 }

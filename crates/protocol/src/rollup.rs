@@ -111,7 +111,8 @@ pub(crate) async fn read_chunk(
 /// floor, so we look for the first frame.
 pub(crate) fn decode(key: &str, id: u64, body: &Bytes) -> Result<Vec<Entry>, Corrupt> {
     let frame_starts = (4..body.len()).filter(|&at| body[at..].starts_with(&body[..4]));
-    let read = |start: usize| Some((start as u64 - 4, envelope::unwrap::<Index>(key, &body[..start - 4]).ok()?));
+    let read =
+        |start: usize| Some((start as u64 - 4, envelope::unwrap::<Index>(key, &body[..start - 4]).ok()?));
     let found = frame_starts.take(16).find_map(read);
     let (index_length, index) = found.ok_or_else(|| Corrupt::new(key, "its index is damaged"))?;
     let (mut entries, mut end) = (Vec::new(), index_length);

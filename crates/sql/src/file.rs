@@ -13,7 +13,8 @@ const MOST_FINDINGS: usize = 10;
 fn open(path: &Path) -> rusqlite::Result<Connection> {
     let mut sqlite = Connection::open(path)?;
     configure(&mut sqlite, &Arc::default())?;
-    sqlite.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -65536")?;
+    sqlite
+        .execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -65536")?;
     Ok(sqlite)
 }
 
@@ -35,8 +36,10 @@ pub fn check_integrity(path: &Path) -> Vec<String> {
 pub fn make_portable(path: &Path) -> rusqlite::Result<usize> {
     let sqlite = open(path)?;
     let collations: Vec<_> = Collation::all().map(|it| format!(" COLLATE \"{}\"", it.name())).collect();
-    let plain = |sql: &str| collations.iter().fold(sql.to_owned(), |sql, collation| sql.replace(collation, ""));
-    let calls_us = |sql: &str| [names::CALL, names::BUILTIN, names::QUANTIFY].iter().any(|name| sql.contains(name));
+    let plain =
+        |sql: &str| collations.iter().fold(sql.to_owned(), |sql, collation| sql.replace(collation, ""));
+    let calls_us =
+        |sql: &str| [names::CALL, names::BUILTIN, names::QUANTIFY].iter().any(|name| sql.contains(name));
 
     let mut dropped = 0;
     for (table, definition) in objects(&sqlite, "type = 'table' AND name LIKE ?", "%")? {
@@ -61,6 +64,7 @@ pub fn make_portable(path: &Path) -> rusqlite::Result<usize> {
 
 /// Names and definitions. No stored name holds a quote.
 fn objects(sqlite: &Connection, filter: &str, argument: &str) -> rusqlite::Result<Vec<(String, String)>> {
-    let mut objects = sqlite.prepare(&format!("SELECT name, sql FROM sqlite_schema WHERE sql NOT NULL AND {filter}"))?;
+    let mut objects =
+        sqlite.prepare(&format!("SELECT name, sql FROM sqlite_schema WHERE sql NOT NULL AND {filter}"))?;
     objects.query_map([argument], |row| Ok((row.get(0)?, row.get(1)?)))?.collect()
 }

@@ -47,7 +47,9 @@ async fn a_busy_database_is_exported_current_without_fencing_anyone_and_again_af
             let before = acknowledged.load(SeqCst);
             assert!(ask::<i64>(&exported(&cluster, "shop", file).await?, rounds) >= before);
         }
-        assert!(complaint(&cluster, &["export", "shop", "--output", "first"]).await?.contains("exists already"));
+        assert!(
+            complaint(&cluster, &["export", "shop", "--output", "first"]).await?.contains("exists already")
+        );
         assert!(complaint(&cluster, &["export", "nobody"]).await?.contains("does not exist"));
         for node in 0..3 {
             assert!(!log_of(&cluster, node)?.contains("fenced"));
@@ -69,7 +71,8 @@ async fn a_busy_database_is_exported_current_without_fencing_anyone_and_again_af
 }
 
 #[tokio::test]
-async fn our_collations_and_functions_are_needed_to_verify_a_database_and_not_to_read_its_export() -> Result<()> {
+async fn our_collations_and_functions_are_needed_to_verify_a_database_and_not_to_read_its_export()
+-> Result<()> {
     let dir = tempfile::tempdir()?;
     let cluster = Cluster::start(options(dir.path(), 1, &[])).await?;
     let mut connection = connect(&cluster, 0).await?;

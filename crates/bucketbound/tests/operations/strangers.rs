@@ -42,7 +42,8 @@ async fn only_holders_of_the_key_are_heard_and_silent_strangers_delay_nobody() -
     assert!(!holds(&heard, b"BKBPEER"));
     eventually("it says why", async || Ok(log_of(&cluster, 0)?.contains("holds this cluster's key"))).await?;
 
-    let elsewhere = Bucket::new(Host::real(), Arc::new(MemoryStore::new(Host::real(), bucket::Latency::NONE)));
+    let elsewhere =
+        Bucket::new(Host::real(), Arc::new(MemoryStore::new(Host::real(), bucket::Latency::NONE)));
     let foreign = network(&ClusterKey::adopt(&elsewhere).await?).await?;
     assert_eq!(foreign.connect(&address).await.err(), Some(ConnectError::Unreachable));
     let nobody = Port::any()?;
@@ -70,7 +71,7 @@ async fn a_wiretap_sees_no_rows() -> Result<()> {
     let (advertise, target) = (Some(tap.local_addr()?.to_string()), peer.address());
     options.nodes[1] = NodeOptions { peer: Some(target), advertise, ..NodeOptions::default() };
     let seen = Arc::new(parking_lot::Mutex::new(Vec::new()));
-    let relay = async move |mut near: TcpStream, seen: Arc<parking_lot::Mutex<Vec<u8>>>| {
+    let relay = move |mut near: TcpStream, seen: Arc<parking_lot::Mutex<Vec<u8>>>| async move {
         let mut far = TcpStream::connect(target).await?;
         let ((mut near_in, mut near_out), (mut far_in, mut far_out)) = (near.split(), far.split());
         let listen = async {
@@ -96,7 +97,9 @@ async fn a_wiretap_sees_no_rows() -> Result<()> {
     eventually("a database is behind the tap", async || {
         number += 1;
         insist(&mut connection, &format!("CREATE DATABASE m{number}")).await?;
-        let write = format!("CREATE TABLE m{number}.cards (card TEXT); INSERT INTO m{number}.cards VALUES ('{secret}')");
+        let write = format!(
+            "CREATE TABLE m{number}.cards (card TEXT); INSERT INTO m{number}.cards VALUES ('{secret}')"
+        );
         insist(&mut connection, &write).await?;
         Ok(seen.lock().len() > secret.len())
     })

@@ -71,6 +71,8 @@ pub fn log_of(cluster: &Cluster, node: usize) -> Result<String> {
 pub async fn create_large(connection: &mut Connection, name: &str) -> Result<()> {
     insist(connection, &format!("CREATE DATABASE {name}")).await?;
     insist(connection, &format!("CREATE TABLE {name}.notes (id BIGINT PRIMARY KEY, note TEXT)")).await?;
-    let fill = format!("INSERT INTO {name}.notes SELECT n, repeat(md5(n::text), 8) FROM generate_series(1, 20000) n");
+    let fill = format!(
+        "INSERT INTO {name}.notes SELECT n, repeat(md5(n::text), 8) FROM generate_series(1, 20000) n"
+    );
     insist(connection, &fill).await.map(drop)
 }

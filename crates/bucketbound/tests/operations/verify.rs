@@ -28,7 +28,9 @@ async fn wreck(dir: &Path) -> Result<Cluster> {
     sleep(6 * SECOND).await;
     // With no new floors, the logs grow long tails.
     for node in 0..2 {
-        rig.cluster.set_faults_on(node, "/floor/", Faults { outage: Outage::Refuse, ..Faults::default() }).await?;
+        rig.cluster
+            .set_faults_on(node, "/floor/", Faults { outage: Some(Outage::Silent), ..Faults::default() })
+            .await?;
     }
     sleep(3 * SECOND).await;
     join_all(rig.nodes().map(|node| rig.kill(node))).await;
@@ -36,7 +38,8 @@ async fn wreck(dir: &Path) -> Result<Cluster> {
     sleep(SECOND).await;
     rig.cluster.stop().await;
     drop(rig);
-    Cluster::start(Options { storage: Storage::Local { latency: Latency::NONE }, ..options(dir, 0, &[]) }).await
+    Cluster::start(Options { storage: Storage::Local { latency: Latency::NONE }, ..options(dir, 0, &[]) })
+        .await
 }
 
 /// The objects that `verify` names, having checked that its exit status agrees.
@@ -59,7 +62,11 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
     let before = bucket.list("", None).await;
 
     let report: Value = serde_json::from_str(&printed(&cluster, &["verify", "--json"]).await?)?;
-    assert_eq!((&report["databases"], &report["strays"]), (&10.into(), &["00/holiday.jpg"].into()), "{report}");
+    assert_eq!(
+        (&report["databases"], &report["strays"]),
+        (&10.into(), &["00/holiday.jpg"].into()),
+        "{report}"
+    );
     assert!(report["prepares_decided_by_records"].as_u64() > Some(0), "nothing was in doubt: {report}");
     assert_eq!(bucket.list("", None).await, before, "it wrote to the bucket");
 
@@ -69,11 +76,13 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
         keys
     };
     let folder = |key: &str| key[..=key.rfind('/').unwrap()].to_owned();
-    let mut logs = keys("/log/").chunk_by(|a, b| folder(a) == folder(b)).map(<[_]>::to_vec).collect::<Vec<_>>();
+    let mut logs =
+        keys("/log/").chunk_by(|a, b| folder(a) == folder(b)).map(<[_]>::to_vec).collect::<Vec<_>>();
     logs.sort_by_key(Vec::len);
     let (sealed, longest) = (&logs[0], &logs[2]);
 
-    let kinds = ["/log/", "/rollup/", "/floor/", "/record/", "/summary/", "/lease/", "/image/", "/pages/", "nodes/"];
+    let kinds =
+        ["/log/", "/rollup/", "/floor/", "/record/", "/summary/", "/lease/", "/image/", "/pages/", "nodes/"];
     for key in kinds.map(|kind| keys(kind).remove(0)).iter().chain([&sealed[0], &"cluster/key".into()]) {
         let sound = bucket.get(key).await.unwrap();
         let mut flipped = sound.to_vec();

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use bucket::{Bucket, Rehearsal, Store};
 use host::Host;
 use pages::{CacheConfig, Image, PageStore, SnapshotName};
-use protocol::{Estates, Incarnation, Neighbours, NotAcquired, Rights, ShardId, Takeover, Trouble, TxnId, Verdicts, Version, keys};
+use protocol::{
+    Estates, Incarnation, Neighbours, NotAcquired, Rights, ShardId, Takeover, Trouble, TxnId, Verdicts,
+    Version, keys,
+};
 
 use crate::owner::Snapshotted;
 

@@ -65,13 +65,16 @@ impl Visitor {
         loop {
             let nodes = Members::survey(&self.bucket).await;
             let answers = join_all(nodes.iter().map(|node| self.status(node, 0))).await;
-            let running: Vec<_> = nodes.into_iter().zip(answers).filter_map(|(node, it)| it.map(|_| node)).collect();
+            let running: Vec<_> =
+                nodes.into_iter().zip(answers).filter_map(|(node, it)| it.map(|_| node)).collect();
             if running.is_empty() {
                 return Ok(None);
             }
             match self.borrow_from(&running, shard).await {
                 Ok(loan) => return Ok(Some(loan)),
-                Err(Refusal::Retry(_)) if self.host.now() - began < RETRY_FOR => self.host.sleep(RETRY_EVERY).await,
+                Err(Refusal::Retry(_)) if self.host.now() - began < RETRY_FOR => {
+                    self.host.sleep(RETRY_EVERY).await
+                }
                 Err(refusal) => return Err(refusal.into_error()),
             }
         }
@@ -87,7 +90,8 @@ impl Visitor {
                 }
                 Err(refusal) => return Err(refusal),
                 Ok(_) => {
-                    let loan = Loan { shard: shard.clone(), owner: owner.clone(), pin: Token(self.host.random()) };
+                    let loan =
+                        Loan { shard: shard.clone(), owner: owner.clone(), pin: Token(self.host.random()) };
                     // Without the pin, the snapshot may still last long enough.
                     let _ = self.pin(&loan, Footing::Tip).await;
                     return Ok(loan);
@@ -120,7 +124,14 @@ impl Visitor {
     /// To the owner this is an interactive transaction that has yet to run a statement.
     async fn pin(&self, Loan { shard, owner, pin }: &Loan, footing: Footing) -> Result<Reply, Refusal> {
         let (earlier, statements) = Default::default();
-        let part = Arc::new(Part { shard: shard.clone(), earlier, depth: 0, statements, creates: false, token: *pin });
+        let part = Arc::new(Part {
+            shard: shard.clone(),
+            earlier,
+            depth: 0,
+            statements,
+            creates: false,
+            token: *pin,
+        });
         let reveal = Reveal { early_counts: true, when_settled: false };
         self.ask(owner, shard, Task::Step { part, pin: *pin, footing, reveal }, false).await
     }
@@ -130,7 +141,12 @@ impl Visitor {
         self.host.timeout(TASK_PATIENCE, self.call(node, None, request)).await.ok_or(Cause::Unreachable)?
     }
 
-    async fn call(&self, (node, address): &Node, first: Option<Notice>, request: Request) -> Result<Reply, Refusal> {
+    async fn call(
+        &self,
+        (node, address): &Node,
+        first: Option<Notice>,
+        request: Request,
+    ) -> Result<Reply, Refusal> {
         let stream = self.network.connect(address).await.map_err(|_| Cause::Unreachable)?;
         let (reader, writer) = tokio::io::split(stream);
         let (mut inbox, outbox) = (Inbox::new(reader), Outbox::new());

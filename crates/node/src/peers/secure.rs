@@ -18,7 +18,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_rustls::{
     TlsAcceptor, TlsConnector,
     rustls::{
-        self, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme,
+        self, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig,
+        SignatureScheme,
         client::{
             AlwaysResolvesClientRawPublicKeys, Resumption,
             danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -56,7 +57,9 @@ impl ClusterKey {
     }
 
     pub async fn read(bucket: &Bucket) -> Result<Self, Corrupt> {
-        Self::decode(&bucket.get(Self::OBJECT).await.ok_or_else(|| Corrupt::new(Self::OBJECT, "it is missing"))?)
+        Self::decode(
+            &bucket.get(Self::OBJECT).await.ok_or_else(|| Corrupt::new(Self::OBJECT, "it is missing"))?,
+        )
     }
 
     pub fn decode(object: &[u8]) -> Result<Self, Corrupt> {
@@ -112,7 +115,16 @@ impl<N: Network> SecureNetwork<N> {
         let (connector, acceptor) = key.configure().expect("any 32 bytes are a key");
         let (admit, admitted) = mpsc::channel(HANDSHAKES_AT_ONCE);
         let (handshakes, next_warning) = Default::default();
-        Self { host: host.clone(), plain, connector, acceptor, handshakes, admit, admitted: admitted.into(), next_warning }
+        Self {
+            host: host.clone(),
+            plain,
+            connector,
+            acceptor,
+            handshakes,
+            admit,
+            admitted: admitted.into(),
+            next_warning,
+        }
     }
 
     fn begin_handshake(&self, stream: Box<dyn Stream>) {
@@ -150,7 +162,8 @@ impl<N: Network> Network for SecureNetwork<N> {
     /// A failed handshake is never `Refused`: a stranger must not make us give a peer up.
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Box<dyn Stream>, ConnectError>> {
         Box::pin(async move {
-            let (stream, anyone) = (self.plain.connect(address).await?, std::net::Ipv4Addr::UNSPECIFIED.into());
+            let (stream, anyone) =
+                (self.plain.connect(address).await?, std::net::Ipv4Addr::UNSPECIFIED.into());
             let secured = self.connector.connect(anyone, stream).await;
             let secured = secured.inspect_err(|error| self.warn(Some(address), error));
             Ok(Box::new(secured.map_err(|_| ConnectError::Unreachable)?) as _)
@@ -243,7 +256,39 @@ impl ClientCertVerifier for SameKey {
         &[]
     }
 
-    fn verify_client_cert(&self, shown: &CertificateDer, _: &[CertificateDer], _: UnixTime) -> Checked<ClientCertVerified> {
+    fn verify_client_cert(
+        &self,
+        shown: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Checked<ClientCertVerified> {
         self.check(shown).map(|()| ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a server with `ours` admits a client that accepts it, and shows this key.
+    async fn admits(ours: &ClusterKey, shown: CertifiedKey) -> bool {
+        let (connector, acceptor) = ours.configure().unwrap();
+        let mut client = ClientConfig::clone(connector.config());
+        client.client_auth_cert_resolver = Arc::new(AlwaysResolvesClientRawPublicKeys::new(shown.into()));
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let connect = TlsConnector::from(Arc::new(client)).connect("peer".try_into().unwrap(), near);
+        tokio::join!(connect, acceptor.accept(far)).1.is_ok()
+    }
+
+    #[tokio::test]
+    async fn a_caller_needs_the_private_key_and_not_just_the_public_one() {
+        let pair = |key: &ClusterKey| {
+            let resolver = key.configure().unwrap().0.config().client_auth_cert_resolver.clone();
+            CertifiedKey::clone(&resolver.resolve(&[], &[]).unwrap())
+        };
+        let (ours, theirs) = (ClusterKey([1; 32]), ClusterKey([2; 32]));
+        assert!(admits(&ours, pair(&ours)).await);
+        assert!(!admits(&ours, pair(&theirs)).await);
+        assert!(!admits(&ours, CertifiedKey::new(pair(&ours).cert, pair(&theirs).key)).await);
     }
 }
