@@ -1,0 +1,162 @@
+//! A backend for one client at a time: images in a map. It records its calls, and fails on demand.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use front::{Backend, Cancel, Ending, Outcome, Routed, Transaction};
+use pages::{Image, OnMiss};
+use parking_lot::Mutex;
+use sql::{Description, Engine, RunOptions};
+use values::{SqlError, SqlState};
+
+type Images = BTreeMap<Arc<str>, Image>;
+
+#[derive(Clone, Copy)]
+pub enum Fault {
+    /// Nothing is answered or kept.
+    Refuse(SqlState),
+    /// Every statement is answered, and then the commit fails.
+    FailCommit(SqlState),
+    /// Waits to be cancelled, and gives up.
+    Hang,
+    /// Waits to be cancelled, and commits all the same, as when the commit was already in flight.
+    CommitLate,
+}
+
+#[derive(Default)]
+struct Shared {
+    engine: Engine,
+    images: Mutex<Images>,
+    calls: Mutex<Vec<String>>,
+    fault: Mutex<Option<Fault>>,
+}
+
+#[derive(Clone, Default)]
+pub struct Databases(Arc<Shared>);
+
+fn options(database: &str) -> RunOptions<'_> {
+    RunOptions { database, last: true, budget: Some(10_000_000), on_miss: OnMiss::Stop, cancel: None }
+}
+
+fn stopped(stop: sql::Stop) -> SqlError {
+    SqlError::new(SqlState::INTERNAL, format!("{stop:?}"))
+}
+
+impl Databases {
+    /// Such as `whole(m1,m2) describe(m1)`.
+    pub fn take_calls(&self) -> String {
+        std::mem::take(&mut *self.0.calls.lock()).join(" ")
+    }
+
+    pub fn fail_next(&self, fault: Fault) {
+        *self.0.fault.lock() = Some(fault);
+    }
+
+    pub async fn called(&self) {
+        while self.0.calls.lock().is_empty() {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn record<'a>(&self, call: &str, databases: impl IntoIterator<Item = &'a str>) {
+        self.0.calls.lock().push(format!("{call}({})", Vec::from_iter(databases).join(",")));
+    }
+}
+
+pub struct Overlay {
+    databases: Databases,
+    changed: Images,
+    savepoints: Vec<Images>,
+}
+
+impl Overlay {
+    fn image(&self, database: &str) -> Image {
+        let committed = self.databases.0.images.lock();
+        self.changed.get(database).or(committed.get(database)).cloned().unwrap_or_else(Image::empty)
+    }
+
+    async fn apply(&mut self, call: &str, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        self.databases.record(call, statements.iter().map(|routed| &*routed.database));
+        let fault = self.databases.0.fault.lock().take();
+        let mut outcome = Outcome::default();
+        match fault {
+            Some(Fault::Refuse(state)) => {
+                return Outcome { error: Some(SqlError::new(state, "injected")), ..outcome };
+            }
+            Some(Fault::Hang) => return Outcome { error: Some(cancel.wait().await.clone()), ..outcome },
+            Some(Fault::CommitLate) => drop(cancel.wait().await),
+            Some(Fault::FailCommit(state)) => outcome.error = Some(SqlError::new(state, "injected")),
+            None => {}
+        }
+        for Routed { database, statement } in statements {
+            let run = self.databases.0.engine.run(&self.image(&database), &[&statement], &options(&database));
+            match run.map_err(stopped).and_then(|run| Ok((run.result?, run.answers))) {
+                Ok((image, answers)) => {
+                    self.changed.insert(database, image);
+                    outcome.answers.extend(answers);
+                }
+                Err(error) => return Outcome { error: Some(error), ..outcome },
+            }
+        }
+        outcome
+    }
+
+    async fn finish(mut self, call: &str, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        let outcome = self.apply(call, statements, cancel).await;
+        if outcome.error.is_none() {
+            self.databases.0.images.lock().extend(self.changed);
+        }
+        outcome
+    }
+}
+
+impl Backend for Databases {
+    type Transaction = Overlay;
+
+    async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
+        match ending {
+            Ending::Commit => self.begin().finish("whole", statements, cancel).await,
+            Ending::Rollback => self.begin().apply("undone", statements, cancel).await,
+        }
+    }
+
+    fn begin(&mut self) -> Overlay {
+        Overlay { databases: self.clone(), changed: Images::new(), savepoints: Vec::new() }
+    }
+
+    async fn describe(&mut self, statement: Routed) -> Result<Description, SqlError> {
+        self.begin().describe(statement).await
+    }
+
+    async fn exists(&mut self, database: &str) -> Result<bool, SqlError> {
+        self.record("exists", [database]);
+        Ok(!self.begin().image(database).is_empty())
+    }
+}
+
+impl Transaction for Overlay {
+    async fn run(&mut self, statements: Vec<Routed>, early_counts: bool, cancel: &Cancel) -> Outcome {
+        self.apply(if early_counts { "run" } else { "run_vouched" }, statements, cancel).await
+    }
+
+    async fn describe(&mut self, Routed { database, statement }: Routed) -> Result<Description, SqlError> {
+        self.databases.record("describe", [&*database]);
+        self.databases
+            .0
+            .engine
+            .describe(&self.image(&database), &statement, &options(&database))
+            .map_err(stopped)?
+    }
+
+    fn savepoint(&mut self) -> usize {
+        self.savepoints.push(self.changed.clone());
+        self.savepoints.len() - 1
+    }
+
+    fn rollback_to(&mut self, savepoint: usize) {
+        self.changed = self.savepoints[savepoint].clone();
+    }
+
+    async fn commit(self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        self.finish("commit", statements, cancel).await
+    }
+}

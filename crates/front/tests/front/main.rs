@@ -1,0 +1,73 @@
+//! The front, message by message, over the real SQL engine and databases in memory.
+
+mod databases;
+mod faults;
+mod fuzz;
+mod roles;
+mod scripts;
+mod wire;
+
+use std::sync::Arc;
+
+use front::{Config, Front};
+use host::Host;
+use tokio::io::DuplexStream;
+
+use crate::{databases::Databases, wire::Wire};
+
+struct Server {
+    front: Arc<Front>,
+    databases: Databases,
+}
+
+impl Server {
+    fn new(config: Config) -> Self {
+        Self { front: Front::new(Host::real(), config), databases: Databases::default() }
+    }
+
+    fn accept(&self) -> (DuplexStream, tokio::task::JoinHandle<()>) {
+        let (ours, theirs) = tokio::io::duplex(1 << 20);
+        let (front, backend) = (self.front.clone(), self.databases.clone());
+        (ours, tokio::spawn(async move { front.serve(theirs, backend).await }))
+    }
+
+    async fn connect(&self) -> Wire {
+        Wire::log_in(self.accept().0).await
+    }
+
+    /// A server with one table, `m1.t`, and a connection whose search path leads to it.
+    async fn with_table() -> (Self, Wire) {
+        let server = Self::new(Config::default());
+        let mut wire = server.connect().await;
+        wire.check("Q CREATE DATABASE m1; SET search_path = m1", "C(CREATE DATABASE) C(SET) Z(I)").await;
+        wire.check("Q CREATE TABLE t (a int PRIMARY KEY)", "C(CREATE TABLE) Z(I)").await;
+        server.databases.take_calls();
+        (server, wire)
+    }
+}
+
+/// How long and from which seed the tests that make up their input run.
+struct Fuzzing {
+    random: rand::rngs::SmallRng,
+    until: std::time::Instant,
+    least_rounds: u64,
+    rounds: u64,
+}
+
+impl Fuzzing {
+    fn new(least_rounds: u64) -> Self {
+        let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect("a number"));
+        let duration = std::time::Duration::from_secs(setting("BUCKETBOUND_FUZZ_SECONDS").unwrap_or(0));
+        let random = rand::SeedableRng::seed_from_u64(setting("BUCKETBOUND_FUZZ_SEED").unwrap_or(1));
+        Self { random, until: std::time::Instant::now() + duration, least_rounds, rounds: 0 }
+    }
+
+    fn goes_on(&mut self) -> bool {
+        let goes_on = self.rounds < self.least_rounds || std::time::Instant::now() < self.until;
+        match goes_on {
+            true => self.rounds += 1,
+            false => println!("{} rounds", self.rounds),
+        }
+        goes_on
+    }
+}

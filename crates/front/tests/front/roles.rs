@@ -1,0 +1,139 @@
+//! Passwords, grants, and that a merchant's role learns nothing of another's database.
+
+use std::time::Duration;
+
+use front::Config;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+use crate::Server;
+
+fn code(error: tokio_postgres::Error) -> String {
+    error.code().map_or("closed", |code| code.code()).into()
+}
+
+async fn log_in(server: &Server, user: &str, password: &str, database: &str) -> Result<Client, String> {
+    let mut config = tokio_postgres::Config::new();
+    config.user(user).password(password).dbname(database);
+    let (client, connection) = config.connect_raw(server.accept().0, NoTls).await.map_err(code)?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+/// The first field of each row, or the error's code.
+async fn ask(client: &Client, query: &str) -> String {
+    let field = |message| match message {
+        SimpleQueryMessage::Row(row) => row.get(0).map(String::from),
+        _ => None,
+    };
+    client
+        .simple_query(query)
+        .await
+        .map_or_else(code, |all| Vec::from_iter(all.into_iter().filter_map(field)).join(","))
+}
+
+/// The databases `mine` and `theirs`, and the role `merchant`, which may write the first.
+async fn platform() -> (Server, Client) {
+    let server = Server::new(Config { password: Some("secret".into()), ..Config::default() });
+    let administrator = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
+    let set_up = "CREATE DATABASE mine; CREATE TABLE mine.t (a int); CREATE DATABASE theirs; \
+                  CREATE TABLE theirs.t (a int); INSERT INTO theirs.t VALUES (7); \
+                  CREATE USER merchant PASSWORD 'first'; GRANT ALL ON DATABASE mine TO merchant";
+    administrator.batch_execute(set_up).await.unwrap();
+    (server, administrator)
+}
+
+#[tokio::test]
+async fn a_login_needs_the_password() {
+    let (server, administrator) = platform().await;
+    for (user, password) in [("postgres", "first"), ("merchant", "secret"), ("stranger", "secret")] {
+        assert_eq!(log_in(&server, user, password, "mine").await.err().unwrap(), "28P01");
+    }
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    assert_eq!(ask(&merchant, "ALTER ROLE merchant PASSWORD 'second'").await, "");
+    assert_eq!(log_in(&server, "merchant", "first", "mine").await.err().unwrap(), "28P01");
+    log_in(&server, "merchant", "second", "mine").await.unwrap();
+    assert!(
+        ask(&administrator, "SELECT verifier FROM pg_access.roles").await.starts_with("SCRAM-SHA-256$4096:")
+    );
+
+    assert_eq!(ask(&administrator, "ALTER ROLE merchant NOLOGIN").await, "");
+    assert_eq!(log_in(&server, "merchant", "second", "mine").await.err().unwrap(), "28000");
+    assert_eq!(ask(&administrator, "CREATE ROLE merchant").await, "42710");
+    assert_eq!(ask(&administrator, "GRANT ALL ON DATABASE mine TO nobody").await, "42704");
+    assert_eq!(ask(&administrator, "DELETE FROM pg_access.roles").await, "42501");
+}
+
+#[tokio::test]
+async fn no_route_leads_to_another_database() {
+    const ROUTES: &[&str] = &[
+        "SELECT * FROM DB.t",
+        "SELECT * FROM \"DB\".public.t FOR UPDATE",
+        "SELECT DB.t.a",
+        "WITH x AS (DELETE FROM DB.t RETURNING a) SELECT * FROM x",
+        "SET search_path = DB; SELECT * FROM t",
+        "SELECT set_config('search_path', 'DB', true); SELECT relname FROM pg_class",
+        "BEGIN; INSERT INTO mine.t VALUES (1); LOCK DB.t; COMMIT",
+        "INSERT INTO mine.t SELECT * FROM DB.t",
+        "CREATE VIEW mine.v AS SELECT * FROM DB.t",
+        "CREATE TABLE mine.u (a int REFERENCES DB.t)",
+        "SELECT to_regclass('DB.t')",
+        "SELECT nextval('DB.ids')",
+        "COPY DB.t TO STDOUT",
+        "COPY DB.t FROM STDIN",
+        "CREATE DATABASE DB",
+        "DROP DATABASE IF EXISTS DB",
+        "GRANT ALL ON DATABASE DB TO merchant",
+        "SET ROLE postgres; SELECT * FROM DB.t",
+        "SET SESSION AUTHORIZATION postgres; SELECT * FROM DB.t",
+    ];
+    let (server, _administrator) = platform().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    for route in ROUTES {
+        let mut told = Vec::new();
+        for database in ["theirs", "absent", "pg_access"] {
+            let query = route.replace("DB", database);
+            let error = merchant.batch_execute(&query).await.expect_err(&query);
+            told.push(format!("{:?}", error.as_db_error().unwrap()).replace(database, "DB"));
+            merchant.batch_execute("ROLLBACK").await.unwrap();
+            drop(merchant.prepare(&query).await);
+        }
+        assert!(told.iter().all(|error| *error == told[0]), "{route}: {told:#?}");
+    }
+    for database in ["theirs", "absent"] {
+        assert_eq!(log_in(&server, "merchant", "first", database).await.err().unwrap(), "42501");
+    }
+    let calls = server.databases.take_calls();
+    let (_set_up, calls) = calls.split_once("exists(mine)").unwrap();
+    assert!(!calls.contains("theirs") && !calls.contains("absent"), "{calls}");
+    assert_eq!(ask(&merchant, "DROP DATABASE mine").await, "42501");
+    assert_eq!(
+        ask(&merchant, "INSERT INTO t VALUES (2) RETURNING a; SELECT current_user").await,
+        "2,merchant"
+    );
+}
+
+#[tokio::test]
+async fn changes_reach_open_sessions_within_seconds() {
+    let (server, administrator) = platform().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let change = async |statements| {
+        administrator.batch_execute(statements).await.unwrap();
+        server.databases.take_calls();
+        tokio::time::sleep(Duration::from_millis(2100)).await;
+        assert_eq!(server.databases.take_calls(), "", "idle roles cost nothing");
+    };
+    change("REVOKE ALL ON DATABASE mine FROM merchant; GRANT SELECT ON ALL DATABASES TO merchant").await;
+    assert_eq!(ask(&merchant, "SELECT a FROM theirs.t").await, "7");
+    for write in
+        ["DELETE FROM t", "SET transaction_read_only = off; TRUNCATE t", "SELECT 1 INTO u", "DROP TABLE t"]
+    {
+        assert_eq!(ask(&merchant, write).await, "42501");
+    }
+    assert_eq!(ask(&merchant, "SELECT * FROM pg_access.roles").await, "42501");
+
+    change(
+        "DROP ROLE merchant; CREATE USER merchant PASSWORD 'other'; GRANT ALL ON DATABASE theirs TO merchant",
+    )
+    .await;
+    assert!(["28000", "closed"].contains(&&*ask(&merchant, "SELECT a FROM theirs.t").await));
+}
