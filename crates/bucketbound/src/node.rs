@@ -1,6 +1,10 @@
 //! `node`: one node. The bucket is all it knows of the cluster.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use host::{Host, RealMachine, Tcp};
@@ -35,6 +39,15 @@ pub struct Args {
     /// The administrator's password
     #[arg(long, env = "BUCKETBOUND_PASSWORD", hide_env_values = true)]
     password: Option<String>,
+    /// A PEM certificate chain to show clients, who must then use TLS
+    #[arg(long, env = "BUCKETBOUND_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's private key, as PEM
+    #[arg(long, env = "BUCKETBOUND_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Clients beyond this many are refused [default: 20000]
+    #[arg(long, env = "BUCKETBOUND_MAX_CONNECTIONS", value_name = "N")]
+    max_connections: Option<usize>,
     /// The shortest gap between log writes. Doubling it halves the bill, and adds about that much latency
     #[arg(long, env = "BUCKETBOUND_BATCH_WINDOW", default_value = "10ms", value_parser = units::duration)]
     batch_window: Duration,
@@ -67,6 +80,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     let password = args.password.filter(|password| !password.is_empty());
+    let tls = args.tls_cert.zip(args.tls_key).map(|(chain, key)| read_tls(&chain, &key)).transpose()?;
     let address = tokio::net::lookup_host(&args.listen).await.ok().and_then(|mut found| found.next());
     let address = address.with_context(|| format!("--listen {} is not an address", args.listen))?;
     ensure!(
@@ -104,7 +118,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         advertise: args.advertise.unwrap_or_else(|| peers.address().to_string()),
         memory_bytes: args.memory as usize,
         disk_cache: args.cache_dir.map(|dir| (dir, args.cache_size)),
-        front: front::Config { password, ..front::Config::default() },
+        front: front::Config { password, max_connections: args.max_connections, tls },
         tuning,
     };
     let network = Arc::new(SecureNetwork::new(&host, peers, &key));
@@ -112,6 +126,12 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     let clients = socket.listen(4096).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!(address = %clients.local_addr()?, "accepting clients");
     Ok((node, clients))
+}
+
+fn read_tls(chain: &Path, key: &Path) -> anyhow::Result<front::Tls> {
+    let read = |path: &Path| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    let tls = front::Tls::from_pem(&read(chain)?, &read(key)?).map_err(anyhow::Error::from_boxed);
+    tls.context("--tls-cert and --tls-key are not a certificate and its key")
 }
 
 async fn accept(node: &Arc<Node>, clients: &TcpListener) {

@@ -1,0 +1,57 @@
+//! psql and pgbench.
+
+use crate::{Platform, programs, run};
+
+#[tokio::test]
+async fn psql_pays_and_retries() {
+    let platform = Platform::start().await;
+    let mut psql = platform.client(0, "psql");
+    psql.args(["--set=key=first", "--set=cents=1999", "--file"]).arg(programs().join("payment.psql"));
+    let printed = run(&mut psql).await;
+    assert!(printed.contains("retrying"), "{printed}");
+    platform.check_paid_once().await;
+}
+
+#[tokio::test]
+async fn psql_lists_and_describes() {
+    let platform = Platform::start().await;
+    run(&mut platform.psql(0, "CREATE DATABASE gone")).await;
+    run(&mut platform.psql(0, "DROP DATABASE gone; CREATE INDEX by_cents ON payer.balances (cents)")).await;
+    let databases = run(&mut platform.psql(1, r"\l")).await;
+    assert_eq!(
+        Vec::from_iter(databases.lines().flat_map(|line| line.split('|').next())),
+        ["payee", "payer", "postgres"]
+    );
+
+    let in_payer = async |command| {
+        run(platform.psql(1, command).args(["--dbname=payer", "--pset=tuples_only=off"])).await
+    };
+    let tables = in_payer(r"\dt").await;
+    assert!(tables.contains("|balances|table|postgres\n") && tables.contains("|payments|table|"), "{tables}");
+    let table = in_payer(r"\d balances").await;
+    for line in [
+        "account|bigint||not null|",
+        "\"balances_pkey\" PRIMARY KEY, btree (account)",
+        "\"by_cents\" btree (cents)",
+        "\"balances_cents_check\" CHECK (cents >= 0)",
+    ] {
+        assert!(table.contains(line), "{line} is not in\n{table}");
+    }
+    let elsewhere = run(&mut platform.psql(1, r"\d payer.payments")).await;
+    assert!(elsewhere.contains("amount|numeric(12,2)|"), "{elsewhere}");
+}
+
+#[tokio::test]
+async fn pgbench_loads_and_runs_in_every_mode() {
+    let platform = Platform::start().await;
+    run(platform.client(0, "pgbench").args(["--initialize", "payer"])).await;
+    for mode in ["simple", "extended", "prepared"] {
+        let arguments = ["--client=4", "--transactions=5", "--max-tries=100", "--protocol", mode, "payer"];
+        let printed = run(platform.client(1, "pgbench").args(arguments)).await;
+        assert!(printed.contains("actually processed: 20/20"), "{printed}");
+    }
+    let sums = "SET search_path = payer;
+        SELECT count(*), sum(abalance) = (SELECT sum(bbalance) FROM pgbench_branches) FROM pgbench_accounts;
+        SELECT count(*) FROM pgbench_history";
+    assert_eq!(run(&mut platform.psql(0, sums)).await, "100000|t\n20");
+}
