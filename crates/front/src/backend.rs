@@ -52,6 +52,9 @@ pub trait Backend: Send + 'static {
 
     /// For a connection's `dbname`.
     fn exists(&mut self, database: &str) -> impl Future<Output = Result<bool, SqlError>> + Send;
+
+    /// For `pg_database`. It costs in proportion to their number, and is no part of a transaction.
+    fn databases(&mut self, cancel: &Cancel) -> impl Future<Output = Result<Vec<String>, SqlError>> + Send;
 }
 
 /// An interactive transaction. Dropping it rolls it back.

@@ -57,6 +57,16 @@ impl Access {
         }
     }
 
+    /// The databases that it may read. `None` if it may read all.
+    pub fn only_databases(&self) -> Option<Vec<String>> {
+        match self {
+            Self::Role(role) if !role.grants.contains_key(ALL) => {
+                Some(role.grants.keys().filter(|name| self.right(name).is_some()).cloned().collect())
+            }
+            _ => None,
+        }
+    }
+
     pub fn check_reading(&self, database: &str) -> Result<()> {
         self.right(database).map(drop).ok_or_else(|| denied(database))
     }

@@ -45,6 +45,8 @@ pub struct Statement {
     /// The [fingerprint](crate::Column::fingerprint) of the columns that the client was told of and
     /// will decode the rows by. If the statement now has others, it fails before it runs.
     pub expected_columns: Option<u64>,
+    /// For a query of `pg_database`: the databases that the client may know of.
+    pub databases: Option<Arc<[String]>>,
     pub(crate) grants: Option<Box<Grants>>,
 }
 
@@ -107,6 +109,7 @@ impl Statement {
             read_only: false,
             result_formats: Formats::All(Format::Text),
             expected_columns: None,
+            databases: None,
             grants: None,
         }
     }

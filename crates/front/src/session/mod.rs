@@ -9,6 +9,7 @@
 //! [`pending`] has the gaps and the going back, [`transaction`] the backend calls, [`extended`] the
 //! prepared statements and portals, [`control`] the statements that the session answers itself.
 
+mod catalog;
 mod control;
 mod copying;
 mod extended;
@@ -81,6 +82,8 @@ struct Session<'a, B: Backend> {
     portals: Portals,
     block: Block<B::Transaction>,
     copying: Option<Box<CopyIn>>,
+    /// The database that the last catalog query named.
+    catalog_in_use: Option<Arc<str>>,
 
     position: Position,
     skipping: bool,
@@ -121,6 +124,7 @@ impl<'a, B: Backend> Session<'a, B> {
             portals: Portals::default(),
             block: Block::default(),
             copying: None,
+            catalog_in_use: None,
             position: Position::default(),
             skipping: false,
             pending: Pending::default(),
@@ -359,12 +363,15 @@ impl<'a, B: Backend> Session<'a, B> {
     async fn submit(
         &mut self,
         database: Option<Arc<str>>,
-        statement: Statement,
+        mut statement: Statement,
         query: &Query,
         reply: Reply,
     ) -> Result<()> {
         match database {
-            Some(database) => {
+            Some(mut database) => {
+                if query.reads_only_catalog() {
+                    database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
+                }
                 self.pending.changes_schema |= query.may_change_schema;
                 self.defer(Routed { database, statement }, reply)
             }

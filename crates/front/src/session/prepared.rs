@@ -144,6 +144,13 @@ pub struct Portal {
     pub state: State,
 }
 
+impl Portal {
+    /// Nearly every portal is unnamed, and `memcmp` is slow on an empty string's dangling pointer.
+    fn is_named(&self, name: &str) -> bool {
+        if name.is_empty() { self.name.is_empty() } else { *self.name == *name }
+    }
+}
+
 pub enum State {
     Bound(Arguments),
     Run,
@@ -168,7 +175,7 @@ impl Portals {
     ) -> Result<()> {
         if name.is_empty() {
             self.close(name);
-        } else if self.open.iter().any(|portal| *portal.name == *name) {
+        } else if self.open.iter().any(|portal| portal.is_named(name)) {
             fail!(DUPLICATE_PORTAL, "cursor \"{name}\" already exists");
         }
         if self.open.len() == MAX_PORTALS {
@@ -181,7 +188,7 @@ impl Portals {
     }
 
     pub fn get(&mut self, name: &str) -> Result<&mut Portal> {
-        let portal = self.open.iter_mut().find(|portal| *portal.name == *name);
+        let portal = self.open.iter_mut().find(|portal| portal.is_named(name));
         portal.ok_or_else(|| {
             SqlError::new(SqlState::UNKNOWN_PORTAL, format!("portal \"{name}\" does not exist"))
         })
@@ -194,7 +201,7 @@ impl Portals {
     }
 
     pub fn close(&mut self, name: &str) {
-        self.open.retain(|portal| *portal.name != *name);
+        self.open.retain(|portal| !portal.is_named(name));
     }
 
     /// After an error, only portals that hold rows can outlive a rollback to a savepoint.

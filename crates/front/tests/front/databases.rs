@@ -131,6 +131,18 @@ impl Backend for Databases {
         self.record("exists", [database]);
         Ok(!self.begin().image(database).is_empty())
     }
+
+    async fn databases(&mut self, _: &Cancel) -> Result<Vec<String>, SqlError> {
+        self.record("databases", []);
+        Ok(self
+            .0
+            .images
+            .lock()
+            .iter()
+            .filter(|(_, image)| !image.is_empty())
+            .map(|(name, _)| name.to_string())
+            .collect())
+    }
 }
 
 impl Transaction for Overlay {

@@ -2,6 +2,7 @@
 //! that is both safe and likely to help.
 
 mod interactive;
+mod listing;
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -245,6 +246,10 @@ impl Backend for Client {
             Err(Refusal::NoSuchShard(_)) => Ok(false),
             Err(refusal) => Err(refusal.into_error()),
         }
+    }
+
+    async fn databases(&mut self, cancel: &Cancel) -> Result<Vec<String>, SqlError> {
+        self.list_databases(cancel).await
     }
 }
 

@@ -250,7 +250,7 @@ fn call(cursor: &mut Cursor) -> Option<Call> {
     arities.contains(&operands.len()).then_some(Call { function, operands, label })
 }
 
-fn operand(cursor: &mut Cursor) -> Option<Operand> {
+pub fn operand(cursor: &mut Cursor) -> Option<Operand> {
     let operand = cursor.take(|text, token| match token.kind {
         Kind::Parameter => token.text(text)[1..].parse::<u16>().ok()?.checked_sub(1).map(Operand::Parameter),
         Kind::Word(_) => {

@@ -14,6 +14,7 @@ mod keyword;
 mod lexer;
 mod names;
 mod role;
+mod subject;
 mod template;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
 pub use cursor::identifier_list;
 pub use names::Names;
 pub use role::{Right, RoleChange};
+pub use subject::Subject;
 use values::Result;
 
 use self::{
@@ -52,6 +54,13 @@ pub struct Query {
     /// CREATE, ALTER or DROP of a database or schema.
     pub manages_database: bool,
     pub names: Names,
+}
+
+impl Query {
+    pub fn reads_only_catalog(&self) -> bool {
+        let Names { catalog, qualifier, public, unqualified, .. } = &self.names;
+        *catalog && self.effect == Effect::Read && qualifier.is_none() && !public && !unqualified
+    }
 }
 
 /// Holds buffers between statements, so that scanning allocates only its results.

@@ -12,6 +12,7 @@ use super::{
     cursor,
     keyword::Keyword,
     lexer::{Kind, Token},
+    subject::Subject,
 };
 
 /// How a statement refers to databases.
@@ -26,6 +27,8 @@ pub struct Names {
     pub catalog: bool,
     /// It reads `pg_database`.
     pub lists_databases: bool,
+    /// What a query of the catalog asks about.
+    pub subject: Subject,
 }
 
 impl Names {

@@ -3,7 +3,8 @@
 use values::{Result, fail};
 
 use super::{
-    Query, cursor,
+    Query, Subject,
+    cursor::{self, Cursor},
     keyword::Keyword,
     lexer::{Kind, Lexer, Token},
     names::{Names, Walk},
@@ -103,6 +104,9 @@ pub fn query(
     writer.skip(end, end);
 
     let mut names = std::mem::take(&mut walk.names);
+    if names.catalog && !walk.writes {
+        names.subject = Subject::of(Cursor::new(text, tokens));
+    }
     // A definition always concerns some database, even if we saw no name in it.
     names.catalog |= !is_data;
     let effect = match first {

@@ -1,0 +1,48 @@
+//! Which schema a catalog query asks about, as far as its filters tell.
+
+use super::{Operand, control, cursor::Cursor};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Subject {
+    #[default]
+    Unsaid,
+    /// Whatever the search path makes visible.
+    SearchPath,
+    /// As in `nspname = 'm1'`, or psql's `nspname OPERATOR(pg_catalog.~) '^(m1)$'`.
+    Schema(Operand),
+}
+
+impl Subject {
+    pub(super) fn of(mut cursor: Cursor) -> Self {
+        const SCHEMA_COLUMNS: &[&str] = &["nspname", "schemaname", "schema_name", "table_schema"];
+        let mut subject = Self::Unsaid;
+        while let [_, rest @ ..] = cursor.rest {
+            if cursor.eat_any(&[
+                "pg_table_is_visible",
+                "current_schema",
+                "current_schemas",
+                "current_database",
+            ]) {
+                subject = Self::SearchPath;
+            } else if cursor.eat_any(SCHEMA_COLUMNS) {
+                match compared_with(&mut cursor) {
+                    Some(Operand::Constant(name))
+                        if name.starts_with("pg_") || name == "information_schema" => {}
+                    Some(schema) => return Self::Schema(schema),
+                    None => {}
+                }
+            } else {
+                cursor.rest = rest;
+            }
+        }
+        subject
+    }
+}
+
+fn compared_with(cursor: &mut Cursor) -> Option<Operand> {
+    if cursor.eat("=") {
+        return control::operand(cursor);
+    }
+    let pattern = cursor.eat("operator ( pg_catalog . ~ )").then(|| cursor.string().ok())??;
+    Some(Operand::Constant(pattern.strip_prefix("^(")?.strip_suffix(")$")?.into()))
+}
