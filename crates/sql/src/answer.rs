@@ -27,6 +27,9 @@ pub struct Column {
 }
 
 impl Column {
+    /// PostgreSQL's words for a prepared statement whose columns are no longer those described.
+    pub const CHANGED: &str = "cached plan must not change result type";
+
     /// Tells result types apart, on any node.
     pub fn fingerprint(columns: &[Column]) -> u64 {
         let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use values::{Env, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
-    Answer, Command, Description, Format, Formats, Source, Statement, Stop,
+    Answer, Column, Command, Description, Format, Formats, Source, Statement, Stop,
     define::Definer,
     plan::{Plan, Work},
     run::{self, Runner},
@@ -108,6 +108,7 @@ impl<'a> Transaction<'a> {
         let seed = u128::from(statement.seed) << 64 | u128::from(statement.now as u64);
         context.env = Env::new(statement.now, statement.now, zone, seed);
         context.settings.clone_from(&statement.settings);
+        context.databases.clone_from(&statement.databases);
         context.shelf = Shelf::after(answer_bytes);
         context.counters.begin(statement.grants.as_deref());
         if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {
@@ -146,6 +147,10 @@ fn check(plan: &Plan, statement: &Statement) -> Result<()> {
             "a view that draws from a sequence",
             "Call nextval() in the query itself.",
         ));
+    }
+    let columns = plan.columns.as_deref().unwrap_or_default();
+    if statement.expected_columns.is_some_and(|expected| expected != Column::fingerprint(columns)) {
+        return Err(SqlError::new(SqlState::NOT_SUPPORTED, Column::CHANGED).with_hint("Prepare it again."));
     }
     match (&statement.result_formats, plan.types.len()) {
         (Formats::Each(formats), columns @ 1..) if formats.len() != columns => {

@@ -185,6 +185,8 @@ impl Replies {
             (b't', details.and_then(|details| details.table.as_deref())),
             (b'c', details.and_then(|details| details.column.as_deref())),
             (b'n', details.and_then(|details| details.constraint.as_deref())),
+            // Drivers prepare a statement again when the error names this routine of PostgreSQL's.
+            (b'R', (error.message == Column::CHANGED).then_some("RevalidateCachedQuery")),
         ];
         self.message(tag, |body| {
             for (code, text) in fields.into_iter().filter_map(|(code, text)| Some((code, text?))) {

@@ -24,6 +24,7 @@ pub struct Context {
     pub env: Env,
     pub database: String,
     pub settings: Option<Arc<Settings>>,
+    pub databases: Option<Arc<[String]>>,
     pub catalog: Arc<Catalog>,
     pub counters: Counters,
     pub meter: Meter,

@@ -18,6 +18,7 @@ pub const CLASSES: &[(&str, Id)] = &[
     ("pg_constraint", 2606),
     ("pg_namespace", 2615),
 ];
+const FIRST_DATABASE: Id = 16_384;
 const HEAP: Id = 2;
 const BTREE: Id = 403;
 const DEFAULT_COLLATION: Id = 100;
@@ -129,10 +130,13 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "pg_database",
-        columns: "oid:oid=5 datname:name datdba:oid=10 encoding:int4=6 datlocprovider:byte=c datistemplate:bool=f
+        columns: "oid:oid datname:name datdba:oid=10 encoding:int4=6 datlocprovider:byte=c datistemplate:bool=f
             datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=1663 datcollate:text=C datctype:text=C
             daticulocale:text datacl:text[]",
-        rows: |context| vec![row![datname: &context.database]],
+        rows: |context| {
+            let names = context.databases.as_deref().unwrap_or(std::slice::from_ref(&context.database));
+            names.iter().zip(FIRST_DATABASE..).map(|(name, oid)| row![oid: oid, datname: name]).collect()
+        },
     },
     Table {
         name: "pg_roles",
