@@ -38,7 +38,7 @@ pub struct Config {
 
 const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
 /// How long a draining node waits for a client that is thinking inside a transaction.
-const DRAIN_GRACE: Duration = Duration::from_secs(5);
+const DRAIN_GRACE: Duration = Duration::from_secs(2);
 
 /// What a node's client connections share.
 pub struct Front {

@@ -1,7 +1,7 @@
 //! Who may do what.
 //!
 //! Roles are rows of a reserved database, so they are in the bucket and change in transactions like
-//! anything else. A node caches them under one generation number that every change replaces: while
+//! anything else. A node caches them under one generation number that every change of rights replaces: while
 //! roles are at work it makes one read every two seconds, however many they are, and otherwise none.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -10,7 +10,7 @@ use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use sql::{
     Answer, Arguments, Effect, Format, Statement,
-    scan::{Query, Right, RoleChange},
+    scan::{MAX_NAME_BYTES, Query, Right, RoleChange},
 };
 use values::{Result, SqlError, SqlState, fail};
 
@@ -42,11 +42,6 @@ pub enum Access {
     Role(Arc<Role>),
 }
 
-/// Depends on nothing but the name, so it cannot tell whether such a database exists.
-fn denied(database: &str) -> SqlError {
-    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for database {database}"))
-}
-
 impl Access {
     fn right(&self, database: &str) -> Option<Right> {
         match (self, database.starts_with("pg_")) {
@@ -57,27 +52,34 @@ impl Access {
         }
     }
 
-    /// The databases that it may read. `None` if it may read all.
+    /// The error depends on nothing but the name, so it cannot tell whether such a database exists.
+    fn require(&self, database: &str, right: Right, over: &str) -> Result<()> {
+        if !(1..=MAX_NAME_BYTES).contains(&database.len()) {
+            fail!(UNKNOWN_DATABASE, "database \"{database}\" does not exist");
+        }
+        if self.right(database).min(self.right(over)) < Some(right) {
+            fail!(INSUFFICIENT_PRIVILEGE, "permission denied for database {database}");
+        }
+        Ok(())
+    }
+
+    /// The databases that it has grants on. `None` if it may read all.
     pub fn only_databases(&self) -> Option<Vec<String>> {
         match self {
-            Self::Role(role) if !role.grants.contains_key(ALL) => {
-                Some(role.grants.keys().filter(|name| self.right(name).is_some()).cloned().collect())
-            }
+            Self::Role(role) if !role.grants.contains_key(ALL) => Some(role.grants.keys().cloned().collect()),
             _ => None,
         }
     }
 
     pub fn check_reading(&self, database: &str) -> Result<()> {
-        self.right(database).map(drop).ok_or_else(|| denied(database))
+        self.require(database, Right::Read, database)
     }
 
     /// Every statement passes here before the backend hears of it. One that the scanner took for a
     /// read cannot write: the engine refuses that.
     pub fn check(&self, database: &str, query: &Query) -> Result<()> {
-        let needed = Some(if query.effect == Effect::Read { Right::Read } else { Right::Write });
-        let allowed =
-            self.right(database) >= needed && (!query.manages_database || self.right(ALL) >= needed);
-        if allowed { Ok(()) } else { Err(denied(database)) }
+        let right = if query.effect == Effect::Read { Right::Read } else { Right::Write };
+        self.require(database, right, if query.manages_database { ALL } else { database })
     }
 
     /// Only the administrator changes roles, except that a role may change its own password.
@@ -222,13 +224,19 @@ pub fn statements<'a>(host: &Host, changes: &'a [RoleChange]) -> Vec<(Routed, &'
              writes boolean NOT NULL, PRIMARY KEY (role, database))",
             &[],
         ),
+    ];
+    // A login always reads its role afresh, so passwords and new roles leave the caches alone.
+    let affects_sessions = |change: &RoleChange| {
+        matches!(change, RoleChange::Drop(_) | RoleChange::Grant { .. } | RoleChange::Revoke { .. })
+    };
+    let generation = changes.iter().any(affects_sessions).then(|| {
         write(
             "INSERT INTO generation VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET number = $1",
             &[&fresh_number(host)],
-        ),
-    ];
+        )
+    });
     let changes = changes.iter().map(|change| (statement_for(host, change), change.role()));
-    preparation.into_iter().map(|statement| (statement, "")).chain(changes).collect()
+    preparation.into_iter().chain(generation).map(|statement| (statement, "")).chain(changes).collect()
 }
 
 fn statement_for(host: &Host, change: &RoleChange) -> Routed {

@@ -54,7 +54,6 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("default_tablespace", "", Kind::Free),
     ("default_transaction_deferrable", "off", Kind::Free),
     ("default_transaction_isolation", "serializable", Kind::Special),
-    ("enable_seqscan", "on", Kind::Free),
     ("escape_string_warning", "on", Kind::Free),
     ("extra_float_digits", "1", Kind::Only(&["1", "2", "3"])),
     ("idle_in_transaction_session_timeout", "10min", Kind::Special),
@@ -79,6 +78,8 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("xmloption", "content", Kind::Free),
 ];
 const REPORTED: usize = 13;
+/// How the names of PostgreSQL's other planner, logging and socket settings begin.
+const TUNING: [&str; 7] = ["cpu_", "deadlock_", "enable_", "log_", "max_parallel_", "random_page_", "tcp_"];
 
 fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
     KNOWN.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name))
@@ -150,7 +151,9 @@ impl Settings {
         }
         let value = values.join(", ");
         let value = match known(name) {
-            None if !name.contains('.') => return Err(unrecognized(name)),
+            None if !name.contains('.') && !TUNING.iter().any(|family| name.starts_with(family)) => {
+                return Err(unrecognized(name));
+            }
             None | Some((_, _, Kind::Free)) => value,
             Some((_, _, Kind::Fixed)) => fail!(FIXED_SETTING, "parameter \"{name}\" cannot be changed"),
             Some((_, _, Kind::Only(spellings))) if is_one_of(&value, spellings) => return Ok(()),

@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use sql::{
     Statement,
-    scan::{Operand, Query, Subject},
+    scan::{Query, Subject},
 };
 use values::Result;
 
-use super::Session;
+use super::{Session, control};
 use crate::Backend;
 
 impl<B: Backend> Session<'_, B> {
@@ -23,35 +23,35 @@ impl<B: Backend> Session<'_, B> {
         statement: &mut Statement,
         current: Arc<str>,
     ) -> Result<Arc<str>> {
-        if query.names.lists_databases {
-            statement.databases = Some(self.visible_databases().await?.into());
-        }
-        let named = match &query.names.subject {
-            Subject::Unsaid => self.catalog_in_use.take(),
-            Subject::SearchPath => None,
-            Subject::Schema(Operand::Constant(name)) => Some(name.as_str().into()),
-            Subject::Schema(Operand::Parameter(index)) => {
-                let name =
-                    statement.arguments.iter().nth(usize::from(*index)).and_then(|argument| argument.bytes);
-                name.and_then(|name| str::from_utf8(name).ok()).map(Arc::from)
-            }
+        let name = |operand| control::operand(operand, &statement.arguments).ok().map(Arc::<str>::from);
+        let (named, listed) = match &query.names.subject {
+            Subject::Unsaid => (self.catalog_in_use.take(), None),
+            Subject::SearchPath => (None, None),
+            Subject::Schema(schema) => (name(schema), None),
+            Subject::Database(database) => (None, name(database)),
         };
-        // A database that the role may not read is passed over just like one that is not there.
+        if query.names.lists_databases {
+            statement.databases = Some(self.visible_databases(listed).await?.into());
+        }
         self.catalog_in_use = match named.map(|name| if &*name == "public" { self.own.clone() } else { name })
         {
-            Some(name) if self.access.check_reading(&name).is_ok() && self.backend.exists(&name).await? => {
-                Some(name)
-            }
+            Some(name) if self.is_visible(&name).await? => Some(name),
             _ => None,
         };
         Ok(self.catalog_in_use.clone().unwrap_or(current))
     }
 
-    async fn visible_databases(&mut self) -> Result<Vec<String>> {
+    /// A database that the role may not read is passed over just like one that is not there.
+    async fn is_visible(&mut self, database: &str) -> Result<bool> {
+        Ok(self.access.check_reading(database).is_ok() && self.backend.exists(database).await?)
+    }
+
+    /// Asks for the whole list only if neither the query nor the role narrows it.
+    async fn visible_databases(&mut self, only: Option<Arc<str>>) -> Result<Vec<String>> {
         let mut names = Vec::new();
-        if let Some(granted) = self.access.only_databases() {
-            for name in granted {
-                if self.backend.exists(&name).await? {
+        if let Some(candidates) = only.map(|name| vec![name.to_string()]).or(self.access.only_databases()) {
+            for name in candidates {
+                if self.is_visible(&name).await? {
                     names.push(name);
                 }
             }
@@ -59,8 +59,8 @@ impl<B: Backend> Session<'_, B> {
             let limit = self.time_limit();
             let listing = std::pin::pin!(self.backend.databases(&self.cancel));
             names = self.watch.limit(limit, &self.cancel, listing).await?;
-            names.retain(|name| !name.starts_with("pg_"));
         }
+        names.retain(|name| !name.starts_with("pg_"));
         Ok(names)
     }
 }

@@ -8,7 +8,7 @@ use sql::{
 };
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Session, pending::Reply, transaction::Status};
+use super::{Session, fairness::TURN, pending::Reply, transaction::Status};
 use crate::{
     Backend, Ending, roles,
     settings::{self, Settings},
@@ -101,7 +101,7 @@ impl<B: Backend> Session<'_, B> {
             }
             Control::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
             Control::Nothing(tag) => tag,
-            Control::Role { tag, changes } => self.change_roles(tag, changes).map(|()| *tag)?,
+            Control::Role { tag, changes } => self.change_roles(tag, changes).await.map(|()| *tag)?,
             Control::Show(_) | Control::Select(_) => {
                 return self.answer_from_session(control, arguments, reply);
             }
@@ -167,11 +167,13 @@ impl<B: Backend> Session<'_, B> {
         self.reset_all()
     }
 
-    fn change_roles(&mut self, tag: &str, changes: &[RoleChange]) -> Result<()> {
+    async fn change_roles(&mut self, tag: &str, changes: &[RoleChange]) -> Result<()> {
         self.check_access(|access| changes.iter().try_for_each(|change| access.check_change(change)))?;
         if self.is_read_only() {
             fail!(READ_ONLY_TRANSACTION, "cannot execute {tag} in a read-only transaction");
         }
+        // Hashing a password takes a millisecond.
+        self.spend(TURN).await?;
         for (statement, role) in roles::statements(&self.front.host, changes) {
             self.defer(statement, Reply::Role(role.into()))?;
         }
@@ -222,7 +224,7 @@ impl<B: Backend> Session<'_, B> {
     }
 }
 
-fn operand<'a>(operand: &'a Operand, arguments: &'a Arguments) -> Result<&'a str> {
+pub fn operand<'a>(operand: &'a Operand, arguments: &'a Arguments) -> Result<&'a str> {
     let argument = match operand {
         Operand::Constant(text) => return Ok(text),
         Operand::Parameter(index) => arguments.iter().nth(usize::from(*index)),

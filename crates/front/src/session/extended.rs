@@ -13,6 +13,7 @@ use values::{Result, fail};
 
 use super::{
     Session, TEXT, control,
+    fairness::TURN,
     pending::{Describe, Reply},
     prepared::{Prepared, State},
 };
@@ -31,13 +32,13 @@ fn executes<'a>(frame: Option<Frame<'a>>) -> Option<&'a str> {
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn parse(&mut self, body: Fields<'_>, next: Option<Frame<'_>>) -> Result<()> {
         let (name, text, mut types) = body.parse()?;
-        let scanned = self.scanner.scan(text, types.len(), &mut self.scanned);
-        let statement = self.scanned.pop();
-        if !self.scanned.is_empty() {
-            self.scanned = Vec::new();
+        self.spend(1).await?;
+        let mut scanned = self.scan(text, types.len()).await?;
+        let statement = scanned.pop();
+        if !scanned.is_empty() {
             fail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
-        scanned?;
+        self.reuse(scanned);
         if let Some(statement) = &statement {
             self.check_not_failed(statement.as_ref().ok())?;
         }
@@ -105,6 +106,7 @@ impl<B: Backend> Session<'_, B> {
                 return Ok(());
             }
         }
+        self.spend(TURN).await?;
         Box::pin(self.describe_now(object)).await
     }
 
@@ -174,6 +176,8 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) async fn execute(&mut self, body: Fields<'_>) -> Result<()> {
         let (name, limit) = body.execute()?;
+        self.spend(1).await?;
+        self.portals.check_size()?;
         let prepared = match self.portals.get(name) {
             Ok(portal) => portal.prepared.clone(),
             Err(error) => return self.check_not_failed(None).and(Err(error)),

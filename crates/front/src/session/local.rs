@@ -13,7 +13,7 @@ use pages::{Image, OnMiss};
 use sql::{Description, Run, RunOptions, Statement, Stop};
 use values::{Result, SqlError, SqlState};
 
-use super::{Session, pending::Reply};
+use super::{Session, fairness::TURN, pending::Reply};
 use crate::{Backend, roles::ALWAYS_THERE};
 
 /// About a fifth of a millisecond. What takes longer starts again on a thread of its own.
@@ -29,6 +29,7 @@ fn stopped(stop: &Stop) -> SqlError {
 
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn run_locally(&mut self, statement: Statement, reply: Reply) -> Result<()> {
+        self.spend(TURN / 4).await?;
         let mut run = match self.front.engine.run(
             &Image::empty(),
             &[&statement],

@@ -13,6 +13,7 @@ mod catalog;
 mod control;
 mod copying;
 mod extended;
+mod fairness;
 mod local;
 mod pending;
 mod prepared;
@@ -96,6 +97,8 @@ struct Session<'a, B: Backend> {
     closed: Option<Closed>,
     cancel: Cancel,
     watch: Watch,
+    /// Work done since other connections last had their turn.
+    spent: u32,
     scanner: Scanner,
     scanned: Vec<Result<Scanned>>,
 }
@@ -134,6 +137,7 @@ impl<'a, B: Backend> Session<'a, B> {
             closed: None,
             cancel,
             watch: Watch::new(front.host.clone()),
+            spent: 0,
             scanner: Scanner::default(),
             scanned: Vec::new(),
         }
@@ -205,7 +209,7 @@ impl<'a, B: Backend> Session<'a, B> {
 
     /// Handles whole messages until there are replies to send, and returns how many bytes it took.
     async fn feed(&mut self, input: &[u8]) -> usize {
-        (self.position.next, self.waited) = (0, false);
+        (self.position.next, self.waited, self.spent) = (0, false, 0);
         loop {
             let handled = match Frame::first(&input[self.position.next..]) {
                 Some(frame) => {
@@ -269,8 +273,7 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     async fn query(&mut self, text: &str) -> Result<()> {
-        let mut scanned = std::mem::take(&mut self.scanned);
-        self.scanner.scan(text, 0, &mut scanned)?;
+        let mut scanned = self.scan(text, 0).await?;
         if let Some(Err(error)) =
             scanned.iter().find(|it| it.as_ref().is_err_and(|it| it.state == SqlState::SYNTAX_ERROR))
         {
@@ -281,6 +284,7 @@ impl<'a, B: Backend> Session<'a, B> {
         }
         let mut statements = scanned.drain(..);
         while let Some(statement) = statements.next() {
+            self.spend(1).await?;
             self.check_not_failed(statement.as_ref().ok())?;
             let reply = Reply::rows(Describe::IfAny, TEXT);
             match statement? {
@@ -297,9 +301,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
         }
         drop(statements);
-        if scanned.capacity() <= 16 {
-            self.scanned = scanned;
-        }
+        self.reuse(scanned);
         if self.copying.is_some() { Ok(()) } else { self.finish_request().await }
     }
 
@@ -325,6 +327,7 @@ impl<'a, B: Backend> Session<'a, B> {
     /// first error among them instead, as it would have if they had run at once.
     async fn fail(&mut self, error: SqlError) {
         let error = self.answer_without_keeping().await.err().unwrap_or(error);
+        self.renew_cancel();
         self.replies.error(Severity::Error, &error);
         self.copying = None;
         self.abort(error);

@@ -18,6 +18,7 @@ const MAX_STATEMENT_BYTES: usize = 96 << 20;
 /// What a statement takes besides its text.
 const STATEMENT_OVERHEAD: usize = 400;
 const MAX_PORTALS: usize = 256;
+const MAX_PORTAL_BYTES: usize = 256 << 20;
 
 pub struct Prepared {
     /// `None` for an empty query.
@@ -181,6 +182,7 @@ impl Portals {
         if self.open.len() == MAX_PORTALS {
             fail!(LIMIT_EXCEEDED, "a transaction may hold at most {MAX_PORTALS} portals");
         }
+        self.check_size()?;
         self.opened += 1;
         let (id, describe, state) = (self.opened, Describe::No, State::Bound(arguments));
         self.open.push(Portal { id, name: name.into(), prepared, database, formats, describe, state });
@@ -192,6 +194,18 @@ impl Portals {
         portal.ok_or_else(|| {
             SqlError::new(SqlState::UNKNOWN_PORTAL, format!("portal \"{name}\" does not exist"))
         })
+    }
+
+    pub fn check_size(&self) -> Result<()> {
+        let size = |portal: &Portal| match &portal.state {
+            State::Bound(arguments) => arguments.size_in_bytes(),
+            State::Run => 0,
+            State::Rest(rest) => rest.size_in_bytes(),
+        };
+        if self.open.iter().map(size).sum::<usize>() > MAX_PORTAL_BYTES {
+            fail!(LIMIT_EXCEEDED, "open portals may hold at most {} MiB", MAX_PORTAL_BYTES >> 20);
+        }
+        Ok(())
     }
 
     pub fn keep_rows(&mut self, id: u64, rest: Answer) {

@@ -126,6 +126,9 @@ async fn limits_give_errors() {
 
     let portals: Vec<_> = (0..300).map(|number| format!("B p{number} -")).collect();
     wire.check(&format!("P - SELECT 1 | {} | S", portals.join(" | ")), "E(54000) Z(I)").await;
+    wire.check(&format!("Q {}", "END;".repeat(300_000)), "E(54000) Z(I)").await;
+    wire.check(&format!("Q SET search_path = '{}'; TABLE t", "x".repeat(2000)), "C(SET) E(3D000) Z(I)").await;
+    assert_eq!(server.databases.take_calls(), "");
     wire.write(b"Q\0\0\0\x06\xff\0").await;
     wire.expect("E(22021) Z(I)").await;
     wire.write(&[&encode("Q COMMIT")[..], b"Q\x7f\xff\xff\xff"].concat()).await;
@@ -141,4 +144,12 @@ async fn a_pipeline_cut_into_bytes_is_still_one_call() {
     }
     wire.expect("1 2 C(INSERT 0 1) 2 C(INSERT 0 1) Z(I)").await;
     assert_eq!(server.databases.take_calls(), "whole(m1,m1)");
+}
+
+#[tokio::test]
+async fn a_long_query_lets_others_in_and_can_be_cancelled() {
+    let (server, mut wire) = Server::with_table().await;
+    wire.send(&format!("Q {}", "SELECT 1;".repeat(20_000))).await;
+    cancel(&server, &wire.cancel_key).await;
+    assert!(wire.receive_until_ready(1).await.ends_with("E(57014) Z(I)"));
 }

@@ -8,7 +8,7 @@ use values::{Result, SqlError, SqlState};
 use super::lexer::{Kind, Lexer, Token};
 
 /// PostgreSQL cuts longer names short.
-const MAX_NAME_BYTES: usize = 63;
+pub const MAX_NAME_BYTES: usize = 63;
 
 pub fn name<'a>(text: &'a str, token: &Token) -> Cow<'a, str> {
     let written = token.text(text);

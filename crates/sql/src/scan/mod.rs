@@ -21,11 +21,11 @@ use std::sync::Arc;
 
 pub use control::{Call, Control, Modes, Operand, SessionFunction};
 pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
-pub use cursor::identifier_list;
+pub use cursor::{MAX_NAME_BYTES, identifier_list};
 pub use names::Names;
 pub use role::{Right, RoleChange};
 pub use subject::Subject;
-use values::Result;
+use values::{Result, SqlError, SqlState};
 
 use self::{
     cursor::Cursor,
@@ -71,6 +71,8 @@ pub struct Scanner {
     template: String,
 }
 
+/// Each takes some 200 bytes, however short its text.
+const MAX_STATEMENTS: usize = 250_000;
 /// Buffers that a huge statement grew are given back.
 const KEPT_TOKENS: usize = 256;
 
@@ -83,6 +85,10 @@ impl Scanner {
         let mut lexer = Lexer::new(text);
         let outcome = loop {
             match lexer.next_statement(&mut self.tokens) {
+                Ok(true) if statements.len() == MAX_STATEMENTS => {
+                    let message = format!("a query may hold at most {MAX_STATEMENTS} statements");
+                    break Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message));
+                }
                 Ok(true) => statements.push(self.statement(text, declared)),
                 finished => break finished.map(drop),
             }

@@ -1,6 +1,10 @@
 //! Which schema a catalog query asks about, as far as its filters tell.
 
-use super::{Operand, control, cursor::Cursor};
+use super::{
+    Operand, control,
+    cursor::{self, Cursor},
+    lexer::Token,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Subject {
@@ -10,11 +14,15 @@ pub enum Subject {
     SearchPath,
     /// As in `nspname = 'm1'`, or psql's `nspname OPERATOR(pg_catalog.~) '^(m1)$'`.
     Schema(Operand),
+    /// It reads nothing of `pg_database` but `WHERE datname = ...`.
+    Database(Operand),
 }
 
 impl Subject {
     pub(super) fn of(mut cursor: Cursor) -> Self {
         const SCHEMA_COLUMNS: &[&str] = &["nspname", "schemaname", "schema_name", "table_schema"];
+        let is_list = |token: &&Token| token.is_name() && cursor::name(cursor.text, token) == "pg_database";
+        let lists_once = cursor.rest.iter().filter(is_list).count() == 1;
         let mut subject = Self::Unsaid;
         while let [_, rest @ ..] = cursor.rest {
             if cursor.eat_any(&[
@@ -24,6 +32,12 @@ impl Subject {
                 "current_database",
             ]) {
                 subject = Self::SearchPath;
+            } else if lists_once && cursor.eat("pg_database where datname =") {
+                if let Some(name) = control::operand(&mut cursor)
+                    && (cursor.rest.is_empty() || cursor.eat(")"))
+                {
+                    return Self::Database(name);
+                }
             } else if cursor.eat_any(SCHEMA_COLUMNS) {
                 match compared_with(&mut cursor) {
                     Some(Operand::Constant(name))

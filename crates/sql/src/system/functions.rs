@@ -126,6 +126,9 @@ static BUILTINS: &[Builtin] = &[
     define("nextval", &[Oid], Int8, sequence::nextval).draws(),
     define("setval", &[Oid, Int8, Bool], Int8, sequence::setval).optional(1).draws(),
     define("bucketbound_reserve", &[Oid, Int8], Text, sequence::reserve).draws(),
+    define("version", &[], Text, |_, _| {
+        Ok(concat!("PostgreSQL 15.0 (Bucketbound ", env!("CARGO_PKG_VERSION"), ")").into())
+    }),
     define("current_database", &[], Name, |context, _| Ok(context.database.as_str().into())),
     define("current_schema", &[], Name, |context, _| Ok(context.database.as_str().into())),
     define("current_schemas", &[Bool], Type::Array(&Name), |context, implicit| {
