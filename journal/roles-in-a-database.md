@@ -1,0 +1,25 @@
+# Roles are rows, cached under one generation
+
+**Problem.** Roles must live in the bucket, and a revoke must reach 200 nodes within seconds. An idle cluster may not poll, and a
+merchant's transaction may not pay a second round trip to check its rights.
+
+Roles are rows of a reserved database, `pg_access`, changed by ordinary transactions. That needed no new object format, fencing or
+collection. The price is that logins of roles wait while that one database is between owners. The administrator's do not.
+
+The figures below are arithmetic, not measurements. Only the last option was built.
+
+| How nodes learn of a change | Reads at month-end, 40,000 roles on 200 nodes |
+|---|---|
+| Cache each role for a few seconds | The median merchant is seen once in two seconds, on any of 200 nodes, so nearly one read per transaction, all on one database |
+| Tell every node | None, but a node that misses the message keeps a revoked right for ever |
+| **One generation number, checked when a role is at work and the last check is 2 s old** | 100 a second, and none when idle |
+
+One request makes the check while the others go on with the cache, until it is 4 s old. Then all wait, or fail with 40001.
+
+A change of rights empties every node's cache, and each role is read again on its next request. With many changes a second that
+becomes the first row. So passwords and new roles, which a login reads afresh anyway, leave the generation alone; otherwise a
+merchant could empty everyone's cache by changing its own password in a loop.
+
+A role carries a random identity, so that a session of a dropped role does not inherit the rights of a new one with its name.
+
+Dropping a database leaves its grants. Removing them would make every DROP DATABASE a transaction with `pg_access`.
