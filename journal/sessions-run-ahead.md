@@ -22,7 +22,8 @@ BEGIN had been seen, which parameters the client had been told, and a log of cha
 
 The risk is that running ahead shows. So `generated_conversations` sends random pipelines with failing statements, savepoints and
 settings to us and to PostgreSQL and compares every reply. It sets two things aside: which of Parse, Bind and Execute reports a
-mistake, and PostgreSQL's warning about SET LOCAL outside a block.
+mistake, and PostgreSQL's warning about SET LOCAL outside a block. It passed on its first run, so we checked that it can fail: leaving
+out any one of the last three things above, when going back, fails it within a second.
 
 ## Three consequences
 
