@@ -2,23 +2,24 @@
 //!
 //! Locks are taken busiest last, so that the busiest is held for no network round trip. Each
 //! shard's owner says how busy it is, so coordinators agree on the order except just after a
-//! change. Waits are bounded for that case, and the last attempt goes by name.
+//! change. So the owner also lets a coordinator wait only if it ranks above all that this one holds.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
 use host::broken;
-use protocol::{Incarnation, Outcome, TxnId, Verdict};
+use protocol::{Incarnation, Outcome, ShardId, TxnId, Verdict};
 
 use crate::{
     life::Life,
-    message::{Cause, Goal, Notice, Patience, Plan, Refusal, Reply, Request, Task, Token, Told},
+    message::{Cause, Goal, Heat, Notice, Patience, Plan, Refusal, Reply, Request, Task, Token, Told},
 };
 
 const RENEW_EVERY: Duration = Duration::from_millis(150);
-const ATTEMPTS_BY_HEAT: usize = 2;
-/// Each attempt may find another shard or page cold.
-const ATTEMPTS: usize = 6;
+/// Each attempt may find another shard or page cold, or another shard out of order.
+const ATTEMPTS: usize = 8;
+/// No attempt begins after this, so that a refusal is prompt.
+const LOCKING_LIMIT: Duration = Duration::from_millis(1500);
 
 struct Locked {
     part: usize,
@@ -80,23 +81,15 @@ impl Life {
     }
 
     async fn lock_all<'a>(self: &'a Arc<Self>, plan: &Plan) -> Result<Locks<'a>, Refusal> {
-        let mut collisions = 0;
-        for _ in 0..ATTEMPTS {
-            let by_heat = collisions < ATTEMPTS_BY_HEAT;
+        let deadline = self.host.now() + LOCKING_LIMIT;
+        for _ in (0..ATTEMPTS).take_while(|_| self.host.now() < deadline) {
             let mut order: Vec<usize> = (0..plan.parts.len()).collect();
             order.sort_by_cached_key(|&index| {
-                let shard = &plan.parts[index].shard;
-                (
-                    broken("no-lock-order").then(|| self.token().0),
-                    by_heat.then(|| self.routes.heat(shard)),
-                    shard,
-                )
+                (broken("no-lock-order").then(|| self.token().0), self.rank(&plan.parts[index].shard))
             });
-            match self
-                .lock_in_order(plan, &order, if by_heat { Patience::Brief } else { Patience::Ordered })
-                .await
-            {
-                Err(Refusal::Retry(Cause::LockBusy)) if by_heat => collisions += 1,
+            match self.lock_in_order(plan, &order).await {
+                // Each reply has told us its shard's heat, so the next order is a better one.
+                Err(Refusal::Retry(Cause::LockBusy)) => {}
                 Err(Refusal::Cold) => {
                     let warm = plan
                         .parts
@@ -110,11 +103,15 @@ impl Life {
         Err(Cause::LockBusy.into())
     }
 
+    /// A shard's place in the order of locks.
+    fn rank<'a>(&self, shard: &'a ShardId) -> (Heat, &'a ShardId) {
+        (self.routes.heat(shard), shard)
+    }
+
     async fn lock_in_order<'a>(
         self: &'a Arc<Self>,
         plan: &Plan,
         order: &[usize],
-        patience: Patience,
     ) -> Result<Locks<'a>, Refusal> {
         let unreachable = |index: &usize| self.is_silent(self.route(&plan.parts[*index].shard).node);
         if order.iter().any(unreachable) {
@@ -124,8 +121,12 @@ impl Life {
         let mut renew_at = self.host.now() + RENEW_EVERY;
         for index in order {
             let (part, hold) = (&plan.parts[*index], self.token());
-            let patience = if locks.held.is_empty() { Patience::Free } else { patience };
-            let task = Task::Lock { part: part.clone(), goal: plan.goal, hold, patience };
+            let highest = locks.held.iter().map(|locked| self.rank(&plan.parts[locked.part].shard)).max();
+            let patience = highest.map_or(Patience::Free, |(Heat(heat), name)| {
+                Patience::Holding(Heat(heat.saturating_add(u8::from(part.shard < *name))))
+            });
+            let task =
+                Task::Lock { part: part.clone(), goal: plan.goal, hold, patience, coordinator: self.me };
             let mut asking = pin!(self.ask_owner(&part.shard, task, part.creates));
             let (node, reply) = loop {
                 if let Some(answered) = self.host.timeout(renew_at - self.host.now(), &mut asking).await {

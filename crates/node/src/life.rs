@@ -12,7 +12,7 @@ use protocol::{
 use crate::{
     Shared,
     message::{Cause, Notice, Refusal, Reply, Request, Response, Token},
-    owner::Owner,
+    owner::{LOG_STUCK, Owner},
     peers::{CallError, Peers},
     routes::Routes,
 };
@@ -141,7 +141,16 @@ impl Life {
             biased;
             done = wait => Ok(done),
             () = self.host.stopped() => Err(Cause::Fenced),
-            () = async { self.host.sleep(ANSWER_DEADLINE).await } => Err(Cause::BucketSlow),
+            () = self.patience() => Err(Cause::BucketSlow),
+        }
+    }
+
+    /// Ends sooner if our own log is stuck, since then we are probably cut off from the bucket.
+    async fn patience(&self) {
+        let deadline = self.host.now() + ANSWER_DEADLINE;
+        self.host.sleep(LOG_STUCK).await;
+        while self.host.now() < deadline && self.log.lag() < LOG_STUCK {
+            self.host.sleep(LOG_STUCK / 8).await;
         }
     }
 

@@ -74,10 +74,9 @@ pub struct Plan {
 pub enum Patience {
     /// The caller holds no lock, so it can wait for the bucket.
     Free,
-    /// It holds locks, taken in an order that others may not share.
-    Brief,
-    /// It holds locks, taken in the order of their names.
-    Ordered,
+    /// It holds locks, so it waits briefly, and only if the shard is at least this busy. For a
+    /// quieter one it has taken its locks out of order, and waiting could be a deadlock.
+    Holding(Heat),
 }
 
 /// When a step's answers may be given.
@@ -112,6 +111,7 @@ pub enum Task {
         goal: Goal,
         hold: Token,
         patience: Patience,
+        coordinator: Incarnation,
     },
     /// Fetch the pages that a part will need.
     Warm(Arc<Part>),

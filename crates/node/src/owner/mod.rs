@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// With the log this far behind, new work is refused at once rather than left to time out.
-const LOG_STUCK: Duration = Duration::from_secs(2);
+pub const LOG_STUCK: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Owner {
@@ -62,7 +62,7 @@ impl Life {
         creates: bool,
         insist: bool,
     ) -> Response {
-        let may_wait = !matches!(task, Task::Lock { patience: Patience::Brief | Patience::Ordered, .. });
+        let may_wait = !matches!(task, Task::Lock { patience: Patience::Holding(_), .. });
         let shard = match self.open(&shard, creates, insist, may_wait).await {
             Ok(shard) => shard,
             Err(refusal) => return Response { result: Err(refusal), heat: None },
@@ -71,8 +71,8 @@ impl Life {
         let result = match task {
             Task::Run(part, goal) => self.run_alone(&shard, &part, goal).await,
             Task::Coordinate(plan) => Box::pin(self.coordinate(&plan)).await,
-            Task::Lock { part, goal, hold, patience } => {
-                Box::pin(self.lock(&shard, &part, goal, hold, patience)).await
+            Task::Lock { part, goal, hold, patience, coordinator } => {
+                Box::pin(self.lock(&shard, &part, goal, hold, patience, coordinator)).await
             }
             Task::Warm(part) => Box::pin(self.warm(&shard, &part)).await,
             Task::Step { part, pin, footing, reveal } => {

@@ -10,9 +10,14 @@ use bytes::Bytes;
 use host::{Instant, Map, broken};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::{Durability, Outcome, Tip, TxnId, Verdict};
+use protocol::{Durability, Incarnation, Outcome, Tip, TxnId, Verdict};
 
-use super::{Shard, pins::Pin, run::Ran, shard::Lock};
+use super::{
+    Shard,
+    pins::Pin,
+    run::{QUEUE_PATIENCE, Ran},
+    shard::Lock,
+};
 use crate::{
     life::Life,
     message::{Cause, Goal, Notice, Part, Patience, Refusal, Reply, Token},
@@ -27,25 +32,34 @@ pub struct Hold {
     shard: Arc<Shard>,
     tip: Tip<Image>,
     ran: Ran,
+    coordinator: Incarnation,
     renewed_at: Instant,
 }
 
 #[derive(Default)]
-pub struct Holds(Mutex<Map<Token, Hold>>);
+pub struct Holds {
+    held: Mutex<Map<Token, Hold>>,
+    /// When each coordinator last let a lock lapse.
+    lapsed_at: Mutex<Map<Incarnation, Instant>>,
+}
 
 impl Holds {
     pub fn take(&self, hold: Token) -> Option<Hold> {
-        self.0.lock().remove(&hold)
+        self.held.lock().remove(&hold)
     }
 
     pub fn renew(&self, hold: Token, now: Instant) {
-        self.0.lock().entry(hold).and_modify(|hold| hold.renewed_at = now);
+        self.held.lock().entry(hold).and_modify(|hold| hold.renewed_at = now);
     }
 
     pub fn lapse(&self, now: Instant) {
-        self.0.lock().retain(|_, hold| {
+        let mut lapsed_at = self.lapsed_at.lock();
+        lapsed_at.retain(|_, at| now - *at < QUEUE_PATIENCE);
+        self.held.lock().retain(|_, hold| {
             let has_lapsed = now - hold.renewed_at >= LOCK_TERM;
-            hold.lock.take_if(|_| has_lapsed);
+            if hold.lock.take_if(|_| has_lapsed).is_some() {
+                lapsed_at.insert(hold.coordinator, now);
+            }
             !has_lapsed || broken("prepare-without-lock")
         });
     }
@@ -59,15 +73,22 @@ impl Life {
         goal: Goal,
         hold: Token,
         patience: Patience,
+        coordinator: Incarnation,
     ) -> Result<Reply, Refusal> {
         // Our vote would come too late, and the abort would rewind healthy shards.
         if self.log.lag() > self.verdicts.vote_deadline() * 2 / 3 {
             return Err(Cause::BucketSlow.into());
         }
+        let asked_at = self.host.now();
         let (lock, tip, mut ran) = self.run_locked(shard, part, goal, patience).await?;
+        // A coordinator that has gone quiet may have left a queue of requests, each good for a whole term.
+        if self.owner.holds.lapsed_at.lock().get(&coordinator).is_some_and(|&at| at > asked_at) {
+            return Err(Cause::LockBusy.into());
+        }
         let told = std::mem::take(&mut ran.told);
-        let held = Hold { lock: Some(lock), shard: shard.clone(), tip, ran, renewed_at: self.host.now() };
-        self.owner.holds.0.lock().insert(hold, held);
+        let (shard, renewed_at) = (shard.clone(), self.host.now());
+        let held = Hold { lock: Some(lock), shard, tip, ran, coordinator, renewed_at };
+        self.owner.holds.held.lock().insert(hold, held);
         Ok(Reply::Told(told))
     }
 

@@ -34,7 +34,9 @@ const INLINE_BYTES: usize = 32 << 10;
 const INLINE_MISSES: u32 = 24;
 const LONG_RUNS: usize = 32;
 /// How long a transaction that holds nothing waits for a lock, a thread or memory.
-const QUEUE_PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const QUEUE_PATIENCE: Duration = Duration::from_secs(2);
+/// Ends the deadlock that a change of heat can cause among those who were already waiting.
+const HOLDER_PATIENCE: Duration = Duration::from_millis(200);
 
 /// What a part gave on one image.
 pub struct Ran {
@@ -105,8 +107,8 @@ impl Life {
         let wait = match patience {
             _ if broken("no-lock-order") => Duration::from_secs(3600),
             Patience::Free => QUEUE_PATIENCE,
-            Patience::Brief => Duration::from_millis(100),
-            Patience::Ordered => Duration::from_millis(500),
+            Patience::Holding(least) if shard.heat() >= least || broken("no-lock-order") => HOLDER_PATIENCE,
+            Patience::Holding(_) => Duration::ZERO,
         };
         if patience == Patience::Free && self.is_short_of_memory() {
             Box::pin(self.host.timeout(QUEUE_PATIENCE, self.await_memory()))
