@@ -14,7 +14,6 @@ mod load;
 mod meter;
 mod noise;
 mod options;
-mod owners;
 mod pool;
 mod read;
 pub mod report;
@@ -131,7 +130,8 @@ impl Bench {
 
     /// For each merchant, the local node that owns its database, if any does.
     pub async fn owners(&self) -> Result<Vec<Option<usize>>> {
-        owners::owners(self.cluster().context("the cluster is not ours")?, &self.ledger).await
+        let owners = self.cluster().context("the cluster is not ours")?.manifest().owners().await?;
+        Ok(self.ledger.merchants.iter().map(|merchant| owners.get(&merchant.database).copied()).collect())
     }
 }
 

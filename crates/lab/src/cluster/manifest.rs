@@ -50,8 +50,12 @@ impl Manifest {
         let NodeEntry { argv, env, .. } = self.nodes.first().context("there are no nodes")?;
         let bucket = argv.iter().skip_while(|word| *word != "--bucket").take(2);
         let mut status = tokio::process::Command::new(&argv[0]);
-        status.args(["status", "--json", "--databases", "1000000"]).args(bucket).env_clear().envs(env);
-        let output = status.output().await.context("cannot run status")?;
+        status.args(["status", "--json", "--databases", "1000000000"]).args(bucket).envs(env);
+        // Not with the node's own key, whose requests may be failing on purpose.
+        if env.get("AWS_ACCESS_KEY_ID") == Some(&super::node_name(0)) {
+            status.env("AWS_ACCESS_KEY_ID", "observer");
+        }
+        let output = status.kill_on_drop(true).output().await.context("cannot run status")?;
         anyhow::ensure!(
             output.status.success(),
             "status failed: {}",

@@ -1,0 +1,59 @@
+//! Every fault of `bucketbound chaos`, on several clusters at once. Only the promises are held
+//! here: recovery times mean little on a busy machine.
+
+use std::process::Command;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_bucketbound");
+
+/// A run that fails leaves its directory behind as evidence.
+fn chaos(seed: u64, flags: &[&str]) {
+    let dir = tempfile::Builder::new().prefix("bucketbound-chaos-").tempdir().unwrap().keep();
+    let mut chaos = Command::new(BINARY);
+    chaos.args(["chaos", "--promises-only", "--clients", "40", "--databases", "12", "--threads", "2"]);
+    let run = chaos.args(["--seed", &seed.to_string()]).args(flags).arg("--dir").arg(&dir).output().unwrap();
+    let said = format!("{}{}", String::from_utf8_lossy(&run.stderr), String::from_utf8_lossy(&run.stdout));
+    assert!(run.status.success(), "{said}");
+
+    let again =
+        Command::new(BINARY).args(["chaos", "--json", "--check"]).arg(dir.join("history.jsonl")).output();
+    let report: serde_json::Value = serde_json::from_slice(&again.unwrap().stdout).unwrap();
+    assert_eq!(report["promises_kept"], true);
+    assert!(report["findings"]["committed"].as_u64() > Some(1_000), "too little happened:\n{said}");
+    assert!(std::fs::read_to_string(dir.join("timeline.svg")).unwrap().contains("committed"));
+    std::fs::remove_dir_all(dir).unwrap();
+}
+
+#[test]
+fn nodes_die() {
+    let faults = "kill,empty-cache,old-cache,corrupt-cache,terminate,dying-successor,kill-all";
+    chaos(1, &["--together", "0", "--faults", faults]);
+}
+
+#[test]
+fn nodes_sleep_and_clocks_lie() {
+    chaos(2, &["--together", "0", "--faults", "short-pause,frozen-pause,clock-jump,clock-drift"]);
+}
+
+#[test]
+fn nodes_are_cut_off() {
+    chaos(3, &["--together", "0", "--faults", "partition,one-way,broken-link,bucket-cut"]);
+}
+
+#[test]
+fn the_bucket_fails() {
+    let faults = "slow-tail,conflicts,errors,throttling,lost-replies,late-writes,bucket-outage";
+    chaos(4, &["--together", "0.5", "--faults", faults]);
+}
+
+#[test]
+fn faults_come_together() {
+    chaos(5, &["--together", "1", "--duration", "75s"]);
+}
+
+#[test]
+#[ignore = "needs VERSITYGW to name that server's executable; ./test installs it"]
+fn on_versitygw() {
+    let versitygw = std::env::var("VERSITYGW").expect("VERSITYGW");
+    let faults = "kill,long-pause,partition,dying-successor,kill-all";
+    chaos(6, &["--versitygw", &versitygw, "--together", "0.5", "--faults", faults]);
+}
