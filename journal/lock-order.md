@@ -18,5 +18,24 @@ the busiest shard must go last: a fee row that every payment updates cannot be h
 4. **By the owner's word.** The owner counts its shard's locks, rounds the rate to a power of four
    with hysteresis, and sends that *heat* with every reply. The order is (heat, name). Chosen.
 
-With option 4, nodes disagree only just after a shard changes class, and the refusal that ends a
-bounded wait (100 ms) carries the new heat. After two collisions a transaction goes by name.
+With option 4, nodes disagree only just after a shard changes class, and every reply carries the new heat.
+
+## What `chaos` changed (measured)
+
+At first a collision was ended by a 100 ms timeout, and after two of them a transaction went by name. But a
+shard's heat restarts from zero at each new owner. After a takeover, single requests to healthy nodes took up
+to 10 s, nearly all of them on the busiest database. Our reading: dozens of transactions queue for their first lock with an order that
+has since gone stale, and each deadlocks in its turn; those that then go by name deadlock with the rest, as in option 3.
+
+Now the owner enforces the order. A coordinator that holds locks says what heat would rank this shard above all of
+them. If the shard is quieter and locked, it is refused at once, with the true heat, and the coordinator sorts again. Nothing
+goes by name any more. A 200 ms timeout remains for those who were already waiting when a heat changed.
+
+Both versions ran side by side on a busy machine, with
+`bucketbound chaos --seed 21 --together 0 --faults empty-cache,terminate,short-pause --duration 130s --clients 100`.
+The second also refuses a quiet coordinator's queued requests (see `bugs-found.md`); the two changes were not measured apart.
+
+| | Episodes that missed a bar | Longest stall of a healthy database | Slowest answer |
+|---|---|---|---|
+| Timeouts, then by name | 2 of 11 | 3.6 s | 6.1 s |
+| The owner enforces the order | 0 of 11 | 1.5 s | 3.4 s |
