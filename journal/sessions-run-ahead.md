@@ -52,3 +52,14 @@ that the AVX-512 `memcmp` does a masked load from the unmapped address, which th
 
 On a real node, `strace` showed 24 sends and 30 receives for 20 whole transactions from pgbench and two logins. Opening 2,000
 connections and running a statement on each grew the node by 22 KiB a connection.
+
+Ten minutes each with `BUCKETBOUND_FUZZ_SECONDS=600 BUCKETBOUND_FUZZ_SEED=2`, in the test profile, found nothing:
+
+| Test | Rounds | Peak memory |
+|---|---|---|
+| `generated_conversations`, against PostgreSQL 15 | 3,396,499 | 52 MB |
+| `mutated_messages` | 299,332 | 60 MB |
+| `mutated_text_is_scanned_or_refused` | 113,152,918 | 3 MB |
+
+The fuzzers keep their inputs small. The unbounded growth that we did find came from reading the code: a 64 MiB query of tiny
+statements, a Describe repeated within one pipeline, and portals holding large results. Each now has a limit.
