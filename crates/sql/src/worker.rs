@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// At 100 to 300 KiB each, once used.
-const CONNECTIONS: usize = 32;
+const CONNECTIONS: usize = 128;
 const CACHE_BYTES: usize = 16 << 20;
 /// Rough sizes in memory, for each byte of the text or encoding that a thing was made from.
 const BYTES_PER_TREE_BYTE: usize = 100;
