@@ -101,6 +101,13 @@ fn measure(engine: &Engine, databases: usize, schemas: usize) -> Vec<(&'static s
     );
     let rows = scan(ROWS);
     note("load (300 rows)", images.iter_mut().map(|image| commit(engine, image, &rows)).collect());
+    let values = |rows: u64| {
+        let rows: Vec<_> = (0..rows).map(|n| format!("('old-{n}', {n}, 1999)")).collect();
+        let insert = scan(&format!("INSERT INTO payments VALUES {}", rows.join(", ")));
+        commit(engine, &mut images[0].clone(), &insert) / rows.len() as f64
+    };
+    note("a row of VALUES, new template", (1000..1100).map(values).collect());
+    note("a row of VALUES, known template", [1000; 100].map(values).into());
     let mut random = StdRng::seed_from_u64(1);
     for (name, text) in KINDS {
         let one = |n| commit(engine, &mut images[random.random_range(0..databases)], &scan(&text(1000 + n)));

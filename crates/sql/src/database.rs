@@ -32,7 +32,7 @@ static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
         "PRAGMA auto_vacuum = INCREMENTAL;
          CREATE TABLE {CATALOG} (id INTEGER PRIMARY KEY, catalog BLOB);
          CREATE TABLE {SEQUENCES} (id INTEGER PRIMARY KEY, last INTEGER, called INTEGER, set_at INTEGER);
-         CREATE TABLE {DEFERRED} (foreign_key INTEGER, value BLOB)"
+         CREATE TABLE {DEFERRED} (foreign_key INTEGER, value BLOB, PRIMARY KEY (foreign_key, value)) WITHOUT ROWID"
     );
     let made =
         connection.execute_once(&tables).and_then(|()| schema::store(&connection, &Catalog::default()));

@@ -37,6 +37,8 @@ pub enum Work {
     /// The members of a WITH that writes, each leaving its rows for those after it, then the statement itself.
     Steps(Vec<Member>, Step),
     Define(Arc<Tree>),
+    /// These foreign keys, and whether they are now deferred.
+    SetConstraints(Vec<Id>, bool),
     Nothing,
 }
 

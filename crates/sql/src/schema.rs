@@ -24,14 +24,14 @@ const APPLICATION_ID: usize = 68;
 pub struct Schema {
     pub catalog: Arc<Catalog>,
     pub digest: blake3::Hash,
-    pub has_deferred_keys: bool,
+    pub has_deferrable_keys: bool,
     writers: Mutex<Map<Id, Arc<Writer>>>,
 }
 
 impl Schema {
     pub fn new(catalog: Catalog, digest: blake3::Hash) -> Self {
-        let has_deferred_keys = catalog.foreign_keys().any(|(_, key)| key.deferred);
-        Self { catalog: Arc::new(catalog), digest, has_deferred_keys, writers: Mutex::default() }
+        let has_deferrable_keys = catalog.foreign_keys().any(|(_, key)| key.deferrable);
+        Self { catalog: Arc::new(catalog), digest, has_deferrable_keys, writers: Mutex::default() }
     }
 
     pub fn writer(&self, table: Id) -> Result<Arc<Writer>> {

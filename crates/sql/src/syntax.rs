@@ -28,6 +28,8 @@ const MAX_TEXT_BYTES: usize = 8 << 20;
 pub enum Tree {
     Parsed(Box<ast::Statement>),
     AlterSequence(Box<AlterSequence>),
+    /// The names, or none for ALL, and whether they are to be deferred.
+    SetConstraints(Vec<ObjectName>, bool),
     /// VACUUM or ANALYZE, for which there is nothing to do.
     Upkeep(Command),
 }
@@ -49,6 +51,19 @@ pub fn statement(text: &str) -> Result<Tree> {
         }
         if parser.parse_keywords(&[ALTER, SEQUENCE]) {
             return alter_sequence(parser).map(|alter| Tree::AlterSequence(Box::new(alter)));
+        }
+        if parser.parse_keyword(SET) {
+            parser.next_token();
+            let all = parser.parse_keyword(ALL);
+            let names = if all {
+                Vec::new()
+            } else {
+                parser.parse_comma_separated(|parser| parser.parse_object_name(false))?
+            };
+            return Ok(Tree::SetConstraints(
+                names,
+                parser.expect_one_of_keywords(&[DEFERRED, IMMEDIATE])? == DEFERRED,
+            ));
         }
         let starts_with_table = parser.peek_keyword(TABLE);
         let statement = if starts_with_table {

@@ -47,7 +47,7 @@ impl<'a> Transaction<'a> {
 
     /// Runs the statements and commits them. Returns whether the database then holds anything.
     pub fn run(&mut self, statements: &[&Statement], last: bool, answers: &mut Vec<Answer>) -> Result<bool> {
-        let one_read = matches!(statements, [only] if !only.may_write()) && !self.schema.has_deferred_keys;
+        let one_read = matches!(statements, [only] if !only.may_write()) && !self.schema.has_deferrable_keys;
         if !one_read {
             self.connection.execute("BEGIN", ())?;
         }
@@ -61,8 +61,8 @@ impl<'a> Transaction<'a> {
             }
             answer_bytes += answers.push_mut(answer?).size_in_bytes();
         }
-        if last && self.schema.has_deferred_keys {
-            run::check_deferred(self.connection, &self.schema)?;
+        if last && self.schema.has_deferrable_keys {
+            run::check_deferred(self.connection, &self.schema, None)?;
         }
         if *self.defined {
             schema::store(self.connection, &self.schema.catalog)?;
@@ -88,6 +88,11 @@ impl<'a> Transaction<'a> {
                 let answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));
                 self.schema = self.caches.schema(&definer.catalog.encode(), || Ok(definer.catalog))?;
                 answer
+            }
+            Work::SetConstraints(keys, deferred) => {
+                keys.iter()
+                    .try_for_each(|&key| run::set_deferred(self.connection, &self.schema, key, *deferred))?;
+                Answer::counted(plan.command, 0)
             }
             Work::Nothing => Answer::counted(plan.command, 0),
         };

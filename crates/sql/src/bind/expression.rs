@@ -222,6 +222,14 @@ impl Binder<'_> {
             None => Ok(Typed::constant(absent.into(), Type::Int4)),
         };
         let (name, arguments) = match subscript {
+            Subscript::Index { index } if array.alias.is_some() => {
+                let from_zero = position(Some(index), 0)?;
+                (
+                    "subscript",
+                    vec![array, self.operator(from_zero, "+", Typed::constant(1.into(), Type::Int4))?],
+                )
+            }
+            _ if array.alias.is_some() => return refuse("slicing an int2vector"),
             Subscript::Index { index } => ("subscript", vec![array, position(Some(index), 1)?]),
             Subscript::Slice { lower_bound, upper_bound, .. } => (
                 "slice",

@@ -192,8 +192,10 @@ impl Binder<'_> {
             };
         }
         if let Some(table) = system::table(schema, name) {
-            let fields =
-                table.columns().map(|(name, ty)| Field::new(name, Typed::new(String::new(), ty))).collect();
+            let fields = table
+                .columns()
+                .map(|(name, ty, alias)| Field::new(name, Typed { alias, ..Typed::new(String::new(), ty) }))
+                .collect();
             return Ok(self.shelved(&format!("{}({})", names::SYSTEM, string(table.name)), fields, false));
         }
         let relation = match (schema, self.catalog.find(name)) {

@@ -60,6 +60,10 @@ impl Binder<'_> {
             ("currval" | "lastval", _) => {
                 Err(values::SqlError::unsupported(name, "Have the INSERT return the value, with RETURNING."))
             }
+            ("generate_subscripts", [Typed { alias: Some(Alias::Vector), .. }, _]) => {
+                let from_one = self.generator_in_outputs(&name, arguments)?;
+                self.operator(from_one, "-", Typed::constant(1.into(), Type::Int4))
+            }
             _ if values::is_set_function(&name) => self.generator_in_outputs(&name, arguments),
             _ if system::builtin(&name).is_some() => self.builtin(&name, arguments),
             _ => self.function_or_cast(&name, arguments),

@@ -55,7 +55,7 @@ pub struct Typed {
     pub typmod: Typmod,
     /// False only if it can never be NULL, which lets an index serve ORDER BY.
     pub nullable: bool,
-    /// Set on an oid that is written as a name, such as a `regclass`.
+    /// Set if its real type is one such as `regclass`.
     pub alias: Option<Alias>,
     /// The same expression, if it can be had without SQLite. One of unknown type always can.
     pub direct: Option<Direct>,
@@ -244,6 +244,11 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
     let define = |command| (command, Work::Define(tree.clone()), None);
     let (command, work, fields) = match &**tree {
         Tree::Upkeep(command) => (*command, Work::Nothing, None),
+        Tree::SetConstraints(names, deferred) => (
+            Command::SetConstraints,
+            Work::SetConstraints(deferrable(&schema.catalog, names, *deferred)?, *deferred),
+            None,
+        ),
         Tree::AlterSequence(_) => define(Command::Alter(Object::Sequence)),
         Tree::Parsed(statement) if let Some(command) = definition_command(statement) => define(command),
         Tree::Parsed(statement) if let ast::Statement::Lock(lock) = &**statement => {
@@ -276,6 +281,20 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
         writes: writes || matches!(work, Work::Define(_)),
         work,
     })
+}
+
+/// The deferrable keys among those that SET CONSTRAINTS names.
+fn deferrable(catalog: &Catalog, names: &[ast::ObjectName], deferred: bool) -> Result<Vec<Id>> {
+    let names = names.iter().map(syntax::local).collect::<Result<Vec<_>>>()?;
+    let keys = || catalog.foreign_keys().map(|(_, key)| key).filter(|key| key.deferrable);
+    for name in &names {
+        if !catalog.tables.iter().flat_map(|table| table.constraint_names()).any(|own| own == name) {
+            fail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
+        } else if deferred && !keys().any(|key| key.name == *name) {
+            fail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable");
+        }
+    }
+    Ok(keys().filter(|key| names.is_empty() || names.contains(&key.name)).map(|key| key.id).collect())
 }
 
 fn definition_command(statement: &ast::Statement) -> Option<Command> {

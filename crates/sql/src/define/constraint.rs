@@ -237,7 +237,11 @@ impl Definer<'_> {
             if self.any_row(table, &format!("{whole}NOT EXISTS (SELECT 1 FROM {parent} p WHERE {refers})"))? {
                 return Err(orphan(table, key));
             }
-            self.forget_deferred(key.id)?;
+            self.sqlite(&format!(
+                "DELETE FROM {} WHERE foreign_key = {} AND value <> x''",
+                layout::DEFERRED,
+                key.id
+            ))?;
         } else {
             return Err(no_constraint(table, name));
         }
@@ -245,10 +249,6 @@ impl Definer<'_> {
         table.checks.iter_mut().for_each(|check| check.validated |= check.name == name);
         table.foreign_keys.iter_mut().for_each(|key| key.validated |= key.name == name);
         Ok(())
-    }
-
-    pub(super) fn forget_deferred(&self, key: Id) -> Result<()> {
-        self.sqlite(&format!("DELETE FROM {} WHERE foreign_key = {key}", layout::DEFERRED))
     }
 
     /// `value` is what a column holds, or is about to.

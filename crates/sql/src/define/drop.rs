@@ -92,7 +92,7 @@ impl Definer<'_> {
     ) -> Result<()> {
         for (table, key) in self.catalog.foreign_keys().filter(|(table, key)| goes(table.id, key)) {
             may_go(cascade, format_args!("constraint {} on table {}", key.name, table.name))?;
-            self.forget_deferred(key.id)?;
+            self.sqlite(&format!("DELETE FROM {} WHERE foreign_key = {}", layout::DEFERRED, key.id))?;
         }
         for table in &mut self.catalog.tables {
             table.foreign_keys.retain(|key| !goes(table.id, key));

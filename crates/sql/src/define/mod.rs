@@ -45,7 +45,7 @@ impl<'a> Definer<'a> {
         let statement = match tree {
             Tree::Parsed(statement) => &**statement,
             Tree::AlterSequence(alter) => return self.alter_sequence(alter).map(|()| None),
-            Tree::Upkeep(_) => return Ok(None),
+            Tree::Upkeep(_) | Tree::SetConstraints(..) => return Ok(None),
         };
         match statement {
             Statement::CreateTable(create) => return self.create_table(create),

@@ -2,6 +2,7 @@
 //!
 //! A deferred key that is broken for now is noted in a table of the database itself. So the note
 //! travels with the transaction's private image from one run to the next, and is rolled back with it.
+//! A note with an empty value says that SET CONSTRAINTS has given the key the mode it was not declared with.
 
 use std::{ops::ControlFlow, sync::Arc};
 
@@ -93,14 +94,19 @@ impl Changer<'_> {
 
     /// Returns whether the key may stay broken for now.
     fn defer(&self, key: &ForeignKey, row: &Row) -> Result<bool> {
-        if key.deferred {
+        if !key.deferrable {
+            return Ok(false);
+        }
+        let connection = self.runner.connection;
+        let reversed = format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = ? AND value = x''");
+        let deferred = key.deferred != connection.prepare(&reversed)?.exists([key.id]).map_err(failure)?;
+        if deferred {
             let values: Vec<_> = key.columns.iter().map(|&position| &row[position]).collect();
             let values = postcard::to_stdvec(&values).expect("plain data serializes");
-            self.runner
-                .connection
-                .execute(&format!("INSERT INTO {DEFERRED} VALUES (?, ?)"), (key.id, values))?;
+            connection
+                .execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)"), (key.id, values))?;
         }
-        Ok(key.deferred)
+        Ok(deferred)
     }
 
     /// Deals with the rows that referred to `old`.
@@ -135,7 +141,7 @@ impl Changer<'_> {
             return Ok(());
         }
         let Some(row) = runner.first(rows, Inputs::of(old), &child.types)? else { return Ok(()) };
-        let link = child.parents.iter().find(|link| link.key.id == key.id).expect("a key has two ends");
+        let link = child.link(key.id);
         if action != Action::Restrict
             && (runner.exists(&link.parent_exists, &row)? || self.defer(key, &row)?)
         {
@@ -171,16 +177,18 @@ impl Changer<'_> {
     }
 }
 
-/// Checks again each key that was broken at some point in the transaction, and forgets them all.
-pub fn check_deferred(connection: &Connection, schema: &Schema) -> Result<()> {
+/// Checks again the values for which one key, or any, has been broken, and forgets its notes.
+pub fn check_deferred(connection: &Connection, schema: &Schema, only: Option<Id>) -> Result<()> {
     let changer = Changer::new(Runner { connection, arguments: &[], types: &[] }, schema);
+    let notes = format!("FROM {DEFERRED} WHERE foreign_key = coalesce(?, foreign_key)");
+    let read = |note: &rusqlite::Row| Ok((note.get::<_, Id>(0)?, note.get::<_, Vec<u8>>(1)?));
     let mut any = false;
-    let mut notes = connection.prepare(&format!("SELECT * FROM {DEFERRED}"))?;
-    for note in notes
-        .query_map((), |note| Ok((note.get::<_, Id>(0)?, note.get::<_, Vec<u8>>(1)?)))
-        .map_err(failure)?
-    {
+    for note in connection.prepare(&format!("SELECT * {notes}"))?.query_map([only], read).map_err(failure)? {
         let (id, values) = note.map_err(failure)?;
+        any = true;
+        if values.is_empty() {
+            continue;
+        }
         let key = schema.catalog.foreign_keys().find(|(_, key)| key.id == id);
         let (Some((table, key)), Ok(values)) = (key, postcard::from_bytes::<Row>(&values)) else {
             fail!(CORRUPT, "a note of a deferred foreign key is damaged");
@@ -188,13 +196,28 @@ pub fn check_deferred(connection: &Connection, schema: &Schema) -> Result<()> {
         let writer = schema.writer(table.id)?;
         let mut row = vec![Value::Null; writer.types.len()];
         key.columns.iter().zip(values).for_each(|(&position, value)| row[position] = value);
-        if changer.is_broken(
-            writer.parents.iter().find(|link| link.key.id == id).expect("the table has the key"),
-            &row,
-        )? {
+        if changer.is_broken(writer.link(id), &row)? {
             return Err(changer.no_parent(table.id, key, &row));
         }
-        any = true;
     }
-    if any { connection.execute(&format!("DELETE FROM {DEFERRED}"), ()) } else { Ok(()) }
+    if any { connection.execute(&format!("DELETE {notes}"), [only]) } else { Ok(()) }
+}
+
+/// SET CONSTRAINTS, for one deferrable key.
+pub fn set_deferred(connection: &Connection, schema: &Schema, id: Id, deferred: bool) -> Result<()> {
+    if !deferred {
+        check_deferred(connection, schema, Some(id))?;
+    }
+    match schema.catalog.foreign_keys().any(|(_, key)| key.id == id && key.deferred == deferred) {
+        true => {
+            connection.execute(&format!("DELETE FROM {DEFERRED} WHERE foreign_key = ? AND value = x''"), [id])
+        }
+        false => connection.execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, x'')"), [id]),
+    }
+}
+
+impl Writer {
+    fn link(&self, key: Id) -> &Link {
+        self.parents.iter().find(|link| link.key.id == key).expect("the table has the key")
+    }
 }

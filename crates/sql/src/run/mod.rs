@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use values::{Result, Type, Value};
 
-pub use foreign::{check_deferred, orphan};
+pub use foreign::{check_deferred, orphan, set_deferred};
 
 use self::table::Changer;
 use crate::{

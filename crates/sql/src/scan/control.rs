@@ -86,6 +86,9 @@ pub fn parse(cursor: &mut Cursor) -> Result<Option<Control>> {
     } else if cursor.eat_any(&["commit", "end"]) {
         skip_noise(cursor);
         Control::Commit { chain: chain(cursor)? }
+    } else if cursor.eat("set constraints") {
+        // It concerns a database's keys, not the session.
+        return Ok(None);
     } else if cursor.eat("set") {
         set(cursor)?
     } else if cursor.eat_any(&["rollback", "abort"]) {
@@ -201,9 +204,7 @@ fn set(cursor: &mut Cursor) -> Result<Control> {
     if cursor.eat("transaction") {
         return Ok(Control::SetTransaction(modes(cursor)));
     }
-    if cursor.eat("constraints") {
-        return Err(SqlError::unsupported("SET CONSTRAINTS", "Declare the constraint INITIALLY DEFERRED."));
-    }
+
     let name = setting_name(cursor)?;
     cursor.eat_any(&["=", "to"]);
     let values =

@@ -14,12 +14,14 @@ use crate::{
     syntax::{self, quote},
 };
 
-/// A type that is an oid inside and a name outside.
+/// A type of the catalogs that is held as another, and written in a way of its own.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Alias {
     Class,
     Type,
     Namespace,
+    /// An `int2vector`: an array that counts from 0.
+    Vector,
 }
 
 impl Alias {
@@ -35,6 +37,7 @@ impl Alias {
             Self::Class => "regclassin",
             Self::Type => "regtypein",
             Self::Namespace => "regnamespacein",
+            Self::Vector => unreachable!("nothing can be cast to it"),
         }
     }
 
@@ -43,6 +46,7 @@ impl Alias {
             Self::Class => "regclassout",
             Self::Type => "regtypeout",
             Self::Namespace => "regnamespaceout",
+            Self::Vector => "int2vectorout",
         }
     }
 }
@@ -173,6 +177,10 @@ static BUILTINS: &[Builtin] = &[
     define("regnamespaceout", &[Oid], Text, |context, oid| {
         let names = [(SYSTEM_NAMESPACE, "pg_catalog"), (OWN_NAMESPACE, &context.database)];
         Ok(written(oid, names.into_iter().find(|(own, _)| *own == id(oid)).map(|(_, name)| quote(name))))
+    }),
+    define("int2vectorout", &[Type::Array(&Type::Int2)], Text, |_, vector| {
+        let numbers = vector[0].array().iter().map(|number| Type::Int2.to_text(number, &Default::default()));
+        Ok(numbers.collect::<Vec<_>>().join(" ").into())
     }),
     define("format_type", &[Oid, Int4], Text, |_, arguments| {
         let typmod =

@@ -82,12 +82,19 @@ impl Table {
             let (column, default) =
                 column.split_once('=').map_or((column, None), |(column, default)| (column, Some(default)));
             let (name, ty) = column.split_once(':').expect("a column has a type");
-            (name, Type::from_name(&ty.replace("byte", "\"char\"")).expect("a type that we know"), default)
+            (
+                name,
+                Type::from_name(&ty.replace("byte", "\"char\"").replace("vector", "[]"))
+                    .expect("a type that we know"),
+                default,
+            )
         })
     }
 
-    pub fn columns(&self) -> impl Iterator<Item = (&'static str, Type)> {
-        self.definitions().map(|(name, ty, _)| (name, ty))
+    pub fn columns(&self) -> impl Iterator<Item = (&'static str, Type, Option<Alias>)> {
+        let aliases =
+            self.columns.split_whitespace().map(|column| column.ends_with("vector").then_some(Alias::Vector));
+        self.definitions().zip(aliases).map(|((name, ty, _), alias)| (name, ty, alias))
     }
 }
 
@@ -109,12 +116,12 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
     let table = table(None, name)
         .or(table(Some("information_schema"), name))
         .expect("plans name only tables that exist");
-    let types: Vec<_> = table.columns().map(|(_, ty)| ty).collect();
+    let types: Vec<_> = table.columns().map(|(_, ty, _)| ty).collect();
     let default = |(_, ty, text): (_, Type, Option<&str>)| {
         text.map_or(Ok(Value::Null), |text| ty.parse_text(text, &context.env))
     };
     let defaults = table.definitions().map(default).collect::<Result<Vec<_>>>()?;
-    let names: Vec<_> = table.columns().map(|(name, _)| name).collect();
+    let names: Vec<_> = table.columns().map(|(name, ..)| name).collect();
     let first = context.shelf.rows.len();
     for given in (table.rows)(context) {
         let mut row = defaults.clone();

@@ -73,8 +73,8 @@ pub const TABLES: &[Table] = &[
         name: "pg_index",
         columns: "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool indnullsnotdistinct:bool=f
             indisprimary:bool indisexclusion:bool=f indimmediate:bool=t indisclustered:bool=f indisvalid:bool=t
-            indcheckxmin:bool=f indisready:bool=t indislive:bool=t indisreplident:bool=f indkey:int2[] indcollation:oid[]
-            indclass:oid[] indoption:int2[] indexprs:text indpred:text",
+            indcheckxmin:bool=f indisready:bool=t indislive:bool=t indisreplident:bool=f indkey:int2vector indcollation:oid[]
+            indclass:oid[] indoption:int2vector indexprs:text indpred:text",
         rows: |context| indexes(context).map(|(table, own)| index(table, own)).collect(),
     },
     Table {

@@ -74,6 +74,8 @@ pub fn add_generators(table: &mut Generators) {
     table.refuse("unnest(foreign) -> text");
     table.add("generate_subscripts(anyarray, int4) -> int4", |call| Ok(rows(1..=extent(call).unwrap_or(0))));
     table.refuse("generate_subscripts(anyarray, int4, bool) -> int4");
+    // psql asks this of every table with a foreign key. No table is a partition.
+    table.add("pg_partition_ancestors(oid) -> oid", |_| Ok(rows(Vec::<Value>::new())));
 }
 
 fn element(call: &Call) -> Type {
