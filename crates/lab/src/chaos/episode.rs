@@ -27,8 +27,8 @@ pub struct Episode {
     pub blows: Vec<Blow>,
     /// Until every database had served again.
     pub span: Range<Duration>,
-    /// The node that owned each database at the start, if any did.
-    pub owners: Vec<Option<usize>>,
+    /// The node that owned each database at the start, if any did. `None` if `status` failed.
+    pub owners: Option<Vec<Option<usize>>>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -53,7 +53,9 @@ pub struct Timing {
 impl Episode {
     pub async fn run(rig: &Rig, faults: &[Fault], random: &mut StdRng) -> anyhow::Result<Self> {
         sleep(CALM).await;
-        let owners = rig.owners().await?;
+        // Only the timing needs them, and giving up here would waste the whole history.
+        let owners =
+            rig.owners().await.inspect_err(|error| eprintln!("this episode is not timed: {error:#}")).ok();
         let from = rig.workload.now();
         let mut victims: Vec<_> = rig.nodes().collect();
         victims.shuffle(random);
@@ -81,14 +83,14 @@ impl Episode {
     /// `None` unless there was one fault, of a kind that has bars.
     pub fn timing(&self, history: &History) -> Option<Timing> {
         let [Blow { fault, victim: Some(victim), .. }] = self.blows[..] else { return None };
+        let owners = self.owners.as_ref()?;
         let window = self.span.start..self.span.end + CALM;
         let requests = (history.transactions.iter()).filter(|request| {
             request.node != victim && request.end > window.start && request.start < window.end
         });
         let outages = outages(requests.clone(), Duration::ZERO);
         let longest = |of_victim: bool| {
-            let owned =
-                |outage: &&Outage| (self.owners[outage.database as usize] == Some(victim)) == of_victim;
+            let owned = |outage: &&Outage| (owners[outage.database as usize] == Some(victim)) == of_victim;
             let ours = outages.iter().filter(owned).filter(|outage| outage.from < self.span.end);
             ours.map(Outage::length).max().unwrap_or_default()
         };

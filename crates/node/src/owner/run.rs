@@ -107,7 +107,7 @@ impl Life {
         let wait = match patience {
             _ if broken("no-lock-order") => Duration::from_secs(3600),
             Patience::Free => QUEUE_PATIENCE,
-            Patience::Holding(least) if shard.heat() >= least || broken("no-lock-order") => HOLDER_PATIENCE,
+            Patience::Holding(least) if shard.heat() >= least => HOLDER_PATIENCE,
             Patience::Holding(_) => Duration::ZERO,
         };
         if patience == Patience::Free && self.is_short_of_memory() {
