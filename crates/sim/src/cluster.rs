@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use bucket::Bucket;
 use host::{Host, Stream};
 use lab::{
-    client::Style,
+    client::{Connection, Failure, Login, Style},
     history::{Action, Connect, Outcome, Plan, Row, Table, Workload, database_name},
 };
 use node::{Config, Node, NodeStatus};
@@ -122,7 +122,7 @@ impl Cluster {
         let caches = CacheConfig { memory_bytes: setup.cache_bytes, disk: None };
         let pages = PageStore::with_tuning(host.clone(), bucket.clone(), caches, setup.pages);
         let (front, tuning) = (front::Config::default(), setup.node.clone());
-        let config = Config { advertise, memory_bytes: 64 << 20, disk_cache: None, front, tuning };
+        let config = Config { advertise, memory_bytes: setup.memory_bytes, disk_cache: None, front, tuning };
 
         let joined = Arc::<SetOnce<_>>::default();
         self.machines.lock()[node] = Some(Started { process, node: joined.clone() });
@@ -186,6 +186,13 @@ impl Cluster {
             self.wires.set_cut(node, peer, isolated);
             self.wires.set_cut(peer, node, isolated);
         }
+    }
+
+    /// A connection whose transactions are not recorded.
+    pub async fn log_in(&self, node: usize) -> Result<Connection<Box<dyn Stream>>, Failure> {
+        let stream = connect(&self.wires, &self.machines, &self.executor.world(), node);
+        Connection::open(stream.map_err(|error| Failure::NeverSent(error.to_string()))?, &Login::default())
+            .await
     }
 
     /// Sends one recorded transaction, whole, on a new connection.

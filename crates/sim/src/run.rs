@@ -12,6 +12,8 @@ use crate::{Census, Cluster, Executor, STORIES, Setup, Weather, millis, secs};
 
 /// Promise 5.
 const RECOVERY_LIMIT: Duration = secs(30);
+/// A late write, a lease, and two attempts to collect an estate at the default pace.
+const TIDYING_LIMIT: Duration = secs(180);
 
 /// What happens to a cluster. The seed decides everything that the story leaves open.
 #[derive(Clone, Copy)]
@@ -26,7 +28,8 @@ pub struct Story {
 pub enum Halt {
     /// Under this seed, the cluster did not do what the next step was waiting for.
     Astray,
-    Stuck(String),
+    /// The story's own check failed.
+    Wrong(String),
 }
 
 pub struct Report {
@@ -41,6 +44,8 @@ pub struct Report {
 pub enum Failure {
     /// What clients saw breaks a promise.
     Violation(Box<Findings>),
+    /// A story's own check failed.
+    Wrong(String),
     /// The cluster did not recover once the faults had stopped.
     Stuck(String),
     Panic(String),
@@ -50,6 +55,7 @@ impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Violation(findings) => write!(f, "{findings}"),
+            Self::Wrong(problem) => write!(f, "wrong: {problem}"),
             Self::Stuck(problem) => write!(f, "stuck: {problem}"),
             Self::Panic(message) => write!(f, "panic: {message}"),
         }
@@ -86,7 +92,7 @@ impl Story {
         match (self.play)(cluster).await {
             Ok(()) => {}
             Err(Halt::Astray) => tracing::info!("the story has gone astray"),
-            Err(Halt::Stuck(problem)) => return Err(Failure::Stuck(problem)),
+            Err(Halt::Wrong(problem)) => return Err(Failure::Wrong(problem)),
         }
 
         let faults_ended = cluster.workload.now();
@@ -140,6 +146,22 @@ async fn calm(cluster: &Cluster) -> Result<(), String> {
     troubled().map_or(Ok(()), |status| Err(format!("a node has not come to rest: {status:?}")))?;
     // The collectors get a chance to delete what they should not.
     cluster.sleep(cluster.dice.any_scale(millis(10), secs(5))).await;
+    if cluster.dice.chance(0.2) {
+        tidy(cluster).await?;
+    }
     cluster.machines().for_each(|node| cluster.set_isolated(node, false));
     Ok(())
+}
+
+/// In the end every dead node's estate is collected, and no living node still stands aside.
+async fn tidy(cluster: &Cluster) -> Result<(), String> {
+    let left_over = || {
+        let living = cluster.machines().filter_map(|node| cluster.status(node));
+        let heartbeats: Vec<_> = living.map(|status| format!("nodes/{}-at-", status.incarnation)).collect();
+        let mut marks = cluster.bucket.keys("nodes/");
+        marks.retain(|mark| !heartbeats.iter().any(|heartbeat| mark.starts_with(heartbeat)));
+        marks
+    };
+    let is_tidy = cluster.until(TIDYING_LIMIT, async || left_over().is_empty()).await;
+    is_tidy.then_some(()).ok_or_else(|| format!("{:?} are still there", left_over()))
 }

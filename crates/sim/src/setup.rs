@@ -19,6 +19,7 @@ pub struct Setup {
     pub node: node::Tuning,
     pub pages: pages::Tuning,
     pub cache_bytes: usize,
+    pub memory_bytes: usize,
 }
 
 impl Setup {
@@ -53,6 +54,7 @@ impl Setup {
             node: tuning(dice),
             pages: if tiny { pages::Tuning::tiny() } else { pages::Tuning::default() },
             cache_bytes: if tiny { dice.pick(&[48 << 10, 128 << 10, 1 << 20]) } else { 1 << 20 },
+            memory_bytes: 64 << 20,
         }
     }
 }

@@ -58,9 +58,9 @@ fn every_deliberate_mistake_is_caught() {
     let escapes = |variant: &&sim::Variant| {
         let (story, mut caught_by) = (Story::named(variant.story).unwrap(), None);
         story.sweep(0..500, Some(variant.name), cores().min(4), |report| {
-            let (Err(Failure::Violation(_)) | Err(Failure::Stuck(_))) = report.result else {
+            if matches!(report.result, Ok(_) | Err(Failure::Panic(_))) {
                 return ControlFlow::Continue(());
-            };
+            }
             caught_by = Some(report.seed);
             ControlFlow::Break(())
         });

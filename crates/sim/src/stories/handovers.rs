@@ -20,7 +20,7 @@ pub async fn a_handover_is_slow_to_land(cluster: &Cluster) -> Step {
     cluster.sleep(secs(4)).await;
     match cluster.incarnation(giver)? == before {
         true => Ok(()),
-        false => Err(Halt::Stuck("a healthy node was fenced by its own handover".into())),
+        false => Err(Halt::Wrong("a healthy node was fenced by its own handover".into())),
     }
 }
 

@@ -5,6 +5,7 @@
 //! is judged all the same. That it does reach its race is shown by the [variants](crate::VARIANTS).
 
 mod collection;
+mod failover;
 mod handovers;
 mod payments;
 mod sealing;
@@ -14,7 +15,9 @@ use std::time::Duration;
 use bucket::Latency;
 use lab::history::{Action, Outcome, Shape};
 
-use crate::{Cluster, Halt, Point, Setup, Story, Trap, Verb, cluster::list, micros, millis, secs, storm};
+use crate::{
+    Cluster, Halt, Point, Setup, Story, Trap, Verb, chores, cluster::list, micros, millis, secs, storm,
+};
 
 type Step<T = ()> = Result<T, Halt>;
 
@@ -26,6 +29,11 @@ macro_rules! stories {
 
 pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
+    chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
+    failover::an_owner_is_killed in watched_trio,
+    failover::an_owner_is_paused in watched_trio,
+    failover::an_owner_is_cut_from_its_peers in watched_trio,
+    failover::an_owner_is_cut_from_the_bucket in watched_trio,
     sealing::the_owner_dies_with_a_gap_in_its_log in trio,
     sealing::a_deposed_owner_goes_on_serving in trio,
     sealing::an_old_write_is_answered_after_the_seal in trio,
@@ -68,6 +76,14 @@ fn trio(setup: &mut Setup) {
     setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
     (setup.node.protocol.roll_up_every, setup.node.protocol.summarize_every) = (soon, soon);
     (setup.node.snapshot_after, setup.node.collect_estates_after) = (millis(500), soon);
+}
+
+/// Default settings, and every database asked often enough to time its outages.
+fn watched_trio(setup: &mut Setup) {
+    trio(setup);
+    (setup.shape.pause, setup.shape.probe_interval) = (millis(200), millis(150));
+    (setup.pages, setup.cache_bytes) = (pages::Tuning::default(), 1 << 20);
+    setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
 }
 
 fn pair_and_spare(setup: &mut Setup) {

@@ -1,0 +1,45 @@
+//! How soon a lost node's databases serve again, and how little the others notice. These bars are
+//! well inside promise 5, and simulated time makes them exact.
+
+use std::time::Duration;
+
+use lab::history::outages;
+
+use super::Step;
+use crate::{Cluster, Halt, secs};
+
+const AFTER_A_CRASH: Duration = secs(5);
+const AFTER_SILENCE: Duration = secs(20);
+/// For databases on healthy nodes, even those in mid-payment with the lost one.
+const LONGEST_STALL: Duration = secs(2);
+
+pub async fn an_owner_is_killed(cluster: &Cluster) -> Step {
+    recovers_within(cluster, AFTER_A_CRASH, |owner| cluster.kill(owner)).await
+}
+
+pub async fn an_owner_is_paused(cluster: &Cluster) -> Step {
+    recovers_within(cluster, AFTER_SILENCE, |owner| cluster.pause(owner)).await
+}
+
+pub async fn an_owner_is_cut_from_its_peers(cluster: &Cluster) -> Step {
+    recovers_within(cluster, AFTER_SILENCE, |owner| cluster.set_isolated(owner, true)).await
+}
+
+pub async fn an_owner_is_cut_from_the_bucket(cluster: &Cluster) -> Step {
+    recovers_within(cluster, AFTER_SILENCE, |owner| cluster.bucket.set_reachable(owner, false)).await
+}
+
+async fn recovers_within(cluster: &Cluster, bar: Duration, harm: impl FnOnce(usize)) -> Step {
+    cluster.warm_up().await;
+    cluster.sleep(cluster.dice.up_to(secs(4))).await;
+    let [victim, ..] = cluster.cast()?;
+    let harmed: Vec<_> = cluster.databases().filter(|&it| cluster.owner(it) == Some(victim)).collect();
+    harm(victim);
+    cluster.sleep(bar + secs(2)).await;
+
+    let found = cluster.workload.inspect(|transactions| outages(transactions, LONGEST_STALL));
+    match found.iter().find(|outage| outage.length() > bar || !harmed.contains(&outage.database)) {
+        Some(outage) => Err(Halt::Wrong(format!("{outage:?}, with {harmed:?} on the lost node"))),
+        None => Ok(()),
+    }
+}
