@@ -85,6 +85,8 @@ struct State {
     listed_at: Option<Instant>,
     /// When we sent the last heartbeat that arrived. A slow reply must not lengthen the term.
     renewed_at: Instant,
+    /// Whether we stand aside, if the bucket says otherwise: a late copy can undo either mark.
+    misstated: Option<bool>,
 }
 
 pub struct Members {
@@ -118,10 +120,10 @@ impl Members {
             listing: tokio::sync::Mutex::new(0),
             changed: Notify::new(),
         });
+        members.beat().await;
         if aside {
             members.stand_aside(true).await;
         }
-        members.beat().await;
         members.refresh().await;
         host.duty(members.clone().renew());
         host.duty(members.clone().watch());
@@ -199,12 +201,16 @@ impl Members {
     }
 
     pub async fn stand_aside(&self, aside: bool) {
+        self.meet(self.log.writer(), self.address.clone(), aside);
+        self.mark_aside(aside).await;
+    }
+
+    async fn mark_aside(&self, aside: bool) {
         let me = self.log.writer();
         match aside {
             true => self.bucket.put(&mark(me, "aside"), envelope::wrap(&me)).await,
             false => self.bucket.delete(vec![mark(me, "aside")]).await,
         }
-        self.meet(me, self.address.clone(), aside);
     }
 
     async fn beat(&self) {
@@ -245,6 +251,10 @@ impl Members {
                     self.announce_gone(node).await;
                 }
             }
+            let misstated = self.state.lock().misstated.take();
+            if let Some(aside) = misstated {
+                self.mark_aside(aside).await;
+            }
         }
     }
 
@@ -273,12 +283,15 @@ impl Members {
             self.log.end("our peers have struck us off");
         }
         state.watched.retain(|node, watched| seen.contains_key(node) || watched.met_at >= listing);
+        let mut misstated = None;
         for (node, marks) in seen {
             let (address, etag) = marks.beat.unwrap_or_default();
             let member = Member { address, aside: marks.aside, beat_at: now };
             let watched = state.watched.entry(node).or_insert_with(|| Watched::new(member, 0));
             watched.announced = marks.gone;
-            if watched.met_at < listing {
+            if node == me {
+                misstated = Some(watched.member.aside).filter(|&aside| aside != marks.aside);
+            } else if watched.met_at < listing {
                 watched.member.aside = marks.aside;
             }
             if watched.etag == etag && node != me {
@@ -292,6 +305,7 @@ impl Members {
                 self.give_up(node, watched, "its heartbeat has expired");
             }
         }
+        state.misstated = misstated;
         self.publish(&state);
     }
 
@@ -336,6 +350,7 @@ fn read_marks(listed: Vec<Listed>) -> BTreeMap<Incarnation, Marks> {
             }
         }
     }
-    seen.retain(|_, marks| marks.beat.is_some() || marks.gone);
+    // A late copy of a mark can outlive its node's heartbeat, and must be struck off again.
+    seen.values_mut().for_each(|marks| marks.gone |= marks.beat.is_none());
     seen
 }

@@ -39,7 +39,7 @@ pub struct Cluster {
     pub wires: Arc<Wires>,
     pub traps: Arc<Traps>,
     pub workload: Workload,
-    executor: Executor,
+    pub executor: Executor,
     machines: Machines,
 }
 

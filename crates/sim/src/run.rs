@@ -154,7 +154,7 @@ async fn calm(cluster: &Cluster) -> Result<(), String> {
 }
 
 /// In the end every dead node's estate is collected, and no living node still stands aside.
-async fn tidy(cluster: &Cluster) -> Result<(), String> {
+pub async fn tidy(cluster: &Cluster) -> Result<(), String> {
     let left_over = || {
         let living = cluster.machines().filter_map(|node| cluster.status(node));
         let heartbeats: Vec<_> = living.map(|status| format!("nodes/{}-at-", status.incarnation)).collect();

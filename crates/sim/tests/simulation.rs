@@ -42,13 +42,14 @@ fn the_promises_hold_in_a_storm() {
 #[test]
 #[ignore = "takes about two minutes of every core; ./test runs it"]
 fn the_promises_hold_in_a_long_storm() {
-    holds(storm(), 1000..1000 + 2500 * cores() as u64);
+    holds(storm(), 1000..1000 + 1800 * cores() as u64);
+    holds(Story::named("storm_with_chores").unwrap(), 1000..1000 + 600 * cores() as u64);
 }
 
 #[test]
 fn the_promises_hold_in_every_story() {
     for &story in STORIES {
-        holds(story, 0..40);
+        holds(story, 0..60);
     }
 }
 

@@ -4,7 +4,7 @@ use futures::join;
 use lab::history::Action;
 
 use super::Step;
-use crate::{Cluster, Halt, Point, Verb, cluster::list, secs};
+use crate::{Cluster, Halt, Point, Verb, cluster::list, run::tidy, secs};
 
 /// A node joins and is given its share. The giver cannot know when the next lease will land, and
 /// lives on with its log unsealed.
@@ -43,4 +43,23 @@ pub async fn verdicts_arrive_out_of_order_at_a_handover(cluster: &Cluster) -> St
     join!(cluster.run(first, &earlier), meanwhile).1?;
     cluster.shut_down(giver).await;
     Ok(())
+}
+
+/// A node that was cut off comes back standing aside, until it reaches its peers. A copy of that
+/// mark once kept it aside for ever, or outlived it.
+pub async fn a_mark_lands_after_it_was_taken_back(cluster: &Cluster) -> Step {
+    let [node, ..] = cluster.cast()?;
+    cluster.set_isolated(node, true);
+    cluster.expect(async || !cluster.bucket.keys("-aside").is_empty()).await?;
+    let mark = cluster.bucket.keys("-aside").remove(0);
+    let bucket = cluster.bucket.store(node, &cluster.executor.world());
+    let body = bucket.get(&mark, None).await.ok().flatten().ok_or(Halt::Astray)?;
+    cluster.set_isolated(node, false);
+    cluster.expect(async || cluster.bucket.keys(&mark).is_empty()).await?;
+    if cluster.dice.chance(0.5) {
+        cluster.kill(node);
+        cluster.expect(async || cluster.bucket.keys(mark.trim_end_matches("aside")).is_empty()).await?;
+    }
+    bucket.put(&mark, body).await.map_err(|_| Halt::Astray)?;
+    tidy(cluster).await.map_err(Halt::Wrong)
 }
