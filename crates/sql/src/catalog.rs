@@ -290,6 +290,13 @@ impl Table {
         self.indexes.iter().find(|index| index.kind == IndexKind::PrimaryKey)
     }
 
+    pub fn indexed_expressions(&self) -> impl Iterator<Item = &str> {
+        self.indexes.iter().flat_map(|index| &index.keys).filter_map(|key| match &key.term {
+            Term::Expression(expression) => Some(&*expression.text),
+            Term::Column(_) => None,
+        })
+    }
+
     pub fn constraint_names(&self) -> impl Iterator<Item = &str> {
         (self.indexes.iter().filter(|index| index.is_constraint()).map(|index| &*index.name))
             .chain(self.checks.iter().map(|check| &*check.name))

@@ -300,6 +300,62 @@ fn copy_takes_its_fields_row_after_row() {
 fn a_result_that_is_too_large_is_refused() {
     let mut database = Database::new();
     assert_eq!(database.run("SELECT repeat('x', 1000000) FROM generate_series(1, 1000000)"), "ERROR 54000");
+    assert_eq!(
+        database.run("SELECT max(n) FROM (SELECT generate_series(1, 2000000000) AS n) rows"),
+        "ERROR 54000"
+    );
+    let gathered = "SELECT string_agg(repeat('x', 1000), '') IS NULL FROM generate_series(1, 2000000000)";
+    assert_eq!(database.run(gathered), "ERROR 54000");
+}
+
+/// A scan of these tables would take many times the budget.
+#[test]
+fn what_an_index_could_answer_an_index_does() {
+    let mut database = Database::new();
+    let loaded = database.run(
+        "CREATE TABLE t (id int PRIMARY KEY, code varchar(9) UNIQUE, amount numeric, day date, state text, data jsonb);
+         CREATE TABLE pairs (a bigint REFERENCES t, b text, c uuid, PRIMARY KEY (a, b));
+         CREATE INDEX ON t (amount); CREATE INDEX ON t (day, id); CREATE INDEX ON pairs (c);
+         CREATE INDEX ON t (id) WHERE state = 'open'; CREATE INDEX ON t (lower(code)); CREATE INDEX ON t ((data ->> 'k'));
+         CREATE VIEW joined AS SELECT * FROM t JOIN pairs ON a = id;
+         INSERT INTO t SELECT n, 'c' || n, n * 1.5, DATE '2000-01-01' + n, 'paid', jsonb_build_object('k', n) FROM generate_series(1, 20000) n;
+         INSERT INTO pairs SELECT id, code, md5(code)::uuid FROM t WHERE id > 1",
+    );
+    assert!(loaded.ends_with("INSERT 0 19999"), "{loaded}");
+    let frugal = RunOptions { budget: Some(10_000), ..options(true) };
+    let within_budget =
+        |text| attempt(&database.engine, &database.image, &statements(text, 0).unwrap(), &frugal);
+    assert!(matches!(within_budget("SELECT * FROM t WHERE id + 0 = 7"), Err(Stop::OverBudget)));
+    let slow = [
+        "SELECT * FROM t WHERE id = 7::bigint OR code = 'c9' OR amount = 3",
+        "SELECT * FROM t WHERE id IN (1, 2) UNION SELECT * FROM t WHERE code IN ('c1', 'c2')",
+        "SELECT * FROM t WHERE id = ANY (ARRAY[1, 2]) AND code = ANY ('{c1}')",
+        "SELECT * FROM t WHERE code = ANY ('{c1}')",
+        "SELECT * FROM t WHERE amount BETWEEN 10 AND 20.5",
+        "SELECT * FROM t WHERE (day, id) > ('2020-01-01', 5) ORDER BY day, id LIMIT 3",
+        "SELECT * FROM t ORDER BY amount DESC LIMIT 3",
+        "SELECT * FROM t ORDER BY code LIMIT 3",
+        "SELECT * FROM t WHERE day > now() - INTERVAL '1 day' AND day < now()",
+        "SELECT * FROM t WHERE state = 'open'",
+        "SELECT * FROM t WHERE lower(code) = 'c7'",
+        "SELECT * FROM t WHERE data ->> 'k' = '7'",
+        "SELECT (SELECT max(amount) FROM t), (SELECT min(code) FROM t), (SELECT max(id) FROM t)",
+        "SELECT * FROM pairs WHERE c = md5('c7')::uuid",
+        "SELECT * FROM pairs WHERE (a, b) IN ((7, 'c7'), (8, 'c8'))",
+        "SELECT * FROM joined WHERE code = 'c7'",
+        "SELECT * FROM t LEFT JOIN LATERAL (SELECT * FROM pairs WHERE a = id LIMIT 1) p ON true WHERE id < 3",
+        "WITH later AS (SELECT * FROM t) SELECT * FROM later WHERE id = 7 AND EXISTS (SELECT FROM pairs WHERE a = id)",
+        "UPDATE t SET amount = v.n FROM (VALUES (1, 5), (2, 6)) v (id, n) WHERE t.id = v.id",
+        "UPDATE t SET amount = 1 FROM unnest(ARRAY['c1']) u WHERE code = u",
+        "UPDATE pairs SET a = 1 WHERE a = 7 AND b = 'c7'",
+        "DELETE FROM t WHERE id = 1",
+        "DELETE FROM pairs USING t WHERE a = id AND code = 'c7'",
+        "INSERT INTO t (id, code) VALUES (0, 'c7') ON CONFLICT (code) DO UPDATE SET amount = 0",
+        "ALTER TABLE t ADD flag boolean NOT NULL DEFAULT false, ADD at timestamptz DEFAULT now()",
+    ];
+    let slow: Vec<_> =
+        slow.into_iter().filter(|text| !within_budget(text).is_ok_and(|run| run.result.is_ok())).collect();
+    assert!(slow.is_empty(), "{slow:#?}");
 }
 
 /// Each shape at every size up to the largest that is taken, and then far beyond.

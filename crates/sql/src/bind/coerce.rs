@@ -10,7 +10,7 @@ use values::{
 
 use super::{Binder, MAX_PARAMETERS, Typed, join, string};
 use crate::{
-    Source, catalog,
+    Argument, Source, catalog,
     plan::{Direct, Slot},
     sqlite::names,
     syntax::{self, refuse},
@@ -44,13 +44,22 @@ impl Binder<'_> {
             self.parameters.resize(index + 1, Type::Unknown);
         }
         match self.arguments.get(index) {
-            Some(literal) if literal.source == Source::Literal && self.inline_literals => {
+            Some(literal)
+                if literal.source == Source::Literal
+                    && (self.inline_literals || self.is_indexed(literal)) =>
+            {
                 self.pinned.insert(index);
                 let ty = if literal.oid == 0 { Type::Unknown } else { self.parameters[index] };
                 Ok(Typed::constant(ty.read_text(literal.bytes.unwrap_or_default(), &Env::default())?, ty))
             }
             _ => Ok(Typed::slot(Slot::Argument(index), self.parameters[index])),
         }
+    }
+
+    /// Whether this string is one that an index's expression has, such as the key in `data ->> 'key'`.
+    fn is_indexed(&self, literal: &Argument) -> bool {
+        let quoted = || format!("'{}'", String::from_utf8_lossy(literal.bytes.unwrap_or_default()));
+        literal.oid == 0 && self.indexed.iter().any(|expression| expression.contains(&quoted()))
     }
 
     /// The value of a whole number that was written as a literal, lifted or not.

@@ -149,6 +149,8 @@ pub struct Binder<'a> {
     pinned: BTreeSet<usize>,
     /// Whether lifted literals are taken as the constants they were, because expressions will be matched.
     inline_literals: bool,
+    /// The expressions that the tables at hand have indexes on. SQLite knows one only by its constants.
+    indexed: Vec<&'a str>,
     /// Set while binding text that the catalog keeps, or will keep: whether the session's zone is UTC.
     stored: Option<bool>,
     /// The innermost is last.
@@ -188,6 +190,7 @@ impl<'a> Binder<'a> {
             parameters: Vec::new(),
             pinned: BTreeSet::new(),
             inline_literals: false,
+            indexed: Vec::new(),
             stored: Some(zone_is_utc),
             scopes: vec![Scope::empty(Clause::Plain("this place"))],
             common_tables: Vec::new(),

@@ -121,6 +121,7 @@ impl Binder<'_> {
         let matched = !group_by.iter().chain(distinct_on).all(is_column)
             || (distinct && !order.iter().all(|key| is_column(&key.expr)));
 
+        let mut outputs_aggregate = false;
         let (outputs, order, distinct_on) = self.inlining(matched, |binder| {
             let mut items = binder.items(&select.projection)?;
             clauses += &binder.group_clause(group_by, &mut items)?;
@@ -129,6 +130,7 @@ impl Binder<'_> {
             })?;
             binder.scope().clause = Clause::Outputs;
             let mut outputs = binder.fields(items)?;
+            outputs_aggregate = binder.scope().aggregated;
             if let Some(having) = &select.having {
                 let having = binder
                     .in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
@@ -158,6 +160,13 @@ impl Binder<'_> {
         let at_most_one_row = from.is_empty() || (grouped && group_by.is_empty());
         let from = if from.is_empty() { String::new() } else { format!(" FROM {}", from.join(", ")) };
         let mut query = Query { at_most_one_row, ..Query::new(outputs, from + &clauses) };
+        if grouped && group_by.is_empty() && !outputs_aggregate {
+            // SQLite makes one group of all rows only for an aggregate among the outputs. One row has no order.
+            query.outputs.push(Field::new("", Typed::new("count(*)".into(), values::Type::Int8)));
+            let mut single = self.wrap(query);
+            single.outputs.pop();
+            return Ok(single);
+        }
         if !distinct_on.is_empty() {
             return self.first_of_each(query, distinct_on, order);
         }

@@ -136,18 +136,10 @@ impl<'a> Runner<'a> {
 
     /// Accounts for a row that is kept until the statement ends.
     fn hold(self, row: &[Value]) -> Result<()> {
-        self.connection.context().hold(size_of::<Row>() + row.iter().map(size_in_memory).sum::<usize>())
+        self.connection
+            .context()
+            .hold(size_of::<Row>() + row.iter().map(context::size_in_memory).sum::<usize>())
     }
-}
-
-fn size_in_memory(value: &Value) -> usize {
-    let heap = match value {
-        Value::Text(text) => text.len(),
-        Value::Bytes(bytes) => bytes.len(),
-        Value::Array(elements) => elements.iter().map(size_in_memory).sum(),
-        _ => 0,
-    };
-    size_of::<Value>() + heap
 }
 
 /// Where a step's result goes.

@@ -115,7 +115,9 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         let functions = Resolved::new(Function::from_symbol);
         scalar!(name, flags, |call, context| {
             let function = functions.get(call.get_raw(0))?;
-            Ok(Bound(function.result, function.call(&arguments(call, 1, &function.args)?, &context.env)?))
+            let value = function.call(&arguments(call, 1, &function.args)?, &context.env)?;
+            context.meter.spend_on(context::size_in_memory(&value))?;
+            Ok(Bound(function.result, value))
         });
     }
     for (name, flags) in [(names::BUILTIN, steady), (names::BUILTIN_VOLATILE, volatile)] {
@@ -205,6 +207,7 @@ struct Group {
     aggregate: Arc<Aggregate>,
     accumulator: Accumulator,
     previous: Option<Vec<Value>>,
+    rows: u64,
 }
 
 /// A panic ends the process, so nobody sees a state that it left half changed.
@@ -214,18 +217,23 @@ impl functions::Aggregate<Folding, Bound<Value>> for Fold {
     fn init(&self, call: &mut Call) -> rusqlite::Result<Folding> {
         let aggregate = self.shared.with(|_| self.aggregates.get(call.get_raw(0)))?;
         let accumulator = if self.moving { aggregate.start_moving() } else { aggregate.start() };
-        Ok(AssertUnwindSafe(Group { aggregate, accumulator, previous: None }))
+        Ok(AssertUnwindSafe(Group { aggregate, accumulator, previous: None, rows: 0 }))
     }
 
     fn step(&self, call: &mut Call, group: &mut Folding) -> rusqlite::Result<()> {
-        let Group { aggregate, accumulator, previous } = &mut group.0;
+        let Group { aggregate, accumulator, previous, rows } = &mut group.0;
         self.shared.with(|context| {
             let row = arguments(call, 1, &aggregate.args)?;
             let repeats = |previous: &Vec<Value>| {
                 (0..row.len()).all(|at| aggregate.args[at].compare(&row[at], &previous[at]).is_eq())
             };
             if !previous.as_ref().is_some_and(repeats) {
+                // Those that gather their rows, like `array_agg`, grow with them.
+                if aggregate.name.ends_with("_agg") {
+                    context.hold(row.iter().map(context::size_in_memory).sum())?;
+                }
                 aggregate.step(accumulator, &row, &context.env)?;
+                *rows += 1;
             }
             *previous = self.distinct.then_some(row);
             Ok(())
@@ -248,7 +256,9 @@ impl WindowAggregate<Folding, Bound<Value>> for Fold {
 
     fn inverse(&self, _: &mut Call, group: &mut Folding) -> rusqlite::Result<()> {
         group.accumulator.remove_oldest();
-        Ok(())
+        group.rows -= 1;
+        // The rows that are left will be folded again.
+        self.shared.with(|context| context.meter.spend(group.rows))
     }
 }
 

@@ -18,6 +18,7 @@ use crate::{Settings, Stop, catalog::Catalog, sequence::Counters};
 pub const MAX_HELD_BYTES: usize = 256 << 20;
 /// Handling a row ourselves takes about as long as this many of SQLite's steps.
 const STEPS_PER_ROW: u64 = 10;
+const BYTES_PER_STEP: usize = 64;
 
 #[derive(Default)]
 pub struct Context {
@@ -40,7 +41,7 @@ impl Context {
 
     /// Accounts for a row that stays in memory until the statement ends.
     pub fn hold(&mut self, bytes: usize) -> Result<()> {
-        self.meter.spend(STEPS_PER_ROW + bytes as u64 / 64)?;
+        self.meter.spend(STEPS_PER_ROW + (bytes / BYTES_PER_STEP) as u64)?;
         self.shelf.bytes += bytes;
         if self.shelf.bytes > MAX_HELD_BYTES {
             let error =
@@ -72,6 +73,16 @@ impl Context {
         });
         self.shelve(cells.collect())
     }
+}
+
+pub fn size_in_memory(value: &Value) -> usize {
+    let heap = match value {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        Value::Array(elements) => elements.iter().map(size_in_memory).sum(),
+        _ => 0,
+    };
+    size_of::<Value>() + heap
 }
 
 /// Rows that we made and that SQLite reads as a table: it walks a JSON list of their handles with
@@ -112,6 +123,11 @@ pub struct Meter {
 }
 
 impl Meter {
+    /// For making a value of this size.
+    pub fn spend_on(&mut self, bytes: usize) -> Result<()> {
+        if bytes < BYTES_PER_STEP { Ok(()) } else { self.spend((bytes / BYTES_PER_STEP) as u64) }
+    }
+
     pub fn spend(&mut self, steps: u64) -> Result<()> {
         if self.cancel.as_ref().is_some_and(|cancel| cancel.load(Ordering::Relaxed)) {
             self.stop = Some(Stop::Canceled);
