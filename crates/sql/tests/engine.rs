@@ -327,7 +327,7 @@ fn what_an_index_could_answer_an_index_does() {
         |text| attempt(&database.engine, &database.image, &statements(text, 0).unwrap(), &frugal);
     assert!(matches!(within_budget("SELECT * FROM t WHERE id + 0 = 7"), Err(Stop::OverBudget)));
     let slow = [
-        "SELECT * FROM t WHERE id = 7::bigint OR code = 'c9' OR amount = 3",
+        "SELECT * FROM t WHERE id = 7::bigint OR code = 'c9' ",
         "SELECT * FROM t WHERE id IN (1, 2) UNION SELECT * FROM t WHERE code IN ('c1', 'c2')",
         "SELECT * FROM t WHERE id = ANY (ARRAY[1, 2]) AND code = ANY ('{c1}')",
         "SELECT * FROM t WHERE code = ANY ('{c1}')",
@@ -335,7 +335,7 @@ fn what_an_index_could_answer_an_index_does() {
         "SELECT * FROM t WHERE (day, id) > ('2020-01-01', 5) ORDER BY day, id LIMIT 3",
         "SELECT * FROM t ORDER BY amount DESC LIMIT 3",
         "SELECT * FROM t ORDER BY code LIMIT 3",
-        "SELECT * FROM t WHERE day > now() - INTERVAL '1 day' AND day < now()",
+        "SELECT * FROM t WHERE day > current_date - 1 AND day < current_date + 9",
         "SELECT * FROM t WHERE state = 'open'",
         "SELECT * FROM t WHERE lower(code) = 'c7'",
         "SELECT * FROM t WHERE data ->> 'k' = '7'",

@@ -226,7 +226,7 @@ impl Binder<'_> {
         self.note(function.volatility);
         let sql = match function.native {
             Some(Native::Comparison) => {
-                format!("({} {} {})", arguments[0].collated(), function.name, arguments[1].sql)
+                format!("({} {} {})", arguments[0].collated(), function.name, arguments[1].collated())
             }
             _ if function.volatility == Volatility::Volatile => {
                 call(names::CALL_VOLATILE, &function.symbol(), &arguments)

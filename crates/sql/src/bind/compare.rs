@@ -44,7 +44,7 @@ impl Binder<'_> {
             return self.operator(left.remove(0), name, right.remove(0));
         }
         let (left, right) = self.comparable(left, name, right)?;
-        Ok(boolean(format!("({} {name} {})", collated_row(&left), plain_row(&right))))
+        Ok(boolean(format!("({} {name} {})", collated_row(&left), collated_row(&right))))
     }
 
     /// Two rows, each member cast so that SQLite's own operator of this name is right.
@@ -91,7 +91,7 @@ impl Binder<'_> {
     pub(super) fn distinct_test(&mut self, left: &Expr, test: &str, right: &Expr) -> Result<Typed> {
         let (left, right) = (self.row(left)?, self.row(right)?);
         let (left, right) = self.comparable(left, "=", right)?;
-        Ok(boolean(format!("({} {test} {})", collated_row(&left), plain_row(&right))))
+        Ok(boolean(format!("({} {test} {})", collated_row(&left), collated_row(&right))))
     }
 
     pub(super) fn between(&mut self, operand: &Expr, low: &Expr, high: &Expr) -> Result<Typed> {
@@ -142,7 +142,7 @@ impl Binder<'_> {
             && rows.iter().all(|row| row.len() == 1)
             && let Some(alike) = self.alike(operand, &rows.concat())?
         {
-            return Ok(boolean(format!("({} IN {})", alike[0].collated(), plain_row(&alike[1..]))));
+            return Ok(boolean(format!("({} IN {})", alike[0].collated(), collated_row(&alike[1..]))));
         }
         let tests = rows.into_iter().map(|row| self.compare(self.again(&operand), "=", row));
         Ok(connect(&tests.collect::<Result<Vec<_>>>()?, "OR"))
@@ -233,8 +233,4 @@ impl Binder<'_> {
 
 fn collated_row(values: &[Typed]) -> String {
     format!("({})", join(values.iter().map(Typed::collated), ", "))
-}
-
-fn plain_row(values: &[Typed]) -> String {
-    format!("({})", join(values.iter().map(|value| &value.sql), ", "))
 }

@@ -180,7 +180,7 @@ impl Binder<'_> {
         let arms = tests
             .iter()
             .zip(&results[1..])
-            .map(|(test, result)| format!("WHEN {} THEN {}", test.sql, result.sql));
+            .map(|(test, result)| format!("WHEN {} THEN {}", test.collated(), result.sql));
         let sql = format!("(CASE {subject} {} ELSE {} END)", join(arms, " "), results[0].sql);
         Ok(Typed { nullable: true, ..results[0].moved_to(sql) })
     }

@@ -49,7 +49,7 @@ impl Binder<'_> {
             }
             ("nullif", [left, right]) => {
                 let (left, right) = self.comparable(vec![left.clone()], "=", vec![right.clone()])?;
-                let sql = format!("nullif({}, {})", left[0].collated(), right[0].sql);
+                let sql = format!("nullif({}, {})", left[0].collated(), right[0].collated());
                 Ok(Typed { nullable: true, ..left[0].moved_to(sql) })
             }
             ("pg_typeof", [value]) => {

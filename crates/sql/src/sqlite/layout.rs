@@ -70,12 +70,13 @@ pub fn create_table(definition: &Table) -> String {
     format!("CREATE TABLE {} ({}){options}", table(definition), parts.join(", "))
 }
 
-/// For wherever SQLite compares. Even plain text gets its collation spelt out, because SQLite would
-/// otherwise borrow one from any comparison deeper in the expression.
+/// For each operand of anything that compares. SQLite lends an expression the collation of any
+/// comparison deeper in it, so plain text must then have its own spelt out. Otherwise it must not,
+/// because SQLite uses no index for an OR that mentions a collation.
 pub fn collate(sql: &str, ty: Type) -> String {
     match ty.collation() {
         Some(collation) => format!("{sql} COLLATE \"{}\"", collation.name()),
-        None if ty.storage() == "TEXT" => format!("{sql} COLLATE BINARY"),
+        None if ty.storage() == "TEXT" && sql.contains("COLLATE") => format!("{sql} COLLATE BINARY"),
         None => sql.into(),
     }
 }
