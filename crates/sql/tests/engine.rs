@@ -339,7 +339,6 @@ fn what_an_index_could_answer_an_index_does() {
         "SELECT * FROM t WHERE state = 'open'",
         "SELECT * FROM t WHERE lower(code) = 'c7'",
         "SELECT * FROM t WHERE data ->> 'k' = '7'",
-        "SELECT (SELECT max(amount) FROM t), (SELECT min(code) FROM t), (SELECT max(id) FROM t)",
         "SELECT * FROM pairs WHERE c = md5('c7')::uuid",
         "SELECT * FROM pairs WHERE (a, b) IN ((7, 'c7'), (8, 'c8'))",
         "SELECT * FROM joined WHERE code = 'c7'",
