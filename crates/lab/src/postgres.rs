@@ -6,7 +6,6 @@
 use std::{
     ffi::OsString,
     fs::{self, File},
-    net::TcpListener,
     os::unix::{self, fs::MetadataExt, process::CommandExt},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -16,6 +15,8 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::TempDir;
+
+use crate::cluster::Port;
 
 /// PostgreSQL refuses to run as root, so root lends it this user and group.
 const NOBODY: u32 = 65534;
@@ -31,7 +32,7 @@ pub struct Options {
 
 pub struct Postgres {
     server: Child,
-    port: u16,
+    port: Port,
     installation: Installation,
 }
 
@@ -39,9 +40,9 @@ impl Postgres {
     /// Blocks until the server accepts connections, which takes about a second.
     pub fn start(options: &Options) -> Result<Self> {
         let installation = Installation::create(options.password.as_deref())?;
-        let port = TcpListener::bind("127.0.0.1:0")?.local_addr()?.port();
+        let port = Port::any()?;
         let mut command = installation.command("postgres");
-        command.args(["-h", "127.0.0.1", "-k", "", "-p", &port.to_string()]);
+        command.args(["-h", "127.0.0.1", "-k", "", "-p", &port.number().to_string()]);
         let ours = ["fsync=off", "timezone=UTC"];
         for setting in ours.into_iter().chain(options.settings.iter().map(String::as_str)) {
             command.args(["-c", setting]);
@@ -54,11 +55,11 @@ impl Postgres {
     }
 
     pub fn port(&self) -> u16 {
-        self.port
+        self.port.number()
     }
 
     pub fn address(&self) -> String {
-        format!("127.0.0.1:{}", self.port)
+        self.port.address().to_string()
     }
 
     /// A connection string for psql and drivers.

@@ -80,6 +80,7 @@ pub fn cast(from: Type, to: Type, typmod: Typmod, context: Coercion) -> Result<F
     Ok(Function {
         name: if explicit { EXPLICIT } else { ASSIGNMENT },
         args: vec![from],
+        untyped_from: 1,
         result: to,
         typmod,
         strict: true,

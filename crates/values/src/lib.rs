@@ -31,6 +31,7 @@ pub use env::Env;
 pub use error::{Details, Result, SqlError, SqlState};
 pub use functions::{function, is_set_function, operator, quote_identifier, set_function};
 pub use numeric::{Decimal, Numeric};
+pub use resolve::is_builtin;
 pub use routine::{Function, Native, Routine, Rows, SetFunction, Volatility};
 pub use time::{Interval, Zone};
 pub use types::{Category, Type, Typmod};

@@ -12,9 +12,13 @@ use crate::{
 
 /// PostgreSQL's limit.
 const MAX_ARGUMENTS: usize = 100;
-/// The names of PostgreSQL's functions and operators. One that we lack is refused, and any other
-/// name is a mistake.
 const BUILTINS: &str = include_str!("builtins.txt");
+
+/// Whether PostgreSQL has a function, operator or type of this name. One that we lack is refused, and
+/// any other name is a mistake.
+pub fn is_builtin(name: &str) -> bool {
+    BUILTINS.split_whitespace().any(|builtin| builtin == name)
+}
 
 /// What an overload declares for an argument or its result.
 #[derive(Clone, Copy, PartialEq)]
@@ -183,8 +187,7 @@ impl<Body: Copy> Table<Body> {
             fail!(TOO_MANY_ARGUMENTS, "cannot pass more than {MAX_ARGUMENTS} arguments to a function");
         }
         let Some((name, indexes)) = self.names.get_key_value(name) else {
-            let builtin = BUILTINS.split_whitespace().any(|builtin| builtin == name);
-            return Err(if builtin { refusal(name, args) } else { missing(name, args) });
+            return Err(if is_builtin(name) { refusal(name, args) } else { missing(name, args) });
         };
         let overloads: Vec<_> = indexes.iter().map(|&at| &self.overloads[at]).collect();
         let overload = pick(name, &overloads, args)?;
@@ -206,6 +209,7 @@ impl<Body: Copy> Table<Body> {
         Ok(Routine {
             name,
             args: (0..args.len()).map(|at| concrete(overload.slot(at), args[at])).collect::<Result<_>>()?,
+            untyped_from: overload.slots.iter().position(|&slot| slot == Slot::Any).unwrap_or(args.len()),
             result: concrete(overload.result, Type::Unknown)?,
             typmod: Typmod::NONE,
             strict: overload.strict,

@@ -31,6 +31,8 @@ pub struct Routine<Body> {
     pub name: &'static str,
     /// The types that the arguments must be cast to, implicitly. None of them is `Unknown`.
     pub args: Vec<Type>,
+    /// From this argument on it takes any type, and so says nothing of what a parameter there is.
+    pub untyped_from: usize,
     pub result: Type,
     /// The modifier that a cast applies.
     pub typmod: Typmod,

@@ -97,6 +97,7 @@ fn add(total: &mut [i128; 3], (whole, fraction): Amount, unit: Unit) -> Option<(
 
 fn amount(scanner: &mut Scanner) -> Option<Amount> {
     let sign = scanner.sign();
+    scanner.spaces();
     let whole = if sign.is_none() && scanner.rest.starts_with('.') { 0 } else { scanner.number()? };
     let sign = sign.unwrap_or(1);
     Some(((sign * whole).into(), sign as f64 * scanner.fraction()))
@@ -163,7 +164,7 @@ fn scan_iso(text: &str) -> Option<Vec<Term>> {
     let mut terms = Vec::new();
     for (part, units) in [(date, &date_units[..]), (time, &time_units[..])] {
         let mut scanner = Scanner::new(part);
-        while !scanner.is_done() && !scanner.rest.starts_with('+') {
+        while !scanner.is_done() && !scanner.rest.contains(['+', ' ']) {
             let (amount, letter) = (amount(&mut scanner)?, scanner.word());
             terms.push(Term::Counted(amount, Some(units.iter().find(|(known, _)| *known == letter)?.1)));
         }

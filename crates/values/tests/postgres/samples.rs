@@ -36,7 +36,7 @@ pub fn edges(ty: Type) -> &'static str {
         Type::Interval => {
             "0;1 day;24 hours;1 mon;30 days;-1 month;1 year;1 year 2 mons -3 days +04:05:06.7;-1 day 02:00;1.5 months;1.5 weeks;0.1 years;\
              @ 1 hour ago;90 minutes;1 2:03:04;-01:30;100:00:00;1-2;-1-2 3 4:05;P1Y2M3DT4H5M6.5S;PT0.5H;P-1W;1h30m;1 d;2.5;1 ms 1 us;\
-             1 century 1 decade;1 day 1 day;1 quarter;178000000 years;2147483647 days;2147483648 days;2562047788 hours;1 day, 2 hours;1:60;day;"
+             1 century 1 decade;1 day 1 day;1 quarter;178000000 years;2147483647 days;2147483648 days;2562047788 hours;1 day, 2 hours;1 month - 1 day;1:60;day;"
         }
         Type::Json | Type::Jsonb => {
             r#"null;true;false;0;1;1.0;-1.50;1e2;"a";"";"é\n\"\u00e9";"\ud83d\ude00";"\ud83d";[];{};[1];[[]];[1, "a", null];[ "b","a" ,[1,2],{"a":1}];
