@@ -19,6 +19,7 @@ mod database;
 mod define;
 mod engine;
 pub mod file;
+mod grammar;
 mod plan;
 mod run;
 pub mod scan;

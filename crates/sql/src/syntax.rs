@@ -9,7 +9,7 @@ use sqlparser::{
 };
 use values::{Result, SqlError, SqlState, Type, Typmod, fail};
 
-use crate::Command;
+use crate::{Command, grammar};
 
 /// PostgreSQL cuts longer names short.
 pub const MAX_NAME_BYTES: usize = 63;
@@ -154,14 +154,20 @@ pub fn parse<T>(text: &str, rule: impl FnOnce(&mut Parser) -> Result<T, ParserEr
     if longest_chain(&tokens) > MAX_CHAIN_TOKENS {
         return Err(too_deep());
     }
-    let mut parser =
-        Parser::new(&dialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
-    let tree = rule(&mut parser).map_err(syntax_error)?;
-    while parser.consume_token(&Token::SemiColon) {}
-    match parser.peek_token().token {
-        Token::EOF => Ok(tree),
-        token => fail!(SYNTAX_ERROR, "syntax error at or near \"{token}\""),
-    }
+    let mut parser = Parser::new(&dialect)
+        .with_recursion_limit(MAX_NESTING)
+        .with_tokens_with_locations(grammar::respell(tokens)?);
+    let tree = rule(&mut parser).map_err(syntax_error).and_then(|tree| {
+        while parser.consume_token(&Token::SemiColon) {}
+        match parser.peek_token().token {
+            Token::EOF => Ok(tree),
+            token => fail!(SYNTAX_ERROR, "syntax error at or near \"{token}\""),
+        }
+    });
+    tree.map_err(|error| match grammar::unreadable(&parser.into_tokens()) {
+        Some(phrase) if error.state == SqlState::SYNTAX_ERROR => refusal(phrase).with_detail(error.message),
+        _ => error,
+    })
 }
 
 /// A bound on the height of the tree that these tokens could make.
@@ -333,25 +339,11 @@ pub fn data_type(data_type: &DataType) -> Result<(Type, Typmod)> {
     };
     match Type::from_name(&name) {
         Some(ty) => Ok((ty, ty.typmod(numbers)?)),
-        None if matches!(data_type, DataType::Custom(..)) && !LACKING.contains(&&*name) => {
+        None if matches!(data_type, DataType::Custom(..))
+            && !values::is_builtin(name.trim_end_matches("[]")) =>
+        {
             fail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")
         }
         None => refuse(format_args!("type {name}")),
     }
 }
-
-/// Types that PostgreSQL has, and that the parser does not know as such.
-const LACKING: &[&str] = &[
-    "money",
-    "inet",
-    "cidr",
-    "macaddr",
-    "xml",
-    "jsonpath",
-    "int4range",
-    "int8range",
-    "numrange",
-    "daterange",
-    "tsrange",
-    "tstzrange",
-];

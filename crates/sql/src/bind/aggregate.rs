@@ -130,7 +130,10 @@ impl Binder<'_> {
             );
         }
         let aggregate = values::aggregate(name, &types(&written))?;
-        let arguments = self.coerce_all(written, &aggregate.args)?;
+        let arguments = match inside.distinct {
+            true => self.coerce_all(written, &aggregate.args)?,
+            false => self.fit_arguments(written, &aggregate)?,
+        };
         if inside.distinct {
             // Equal rows must come together, for the callback to skip all but the first.
             order.extend(
@@ -202,6 +205,9 @@ impl Binder<'_> {
             }
             ("lag" | "lead", [value, offset, default]) => {
                 let values = self.expressions([*value, default])?;
+                if values::common_type(name, &types(&values)).is_err() {
+                    fail!(UNDEFINED_FUNCTION, "function {name} does not take these arguments");
+                }
                 let values = self.unify(name, values)?;
                 let sql =
                     format!("{name}({}, {}, {})", values[0].sql, self.offset(offset, 0)?, values[1].sql);
@@ -218,7 +224,10 @@ impl Binder<'_> {
     }
 
     fn picked(&mut self, name: &str, value: &Expr, more: &str) -> Result<Typed> {
-        let value = self.expression(value).and_then(|value| self.resolved(value))?;
+        let value = self.expression(value)?;
+        if value.ty == Type::Unknown {
+            fail!(DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
+        }
         Ok(Typed::new(format!("{name}({}{more})", value.sql), value.ty))
     }
 

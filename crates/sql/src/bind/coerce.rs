@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use sqlparser::ast::{self, DataType, Expr};
 use values::{
-    Category, Coercion, Env, Function, Native, Result, SqlError, SqlState, Type, Typmod, Value, Volatility,
-    Zone, fail,
+    Category, Coercion, Env, Function, Native, Result, Routine, SqlError, SqlState, Type, Typmod, Value,
+    Volatility, Zone, fail,
 };
 
 use super::{Binder, MAX_PARAMETERS, Typed, join, string};
@@ -86,6 +86,12 @@ impl Binder<'_> {
                     return Err(SqlError::new(SqlState(*b"42P08"), message));
                 }
                 *decided = ty;
+                // It is read again for each run. This puts its error before those of what follows it.
+                if let Some(Argument { source: Source::Literal, bytes: Some(text), .. }) =
+                    self.arguments.get(index)
+                {
+                    ty.read_text(text, &Env::default())?;
+                }
                 Ok(Typed::slot(slot, ty))
             }
             Some(Direct::Constant(Value::Text(text))) => self.read_constant(&text, ty),
@@ -173,6 +179,22 @@ impl Binder<'_> {
 
     pub(super) fn coerce_all(&mut self, values: Vec<Typed>, types: &[Type]) -> Result<Vec<Typed>> {
         values.into_iter().zip(types).map(|(value, &ty)| self.coerce(value, ty, Coercion::Implicit)).collect()
+    }
+
+    /// Casts a routine's arguments. Where it takes any type, a literal is text but a parameter has none.
+    pub(super) fn fit_arguments<Body>(
+        &mut self,
+        values: Vec<Typed>,
+        routine: &Routine<Body>,
+    ) -> Result<Vec<Typed>> {
+        for value in values.iter().skip(routine.untyped_from).filter(|value| value.ty == Type::Unknown) {
+            if let Some(Direct::Slot(Slot::Argument(index))) = value.direct
+                && self.arguments.get(index).is_none_or(|argument| argument.source != Source::Literal)
+            {
+                self.untyped.get_or_insert(index);
+            }
+        }
+        self.coerce_all(values, &routine.args)
     }
 
     /// Gives the branches of a CASE, a UNION or the like one type, and one modifier if they share it.

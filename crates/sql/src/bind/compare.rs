@@ -107,6 +107,7 @@ impl Binder<'_> {
             values::common_type("IN", &types(&all)).and_then(|ty| values::operator("=", Some(ty), ty));
         match equality {
             Ok(Function { native: Some(Native::Comparison), args, .. }) if candidates.len() > 1 => {
+                let all = self.unify("IN", all)?;
                 self.coerce_all(all, &vec![args[0]; candidates.len() + 1]).map(Some)
             }
             _ => Ok(None),
@@ -131,21 +132,37 @@ impl Binder<'_> {
     }
 
     pub(super) fn membership(&mut self, operand: &Expr, target: &InTarget) -> Result<Typed> {
-        let operand = self.row(operand)?;
+        // A literal may be of another type for each member, which a parameter may not.
+        let may_be_literal = matches!(syntax::unparenthesized(operand), Expr::Value(_) | Expr::Tuple(_));
+        let operand = self
+            .inlining(may_be_literal && matches!(target, InTarget::List(_)), |binder| binder.row(operand))?;
         let list = match target {
             InTarget::Subquery(query) => return self.in_subquery(operand, query),
             InTarget::List(list) if !list.is_empty() => list,
             _ => fail!(SYNTAX_ERROR, "syntax error after IN"),
         };
-        let rows = list.iter().map(|member| self.row(member)).collect::<Result<Vec<_>>>()?;
-        if let [operand] = &operand[..]
-            && rows.iter().all(|row| row.len() == 1)
-            && let Some(alike) = self.alike(operand, &rows.concat())?
-        {
-            return Ok(boolean(format!("({} IN {})", alike[0].collated(), collated_row(&alike[1..]))));
+        // PostgreSQL gives one type to the members that name no column, and compares the others one by one.
+        let (mut rows, mut fixed, mut varying) = (Vec::new(), Vec::new(), Vec::new());
+        for member in list {
+            let (references, row) = (self.scope().references, self.row(member)?);
+            match &row[..] {
+                [value] if self.scope().references == references => fixed.push(value.clone()),
+                _ => varying.push(row.clone()),
+            }
+            rows.push(row);
         }
-        let tests = rows.into_iter().map(|row| self.compare(self.again(&operand), "=", row));
-        Ok(connect(&tests.collect::<Result<Vec<_>>>()?, "OR"))
+        let mut tests = Vec::new();
+        if let [operand] = &operand[..]
+            && let Some(alike) = self.alike(operand, &fixed)?
+        {
+            tests.push(boolean(format!("({} IN {})", alike[0].collated(), collated_row(&alike[1..]))));
+        }
+        let (operand, rows) =
+            if tests.is_empty() { (operand, rows) } else { (self.again(&operand), varying) };
+        for row in rows {
+            tests.push(self.compare(operand.clone(), "=", row)?);
+        }
+        Ok(connect(&tests, "OR"))
     }
 
     fn in_subquery(&mut self, operand: Vec<Typed>, query: &ast::Query) -> Result<Typed> {

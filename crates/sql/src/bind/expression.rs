@@ -3,7 +3,7 @@
 use sqlparser::ast::{self, AccessExpr, BinaryOperator, CastKind, Expr, Subscript, UnaryOperator};
 use values::{Category, Result, Type, Value, fail};
 
-use super::{Binder, MAX_SQL_BYTES, Typed, coerce::number, join};
+use super::{Binder, MAX_SQL_BYTES, Typed, coerce::number, join, scope::Clause};
 use crate::{
     sqlite::names,
     syntax::{self, refuse},
@@ -34,6 +34,7 @@ pub fn connect(conditions: &[Typed], operator: &str) -> Typed {
 
 impl Binder<'_> {
     pub fn expression(&mut self, expr: &Expr) -> Result<Typed> {
+        crate::grammar::check_precedence(expr)?;
         let ungrouped = self.scope().ungrouped.len();
         let value = self.nested(1, |binder| binder.form(expr))?;
         if value.sql.len() > MAX_SQL_BYTES {
@@ -68,7 +69,13 @@ impl Binder<'_> {
             }
             Expr::TypedString(typed) => {
                 let text = self.literal(&typed.value.value)?;
-                self.cast_value(text, &typed.data_type)
+                match typed.data_type {
+                    // Only here is a bare `char` not `char(1)`.
+                    ast::DataType::Char(None) | ast::DataType::Character(None) => {
+                        self.coerce(text, Type::Bpchar, values::Coercion::Explicit)
+                    }
+                    _ => self.cast_value(text, &typed.data_type),
+                }
             }
             Expr::Interval(interval) => self.interval(interval),
             Expr::Collate { expr, collation } => self.collation(expr, collation),
@@ -124,19 +131,29 @@ impl Binder<'_> {
             expr = left;
         }
         operands.push(expr);
-        let name = operator.to_string();
+        let (name, volatile_calls) = (operator.to_string(), self.volatile_calls);
         let conditions = operands.into_iter().rev().map(|operand| self.condition(operand, &name));
-        Ok(connect(&conditions.collect::<Result<Vec<_>>>()?, &name))
+        let conditions = conditions.collect::<Result<Vec<_>>>()?;
+        let whole = connect(&conditions, &name);
+        // SQLite stops at the operand that decides a condition, but works out all of them for a value.
+        // So where `n <> 0 AND x / n > 1` is a value, it is written as a condition.
+        let is_value = match self.scope().clause {
+            Clause::Plain(place) => {
+                ["GROUP BY", "UPDATE", "RETURNING", "aggregate functions"].contains(&place)
+            }
+            Clause::Outputs | Clause::Grouped(_) => true,
+        };
+        let may_fail = conditions[1..].iter().any(|condition| condition.sql.contains(names::CALL));
+        if is_value && may_fail && self.volatile_calls == volatile_calls {
+            return Ok(boolean(format!("(CASE WHEN {0} THEN 1 WHEN NOT {0} THEN 0 END)", whole.sql)));
+        }
+        Ok(whole)
     }
 
     fn prefix(&mut self, operator: &UnaryOperator, operand: &Expr) -> Result<Typed> {
         match (operator, operand) {
             (UnaryOperator::Not, _) => Ok(negate(self.condition(operand, "NOT")?, true)),
-            (UnaryOperator::Minus, Expr::Value(value))
-                if let ast::Value::Number(digits, _) = &value.value =>
-            {
-                number(&format!("-{digits}"))
-            }
+            (UnaryOperator::Minus, _) if let Some(negated) = negated_number(operand) => number(&negated),
             // The parser lets `^` bind tighter than a sign, and PostgreSQL does not.
             (UnaryOperator::Minus, Expr::BinaryOp { left, op: BinaryOperator::PGExp, right }) => {
                 let (base, power) =
@@ -262,6 +279,22 @@ impl Binder<'_> {
         match value.ty.element().unwrap_or(value.ty).category() {
             Category::String | Category::Unknown => Ok(value),
             _ => fail!(DATATYPE_MISMATCH, "collations are not supported by type {}", value.ty),
+        }
+    }
+}
+
+/// A minus is part of the number after it, and so may change its type.
+fn negated_number(mut expr: &Expr) -> Option<String> {
+    let mut negative = true;
+    loop {
+        match syntax::unparenthesized(expr) {
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr: operand } => {
+                (expr, negative) = (operand, !negative)
+            }
+            Expr::Value(value) if let ast::Value::Number(digits, _) = &value.value => {
+                return Some(format!("{}{digits}", if negative { "-" } else { "" }));
+            }
+            _ => return None,
         }
     }
 }

@@ -327,7 +327,11 @@ impl Binder<'_> {
             calls.iter().map(|(function, arguments)| call_arguments(&function.symbol(), arguments)),
             ", ",
         );
-        Ok(self.shelved(&format!("{}({calls})", names::GENERATE), fields, scope.references > 0))
+        let mut source = self.shelved(&format!("{}({calls})", names::GENERATE), fields, scope.references > 0);
+        if let [field] = &mut source.fields[..] {
+            field.whole = true;
+        }
+        Ok(source)
     }
 }
 

@@ -40,12 +40,20 @@ impl Binder<'_> {
             }
             _ => {}
         }
-        let arguments = self.expressions(arguments(&call.args)?)?;
+        let arguments = match &call.args {
+            FunctionArguments::List(list) if name == "make_interval" => self.interval_parts(&list.args)?,
+            list => self.expressions(arguments(list)?)?,
+        };
         match (&*name, &arguments[..]) {
             ("coalesce", [_, ..]) => {
                 let values = self.unify("COALESCE", arguments)?;
                 let sql = format!("coalesce({}, NULL)", join(values.iter().map(|value| &value.sql), ", "));
                 Ok(Typed { nullable: values.iter().all(|value| value.nullable), ..values[0].moved_to(sql) })
+            }
+            ("greatest" | "least", [_, ..]) => {
+                let values = self.unify(&name.to_uppercase(), arguments)?;
+                let typmod = values[0].typmod;
+                Ok(Typed { typmod, ..self.function(&name, values)? })
             }
             ("nullif", [left, right]) => {
                 let (left, right) = self.comparable(vec![left.clone()], "=", vec![right.clone()])?;
@@ -55,6 +63,17 @@ impl Binder<'_> {
             ("pg_typeof", [value]) => {
                 let oid = Typed::constant(i64::from(value.ty.oid()).into(), Type::Oid);
                 Ok(Typed { alias: Some(Alias::Type), ..oid })
+            }
+            ("values", _) => refuse("VALUES after ANY or ALL"),
+
+            ("current_timestamp" | "localtimestamp" | "localtime", [digits])
+                if let Some(Direct::Constant(Value::Int(digits))) = digits.direct =>
+            {
+                let now = self.keyword_function(&name)?;
+                Ok(self.apply(
+                    values::cast(now.ty, now.ty, now.ty.typmod(&[digits])?, Coercion::Explicit)?,
+                    vec![now],
+                ))
             }
             ("row", _) => refuse("a row as a value"),
             ("currval" | "lastval", _) => {
@@ -68,6 +87,34 @@ impl Binder<'_> {
             _ if system::builtin(&name).is_some() => self.builtin(&name, arguments),
             _ => self.function_or_cast(&name, arguments),
         }
+    }
+
+    /// `make_interval` is the one function whose arguments are usually given by name.
+    fn interval_parts(&mut self, list: &[FunctionArg]) -> Result<Vec<Typed>> {
+        const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let named = list.iter().position(|argument| !matches!(argument, FunctionArg::Unnamed(_)));
+        let (plain, named) = list.split_at(named.unwrap_or(list.len()));
+        let mut parts: Vec<_> = self.expressions(plain_arguments(plain)?)?.into_iter().map(Some).collect();
+        for argument in named {
+            let (FunctionArg::Named { name, arg: FunctionArgExpr::Expr(expr), .. }
+            | FunctionArg::ExprNamed {
+                name: Expr::Identifier(name),
+                arg: FunctionArgExpr::Expr(expr),
+                ..
+            }) = argument
+            else {
+                fail!(SYNTAX_ERROR, "positional argument cannot follow named argument");
+            };
+            parts.resize(parts.len().max(NAMES.len()), None);
+            match NAMES.iter().position(|known| *known == syntax::name(name)) {
+                Some(at) if parts[at].is_none() => parts[at] = Some(self.expression(expr)?),
+                _ => fail!(UNDEFINED_FUNCTION, "function make_interval does not take {argument} here"),
+            }
+        }
+        Ok(parts
+            .into_iter()
+            .map(|part| part.unwrap_or_else(|| Typed::constant(0.into(), Type::Int4)))
+            .collect())
     }
 
     /// `date(x)` is a cast if there is no such function.
@@ -88,7 +135,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn invoke(&mut self, function: Function, arguments: Vec<Typed>) -> Result<Typed> {
-        let arguments = self.coerce_all(arguments, &function.args)?;
+        let arguments = self.fit_arguments(arguments, &function)?;
         Ok(self.apply(function, arguments))
     }
 

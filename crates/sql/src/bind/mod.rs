@@ -146,6 +146,8 @@ pub struct Binder<'a> {
     arguments: &'a [Argument<'a>],
     /// The arguments' types, unknown until something decides them.
     parameters: Vec<Type>,
+    /// A parameter that stood where any type would do, which PostgreSQL reports last.
+    untyped: Option<usize>,
     pinned: BTreeSet<usize>,
     /// Whether lifted literals are taken as the constants they were, because expressions will be matched.
     inline_literals: bool,
@@ -188,6 +190,7 @@ impl<'a> Binder<'a> {
             catalog,
             arguments: &[],
             parameters: Vec::new(),
+            untyped: None,
             pinned: BTreeSet::new(),
             inline_literals: false,
             indexed: Vec::new(),
@@ -263,7 +266,10 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
         Tree::Parsed(statement) => binder.statement(schema, statement)?,
     };
 
-    let Binder { mut parameters, pinned, writes, .. } = binder;
+    let Binder { mut parameters, untyped, pinned, writes, .. } = binder;
+    if let Some(index) = untyped {
+        parameters[index] = Type::Unknown;
+    }
     for (index, ty) in parameters.iter_mut().enumerate().filter(|(_, ty)| **ty == Type::Unknown) {
         if arguments.get(index).is_none_or(|argument| argument.source != Source::Literal) {
             fail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", index + 1);

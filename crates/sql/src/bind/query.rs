@@ -4,7 +4,9 @@ use sqlparser::ast::{self, Expr, LimitClause, OrderByKind, SetExpr, SetOperator,
 use values::{Result, Type, Value, fail};
 
 use super::{
-    Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed, join,
+    Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed,
+    aggregate::Window,
+    join,
     scope::{Clause, Namespace, Scope, rename},
     select::{comparable_key, order_clause},
 };
@@ -92,6 +94,15 @@ fn check_brackets(outer: &ast::Query) -> Result<()> {
     Ok(())
 }
 
+/// In WITH RECURSIVE a member may read a later one, which looks to us like a table that is missing.
+fn refuse_forward_reference<T>(query: &ast::Query, error: values::SqlError) -> Result<T> {
+    let mut members = query.with.iter().filter(|with| with.recursive).flat_map(|with| &with.cte_tables);
+    if members.any(|cte| error == crate::catalog::no_relation(&syntax::name(&cte.alias.name))) {
+        return refuse("reading a WITH query before it is defined");
+    }
+    Err(error)
+}
+
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Query> {
         self.nested(QUERY_DEPTH, |binder| {
@@ -99,7 +110,9 @@ impl Binder<'_> {
             let members =
                 query.with.iter().flat_map(|with| with.cte_tables.iter().map(|cte| (cte, with.recursive)));
             let members = members.map(|(cte, recursive)| binder.common_table(cte, recursive, outer));
-            let members = members.collect::<Result<Vec<_>>>()?;
+            let members = members
+                .collect::<Result<Vec<_>>>()
+                .or_else(|error| refuse_forward_reference(query, error))?;
             let mut body = binder.query_without_with(query)?;
             binder.common_tables.truncate(outer);
             if !members.is_empty() {
@@ -257,8 +270,13 @@ impl Binder<'_> {
         let mut compound = String::new();
         for (operator, quantifier, right) in chain.into_iter().rev() {
             let mut right = arm(self, right)?;
-            let before = result.values();
+            let (before, counted) =
+                (result.values(), *quantifier == SetQuantifier::All && *operator != SetOperator::Union);
+            let quantifier = if counted { &SetQuantifier::Distinct } else { quantifier };
             let operator = self.reconcile(&mut result, operator, quantifier, &mut right)?;
+            if counted {
+                (result, right) = (self.number_copies(result), self.number_copies(right));
+            }
             // The chain goes on unless the rows so far must be cast first.
             if compound.is_empty()
                 || before.iter().zip(&result.outputs).any(|(old, new)| old.sql != new.value.sql)
@@ -271,8 +289,20 @@ impl Binder<'_> {
             if compound.len() > MAX_SQL_BYTES {
                 return Err(syntax::too_deep());
             }
+            if counted {
+                result.outputs.pop();
+                compound.clear();
+            }
         }
         Ok(result)
+    }
+
+    /// SQLite lacks INTERSECT ALL and EXCEPT ALL, but they are the plain ones once equal rows are numbered.
+    fn number_copies(&mut self, query: Query) -> Query {
+        let mut query = self.wrap(query);
+        let window = Window::partitioned(query.values().iter().map(Typed::collated).collect(), Vec::new());
+        query.outputs.push(Field::new("", Typed::new(format!("row_number() {}", window.sql()), Type::Int8)));
+        query
     }
 
     /// Casts the two sides of a set operation to their common types, and returns SQLite's operator.

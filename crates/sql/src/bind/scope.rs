@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use sqlparser::ast::{Ident, TableAlias};
-use values::{Result, fail};
+use values::{Result, SqlError, SqlState, fail};
 
 use super::{Binder, Typed, aggregate::Window};
 use crate::{
@@ -23,11 +23,13 @@ pub struct Field {
     pub(super) key: Option<Rc<[String]>>,
     /// What SQLite adds to a statement for each use, when it merges a subquery into its parent.
     pub(super) copied_bytes: usize,
+    /// Whether it is all that a function in FROM returns, and so goes by its relation's name too.
+    pub(super) whole: bool,
 }
 
 impl Field {
     pub fn new(name: impl Into<String>, value: Typed) -> Self {
-        Self { name: name.into(), value, origin: None, key: None, copied_bytes: 0 }
+        Self { name: name.into(), value, origin: None, key: None, copied_bytes: 0, whole: false }
     }
 }
 
@@ -111,6 +113,7 @@ pub fn table_fields(table: &Table, place: Place) -> Vec<Field> {
         origin: Some(Part { relation: table.id, column: Some(position) }),
         key: key.clone(),
         copied_bytes: 0,
+        whole: false,
     };
     table.live_columns().map(field).collect()
 }
@@ -136,6 +139,13 @@ pub fn only<'f>(fields: &'f [Field], name: &str) -> Result<Option<&'f Field>> {
         (_, Some(_)) => fail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous"),
         (found, None) => Ok(found),
     }
+}
+
+fn no_column(name: &str, written: &str) -> SqlError {
+    if ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"].contains(&name) {
+        return SqlError::unsupported(format_args!("the system column {name}"), "Use the primary key.");
+    }
+    SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {written} does not exist"))
 }
 
 /// The part of a query that is being bound, which decides what may be called.
@@ -238,7 +248,7 @@ impl Binder<'_> {
         if let Some(qualifier) = qualifier {
             let (level, fields) = self.relation(&qualifier)?;
             let Some(field) = only(fields, &name)?.cloned() else {
-                fail!(UNDEFINED_COLUMN, "column {qualifier}.{name} does not exist");
+                return Err(no_column(&name, &format!("{qualifier}.{name}")));
             };
             return Ok(self.refer(level, field));
         }
@@ -247,10 +257,11 @@ impl Binder<'_> {
                 return Ok(self.refer(level, field));
             }
         }
-        if self.relation(&name).is_ok() {
-            return syntax::refuse(format_args!("using the whole row \"{name}\" as a value"));
+        match self.relation(&name) {
+            Ok((level, [field])) if field.whole => Ok(self.refer(level, field.clone())),
+            Ok(_) => syntax::refuse(format_args!("using the whole row \"{name}\" as a value")),
+            Err(_) => Err(no_column(&name, &format!("\"{name}\""))),
         }
-        fail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist")
     }
 
     /// The level at which a relation is found, and its fields.

@@ -113,7 +113,6 @@ impl Binder<'_> {
         group_by: &[Expr],
         order: &[OrderByExpr],
     ) -> Result<Query> {
-        let mut clauses = self.where_clause(select.selection.as_ref())?;
         let distinct = select.distinct == Some(Distinct::Distinct);
         let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { &keys[..] } else { &[] };
         // Expressions are matched by their SQL, in which two lifted literals would differ.
@@ -121,16 +120,19 @@ impl Binder<'_> {
         let matched = !group_by.iter().chain(distinct_on).all(is_column)
             || (distinct && !order.iter().all(|key| is_column(&key.expr)));
 
-        let mut outputs_aggregate = false;
-        let (outputs, order, distinct_on) = self.inlining(matched, |binder| {
+        let (group, mut outputs) = self.inlining(matched, |binder| {
             let mut items = binder.items(&select.projection)?;
-            clauses += &binder.group_clause(group_by, &mut items)?;
+            let group = binder.group_clause(group_by, &mut items)?;
             binder.in_clause(Clause::Grouped("window definitions"), |binder| {
                 binder.define_windows(&select.named_window)
             })?;
             binder.scope().clause = Clause::Outputs;
-            let mut outputs = binder.fields(items)?;
-            outputs_aggregate = binder.scope().aggregated;
+            Ok((group, binder.fields(items)?))
+        })?;
+        let outputs_aggregate = self.scope().aggregated;
+        // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
+        let mut clauses = self.where_clause(select.selection.as_ref())? + &group;
+        let (order, distinct_on) = self.inlining(matched, |binder| {
             if let Some(having) = &select.having {
                 let having = binder
                     .in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
@@ -139,7 +141,7 @@ impl Binder<'_> {
             let order = binder.output_order(order, &mut outputs)?;
             let on = distinct_on.iter().map(|key| binder.output_key(key, &mut outputs, "DISTINCT ON"));
             let on = on.collect::<Result<Vec<_>>>()?;
-            Ok((outputs, order, on))
+            Ok((order, on))
         })?;
 
         let scope = self.scope();
@@ -301,9 +303,11 @@ impl Binder<'_> {
             }
         }
         let value = output.map_or_else(|| self.expression(key), |at| Ok(outputs[at].value.clone()))?;
-        let output = output.or_else(|| outputs.iter().position(|field| field.value.sql == value.sql));
+        // A cast may leave the SQL as it was, and change only the type.
+        let repeats = |field: &Field| field.value.sql == value.sql && field.value.ty == value.ty;
+        let output = output.or_else(|| outputs.iter().position(repeats));
         let value = self.resolved(value)?;
-        if let Some(at) = output {
+        if let Some(at) = output.filter(|&at| outputs[at].value.ty == values::Type::Unknown) {
             outputs[at].value = value.clone();
         }
         Ok(SortKey { output, ..SortKey::ascending(value)? })

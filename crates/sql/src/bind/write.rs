@@ -107,9 +107,8 @@ impl<'a> Binder<'a> {
                 let ast::TableObject::TableName(name) = &insert.table else { return refuse(&insert.table) };
                 let (table, mut name) = self.target(name)?;
                 name = insert.table_alias.as_ref().map_or(name, |alias| syntax::name(&alias.alias));
-                let kind = self.insert(table, &name, insert)?;
-                let names = Namespace::of_table(name, table, Place::Input(0));
-                (Command::Insert, table, kind, self.returning(insert.returning.as_deref(), names)?)
+                let (kind, returning) = self.insert(table, name, insert)?;
+                (Command::Insert, table, kind, returning)
             }
             Statement::Update(update) => {
                 let foreign = update.or.is_some() || update.limit.is_some() || !update.order_by.is_empty();
@@ -176,7 +175,32 @@ impl<'a> Binder<'a> {
         Ok(Some(self.within(Scope::new(names, Clause::Plain("RETURNING")), |binder| binder.outputs(list))?.0))
     }
 
-    fn insert(&mut self, table: &Table, name: &str, insert: &ast::Insert) -> Result<WriteKind> {
+    fn insert(
+        &mut self,
+        table: &Table,
+        name: String,
+        insert: &ast::Insert,
+    ) -> Result<(WriteKind, Option<Vec<Field>>)> {
+        let source = self.new_rows(table, insert)?;
+        let earlier_reads = self.reads.len();
+        let on_conflict = match &insert.on {
+            None => None,
+            Some(OnInsert::OnConflict(clause)) => Some(self.on_conflict(table, &name, clause)?),
+            Some(_) => fail!(SYNTAX_ERROR, "syntax error in INSERT"),
+        };
+        let names = Namespace::of_table(name, table, Place::Input(0));
+        let returning = self.returning(insert.returning.as_deref(), names)?;
+        // Conflicts are settled row by row, so a subquery would see the rows before, as it must not.
+        let is_one_row = matches!(&source, Source::Values(rows) if rows.len() == 1);
+        if on_conflict.is_some() && !is_one_row && self.reads[earlier_reads..].contains(&table.id) {
+            return refuse(
+                "reading a table in ON CONFLICT or RETURNING while upserting several rows into it",
+            );
+        }
+        Ok((WriteKind::Insert(source, on_conflict), returning))
+    }
+
+    fn new_rows(&mut self, table: &Table, insert: &ast::Insert) -> Result<Source> {
         if insert.or.is_some()
             || insert.ignore
             || insert.replace_into
@@ -221,12 +245,7 @@ impl<'a> Binder<'a> {
                 Source::Query(finish(&query.sql()), types, row)
             }
         };
-        let on_conflict = match &insert.on {
-            None => None,
-            Some(OnInsert::OnConflict(clause)) => Some(self.on_conflict(table, name, clause)?),
-            Some(_) => fail!(SYNTAX_ERROR, "syntax error in INSERT"),
-        };
-        Ok(WriteKind::Insert(source, on_conflict))
+        Ok(source)
     }
 
     fn copy(&mut self, table: &Table, columns: &[ast::Ident]) -> Result<Source> {

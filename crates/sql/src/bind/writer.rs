@@ -81,10 +81,10 @@ impl Binder<'_> {
         let name = layout::table(table);
         let mut checks = Vec::new();
         for check in &table.checks {
-            checks.push((
-                check.name.clone(),
-                self.stored_condition(&check.condition, table, AT_HAND)?.into_scalar(),
-            ));
+            let mut holds = self.stored_condition(&check.condition, table, AT_HAND)?;
+            // As a condition, so that SQLite stops at the operand of AND or OR that decides it.
+            holds.sql = format!("(CASE WHEN NOT {} THEN 0 ELSE 1 END)", holds.sql);
+            checks.push((check.name.clone(), holds.into_scalar()));
         }
         checks.sort_by(|(left, _), (right, _)| left.cmp(right));
         let mut generated = Vec::new();

@@ -124,6 +124,8 @@ pub fn parse(cursor: &mut Cursor) -> Result<Option<Control>> {
             cursor.name()?;
         }
         Control::Nothing("UNLISTEN")
+    } else if cursor.eat("prepare") {
+        return Err(values::SqlError::unsupported("PREPARE", "Have the driver prepare the statement."));
     } else if cursor.eat("checkpoint") {
         Control::Nothing("CHECKPOINT")
     } else if let Some((tag, changes)) = role::parse(cursor)? {

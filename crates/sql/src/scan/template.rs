@@ -167,7 +167,11 @@ fn stands_as_value(tokens: &[Token], index: usize) -> bool {
     let opens_array = index > 1
         && tokens[index - 1].kind == Kind::OpenBracket
         && tokens[index - 2].kind == Kind::Word(Keyword::Array);
-    (value_may_follow || opens_array) && !continues
+    // As in `extract('year' FROM x)`.
+    let may_be_field = index > 0
+        && tokens[index - 1].kind == Kind::Open
+        && tokens.get(index + 1).is_some_and(|next| next.kind == Kind::Word(Keyword::From));
+    (value_may_follow || opens_array) && !continues && !may_be_field
 }
 
 /// Whether this string is a relation's name, as in `nextval('m1.ids')` or `'m1.t'::regclass`.
