@@ -1,0 +1,9 @@
+//! Sends the same statements to a cluster and to a real PostgreSQL, and compares all that comes back:
+//! parameter types, column names and types, rows, command tags, SQLSTATEs and the transaction's status.
+//! The rule is PostgreSQL's answer, or 0A000 with a hint.
+
+mod generated;
+mod generator;
+mod pair;
+mod wire;
+mod written;

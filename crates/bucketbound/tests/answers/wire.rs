@@ -1,0 +1,198 @@
+//! A connection that writes down what the server says, since drivers hide much of it.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use bytes::BytesMut;
+use fallible_iterator::FallibleIterator;
+use postgres_protocol::{
+    IsNull,
+    message::{backend::Message, frontend},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+const MAX_RETRIES: usize = 50;
+
+#[derive(Clone, Debug, Default)]
+pub struct Request {
+    pub sql: String,
+    /// If there are any, the extended protocol is used, with types left to the server and binary results.
+    pub parameters: Vec<String>,
+    /// Sent if the server asks for COPY data.
+    pub data: String,
+    /// Whether to leave out the columns' modifiers. In a simple query PostgreSQL reports them after it
+    /// has folded constants, so `CASE WHEN true THEN x END` has the modifier of `x`.
+    pub without_modifiers: bool,
+}
+
+impl Request {
+    /// As in a script: SQL, then perhaps `\bind a|b`, or `\data line|line`.
+    pub fn parse(line: &str) -> Self {
+        let (line, data) = line.split_once(" \\data ").unwrap_or((line, ""));
+        let (sql, parameters) = line.split_once(" \\bind ").unwrap_or((line, ""));
+        Self {
+            sql: sql.into(),
+            parameters: parameters.split_terminator('|').map(str::to_owned).collect(),
+            data: data.split_terminator('|').map(|line| format!("{line}\n")).collect(),
+            without_modifiers: false,
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Reply {
+    /// What is compared: a line for each message.
+    pub lines: Vec<String>,
+    /// The SQLSTATE, or nothing.
+    pub state: String,
+    pub message: String,
+    pub has_hint: bool,
+}
+
+pub struct Wire {
+    stream: TcpStream,
+    input: BytesMut,
+    in_transaction: bool,
+}
+
+impl Wire {
+    pub async fn connect(address: &str) -> Result<Self> {
+        let mut wire = Self {
+            stream: TcpStream::connect(address).await?,
+            input: BytesMut::new(),
+            in_transaction: false,
+        };
+        wire.stream.set_nodelay(true)?;
+        let mut output = BytesMut::new();
+        frontend::startup_message([("user", "postgres"), ("database", "postgres")], &mut output)?;
+        wire.stream.write_all(&output).await?;
+        let reply = wire.receive(&Request::default()).await?;
+        ensure!(reply.state.is_empty(), "cannot connect: {}", reply.message);
+        Ok(wire)
+    }
+
+    /// For a statement that must work.
+    pub async fn run(&mut self, sql: &str) -> Result<()> {
+        let reply = self.send(&Request::parse(sql)).await?;
+        ensure!(reply.state.is_empty(), "{sql}: {} {}", reply.state, reply.message);
+        Ok(())
+    }
+
+    /// Does what 40001 asks for, if the request was a whole transaction.
+    pub async fn send(&mut self, request: &Request) -> Result<Reply> {
+        let (was_in_transaction, mut retries) = (self.in_transaction, 0..MAX_RETRIES);
+        loop {
+            let reply = self.send_once(request).await?;
+            if reply.state != "40001" || was_in_transaction || self.in_transaction || retries.next().is_none()
+            {
+                return Ok(reply);
+            }
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    async fn send_once(&mut self, request: &Request) -> Result<Reply> {
+        let mut output = BytesMut::new();
+        if request.parameters.is_empty() {
+            frontend::query(&request.sql, &mut output)?;
+        } else {
+            frontend::parse("", &request.sql, [], &mut output)?;
+            frontend::describe(b'S', "", &mut output)?;
+            let write = |value: &String, output: &mut BytesMut| {
+                output.extend_from_slice(if value == "NULL" { b"" } else { value.as_bytes() });
+                Ok(if value == "NULL" { IsNull::Yes } else { IsNull::No })
+            };
+            ensure!(frontend::bind("", "", [], &request.parameters, write, [1], &mut output).is_ok());
+            frontend::execute("", 0, &mut output)?;
+            frontend::sync(&mut output);
+        }
+        self.stream.write_all(&output).await?;
+        self.receive(request).await
+    }
+
+    async fn receive(&mut self, request: &Request) -> Result<Reply> {
+        let mut reply = Reply::default();
+        // What came since the last statement ended. If this one fails, how far it got does not matter.
+        let (mut heading, mut rows) = (Vec::new(), Vec::new());
+        loop {
+            let Some(message) = Message::parse(&mut self.input)? else {
+                if self.stream.read_buf(&mut self.input).await? == 0 {
+                    bail!("the server hung up on: {}", request.sql);
+                }
+                continue;
+            };
+            match message {
+                Message::ParameterDescription(body) => {
+                    heading.push(format!("parameters {:?}", body.parameters().collect::<Vec<_>>()?))
+                }
+                Message::RowDescription(body) => {
+                    let columns = body.fields().map(|field| {
+                        Ok(format!(
+                            "{}:{}:{}",
+                            field.name(),
+                            field.type_oid(),
+                            if request.without_modifiers { 0 } else { field.type_modifier() }
+                        ))
+                    });
+                    heading.push(format!("columns {}", columns.collect::<Vec<_>>()?.join(" ")));
+                }
+                Message::DataRow(body) => {
+                    let cells = body.ranges().map(|range| {
+                        Ok(range.map_or("NULL".into(), |range| {
+                            format!("'{}'", body.buffer()[range].escape_ascii())
+                        }))
+                    });
+                    rows.push(cells.collect::<Vec<_>>()?.join(" "));
+                }
+                Message::CopyData(body) => rows.extend(
+                    body.data()
+                        .split_inclusive(|&byte| byte == b'\n')
+                        .map(|line| line.escape_ascii().to_string()),
+                ),
+                Message::CopyInResponse(_) => {
+                    let mut output = BytesMut::new();
+                    frontend::CopyData::new(request.data.as_bytes())?.write(&mut output);
+                    frontend::copy_done(&mut output);
+                    self.stream.write_all(&output).await?;
+                }
+                Message::CommandComplete(body) => {
+                    if !is_ordered(&request.sql) {
+                        rows.sort();
+                    }
+                    reply.lines.extend(heading.drain(..).chain(rows.drain(..)).chain([body.tag()?.into()]));
+                }
+                Message::EmptyQueryResponse => reply.lines.push("empty".into()),
+                Message::ErrorResponse(body) => {
+                    let mut fields = body.fields();
+                    while let Some(field) = fields.next()? {
+                        let text = String::from_utf8_lossy(field.value_bytes()).into_owned();
+                        match field.type_() {
+                            b'C' => reply.state = text,
+                            b'M' => reply.message = text,
+                            b'H' => reply.has_hint = true,
+                            // Applications tell a repeated idempotency key from other mistakes by this.
+                            b'n' => reply.lines.push(format!("constraint {text}")),
+                            _ => {}
+                        }
+                    }
+                    reply.lines.push(format!("error {}", reply.state));
+                }
+                Message::ReadyForQuery(body) => {
+                    self.in_transaction = body.status() != b'I';
+                    reply.lines.push(format!("status {}", char::from(body.status())));
+                    return Ok(reply);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Whether there is an ORDER BY outside all brackets.
+fn is_ordered(sql: &str) -> bool {
+    sql.match_indices("ORDER BY")
+        .any(|(at, _)| sql[..at].matches('(').count() == sql[..at].matches(')').count())
+}
