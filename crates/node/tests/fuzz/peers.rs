@@ -1,0 +1,88 @@
+//! A cluster under load whose messages are mutated in flight, so that they name real locks, pins and
+//! transactions. Afterwards it must serve again.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use bucket::Bucket;
+use futures::future::join_all;
+use node::{Tuning, Visitor};
+use protocol::ShardId;
+use rand::{Rng, seq::IndexedRandom};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    fuzz, mutate, nudge,
+    world::{self, DATABASES, SECOND, Tamper, World, framed},
+};
+
+fn tamper(mutations: Arc<AtomicU64>) -> Tamper {
+    let mut earlier: Vec<Vec<u8>> = Vec::new();
+    Box::new(move |mut body, random| {
+        earlier.push(body.clone());
+        let roll = random.random_range(0..400);
+        mutations.fetch_add(u64::from(roll < 40), Relaxed);
+        match roll {
+            0 => {
+                let mut bytes = framed(&body);
+                nudge(&mut bytes[..4], random);
+                return bytes;
+            }
+            1 => return [framed(earlier.choose(random).unwrap()), framed(&body)].concat(),
+            2..6 => return framed(&body).repeat(2),
+            6..40 => mutate(&mut body, random),
+            _ => {}
+        }
+        framed(&body)
+    })
+}
+
+async fn round(world: &Arc<World>, mutations: &Arc<AtomicU64>) -> Result<(), String> {
+    let (store, host) = (world.store(), world.host());
+    let mut nodes =
+        join_all(["a", "b", "c"].map(|address| world.start(&store, address, Tuning::eager()))).await;
+    for database in 0..DATABASES {
+        nodes[0].create(&format!("m{database}")).await?;
+    }
+    let visitor =
+        Visitor::new(&host, &Bucket::new(host.clone(), Arc::new(store.clone())), world.listen("visitor"));
+
+    *world.tamper.lock() = Some(tamper(mutations.clone()));
+    for _ in 0..2 {
+        let client = async |number: usize| {
+            loop {
+                nodes[number % nodes.len()].transact().await;
+                sleep(SECOND / 20).await;
+            }
+        };
+        let shard = ShardId("m0".into());
+        let visit = visitor.borrow_snapshot(&shard);
+        let _ = timeout(5 * SECOND, futures::future::join(join_all((0..12).map(client)), visit)).await;
+        // For the messages that follow a death.
+        nodes.truncate(2);
+    }
+    *world.tamper.lock() = None;
+
+    // The old databases may hold what forged statements and verdicts put there.
+    for (number, node) in nodes.iter().enumerate() {
+        node.create(&format!("after{number}")).await?;
+        for database in 0..DATABASES {
+            let _ = node.insist(&[format!("UPDATE m{database}.t SET cents = 0 WHERE id = 1")]).await?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn mutated_messages() {
+    fuzz(10, |seed| {
+        let mutations = Arc::default();
+        match world::run(seed, async |world| round(world, &mutations).await) {
+            // A node that is told both stops, rather than guess.
+            Err(failure) if !failure.contains("has two verdicts") => Err(failure),
+            _ => Ok(mutations.load(Relaxed)),
+        }
+    });
+}
