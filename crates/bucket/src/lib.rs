@@ -92,3 +92,24 @@ pub struct Counts {
     pub throttled: u64,
     pub failed: u64,
 }
+
+/// S3 Standard's prices in us-east-1. Deletes are free.
+pub const DOLLARS_PER_PUT_OR_LIST: f64 = 0.005 / 1000.0;
+pub const DOLLARS_PER_GET: f64 = 0.0004 / 1000.0;
+
+impl Counts {
+    /// Each kind of request, how many were sent, and what they cost in dollars.
+    pub fn priced(&self) -> [(&'static str, u64, f64); 4] {
+        let prices = [
+            ("put", self.put, DOLLARS_PER_PUT_OR_LIST),
+            ("get", self.get, DOLLARS_PER_GET),
+            ("list", self.list, DOLLARS_PER_PUT_OR_LIST),
+            ("delete", self.delete, 0.0),
+        ];
+        prices.map(|(kind, count, price)| (kind, count, count as f64 * price))
+    }
+
+    pub fn dollars(&self) -> f64 {
+        self.priced().iter().map(|(_, _, dollars)| dollars).sum()
+    }
+}

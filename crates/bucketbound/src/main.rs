@@ -4,6 +4,7 @@ mod bench;
 mod demo;
 mod dev;
 mod export;
+mod http;
 mod location;
 mod node;
 mod process;

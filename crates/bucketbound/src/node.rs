@@ -12,7 +12,7 @@ use lab::{chaos::FaultyClock, units};
 use node::{ClusterKey, Config, Node, SecureNetwork, Tuning};
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::{location::Location, process::stop_signal};
+use crate::{http, location::Location, process::stop_signal};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,6 +27,9 @@ pub struct Args {
     /// The address that other nodes should use [default: that of --peer-listen]
     #[arg(long, env = "BUCKETBOUND_ADVERTISE", value_name = "HOST:PORT")]
     advertise: Option<String>,
+    /// Where to serve /metrics, /health and /ready [default: nowhere]
+    #[arg(long, env = "BUCKETBOUND_HTTP_LISTEN", value_name = "ADDR")]
+    http_listen: Option<String>,
     /// A folder for cached pages. Losing it costs only time [default: no disk cache]
     #[arg(long, env = "BUCKETBOUND_CACHE_DIR", value_name = "DIR")]
     cache_dir: Option<PathBuf>,
@@ -64,10 +67,18 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut stop = std::pin::pin!(stop_signal()?);
+    let monitored = http::Slot::default();
+    if let Some(address) = &args.http_listen {
+        let listener =
+            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        tracing::info!(address = %listener.local_addr()?, "serving /metrics, /health and /ready");
+        tokio::spawn(http::serve(listener, monitored.clone()));
+    }
     let (node, clients) = tokio::select! {
         started = start(args) => started?,
         () = &mut stop => return Ok(()),
     };
+    monitored.get_or_init(|| node.clone());
     tokio::select! {
         () = accept(&node, &clients) => {}
         () = stop => {}

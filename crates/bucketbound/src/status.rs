@@ -1,51 +1,149 @@
-//! `status`: what each node says about itself.
+//! `status`: what each node says about itself, or who owns one database.
 
 use std::time::Duration;
 
 use anyhow::Context;
+use bucket::Bucket;
 use host::Host;
+use node::NodeStatus;
+use protocol::{Lease, ShardId};
 use serde_json::json;
 
 use crate::location::{Location, visitor};
+
+/// A healthy verdict takes two bucket round trips. Shorter waits are not worth a line.
+const LONG_DOUBT_MS: u64 = 1000;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     location: Location,
-    /// How many of each node's databases to show, busiest first
-    #[arg(long, env = "BUCKETBOUND_DATABASES", default_value_t = 3)]
+    /// How many databases to show, busiest first. In JSON, how many of each node's
+    #[arg(long, env = "BUCKETBOUND_DATABASES", default_value_t = 5)]
     databases: usize,
+    /// Show only who owns this database
+    #[arg(long, env = "BUCKETBOUND_DATABASE", value_name = "NAME")]
+    database: Option<String>,
     /// Print JSON
     #[arg(long, env = "BUCKETBOUND_JSON")]
     json: bool,
 }
 
+/// Each one's address, and its status if it answered.
+type Nodes = [(String, Option<NodeStatus>)];
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let host = Host::real();
-    let visitor = visitor(&host, &args.location.open_cluster(&host).await?).await?;
-    let asking = visitor.statuses(args.databases);
-    let nodes = host.timeout(Duration::from_secs(15), asking).await.context("the bucket does not answer")?;
-    if args.json {
-        let nodes: Vec<_> =
-            nodes.iter().map(|(address, status)| json!({"address": address, "status": status})).collect();
-        println!("{:#}", json!({"nodes": nodes}));
-        return Ok(());
-    }
+    let bucket = args.location.open_cluster(&host).await?;
+    let show = async {
+        let most = if args.database.is_some() { usize::MAX } else { args.databases };
+        let mut nodes = visitor(&host, &bucket).await?.statuses(most).await;
+        nodes.sort_by(|one, other| one.0.cmp(&other.0));
+        if let Some(name) = &args.database {
+            return show_database(&bucket, &nodes, name, args.json).await;
+        } else if args.json {
+            let entries = nodes.iter().map(|(address, status)| json!({"address": address, "status": status}));
+            let dollars: f64 = answering(&nodes).map(|node| node.requests.dollars()).sum();
+            println!("{:#}", json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars}));
+        } else {
+            show_nodes(&nodes);
+            show_busiest(&nodes, args.databases);
+            show_doubts(&nodes);
+            show_requests(&nodes);
+        }
+        Ok(())
+    };
+    host.timeout(Duration::from_secs(15), show).await.context("the bucket does not answer")?
+}
+
+fn answering(nodes: &Nodes) -> impl Iterator<Item = &NodeStatus> {
+    nodes.iter().filter_map(|(_, status)| status.as_ref())
+}
+
+fn show_nodes(nodes: &Nodes) {
     println!(
-        "{:<22} {:<16} {:>9} {:>7} {:>8}  busiest",
-        "node", "incarnation", "databases", "tx/s", "in doubt"
+        "{:<22} {:<16} {:>9} {:>7} {:>8} {:>8}",
+        "node", "incarnation", "databases", "tx/s", "log lag", "in doubt"
     );
     for (address, status) in nodes {
-        let Some(node) = status else {
+        let Some(NodeStatus {
+            incarnation,
+            shards,
+            transactions_per_second: load,
+            log_lag_ms,
+            in_doubt,
+            trouble,
+            ..
+        }) = status
+        else {
             println!("{address:<22} does not answer");
             continue;
         };
-        let busiest =
-            node.busiest.iter().map(|it| format!("{} ({:.0}/s)", it.database, it.transactions_per_second));
-        let remark = node.trouble.unwrap_or_else(|| busiest.collect::<Vec<_>>().join(", "));
-        let (incarnation, shards, load, in_doubt) =
-            (node.incarnation, node.shards, node.transactions_per_second, node.in_doubt);
-        println!("{address:<22} {incarnation:<16} {shards:>9} {load:>7} {in_doubt:>8}  {remark}");
+        let trouble = trouble.as_ref().map_or(String::new(), |trouble| format!("  {trouble}"));
+        println!(
+            "{address:<22} {incarnation:<16} {shards:>9} {load:>7} {log_lag_ms:>5} ms {in_doubt:>8}{trouble}"
+        );
+    }
+}
+
+fn show_busiest(nodes: &Nodes, most: usize) {
+    let mut busiest: Vec<_> =
+        answering(nodes).flat_map(|node| node.busiest.iter().map(move |it| (it, node))).collect();
+    busiest.sort_by(|one, other| other.0.transactions_per_second.total_cmp(&one.0.transactions_per_second));
+    println!("\n{:<22} {:<22} {:>7} {:>7}", "busiest databases", "owner", "epoch", "tx/s");
+    for (it, node) in busiest.into_iter().take(most) {
+        println!(
+            "{:<22} {:<22} {:>7} {:>7.0}",
+            it.database, node.address, it.epoch, it.transactions_per_second
+        );
+    }
+}
+
+fn show_doubts(nodes: &Nodes) {
+    for node in answering(nodes).filter(|node| node.longest_doubt_ms >= LONG_DOUBT_MS) {
+        println!("\n{} is waiting for verdicts:", node.address);
+        for it in node.doubts.iter().take(5).filter(|it| it.waited_ms >= LONG_DOUBT_MS) {
+            println!(
+                "  {} ms for transaction {} in record {} of {}",
+                it.waited_ms, it.serial, it.record, it.coordinator
+            );
+        }
+    }
+}
+
+fn show_requests(nodes: &Nodes) {
+    println!(
+        "\n{:<22} {:>12} {:>10} {:>10}   since each node started",
+        "bucket requests", "count", "a second", "dollars"
+    );
+    for (index, (kind, ..)) in bucket::Counts::default().priced().into_iter().enumerate() {
+        let (mut count, mut rate, mut dollars) = (0, 0.0, 0.0);
+        for node in answering(nodes) {
+            let (_, its_count, its_dollars) = node.requests.priced()[index];
+            (count, dollars) = (count + its_count, dollars + its_dollars);
+            rate += its_count as f64 / node.uptime_seconds.max(1) as f64;
+        }
+        println!("{kind:<22} {count:>12} {rate:>10.1} {dollars:>10.4}");
+    }
+}
+
+/// The lease says who owns it, even if that node has never opened it.
+async fn show_database(bucket: &Bucket, nodes: &Nodes, name: &str, json: bool) -> anyhow::Result<()> {
+    let lease = Lease::newest(bucket, &ShardId(name.into())).await?;
+    let (epoch, lease) = lease.with_context(|| format!("database \"{name}\" has never existed"))?;
+    let (epoch, holder) = (epoch.0, lease.holder.to_string());
+    let owner = answering(nodes).find(|node| node.incarnation == holder);
+    let open = owner.and_then(|node| node.busiest.iter().find(|it| it.database == name));
+    let (address, rate) =
+        (owner.map(|node| &node.address), open.map_or(0.0, |it| it.transactions_per_second));
+    if json {
+        let said = json!({"database": name, "epoch": epoch, "holder": holder, "owner": address, "transactions_per_second": rate});
+        println!("{said:#}");
+    } else if let Some(address) = address {
+        println!("{name} is owned by {address} ({holder}) in epoch {epoch}, and has {rate:.0} tx/s.");
+    } else {
+        println!("{name} was held in epoch {epoch} by {holder}, which does not answer.");
+        println!("Once that node is gone, the next request for the database gives it a new owner.");
     }
     Ok(())
 }

@@ -12,6 +12,7 @@ mod client;
 mod coordinator;
 mod life;
 mod message;
+mod metrics;
 mod outside;
 mod owner;
 mod peers;
@@ -25,14 +26,15 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use bucket::Bucket;
 pub use client::Client;
 use front::Front;
-use host::{Host, Network, Stream};
+use host::{Host, Instant, Network, Stream};
 use life::Life;
+use metrics::{Event, Metrics};
 pub use outside::{Inspector, Loan, Visitor};
 use pages::{CacheConfig, PageStore};
 use parking_lot::RwLock;
 pub use peers::secure::{ClusterKey, SecureNetwork};
 use sql::Engine;
-pub use status::{NodeStatus, ShardStatus};
+pub use status::{Doubt, NodeStatus, ShardStatus};
 
 #[derive(Clone)]
 pub struct Config {
@@ -91,6 +93,8 @@ struct Shared {
     network: Arc<dyn Network>,
     pages: Arc<PageStore>,
     engine: Engine,
+    metrics: Metrics,
+    started_at: Instant,
     config: Config,
 }
 
@@ -119,7 +123,8 @@ impl Node {
         config: Config,
     ) -> Arc<Self> {
         let front = Front::new(host.clone(), config.front.clone());
-        let shared = Arc::new(Shared { host, bucket, network, pages, engine: Engine::default(), config });
+        let (engine, metrics, started_at) = (Engine::default(), Metrics::default(), host.now());
+        let shared = Arc::new(Shared { host, bucket, network, pages, engine, metrics, started_at, config });
         let life = RwLock::new(Life::begin(&shared, false).await);
         let node = Arc::new(Self { shared, front, life });
         node.shared.host.duty(node.clone().reincarnate());
@@ -139,6 +144,11 @@ impl Node {
         self.life().status(usize::MAX)
     }
 
+    /// Why clients would do better at another node, if they would.
+    pub fn readiness(&self) -> Result<(), String> {
+        self.life().trouble().map_or(Ok(()), Err)
+    }
+
     /// Hands our shards over and finishes what clients have begun. Nothing depends on it but
     /// their waiting time.
     pub async fn shut_down(&self) {
@@ -148,6 +158,7 @@ impl Node {
         host.stop();
         host.timeout(Duration::from_secs(2), life.take_leave()).await;
         life.host.stop();
+        life.log_events();
     }
 
     fn life(&self) -> Arc<Life> {
@@ -161,7 +172,9 @@ impl Node {
             let life = self.life();
             let cause = life.log.ended().await;
             tracing::warn!(incarnation = %life.me, cause, "fenced; starting a new incarnation");
+            self.shared.metrics.count(Event::Fence, cause, 1);
             life.host.stop();
+            life.log_events();
             let aside = cause == succession::CUT_OFF;
             let (next, ()) =
                 tokio::join!(biased; Life::begin(&self.shared, aside), life.members.announce_gone(life.me));

@@ -1,8 +1,14 @@
 //! What a node says about itself.
 
+use std::time::Duration;
+
+use protocol::TxnId;
 use serde::{Deserialize, Serialize};
 
 use crate::life::Life;
+
+/// Every payment is in doubt for a moment, so only the oldest are of interest.
+const MOST_DOUBTS: usize = 100;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -10,6 +16,7 @@ pub struct NodeStatus {
     pub address: String,
     /// Why it is refusing work, if it is.
     pub trouble: Option<String>,
+    pub uptime_seconds: u64,
     pub live_nodes: usize,
     pub transactions_per_second: u32,
     pub log_lag_ms: u64,
@@ -20,6 +27,8 @@ pub struct NodeStatus {
     /// Transactions that it awaits a verdict for, and the longest wait.
     pub in_doubt: usize,
     pub longest_doubt_ms: u64,
+    /// Oldest first.
+    pub doubts: Vec<Doubt>,
     pub requests: bucket::Counts,
 }
 
@@ -30,10 +39,32 @@ pub struct ShardStatus {
     pub transactions_per_second: f32,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Doubt {
+    pub coordinator: String,
+    pub record: u64,
+    pub serial: u64,
+    pub waited_ms: u64,
+}
+
 impl Life {
+    pub fn trouble(&self) -> Option<String> {
+        let aside = self.members.roster().live.get(&self.me).is_some_and(|me| me.aside);
+        let aside = aside.then(|| "it is shutting down, or cut off from its peers".into());
+        self.check_health().err().map(|cause| cause.to_string()).or(aside)
+    }
+
     pub fn status(&self, most_shards: usize) -> NodeStatus {
-        let (now, shards, in_doubt) = (self.host.now(), self.owner.shards.all(), self.verdicts.in_doubt());
-        let mut busiest: Vec<_> = (shards.iter())
+        let (now, shards, mut in_doubt) =
+            (self.host.now(), self.owner.shards.all(), self.verdicts.in_doubt());
+        in_doubt.sort_unstable_by(|one, other| other.1.cmp(&one.1));
+        let doubt = |(txn, waited): &(TxnId, Duration)| Doubt {
+            coordinator: txn.record.coordinator.to_string(),
+            record: txn.record.number,
+            serial: txn.serial,
+            waited_ms: waited.as_millis() as u64,
+        };
+        let mut busiest: Vec<_> = (shards.iter().filter(|_| most_shards > 0))
             .map(|shard| ShardStatus {
                 database: shard.id.to_string(),
                 epoch: shard.epoch.0,
@@ -45,7 +76,8 @@ impl Life {
         NodeStatus {
             incarnation: self.me.to_string(),
             address: self.shared.config.advertise.clone(),
-            trouble: self.check_health().err().map(|cause| cause.to_string()),
+            trouble: self.trouble(),
+            uptime_seconds: (now - self.shared.started_at).as_secs(),
             live_nodes: self.members.roster().live.len(),
             transactions_per_second: self.owner.load(),
             log_lag_ms: self.log.lag().as_millis() as u64,
@@ -53,7 +85,8 @@ impl Life {
             shards: shards.len(),
             busiest,
             in_doubt: in_doubt.len(),
-            longest_doubt_ms: in_doubt.iter().map(|(_, waited)| waited.as_millis() as u64).max().unwrap_or(0),
+            longest_doubt_ms: in_doubt.first().map_or(0, |(_, waited)| waited.as_millis() as u64),
+            doubts: in_doubt.iter().take(MOST_DOUBTS).map(doubt).collect(),
             requests: self.bucket.counts(),
         }
     }

@@ -87,8 +87,7 @@ impl Audit {
                 self.note_entries(owner, &rollup::decode(key, number, body)?, Some(Verdict::Commit));
             }
             "floor" => {
-                let floor: Floor = envelope::unwrap(key, body)?;
-                expect(floor.number == number)?;
+                let floor = Floor::decode(key, body)?;
                 if trace.newest_floor.as_ref().is_none_or(|newest| newest.number < number) {
                     trace.newest_floor = Some(floor);
                 }

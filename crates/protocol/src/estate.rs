@@ -211,6 +211,9 @@ impl Estates {
         let in_doubt: Vec<_> =
             prepares.iter().copied().filter(|&txn| self.verdicts.get(txn).is_none()).collect();
         neighbours.consult(&in_doubt).await;
+        for txn in in_doubt.into_iter().filter(|&txn| self.verdicts.get(txn).is_none()) {
+            self.verdicts.note_forced(txn, "it is prepared in a dead node's log");
+        }
         self.verdicts.force(prepares).await
     }
 

@@ -31,6 +31,14 @@ pub(crate) struct Floor {
     pub estate: Option<BTreeMap<ShardId, Vec<Chunk>>>,
 }
 
+impl Floor {
+    pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
+        let floor: Self = envelope::unwrap(key, bytes)?;
+        let sound = keys::number(key) == Some(floor.number) && floor.position.0 < u64::MAX / 2;
+        if sound { Ok(floor) } else { Err(Corrupt::new(key, "it contradicts itself or its key")) }
+    }
+}
+
 pub(crate) async fn newest(bucket: &Bucket, writer: Incarnation) -> Result<Floor, Corrupt> {
     let folder = keys::floors(writer);
     loop {
@@ -48,5 +56,5 @@ pub(crate) async fn newest(bucket: &Bucket, writer: Incarnation) -> Result<Floor
 }
 
 pub(crate) async fn read(bucket: &Bucket, key: &str) -> Result<Option<Floor>, Corrupt> {
-    bucket.get(key).await.map(|found| envelope::unwrap(key, &found)).transpose()
+    bucket.get(key).await.map(|found| Floor::decode(key, &found)).transpose()
 }

@@ -16,7 +16,7 @@ impl Ranges {
     }
 
     pub fn insert(&mut self, number: u64) {
-        self.insert_range(number, number + 1);
+        self.insert_range(number, number.saturating_add(1));
     }
 
     fn insert_range(&mut self, mut start: u64, mut end: u64) {

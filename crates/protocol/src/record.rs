@@ -52,7 +52,7 @@ pub(crate) async fn force(bucket: &Bucket, id: RecordId) -> Result<Ruling, Corru
     if let Some(summary) = summary_of(bucket, id).await? {
         return Ok(Ruling::Summary(summary));
     }
-    tracing::info!(coordinator = %id.coordinator, record = id.number, "forcing a verdict: the record is overdue");
+    tracing::debug!(coordinator = %id.coordinator, record = id.number, "creating a missing record empty");
     propose(bucket, id, Record::default()).await
 }
 

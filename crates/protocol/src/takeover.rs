@@ -56,6 +56,8 @@ pub trait Rights: Neighbours {
 pub struct Acquired<S> {
     pub epoch: Epoch,
     pub lease: Lease,
+    /// The dead holder that we claimed it from, if we did.
+    pub from: Option<Incarnation>,
     pub snapshot: Opened<S>,
     /// To be applied to the snapshot, in order, giving `version`.
     pub deltas: Vec<Bytes>,
@@ -117,6 +119,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             // Recovery only reads, so it need not wait to hear that the claim was ours.
             let adopted = listing.0.newest_lease == Some(epoch);
             let claim = async { adopted || lease.create(self.bucket, self.shard, epoch).await };
+            let from = previous.as_ref().map(|previous| previous.holder);
             let known: Vec<_> = previous.into_iter().chain([lease.clone()]).collect();
             let recover = async {
                 let is_stale = floor_read_at > listing.1 && !broken("snapshot-before-floor");
@@ -129,7 +132,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             {
                 let epoch = if claimed { epoch } else { epoch.next() };
                 let (snapshot, deltas, version) = recovered?;
-                return Ok(Acquired { epoch, lease, snapshot, deltas, version });
+                return Ok(Acquired { epoch, lease, from, snapshot, deltas, version });
             }
         }
         Err(NotAcquired::Contended)
@@ -143,7 +146,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         let lease = Lease::read(self.bucket, self.shard, epoch).await?;
         let known = [lease.clone(), Lease { handed_over_at: None, ..lease.clone() }];
         let (snapshot, deltas, version) = self.recover(listing, epoch.next(), &known).await?;
-        Ok(Acquired { epoch, lease, snapshot, deltas, version })
+        Ok(Acquired { epoch, lease, from: None, snapshot, deltas, version })
     }
 
     async fn list(&self) -> Listing {
@@ -193,7 +196,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         };
         let leases = try_join_all((first..=epoch.0).map(lease)).await?;
         if leases.iter().any(|lease| lease.handed_over_at > snapshot.id) {
-            return Ok(None);
+            return Err(Trouble::Missing(keys::snapshots(self.shard)));
         }
 
         let taken_over = (first..)

@@ -5,7 +5,12 @@
 //! bucket, creating any missing record empty: the first write wins, so nobody waits out a dead
 //! coordinator's lease.
 
-use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use bucket::{Bucket, envelope::Corrupt};
 use futures::{StreamExt, stream};
@@ -79,11 +84,15 @@ impl State {
     }
 }
 
+/// How many transactions we went to the bucket for, by cause and coordinator.
+type Forced = BTreeMap<(&'static str, Incarnation), u64>;
+
 pub struct Verdicts {
     host: Host,
     bucket: Bucket,
     state: Mutex<State>,
     doubt: Notify,
+    forced: Mutex<Forced>,
 }
 
 impl Verdicts {
@@ -98,6 +107,7 @@ impl Verdicts {
             bucket: bucket.clone(),
             state: Mutex::default(),
             doubt: Notify::new(),
+            forced: Mutex::default(),
         });
         host.duty(verdicts.clone().force_overdue(is_gone));
         verdicts
@@ -156,6 +166,15 @@ impl Verdicts {
         self.state.lock().in_doubt.iter().map(|(&txn, watched)| (txn, now - watched.since)).collect()
     }
 
+    /// What has been forced since the last call.
+    pub fn take_forced(&self) -> Forced {
+        mem::take(&mut self.forced.lock())
+    }
+
+    pub(crate) fn note_forced(&self, txn: TxnId, cause: &'static str) {
+        *self.forced.lock().entry((cause, txn.record.coordinator)).or_default() += 1;
+    }
+
     async fn force_overdue(self: Arc<Self>, is_gone: impl Fn(Incarnation) -> bool) {
         loop {
             if self.state.lock().in_doubt.is_empty() {
@@ -163,6 +182,10 @@ impl Verdicts {
             }
             self.host.sleep(CHECK_EVERY).await;
             let overdue = self.take_overdue(&is_gone);
+            for &txn in &overdue {
+                let gone = is_gone(txn.record.coordinator);
+                self.note_forced(txn, if gone { "its coordinator is gone" } else { "its record is overdue" });
+            }
             if !overdue.is_empty() {
                 let verdicts = self.clone();
                 self.host.duty(async move {

@@ -43,12 +43,13 @@ struct Grant {
 }
 
 impl Grants {
-    pub fn add(&mut self, shortage: &Shortage, reserved: &Answer) {
+    pub fn add(&mut self, shortage: &Shortage, reserved: &Answer) -> Option<()> {
         let field = reserved.rows().next().and_then(|row| row.fields().next().flatten());
         let text = field.and_then(|field| str::from_utf8(field).ok()).unwrap_or_default();
         let numbers: Vec<i64> = text.split(' ').filter_map(|number| number.parse().ok()).collect();
-        let [next, increment, count] = numbers[..] else { panic!("{text:?} does not answer a reservation") };
-        self.0.push(Grant { sequence: shortage.sequence, next, increment, left: count as u32 });
+        let [next, increment, count] = numbers[..] else { return None };
+        self.0.push(Grant { sequence: shortage.sequence, next, increment, left: u32::try_from(count).ok()? });
+        Some(())
     }
 }
 

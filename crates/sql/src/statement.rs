@@ -124,9 +124,10 @@ impl Statement {
         self.effect == Effect::CreateDatabase
     }
 
-    /// Adds the values that [`Shortage::reservation`] returned to those it will draw from.
-    pub fn grant(&mut self, shortage: &Shortage, reserved: &Answer) {
-        self.grants.get_or_insert_default().add(shortage, reserved);
+    /// Adds the values that [`Shortage::reservation`] returned to those it will draw from. `None` if
+    /// `reserved` is the answer to something else.
+    pub fn grant(&mut self, shortage: &Shortage, reserved: &Answer) -> Option<()> {
+        self.grants.get_or_insert_default().add(shortage, reserved)
     }
 
     /// From now on it takes sequence values only from grants, so that a replay draws the same ones.

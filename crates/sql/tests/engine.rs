@@ -191,7 +191,7 @@ fn a_replay_draws_the_values_that_were_granted() {
 
     let tip = run(&engine, &pinned, "INSERT INTO invoices (cents) VALUES (1)").result.unwrap();
     let reserved = attempt(&engine, &tip, &[shortage.reservation()], &options(true)).unwrap();
-    insert[0].grant(&shortage, &reserved.answers[0]);
+    insert[0].grant(&shortage, &reserved.answers[0]).unwrap();
     let later =
         run(&engine, &reserved.result.unwrap(), "INSERT INTO invoices (cents) VALUES (1) RETURNING id");
     assert_eq!(show(&later), "id\n6\nINSERT 0 1");

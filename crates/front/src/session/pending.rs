@@ -123,7 +123,12 @@ impl<B: Backend> Session<'_, B> {
             copied = gap.at - first;
             let Some(answer) = answers.next() else {
                 self.go_back(gap.mark);
-                let error = outcome.error.expect("a statement has an answer or an error");
+                let error = outcome.error.unwrap_or_else(|| {
+                    SqlError::new(
+                        values::SqlState::OUTCOME_UNKNOWN,
+                        "a database's owner left a statement unanswered",
+                    )
+                });
                 return Err(if let Reply::Role(role) = gap.reply {
                     roles::explain(error, &role)
                 } else {

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
+use ::bucket::{DOLLARS_PER_GET, DOLLARS_PER_PUT_OR_LIST};
 use anyhow::Result;
 use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
@@ -18,10 +19,6 @@ use crate::{
     cluster::{self, Cache, Cluster, Storage, Usage},
     postgres::Postgres,
 };
-
-/// S3 Standard's prices in us-east-1. Deletes are free.
-const DOLLARS_PER_PUT_OR_LIST: f64 = 0.005 / 1000.0;
-const DOLLARS_PER_GET: f64 = 0.0004 / 1000.0;
 
 pub struct Target {
     pub servers: Arc<Servers>,

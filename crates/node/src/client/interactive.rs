@@ -224,10 +224,10 @@ impl Interactive {
         draft.add([Routed { database: shard.0.clone(), statement: shortage.reservation() }]);
         match self.client.finish(draft.plan(Goal::Commit), cancel).await {
             Ok(Told { error: Some(error), .. }) => Err(Refusal::Failed(Box::new(error))),
-            Ok(Told { answers, .. }) => {
-                statement.grant(shortage, answers.first().ok_or(Cause::Conflict)?);
-                Ok(())
-            }
+            Ok(Told { answers, .. }) => Ok(answers
+                .first()
+                .and_then(|reserved| statement.grant(shortage, reserved))
+                .ok_or(Cause::Conflict)?),
             // At worst the sequence has a gap. Nothing of this transaction can have committed.
             Err(Refusal::Unknown(cause)) => Err(cause.into()),
             Err(refusal) => Err(refusal),

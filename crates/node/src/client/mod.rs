@@ -3,6 +3,7 @@
 
 mod interactive;
 mod listing;
+mod views;
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -15,7 +16,7 @@ use sql::{Answer, Description, RunOptions};
 use values::SqlError;
 
 use crate::{
-    Node,
+    Node, Shared,
     life::Life,
     message::{Cause, Footing, Goal, Notice, Part, Plan, Refusal, Reply, Task, Token, Told},
 };
@@ -80,6 +81,9 @@ impl Client {
 
     /// Asks a shard's owner until it replies, or there is no point, or time is up.
     async fn ask(&self, shard: &ShardId, task: Task, creates: bool) -> Result<Reply, Refusal> {
+        if views::concern(shard, &task) {
+            return Box::pin(self.node.life().consult_views(task)).await;
+        }
         let host = &self.node.shared.host;
         let (began, mut pause) = (host.now(), Duration::from_millis(2));
         loop {
@@ -143,7 +147,15 @@ impl Client {
     }
 
     /// Runs a transaction to its end.
-    async fn finish(&self, mut plan: Arc<Plan>, cancel: &Cancel) -> Result<Told, Refusal> {
+    async fn finish(&self, plan: Arc<Plan>, cancel: &Cancel) -> Result<Told, Refusal> {
+        let Shared { host, metrics, .. } = &*self.node.shared;
+        let began = host.now();
+        let result = self.see_through(plan.clone(), cancel).await;
+        metrics.time(&plan, &result, host.now() - began);
+        result
+    }
+
+    async fn see_through(&self, mut plan: Arc<Plan>, cancel: &Cancel) -> Result<Told, Refusal> {
         let mut missing = None;
         loop {
             match self.submit(&plan, cancel).await {

@@ -141,11 +141,14 @@ impl Life {
         Ok(Reply::Exists(!tip.state.is_empty()))
     }
 
-    /// Lets go of the locks and pins of those who have gone quiet.
+    /// Lets go of the locks and pins of those who have gone quiet, and logs what has happened.
     pub async fn sweep(self: Arc<Self>) {
         for round in 0u64.. {
             self.host.sleep(Duration::from_millis(100)).await;
             self.owner.holds.lapse(self.host.now());
+            if round % 10 == 0 {
+                self.log_events();
+            }
             if round % 100 == 0 {
                 self.owner.pins.lapse(self.host.now());
             }

@@ -136,7 +136,7 @@ impl Life {
         id: &ShardId,
         acquired: Acquired<(Archive, Image)>,
     ) -> Result<Arc<Shard>, Refusal> {
-        let Acquired { epoch, lease, snapshot, deltas, version } = acquired;
+        let Acquired { epoch, lease, from, snapshot, deltas, version } = acquired;
         let (entries, logged_bytes) = (deltas.len(), deltas.iter().map(|delta| delta.len()).sum::<usize>());
         let (mut archive, mut image) = snapshot.state;
         if broken("inherited-snapshot") {
@@ -148,7 +148,14 @@ impl Life {
         let shard =
             Arc::new(Shard::new(id.clone(), epoch, lease.for_load, history, archive, self.host.now()));
 
-        tracing::debug!(shard = %id, epoch = epoch.0, entries, handed_over = lease.handed_over_at.is_some(), "took a shard over");
+        let cause = match (lease.handed_over_at, lease.for_load) {
+            (Some(_), true) => "it was handed over to even out load",
+            (Some(_), false) => "it was handed over as nodes join or leave",
+            (None, _) if epoch == Epoch(0) => "it is new",
+            (None, _) => "its owner is gone",
+        };
+        self.shared.metrics.took_over(id, cause, from);
+        tracing::debug!(shard = %id, epoch = epoch.0, entries, cause, "took a shard over");
         if entries > 0 || epoch.0 - snapshot.id.map_or(0, |id| id.epoch.0) >= LONGEST_CHAIN {
             self.note_change(&shard, &mut shard.state.lock(), logged_bytes);
         }

@@ -20,6 +20,8 @@ const PREAMBLE: [u8; 8] = *b"BKBPEER\x01";
 const LARGEST_FRAME: usize = 1 << 30;
 /// A buffer that has grown past this is not kept.
 const BUFFER: usize = 256 << 10;
+/// Less than any packet in the middle of a large frame.
+const TRICKLE: usize = 256;
 
 /// How a node introduces itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,10 +104,12 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
             }
             // Grows with what has arrived, never with what a length claims.
             self.buffer.reserve(self.buffer.len().max(16 << 10));
-            if self.stream.read_buf(&mut self.buffer).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+            match self.stream.read_buf(&mut self.buffer).await? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                // After a wrong length, answers to pings would keep a link alive that delivers nothing.
+                ..TRICKLE if self.greeted && self.body().is_none() => {}
+                _ => heard(),
             }
-            heard();
         }
     }
 
@@ -124,14 +128,23 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
             self.buffer.advance(PREAMBLE.len());
             self.greeted = true;
         }
-        let Some((length, rest)) = self.buffer.split_first_chunk() else { return Ok(None) };
-        let length = u32::from_le_bytes(*length) as usize;
-        if length > LARGEST_FRAME {
+        if let Some(length) = self.length().filter(|&length| length > LARGEST_FRAME) {
             return Err(invalid(format!("a frame of {length} bytes is too large")));
         }
-        let Some(body) = rest.get(..length) else { return Ok(None) };
-        let frame = postcard::from_bytes(body).map_err(|error| invalid(error.to_string()))?;
-        self.buffer.advance(4 + length);
+        let Some(body) = self.body() else { return Ok(None) };
+        let (frame, []) = postcard::take_from_bytes(body).map_err(|error| invalid(error.to_string()))? else {
+            return Err(invalid("a frame is longer than its message".into()));
+        };
+        self.buffer.advance(4 + body.len());
         Ok(Some(frame))
+    }
+
+    fn length(&self) -> Option<usize> {
+        Some(u32::from_le_bytes(*self.buffer.first_chunk()?) as usize)
+    }
+
+    /// The first frame, if all of it has arrived.
+    fn body(&self) -> Option<&[u8]> {
+        self.buffer.get(4..4 + self.length()?)
     }
 }

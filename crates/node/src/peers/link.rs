@@ -159,7 +159,7 @@ impl Link {
             self.connected.notify_waiters();
             loop {
                 match inbox.next(|| self.heard(life.host.now())).await? {
-                    Frame::Return(id, response) => self.respond(id, response),
+                    Frame::Return(id, response) => self.respond(id, response)?,
                     Frame::Here(_, load) => self.state.lock().load = load,
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 }
@@ -178,10 +178,12 @@ impl Link {
         (state.heard_at, state.awaited_since) = (now, None);
     }
 
-    fn respond(&self, id: u64, response: Response) {
+    /// A reply to no call means that some call will get none, and its caller would wait for ever.
+    fn respond(&self, id: u64, response: Response) -> io::Result<()> {
         let caller =
             self.state.lock().connection.as_mut().and_then(|connection| connection.calls.remove(&id));
-        caller.map(|caller| caller.send(response));
+        let _ = caller.ok_or(io::ErrorKind::InvalidData)?.send(response);
+        Ok(())
     }
 }
 

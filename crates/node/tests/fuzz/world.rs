@@ -207,8 +207,8 @@ impl Running {
 
     pub async fn create(&self, name: &str) -> Result<(), String> {
         let schema = [
-            format!("CREATE DATABASE {name}"),
-            format!("CREATE TABLE {name}.t (id SERIAL PRIMARY KEY, cents NUMERIC, note TEXT)"),
+            format!("CREATE DATABASE IF NOT EXISTS {name}"),
+            format!("CREATE TABLE IF NOT EXISTS {name}.t (id SERIAL PRIMARY KEY, cents NUMERIC, note TEXT)"),
             format!("CREATE INDEX ON {name}.t (note)"),
             format!(
                 "INSERT INTO {name}.t (cents, note) SELECT n, repeat(md5(n::text), 4) FROM generate_series(1, 100) n"

@@ -1,0 +1,68 @@
+//! A node's endpoints for monitors and load balancers. They name no database, and ask for no password.
+
+use std::{
+    convert::Infallible,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use http_body_util::Full;
+use hyper::{Request, Response, StatusCode, body::Bytes, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use lab::cluster::Usage;
+use node::Node;
+use tokio::{net::TcpListener, sync::Semaphore};
+
+/// Whoever holds more open must not use up the sockets that clients and peers need.
+const CONNECTIONS: usize = 256;
+
+/// Empty until the node has joined and accepts clients.
+pub type Slot = Arc<OnceLock<Arc<Node>>>;
+
+pub async fn serve(listener: TcpListener, node: Slot) {
+    let places = Arc::new(Semaphore::new(CONNECTIONS));
+    loop {
+        let (place, node) = (places.clone().acquire_owned().await, node.clone());
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let answer = service_fn(move |request: Request<_>| {
+            std::future::ready(Ok::<_, Infallible>(respond(request.uri().path(), node.get())))
+        });
+        tokio::spawn(async move {
+            // The timer ends a connection that sends nothing for 30 s.
+            let _ = http1::Builder::new()
+                .timer(TokioTimer::new())
+                .serve_connection(TokioIo::new(stream), answer)
+                .await;
+            drop(place);
+        });
+    }
+}
+
+fn respond(path: &str, node: Option<&Arc<Node>>) -> Response<Full<Bytes>> {
+    let (status, text) = match (path, node) {
+        // Restarting a node cures no trouble with the bucket or its peers, so this ignores them.
+        ("/health", _) => (StatusCode::OK, "alive\n".into()),
+        ("/ready" | "/metrics", None) => (StatusCode::SERVICE_UNAVAILABLE, "it is starting\n".into()),
+        ("/ready", Some(node)) => match node.readiness() {
+            Ok(()) => (StatusCode::OK, "ready\n".into()),
+            Err(trouble) => (StatusCode::SERVICE_UNAVAILABLE, trouble + "\n"),
+        },
+        ("/metrics", Some(node)) => (StatusCode::OK, node.metrics() + &process_metrics()),
+        _ => (StatusCode::NOT_FOUND, "try /metrics, /health or /ready\n".into()),
+    };
+    let response = Response::builder().status(status).header("content-type", "text/plain; version=0.0.4");
+    response.body(text.into()).expect("the headers are valid")
+}
+
+/// Under the names that every Prometheus client uses.
+fn process_metrics() -> String {
+    let Ok(Usage { cpu, resident_bytes }) = Usage::of(std::process::id()) else { return String::new() };
+    format!(
+        "# TYPE process_cpu_seconds_total counter\nprocess_cpu_seconds_total {}\n\
+         # TYPE process_resident_memory_bytes gauge\nprocess_resident_memory_bytes {resident_bytes}\n",
+        cpu.as_secs_f64()
+    )
+}

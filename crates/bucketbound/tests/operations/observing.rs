@@ -1,0 +1,142 @@
+//! `status`, `pg_cluster`, metrics, readiness and logs, while things go wrong.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use anyhow::Result;
+use lab::{
+    bucket::{Faults, Outage},
+    chaos::{self, Rig},
+    client::{Connection, Login, Statement, Style},
+    cluster::{Cluster, Port},
+};
+use serde_json::Value;
+
+use crate::support::*;
+
+async fn rows(connection: &mut Connection, sql: &str) -> Result<String> {
+    Ok(format!("{:?}", insist(connection, sql).await?.pop().unwrap().rows))
+}
+
+async fn get(address: SocketAddr, path: &str) -> Result<(u16, String)> {
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let response = client.get(format!("http://{address}{path}")).send().await?;
+    Ok((response.status().as_u16(), response.text().await?))
+}
+
+/// The sum of the samples whose names and labels start so.
+async fn metric(address: SocketAddr, start: &str) -> Result<f64> {
+    let (_, text) = get(address, "/metrics").await?;
+    let samples =
+        text.lines().filter(|line| !line.starts_with('#')).map(|line| line.rsplit_once(' ').unwrap());
+    let samples: BTreeMap<_, f64> = samples.map(|(name, value)| (name, value.parse().unwrap())).collect();
+    Ok(samples
+        .iter()
+        .filter(|(name, _)| name.starts_with(&format!("bucketbound_{start}")))
+        .map(|(_, value)| value)
+        .sum())
+}
+
+fn events(cluster: &Cluster, node: usize, message: &str) -> Result<Vec<Value>> {
+    let log = log_of(cluster, node)?;
+    let events = log.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    Ok(events.filter(|event| event["message"].as_str().unwrap().starts_with(message)).collect())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_and_the_views_agree_on_who_owns_what_and_only_the_administrator_sees_them() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 3, &[])).await?;
+    let mut admin = connect(&cluster, 0).await?;
+    for number in 0..9 {
+        insist(&mut admin, &format!("CREATE DATABASE m{number}; CREATE TABLE m{number}.t (n INT)")).await?;
+    }
+    let busiest = "SELECT name FROM pg_cluster.databases WHERE transactions_per_second > 3";
+    eventually("m4 is the busy one", async || {
+        for _ in 0..10 {
+            insist(&mut admin, "INSERT INTO m4.t VALUES (1)").await?;
+        }
+        Ok(rows(&mut admin, busiest).await? == r#"[["m4"]]"#)
+    })
+    .await?;
+
+    let said: Value =
+        serde_json::from_str(&printed(&cluster, &["status", "--database", "m4", "--json"]).await?)?;
+    let join = "SELECT node, incarnation FROM pg_cluster.databases JOIN pg_cluster.nodes USING (node) WHERE name = $1";
+    for style in [Style::Text, Style::Prepared, Style::Stepwise] {
+        let answers = admin.transaction(style, &[Statement::new(join).with("m4")]).await?;
+        assert_eq!(format!("{:?}", answers[0].rows), format!("[[{}, {}]]", said["owner"], said["holder"]));
+    }
+    let totals = "SELECT count(*), sum(databases), count(trouble) FROM pg_cluster.nodes";
+    assert_eq!(rows(&mut admin, totals).await?, r#"[["3", "9", "0"]]"#);
+    let bill =
+        "SELECT kind FROM pg_cluster.bucket_requests GROUP BY kind HAVING sum(dollars) > 0 ORDER BY kind";
+    assert_eq!(rows(&mut admin, bill).await?, r#"[["get"], ["list"], ["put"]]"#);
+    let text = printed(&cluster, &["status"]).await?;
+    println!("{text}");
+    assert!(text.split("busiest").nth(1).unwrap().lines().nth(1).unwrap().starts_with("m4"));
+    assert!(complaint(&cluster, &["status", "--database", "nobody"]).await?.contains("has never existed"));
+
+    let code = async |connection: &mut Connection, sql| {
+        connection.query(sql).await.unwrap_err().code().unwrap().to_owned()
+    };
+    assert_eq!(code(&mut admin, "DELETE FROM pg_cluster.nodes").await, "42501");
+    assert_eq!(code(&mut admin, "SELECT * FROM pg_cluster.nodes; SELECT * FROM m1.t").await, "0A000");
+    insist(&mut admin, "CREATE USER platform PASSWORD 'p'; GRANT ALL ON ALL DATABASES TO platform").await?;
+    let login = Login { user: "platform".into(), password: Some("p".into()), database: "m1".into() };
+    let mut platform = Connection::connect(&cluster.node(1).sql.to_string(), &login).await?;
+    assert_eq!(code(&mut platform, "SELECT * FROM pg_cluster.nodes").await, "42501");
+
+    cluster.node(2).pause();
+    let silent = rows(&mut admin, "SELECT node FROM pg_cluster.nodes WHERE trouble IS NOT NULL").await?;
+    assert_eq!(silent, format!("[[\"{}\"]]", cluster.node(2).peer));
+    assert!(printed(&cluster, &["status"]).await?.contains("does not answer"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_cut_from_the_bucket_shows_in_readiness_doubts_metrics_and_logs() -> Result<()> {
+    let (dir, ports) = (tempfile::tempdir()?, [Port::any()?, Port::any()?]);
+    let (http, mut options) =
+        (ports.each_ref().map(Port::address), options(dir.path(), 2, &["--log-format", "json"]));
+    for (node, address) in options.nodes.iter_mut().zip(http) {
+        node.args.extend(["--http-listen".into(), address.to_string()]);
+    }
+    let rig = Rig::start(options, chaos::shape(2, 24, 40), 1).await?;
+    let cluster = &rig.cluster;
+    let payments = "transaction_seconds_count{kind=\"cross_database\"}";
+    eventually("payments are timed", async || Ok(metric(http[0], payments).await? > 20.0)).await?;
+    assert_eq!(get(http[1], "/ready").await?.0, 200);
+    assert!(metric(http[0], "transactions_total{outcome=\"success\"}").await? > 20.0);
+    assert!(metric(http[0], "bucket_requests_total{kind=\"put\"}").await? > 20.0);
+    let (_, text) = get(http[0], "/metrics").await?;
+    assert!(!text.contains(&lab::history::database_name(0)), "{text}");
+    let (mut admin, doubts) = (connect(cluster, 0).await?, "SELECT DISTINCT true FROM pg_cluster.in_doubt");
+    eventually("a payment is in doubt", async || Ok(rows(&mut admin, doubts).await? != "[]")).await?;
+
+    // Without its records, the other node must force their verdicts.
+    let silence = Faults { outage: Some(Outage::Silent), ..Faults::default() };
+    cluster.set_faults_on(1, "/record/", silence).await?;
+    eventually("verdicts are forced", async || Ok(metric(http[0], "forced_verdicts_total").await? > 0.0))
+        .await?;
+    assert_eq!(events(cluster, 0, "forced verdicts")?[0]["cause"], "its record is overdue");
+
+    cluster.clear_faults().await?;
+    cluster.set_faults(Some(1), silence).await?;
+    eventually("it is not ready", async || Ok(get(http[1], "/ready").await?.0 == 503)).await?;
+    assert_eq!((get(http[1], "/health").await?.0, get(http[0], "/ready").await?.0), (200, 200));
+    assert!(metric(http[1], "log_lag_seconds").await? >= 2.0);
+    let orphans = "takeovers_total{cause=\"its owner is gone\"}";
+    eventually("its databases are taken over", async || Ok(metric(http[0], orphans).await? > 0.0)).await?;
+
+    cluster.clear_faults().await?;
+    eventually("it is fenced", async || Ok(metric(http[1], "fences_total").await? == 1.0)).await?;
+    eventually("it is ready again", async || Ok(get(http[1], "/ready").await?.0 == 200)).await?;
+    let (fence, gone) = (&events(cluster, 1, "fenced")?[0], &events(cluster, 0, "a node is gone")?[0]);
+    assert!(fence["cause"].is_string() && gone["cause"] == "its heartbeat has expired", "{fence} {gone}");
+    let mut takeovers = events(cluster, 0, "took databases over")?;
+    takeovers.retain(|event| event["from"] == fence["incarnation"]);
+    let logged: f64 = takeovers.iter().map(|event| event["databases"].as_f64().unwrap()).sum();
+    assert_eq!(logged, metric(http[0], orphans).await?);
+    assert!(logged > takeovers.len() as f64, "each has a line of its own: {takeovers:?}");
+    Ok(())
+}

@@ -1,0 +1,214 @@
+//! What a node counts, over all its lives, and its text for Prometheus. Nothing here is per shard.
+
+use std::{
+    collections::BTreeMap,
+    fmt::{Display, Write},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use protocol::{Incarnation, ShardId};
+
+use crate::{
+    Node,
+    life::Life,
+    message::{Plan, Refusal, Told},
+};
+
+/// Upper bounds in milliseconds, closest around one and two bucket round trips.
+const LATENCIES: [u64; 12] = [25, 50, 75, 100, 125, 150, 200, 250, 500, 1000, 2500, 5000];
+const KINDS: [&str; 3] = ["read", "write", "cross_database"];
+const OUTCOMES: [&str; 4] = ["success", "error", "retry", "unknown"];
+
+/// Something that an operator will want explained.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Event {
+    Fence,
+    Takeover,
+    ForcedVerdict,
+}
+
+#[derive(Default)]
+struct Histogram {
+    /// The last is for what no bound holds.
+    counts: [AtomicU64; LATENCIES.len() + 1],
+    micros: AtomicU64,
+}
+
+/// A cause, and the node that it lies with.
+type Reason = (&'static str, Option<Incarnation>);
+
+#[derive(Default)]
+pub struct Metrics {
+    outcomes: [AtomicU64; OUTCOMES.len()],
+    latencies: [Histogram; KINDS.len()],
+    events: Mutex<BTreeMap<(Event, &'static str), u64>>,
+    /// Not yet logged: how many, and the first of them.
+    takeovers: Mutex<BTreeMap<Reason, (u64, ShardId)>>,
+}
+
+impl Metrics {
+    pub fn time(&self, plan: &Plan, result: &Result<Told, Refusal>, took: Duration) {
+        let outcome = match result {
+            Ok(Told { error: None, .. }) => 0,
+            Ok(_) | Err(Refusal::Failed(_) | Refusal::NoSuchShard(_) | Refusal::Canceled) => 1,
+            Err(Refusal::Unknown(_)) => 3,
+            Err(_) => 2,
+        };
+        let kind = match &plan.parts[..] {
+            [] => return,
+            [only] => usize::from(only.may_write()),
+            _ => 2,
+        };
+        let (histogram, micros) = (&self.latencies[kind], took.as_micros() as u64);
+        self.outcomes[outcome].fetch_add(1, Relaxed);
+        histogram.counts[LATENCIES.partition_point(|bound| bound * 1000 < micros)].fetch_add(1, Relaxed);
+        histogram.micros.fetch_add(micros, Relaxed);
+    }
+
+    pub fn count(&self, event: Event, cause: &'static str, times: u64) {
+        *self.events.lock().entry((event, cause)).or_default() += times;
+    }
+
+    pub fn took_over(&self, shard: &ShardId, cause: &'static str, from: Option<Incarnation>) {
+        self.takeovers.lock().entry((cause, from)).or_insert_with(|| (0, shard.clone())).0 += 1;
+    }
+}
+
+impl Life {
+    /// One line for each reason, since a node's death brings thousands of events for the same one.
+    pub fn log_events(&self) {
+        let metrics = &self.shared.metrics;
+        let takeovers = std::mem::take(&mut *metrics.takeovers.lock());
+        for ((cause, from), (databases, first)) in takeovers {
+            metrics.count(Event::Takeover, cause, databases);
+            tracing::info!(databases, %first, cause, from = from.map(tracing::field::display), "took databases over");
+        }
+        for ((cause, coordinator), transactions) in self.verdicts.take_forced() {
+            metrics.count(Event::ForcedVerdict, cause, transactions);
+            tracing::warn!(transactions, cause, %coordinator, "forced verdicts");
+        }
+    }
+}
+
+/// Prometheus's text format. Label values are our own constants, and need no escaping.
+#[derive(Default)]
+struct Exposition {
+    text: String,
+    family: &'static str,
+}
+
+impl Exposition {
+    /// Names that end in `_total` are counters.
+    fn family(&mut self, name: &'static str, help: &str) -> &mut Self {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        self.typed_family(name, kind, help)
+    }
+
+    fn typed_family(&mut self, name: &'static str, kind: &str, help: &str) -> &mut Self {
+        writeln!(self.text, "# HELP bucketbound_{name} {help}\n# TYPE bucketbound_{name} {kind}")
+            .expect("strings grow");
+        self.family = name;
+        self
+    }
+
+    fn sample(&mut self, suffix: impl Display, value: impl Display) {
+        writeln!(self.text, "bucketbound_{}{suffix} {value}", self.family).expect("strings grow");
+    }
+
+    fn value(&mut self, value: impl Display) {
+        self.sample("", value);
+    }
+
+    fn by<'a>(&mut self, label: &str, values: impl IntoIterator<Item = (&'a str, u64)>) {
+        values
+            .into_iter()
+            .for_each(|(name, value)| self.sample(format_args!("{{{label}=\"{name}\"}}"), value));
+    }
+
+    fn histogram(&mut self, kind: &str, histogram: &Histogram) {
+        let bounds = LATENCIES.iter().map(|&bound| seconds(bound).to_string()).chain(["+Inf".into()]);
+        let mut total = 0;
+        for (bound, count) in bounds.zip(&histogram.counts) {
+            total += count.load(Relaxed);
+            self.sample(format_args!("_bucket{{kind=\"{kind}\",le=\"{bound}\"}}"), total);
+        }
+        self.sample(format_args!("_sum{{kind=\"{kind}\"}}"), histogram.micros.load(Relaxed) as f64 / 1e6);
+        self.sample(format_args!("_count{{kind=\"{kind}\"}}"), total);
+    }
+}
+
+fn seconds(milliseconds: u64) -> f64 {
+    milliseconds as f64 / 1e3
+}
+
+impl Node {
+    /// In Prometheus's text format.
+    pub fn metrics(&self) -> String {
+        let (metrics, status, cache) =
+            (&self.shared.metrics, self.life().status(0), self.shared.pages.stats());
+        let mut out = Exposition::default();
+
+        out.family(
+            "transactions_total",
+            "Transactions of this node's clients. retry is 40001, and unknown 40003",
+        )
+        .by("outcome", OUTCOMES.into_iter().zip(metrics.outcomes.iter().map(|count| count.load(Relaxed))));
+        out.typed_family(
+            "transaction_seconds",
+            "histogram",
+            "From a whole transaction or a COMMIT to its answer",
+        );
+        KINDS.iter().zip(&metrics.latencies).for_each(|(kind, histogram)| out.histogram(kind, histogram));
+        out.family("in_doubt", "Cross-database transactions that await a verdict").value(status.in_doubt);
+        out.family("longest_doubt_seconds", "The longest of those waits")
+            .value(seconds(status.longest_doubt_ms));
+
+        out.family("ready", "Whether this node should be sent clients")
+            .value(u8::from(self.readiness().is_ok()));
+        out.family("live_nodes", "Nodes that this one takes to be alive").value(status.live_nodes);
+        out.family("databases", "Databases that this node owns and has open").value(status.shards);
+        out.family("log_lag_seconds", "How long the oldest log write has been in flight")
+            .value(seconds(status.log_lag_ms));
+        let events = metrics.events.lock().clone();
+        for (event, name, help) in [
+            (Event::Fence, "fences_total", "Times that this node lost all its leases"),
+            (Event::Takeover, "takeovers_total", "Databases that this node became the owner of"),
+            (Event::ForcedVerdict, "forced_verdicts_total", "Verdicts that this node went to the bucket for"),
+        ] {
+            let causes = events.iter().filter(|((it, _), _)| *it == event);
+            out.family(name, help).by("cause", causes.map(|(&(_, cause), &count)| (cause, count)));
+        }
+
+        let requests = status.requests;
+        out.family("bucket_requests_total", "Requests sent to the bucket, copies included")
+            .by("kind", requests.priced().map(|(kind, count, _)| (kind, count)));
+        out.family(
+            "bucket_troubles_total",
+            "Requests that were overdue and resent, were throttled, or failed",
+        )
+        .by(
+            "kind",
+            [("resent", requests.resent), ("throttled", requests.throttled), ("failed", requests.failed)],
+        );
+        out.family("bucket_dollars_total", "What those requests cost on S3 Standard")
+            .value(requests.dollars());
+        out.family("bucket_round_trip_seconds", "After how long a small request counts as overdue")
+            .value(self.shared.bucket.round_trip().as_secs_f64());
+
+        out.family("cache_misses_total", "Times that a statement needed a page that was not in memory")
+            .value(cache.misses);
+        out.family(
+            "page_reads_total",
+            "Reads that brought pages into memory. Those from disk are its cache's hits",
+        )
+        .by("from", [("disk", cache.disk_reads), ("bucket", cache.bucket_reads)]);
+        out.family("snapshots_total", "Snapshots published").value(cache.snapshots);
+        out.family("disk_cache_bytes", "What the cache folder holds").value(cache.disk_bytes);
+        out.family("memory_bytes", "Cached pages, and changes that await a snapshot")
+            .by("use", [("cache", cache.memory_bytes), ("changes", status.dirty_bytes as u64)]);
+        out.family("memory_budget_bytes", "The --memory setting").value(self.shared.config.memory_bytes);
+        out.text
+    }
+}
