@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, anyhow};
 use bucket::{Bucket, S3Store};
-use host::{Host, Tcp};
+use host::{Host, Outgoing};
 use node::{ClusterKey, Inspector, SecureNetwork, Visitor};
 
 /// A bucket is asked until it answers, but a person is waiting.
@@ -41,6 +41,6 @@ impl Location {
 }
 
 pub async fn visitor(host: &Host, bucket: &Bucket) -> anyhow::Result<Visitor> {
-    let (plain, key) = (Tcp::listen("0.0.0.0:0").await?, ClusterKey::read(bucket).await?);
-    Ok(Visitor::new(host, bucket, Arc::new(SecureNetwork::new(host, plain, &key))))
+    let key = ClusterKey::read(bucket).await?;
+    Ok(Visitor::new(host, bucket, Arc::new(SecureNetwork::new(host, Outgoing, &key))))
 }

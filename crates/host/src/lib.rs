@@ -13,7 +13,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use broken::{broken, set_broken};
 use futures::future::BoxFuture;
-pub use network::{ConnectError, Network, Stream, Tcp};
+pub use network::{ConnectError, Network, Outgoing, Stream, Tcp};
 pub use real::RealMachine;
 pub use time::Instant;
 use tokio::sync::{SetOnce, oneshot};

@@ -1,6 +1,9 @@
 //! Byte streams between nodes.
 
-use std::{io, net::SocketAddr};
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+};
 
 use futures::future::BoxFuture;
 use tokio::{
@@ -39,31 +42,11 @@ impl Tcp {
     pub fn address(&self) -> SocketAddr {
         self.address
     }
-
-    async fn dial(&self, address: &str) -> io::Result<TcpStream> {
-        let mut targets: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-        targets.sort_by_key(|target| target.is_ipv4() != self.address.is_ipv4());
-        let target = *targets.first().ok_or(io::ErrorKind::NotFound)?;
-        let socket = if target.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        // Calling from the address we listen on lets firewalls, and fault injectors, tell nodes apart.
-        if target.is_ipv4() == self.address.is_ipv4() && !self.address.ip().is_unspecified() {
-            socket.bind(SocketAddr::new(self.address.ip(), 0))?;
-        }
-        let stream = socket.connect(target).await?;
-        stream.set_nodelay(true)?;
-        Ok(stream)
-    }
 }
 
 impl Network for Tcp {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Box<dyn Stream>, ConnectError>> {
-        Box::pin(async move {
-            match self.dial(address).await {
-                Ok(stream) => Ok(Box::new(stream) as Box<dyn Stream>),
-                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Err(ConnectError::Refused),
-                Err(_) => Err(ConnectError::Unreachable),
-            }
-        })
+        Box::pin(connect(self.address.ip(), address))
     }
 
     fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
@@ -73,4 +56,40 @@ impl Network for Tcp {
             Ok(Box::new(stream) as Box<dyn Stream>)
         })
     }
+}
+
+/// TCP for a tool, which calls nodes and is never called.
+pub struct Outgoing;
+
+impl Network for Outgoing {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Box<dyn Stream>, ConnectError>> {
+        Box::pin(connect(Ipv4Addr::UNSPECIFIED.into(), address))
+    }
+
+    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+        Box::pin(std::future::pending())
+    }
+}
+
+async fn connect(from: IpAddr, address: &str) -> Result<Box<dyn Stream>, ConnectError> {
+    match dial(from, address).await {
+        Ok(stream) => Ok(Box::new(stream)),
+        Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Err(ConnectError::Refused),
+        Err(_) => Err(ConnectError::Unreachable),
+    }
+}
+
+async fn dial(from: IpAddr, address: &str) -> io::Result<TcpStream> {
+    let mut targets: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+    targets.sort_by_key(|target| target.is_ipv4() != from.is_ipv4());
+    let target = *targets.first().ok_or(io::ErrorKind::NotFound)?;
+    let socket = if target.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    // Calling from the address we listen on lets firewalls, and fault injectors, tell nodes apart. But
+    // a bound socket shares its port with no other, and 200 nodes on one address would need 39,800.
+    if target.is_ipv4() == from.is_ipv4() && !from.is_unspecified() && from != target.ip() {
+        socket.bind(SocketAddr::new(from, 0))?;
+    }
+    let stream = socket.connect(target).await?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bucket::{Bucket, FORMAT_KEY, MemoryStore};
-use host::{ConnectError, Host, Network, Tcp};
+use host::{ConnectError, Host, Network, Outgoing};
 use lab::cluster::{Cache, Cluster, NodeOptions, Port};
 use node::{ClusterKey, SecureNetwork};
 use tokio::{
@@ -18,8 +18,8 @@ fn bucket_of(cluster: &Cluster) -> Result<Bucket> {
     Ok(Bucket::new(Host::real(), Arc::new(cluster.store()?)))
 }
 
-async fn network(key: &ClusterKey) -> Result<SecureNetwork<Tcp>> {
-    Ok(SecureNetwork::new(&Host::real(), Tcp::listen("127.0.0.1:0").await?, key))
+fn network(key: &ClusterKey) -> SecureNetwork<Outgoing> {
+    SecureNetwork::new(&Host::real(), Outgoing, key)
 }
 
 fn holds(haystack: &[u8], needle: &[u8]) -> bool {
@@ -44,12 +44,12 @@ async fn only_holders_of_the_key_are_heard_and_silent_strangers_delay_nobody() -
 
     let elsewhere =
         Bucket::new(Host::real(), Arc::new(MemoryStore::new(Host::real(), bucket::Latency::NONE)));
-    let foreign = network(&ClusterKey::adopt(&elsewhere).await?).await?;
+    let foreign = network(&ClusterKey::adopt(&elsewhere).await?);
     assert_eq!(foreign.connect(&address).await.err(), Some(ConnectError::Unreachable));
     let nobody = Port::any()?;
     assert_eq!(foreign.connect(&nobody.address().to_string()).await.err(), Some(ConnectError::Refused));
 
-    let (member, mut greeting) = (network(&ClusterKey::read(&bucket).await?).await?, [0; 7]);
+    let (member, mut greeting) = (network(&ClusterKey::read(&bucket).await?), [0; 7]);
     let mut stream = member.connect(&address).await.expect("the key lets us in");
     stream.read_exact(&mut greeting).await?;
     assert_eq!(&greeting, b"BKBPEER");
@@ -66,7 +66,8 @@ async fn only_holders_of_the_key_are_heard_and_silent_strangers_delay_nobody() -
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wiretap_sees_no_rows() -> Result<()> {
-    let (dir, tap, peer) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0").await?, Port::any()?);
+    let (dir, advertised, peer) = (tempfile::tempdir()?, Port::any()?, Port::any()?);
+    let tap = TcpListener::bind(advertised.address()).await?;
     let mut options = options(dir.path(), 2, &[]);
     let (advertise, target) = (Some(tap.local_addr()?.to_string()), peer.address());
     options.nodes[1] = NodeOptions { peer: Some(target), advertise, ..NodeOptions::default() };

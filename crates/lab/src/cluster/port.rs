@@ -1,11 +1,12 @@
 //! TCP ports that stay ours while the process behind them is down.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
     ops::Range,
 };
 
 use anyhow::Context;
+use tokio::net::TcpSocket;
 
 /// Below the ports that the kernel gives to outgoing connections, so that none of those takes ours.
 const CANDIDATES: Range<u16> = 12_000..32_000;
@@ -26,8 +27,13 @@ impl Port {
     }
 
     pub fn exactly(number: u16) -> anyhow::Result<Self> {
-        let address = (Ipv4Addr::LOCALHOST, number);
-        let reservation = UdpSocket::bind(address).and_then(|udp| TcpListener::bind(address).map(|_| udp));
+        let address = (Ipv4Addr::LOCALHOST, number).into();
+        // Without listening: a child that another thread is starting would hold the port for a moment.
+        let is_free = || {
+            let tcp = TcpSocket::new_v4()?;
+            tcp.set_reuseaddr(true).and_then(|()| tcp.bind(address))
+        };
+        let reservation = UdpSocket::bind(address).and_then(|udp| is_free().map(|()| udp));
         Ok(Self { number, _reservation: reservation.with_context(|| format!("cannot use port {number}"))? })
     }
 
