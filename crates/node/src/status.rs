@@ -1,6 +1,6 @@
 //! What a node says about itself.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use protocol::TxnId;
 use serde::{Deserialize, Serialize};
@@ -57,7 +57,7 @@ impl Life {
     pub fn status(&self, most_shards: usize) -> NodeStatus {
         let (now, shards, mut in_doubt) =
             (self.host.now(), self.owner.shards.all(), self.verdicts.in_doubt());
-        in_doubt.sort_unstable_by(|one, other| other.1.cmp(&one.1));
+        in_doubt.sort_unstable_by_key(|&(_, waited)| Reverse(waited));
         let doubt = |(txn, waited): &(TxnId, Duration)| Doubt {
             coordinator: txn.record.coordinator.to_string(),
             record: txn.record.number,
