@@ -35,3 +35,9 @@ forty levels that each use the last one twice make 2^40 nodes. The pass adds up 
 
 It reads `-2 ^ 2` as -4 and `~ 1 + 1` as `(~ 1) + 1`. Both were found by recording transcripts from PostgreSQL rather than
 writing expected answers by hand.
+
+## Damaged statements
+
+A panic ends a node, so the transcript tests also run copies of each statement with words spliced in from others. 30,000 copies of each,
+some ten million in all (`MUTANTS=30000 cargo test -p sql --test answers`, four minutes), met no panic and no internal error. The
+mutation is blind, so this says more about the parser and the typed pass than about running.

@@ -19,7 +19,9 @@ pub fn statements(text: &str, moment: i64) -> Result<Vec<Statement>, SqlError> {
     let mut scanned = Vec::new();
     Scanner::default().scan(text, 0, &mut scanned)?;
     let statement = |(at, scanned)| {
-        let Scanned::Query(query) = scanned? else { panic!("a session would answer {text}") };
+        let Scanned::Query(query) = scanned? else {
+            return Err(SqlError::unsupported(text, "A session answers that."));
+        };
         let mut statement = Statement::new(query.template, query.literals, query.effect);
         (statement.now, statement.seed) = (NOW + moment, at as u64);
         Ok(statement)
