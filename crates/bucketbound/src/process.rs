@@ -50,6 +50,9 @@ impl Args {
         if let Some(threads) = self.threads {
             builder.worker_threads(threads.get());
         }
+        // One log write wakes hundreds of tasks, and the overflow goes to the shared queue. By
+        // default a busy thread looks there so rarely that those tasks become the slowest 1%.
+        builder.global_queue_interval(3);
         let runtime = builder.enable_all().build().context("cannot start threads")?;
         let outcome = runtime.block_on(command);
         // The command has finished all that matters: a stray blocking task must not delay the exit.

@@ -8,6 +8,7 @@
 //! A [`Node`] holds only what may outlive a fence: caches, and its clients' connections.
 //! Everything else belongs to one [`life`], and is dropped whole when that life's log ends.
 
+mod admission;
 mod client;
 mod coordinator;
 mod life;

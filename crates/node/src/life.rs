@@ -11,6 +11,7 @@ use protocol::{
 
 use crate::{
     Shared,
+    admission::Admission,
     message::{Cause, Notice, Refusal, Reply, Request, Response, Token},
     owner::{LOG_STUCK, Owner},
     peers::{CallError, Peers},
@@ -35,6 +36,7 @@ pub struct Life {
     pub peers: Peers,
     pub routes: Routes,
     pub owner: Owner,
+    pub admission: Admission,
 }
 
 impl Life {
@@ -58,6 +60,7 @@ impl Life {
             peers: Peers::default(),
             routes: Routes::default(),
             owner: Owner::default(),
+            admission: Admission::default(),
             host,
             bucket,
             me,
@@ -72,6 +75,7 @@ impl Life {
         life.host.duty(life.clone().keep_snapshots());
         life.host.duty(life.clone().sweep());
         life.host.duty(life.clone().balance());
+        life.host.duty(life.clone().watch_lateness());
         life.greet_peers().await;
         tracing::info!(incarnation = %me, address = shared.config.advertise, "joined the cluster");
         life

@@ -133,6 +133,11 @@ pub enum Task {
 }
 
 impl Task {
+    /// Only such work is held back under overload. What has begun is worth finishing.
+    pub fn begins_transaction(&self) -> bool {
+        matches!(self, Self::Run(..) | Self::Coordinate(_) | Self::Step { footing: Footing::Tip, .. })
+    }
+
     /// Whether losing its reply leaves the outcome unknown.
     pub fn may_commit(&self) -> bool {
         match self {

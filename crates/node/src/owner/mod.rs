@@ -4,6 +4,7 @@
 //! from is settled and confirmed. Errors and "0 rows" wait like rows do: a retried payment that
 //! hits a duplicate key concludes that it has been paid.
 
+mod lock;
 mod open;
 mod participant;
 mod pins;
@@ -63,7 +64,14 @@ impl Life {
         insist: bool,
     ) -> Response {
         let may_wait = !matches!(task, Task::Lock { patience: Patience::Holding(_), .. });
-        let shard = match self.open(&shard, creates, insist, may_wait).await {
+        let admitted = async {
+            let shard = self.open(&shard, creates, insist, may_wait).await?;
+            if task.begins_transaction() {
+                self.admit().await?;
+            }
+            Ok(shard)
+        };
+        let shard = match admitted.await {
             Ok(shard) => shard,
             Err(refusal) => return Response { result: Err(refusal), heat: None },
         };

@@ -12,12 +12,7 @@ use pages::Image;
 use parking_lot::Mutex;
 use protocol::{Durability, Incarnation, Outcome, Tip, TxnId, Verdict};
 
-use super::{
-    Shard,
-    pins::Pin,
-    run::{QUEUE_PATIENCE, Ran},
-    shard::Lock,
-};
+use super::{Shard, lock::Guard, pins::Pin, run::{QUEUE_PATIENCE, Ran}};
 use crate::{
     life::Life,
     message::{Cause, Goal, Notice, Part, Patience, Refusal, Reply, Token},
@@ -28,7 +23,7 @@ const LOCK_TERM: Duration = Duration::from_millis(600);
 
 /// A lock held for a coordinator, and what its statements did.
 pub struct Hold {
-    lock: Option<Lock>,
+    lock: Option<Guard>,
     shard: Arc<Shard>,
     tip: Tip<Image>,
     ran: Ran,

@@ -19,7 +19,7 @@ use protocol::Tip;
 use sql::{Engine, Run, RunOptions, Stop};
 use tokio::sync::Semaphore;
 
-use super::{Shard, open::unreadable, shard::Lock};
+use super::{Shard, lock::Guard, open::unreadable};
 use crate::{
     client::digests,
     life::Life,
@@ -103,7 +103,7 @@ impl Life {
         part: &Arc<Part>,
         goal: Goal,
         patience: Patience,
-    ) -> Result<(Lock, Tip<Image>, Ran), Refusal> {
+    ) -> Result<(Guard, Tip<Image>, Ran), Refusal> {
         let wait = match patience {
             _ if broken("no-lock-order") => Duration::from_secs(3600),
             Patience::Free => QUEUE_PATIENCE,

@@ -1,30 +1,23 @@
 //! One shard in its owner's memory. While idle it costs no timers and no requests.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use host::{Host, Instant};
 use pages::{Archive, Image};
 use parking_lot::Mutex;
 use protocol::{Epoch, History, ShardId, Tip, Version};
-use tokio::sync::{OwnedMutexGuard, Semaphore};
+use tokio::sync::Semaphore;
 
+use super::lock::{Guard, Lock};
 use crate::message::{Cause, Heat};
 
 /// A merchant that floods its database waits in its own queue, and no further than this.
-const LONGEST_QUEUE: usize = 1024;
+const LONGEST_QUEUE: usize = 4096;
 /// Statements that may run on threads of their own, so that one merchant cannot take every core.
 const LONG_RUNS: usize = 2;
 const RATE_WINDOW: Duration = Duration::from_millis(500);
 /// Locks per second at which a shard stops being cold.
 const WARM: f32 = 16.0;
-
-pub type Lock = OwnedMutexGuard<()>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tenure {
@@ -45,8 +38,7 @@ pub struct Shard {
     /// Held while a snapshot is written or collected.
     pub archive: tokio::sync::Mutex<Archive>,
     pub long_runs: Arc<Semaphore>,
-    lock: Arc<tokio::sync::Mutex<()>>,
-    queue: AtomicUsize,
+    lock: Arc<Lock>,
 }
 
 pub struct State {
@@ -88,7 +80,6 @@ impl Shard {
             archive: archive.into(),
             long_runs: Arc::new(Semaphore::new(LONG_RUNS)),
             lock: Arc::default(),
-            queue: AtomicUsize::new(0),
         }
     }
 
@@ -116,28 +107,18 @@ impl Shard {
         self.state.lock().traffic.heat
     }
 
-    pub async fn lock(&self, host: &Host, patience: Duration) -> Result<Lock, Cause> {
-        if let Ok(lock) = self.lock.clone().try_lock_owned() {
-            return Ok(lock);
-        }
-        let _place = Place(&self.queue);
-        if self.queue.fetch_add(1, Ordering::Relaxed) >= LONGEST_QUEUE {
+    pub async fn lock(&self, host: &Host, patience: Duration) -> Result<Guard, Cause> {
+        if let Some(guard) = self.lock.try_take() {
+            return Ok(guard);
+        } else if self.lock.waiting() >= LONGEST_QUEUE {
             return Err(Cause::Overloaded);
         }
-        host.timeout(patience, self.lock.clone().lock_owned()).await.ok_or(Cause::LockBusy)
+        host.timeout(patience, self.lock.take()).await.ok_or(Cause::LockBusy)
     }
 
     /// For the node's own work, which is never refused.
-    pub async fn lock_in_turn(&self) -> Lock {
-        self.lock.clone().lock_owned().await
-    }
-}
-
-struct Place<'a>(&'a AtomicUsize);
-
-impl Drop for Place<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
+    pub async fn lock_in_turn(&self) -> Guard {
+        self.lock.take().await
     }
 }
 
