@@ -15,10 +15,22 @@ use std::{
 
 use tokio::sync::Notify;
 
+#[derive(Clone, Copy)]
+pub enum Queue {
+    /// For those who hold other locks, and so keep others waiting in turn.
+    Urgent,
+    Ordinary,
+}
+
 #[derive(Default)]
 pub struct Lock {
     held: AtomicBool,
-    waiting: AtomicUsize,
+    queues: [Waiters; 2],
+}
+
+#[derive(Default)]
+struct Waiters {
+    count: AtomicUsize,
     released: Notify,
 }
 
@@ -30,15 +42,16 @@ impl Lock {
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting.load(Ordering::Relaxed)
+        self.queues.iter().map(|waiters| waiters.count.load(Ordering::Relaxed)).sum()
     }
 
-    pub async fn take(self: &Arc<Self>) -> Guard {
-        self.waiting.fetch_add(1, Ordering::SeqCst);
-        let _place = Place(&self.waiting);
+    pub async fn take(self: &Arc<Self>, queue: Queue) -> Guard {
+        let waiters = &self.queues[queue as usize];
+        waiters.count.fetch_add(1, Ordering::SeqCst);
+        let _place = Place(self, waiters);
         loop {
             // In the queue before we try, or a release in between could go unnoticed.
-            let mut released = pin!(self.released.notified());
+            let mut released = pin!(waiters.released.notified());
             released.as_mut().enable();
             if let Some(guard) = self.try_take() {
                 return guard;
@@ -46,22 +59,29 @@ impl Lock {
             released.await;
         }
     }
+
+    fn wake_one(&self) {
+        let first = self.queues.iter().find(|waiters| waiters.count.load(Ordering::SeqCst) > 0);
+        first.inspect(|waiters| waiters.released.notify_one());
+    }
 }
 
 impl Drop for Guard {
     fn drop(&mut self) {
         self.0.held.store(false, Ordering::SeqCst);
-        if self.0.waiting.load(Ordering::SeqCst) > 0 {
-            self.0.released.notify_one();
-        }
+        self.0.wake_one();
     }
 }
 
-struct Place<'a>(&'a AtomicUsize);
+struct Place<'a>(&'a Lock, &'a Waiters);
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::SeqCst);
+        self.1.count.fetch_sub(1, Ordering::SeqCst);
+        // We may be giving up just as we were the one woken.
+        if !self.0.held.load(Ordering::SeqCst) {
+            self.0.wake_one();
+        }
     }
 }
 
@@ -80,7 +100,8 @@ mod tests {
                 for _ in 0..500 {
                     // Some give up waiting, perhaps just as they are woken.
                     let patience = if contender.is_multiple_of(2) { Duration::ZERO } else { Duration::MAX };
-                    let Ok(_guard) = tokio::time::timeout(patience, lock.take()).await else { continue };
+                    let queue = if contender.is_multiple_of(3) { Queue::Urgent } else { Queue::Ordinary };
+                    let Ok(_guard) = tokio::time::timeout(patience, lock.take(queue)).await else { continue };
                     assert!(!inside.swap(true, Ordering::SeqCst));
                     tokio::task::yield_now().await;
                     inside.store(false, Ordering::SeqCst);

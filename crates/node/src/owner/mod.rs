@@ -121,7 +121,7 @@ impl Life {
             drop(lock);
             (ticket, appended, ran.told)
         } else {
-            let tip = shard.tip(self.host.now(), false)?;
+            let tip = shard.tip(self.host.now())?;
             let tip = if broken("read-last-settled") { shard.settled() } else { tip };
             let ran = self.run_unlocked(shard, &tip.state, part, goal, Effort::default()).await?;
             (tip.read(&self.log), false, ran.told)
@@ -134,7 +134,7 @@ impl Life {
     }
 
     async fn warm(self: &Arc<Self>, shard: &Arc<Shard>, part: &Arc<Part>) -> Result<Reply, Refusal> {
-        let tip = shard.tip(self.host.now(), false)?;
+        let tip = shard.tip(self.host.now())?;
         self.run_unlocked(shard, &tip.state, part, Goal::Rollback, Effort::default()).await?;
         Ok(Reply::Done)
     }
@@ -142,7 +142,7 @@ impl Life {
     /// A database that exists both settled and at the tip is reported without a round trip: each
     /// statement will check again.
     async fn exists(&self, shard: &Shard) -> Result<Reply, Refusal> {
-        let tip = shard.tip(self.host.now(), false)?;
+        let tip = shard.tip(self.host.now())?;
         if tip.state.is_empty() || shard.settled().state.is_empty() {
             self.settle(tip.read(&self.log), false).await?;
         }

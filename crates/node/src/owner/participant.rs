@@ -12,7 +12,12 @@ use pages::Image;
 use parking_lot::Mutex;
 use protocol::{Durability, Incarnation, Outcome, Tip, TxnId, Verdict};
 
-use super::{Shard, lock::Guard, pins::Pin, run::{QUEUE_PATIENCE, Ran}};
+use super::{
+    Shard,
+    lock::Guard,
+    pins::Pin,
+    run::{QUEUE_PATIENCE, Ran},
+};
 use crate::{
     life::Life,
     message::{Cause, Goal, Notice, Part, Patience, Refusal, Reply, Token},

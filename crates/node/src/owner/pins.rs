@@ -66,7 +66,7 @@ impl Life {
     ) -> Result<Reply, Refusal> {
         let now = self.host.now();
         let mut pin = match footing {
-            Footing::Tip => shard.tip(now, false).map(|base| Pin {
+            Footing::Tip => shard.tip(now).map(|base| Pin {
                 epoch: shard.epoch,
                 overlay: base.state.clone(),
                 base,
@@ -101,7 +101,7 @@ impl Life {
         statement: &Statement,
         pin: Option<Token>,
     ) -> Result<Reply, Refusal> {
-        let tip = shard.tip(self.host.now(), false)?;
+        let tip = shard.tip(self.host.now())?;
         let pin = pin.map(|token| self.owner.pins.get(token, shard)).transpose()?;
         let own_schema =
             pin.filter(|pin| schema_fingerprint(&pin.overlay) != schema_fingerprint(&pin.base.state));

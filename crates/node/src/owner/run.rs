@@ -19,7 +19,11 @@ use protocol::Tip;
 use sql::{Engine, Run, RunOptions, Stop};
 use tokio::sync::Semaphore;
 
-use super::{Shard, lock::Guard, open::unreadable};
+use super::{
+    Shard,
+    lock::{Guard, Queue},
+    open::unreadable,
+};
 use crate::{
     client::digests,
     life::Life,
@@ -115,10 +119,11 @@ impl Life {
                 .await
                 .ok_or(Cause::Overloaded)?;
         }
+        let queue = if patience == Patience::Free { Queue::Ordinary } else { Queue::Urgent };
         let mut effort = Effort::default();
         loop {
-            let lock = shard.lock(&self.host, wait).await?;
-            let tip = shard.tip(self.host.now(), true)?;
+            let lock = shard.lock(&self.host, wait, queue).await?;
+            let tip = shard.tip(self.host.now())?;
             match self.attempt(shard, &tip.state, part, goal, &mut effort).await? {
                 Ok(ran) => return Ok((lock, tip, ran)),
                 Err(_) if patience != Patience::Free => return Err(Refusal::Cold),
@@ -165,7 +170,7 @@ impl Life {
     pub(super) async fn blame(&self, shard: &Shard, error: PageError) -> Refusal {
         let confirmed =
             self.within_deadline(self.log.confirm().wait()).await == Ok(protocol::Durability::Durable);
-        match confirmed && shard.tip(self.host.now(), false).is_ok() {
+        match confirmed && shard.tip(self.host.now()).is_ok() {
             true => unreadable(&shard.id, error),
             false => Cause::Moving.into(),
         }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use protocol::{Epoch, History, ShardId, Tip, Version};
 use tokio::sync::Semaphore;
 
-use super::lock::{Guard, Lock};
+use super::lock::{Guard, Lock, Queue};
 use crate::message::{Cause, Heat};
 
 /// A merchant that floods its database waits in its own queue, and no further than this.
@@ -84,12 +84,12 @@ impl Shard {
     }
 
     /// The version for a transaction to run on.
-    pub fn tip(&self, now: Instant, locked: bool) -> Result<Tip<Image>, Cause> {
+    pub fn tip(&self, now: Instant) -> Result<Tip<Image>, Cause> {
         let mut state = self.state.lock();
         if state.tenure != Tenure::Serving {
             return Err(Cause::Moving);
         }
-        state.traffic.count(now, locked);
+        state.traffic.count_use(now);
         Ok(state.history.tip())
     }
 
@@ -107,18 +107,21 @@ impl Shard {
         self.state.lock().traffic.heat
     }
 
-    pub async fn lock(&self, host: &Host, patience: Duration) -> Result<Guard, Cause> {
+    pub async fn lock(&self, host: &Host, patience: Duration, queue: Queue) -> Result<Guard, Cause> {
+        // Heat follows demand. If it followed grants, a jam would cool the shard and so move it
+        // earlier in everyone's order, where its lock is held for longer still.
+        self.state.lock().traffic.locks += 1;
         if let Some(guard) = self.lock.try_take() {
             return Ok(guard);
         } else if self.lock.waiting() >= LONGEST_QUEUE {
             return Err(Cause::Overloaded);
         }
-        host.timeout(patience, self.lock.take()).await.ok_or(Cause::LockBusy)
+        host.timeout(patience, self.lock.take(queue)).await.ok_or(Cause::LockBusy)
     }
 
     /// For the node's own work, which is never refused.
     pub async fn lock_in_turn(&self) -> Guard {
-        self.lock.take().await
+        self.lock.take(Queue::Urgent).await
     }
 }
 
@@ -134,9 +137,8 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    fn count(&mut self, now: Instant, locked: bool) {
+    fn count_use(&mut self, now: Instant) {
         self.uses += 1;
-        self.locks += u32::from(locked);
         let elapsed = now - self.since;
         if elapsed < RATE_WINDOW && self.locks < 256 {
             return;

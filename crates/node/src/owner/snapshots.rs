@@ -136,7 +136,7 @@ impl Life {
         fresh: bool,
     ) -> Result<Reply, Refusal> {
         if fresh {
-            self.settle(shard.tip(self.host.now(), false)?.read(&self.log), false).await?;
+            self.settle(shard.tip(self.host.now())?.read(&self.log), false).await?;
         }
         if fresh || shard.state.lock().covered.is_none() {
             self.snapshot(shard, false).await?;
