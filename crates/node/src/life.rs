@@ -118,7 +118,10 @@ impl Life {
         match notice {
             Notice::Renew(hold) => self.owner.holds.renew(hold, self.host.now()),
             Notice::Release(hold) => drop(self.owner.holds.take(hold)),
-            Notice::Unpin(pin) => self.owner.pins.remove(pin),
+            Notice::Unpin(pin, ended) => {
+                self.owner.pins.remove(pin);
+                ended.inspect(|&transaction| self.owner.turns.waste(transaction));
+            }
             Notice::Cancel(token) => self.owner.long_runs.cancel(token),
             Notice::Decided(txn, verdict) => self.verdicts.learn(txn, verdict),
         }

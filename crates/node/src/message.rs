@@ -39,6 +39,8 @@ pub struct Part {
     pub creates: bool,
     /// For cancelling it.
     pub token: Token,
+    /// The interactive transaction that it belongs to.
+    pub interactive: Option<Token>,
 }
 
 impl Part {
@@ -177,7 +179,8 @@ pub enum Request {
 pub enum Notice {
     Renew(Token),
     Release(Token),
-    Unpin(Token),
+    /// With the transaction, if that has ended.
+    Unpin(Token, Option<Token>),
     Cancel(Token),
     Decided(TxnId, Verdict),
 }

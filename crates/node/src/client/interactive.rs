@@ -33,6 +33,7 @@ struct Touched {
 
 pub struct Interactive {
     client: Client,
+    token: Token,
     touched: Vec<Touched>,
     /// For each savepoint, how many steps stood on each shard.
     savepoints: Vec<Vec<usize>>,
@@ -44,7 +45,13 @@ pub struct Interactive {
 impl Interactive {
     pub fn new(client: Client) -> Self {
         let expected = std::mem::take(&mut *client.failed_on.lock());
-        Self { client, touched: Vec::new(), savepoints: Vec::new(), expected }
+        Self {
+            token: client.node.life().token(),
+            client,
+            touched: Vec::new(),
+            savepoints: Vec::new(),
+            expected,
+        }
     }
 
     fn touch(&mut self, shard: &ShardId) -> usize {
@@ -162,6 +169,7 @@ impl Interactive {
             earlier,
             statements: statements.to_vec(),
             creates: part.creates || touched.creates,
+            interactive: Some(self.token),
             ..part
         }
     }
@@ -174,6 +182,7 @@ impl Interactive {
             let part = &mut draft.parts[index];
             (part.earlier, part.depth) = (touched.steps.clone(), touched.standing.len());
             part.creates |= touched.creates;
+            part.interactive = Some(self.token);
         }
         draft
     }
@@ -201,7 +210,7 @@ impl Interactive {
         match self.client.submit(&draft.plan(Goal::Pin), cancel).await? {
             Reply::Pinned(told, pins) if pins.len() == indexes.len() => {
                 for (index, pin) in indexes.into_iter().zip(pins) {
-                    self.unpin(&self.touched[index]);
+                    self.unpin(&self.touched[index], None);
                     let touched = &mut self.touched[index];
                     (touched.pin, touched.footing, touched.revealed) = (pin, Footing::Overlay, true);
                 }
@@ -234,10 +243,10 @@ impl Interactive {
         }
     }
 
-    fn unpin(&self, touched: &Touched) {
+    fn unpin(&self, touched: &Touched, ended: Option<Token>) {
         if touched.footing != Footing::Tip {
             let life = self.client.node.life();
-            life.tell(life.route(&touched.shard).node, Notice::Unpin(touched.pin));
+            life.tell(life.route(&touched.shard).node, Notice::Unpin(touched.pin, ended));
         }
     }
 }
@@ -311,6 +320,6 @@ impl Transaction for Interactive {
 
 impl Drop for Interactive {
     fn drop(&mut self) {
-        self.touched.iter().for_each(|touched| self.unpin(touched));
+        self.touched.iter().for_each(|touched| self.unpin(touched, Some(self.token)));
     }
 }

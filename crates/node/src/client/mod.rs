@@ -55,6 +55,7 @@ impl Draft {
                 statements: Vec::new(),
                 creates,
                 token,
+                interactive: None,
             });
             self.parts.len() - 1
         })

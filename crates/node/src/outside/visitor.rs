@@ -116,7 +116,8 @@ impl Visitor {
             never = renew => never,
         };
         // A notice has no reply, so a call follows it.
-        let unpin = self.call(&loan.owner, Some(Notice::Unpin(loan.pin)), Request::Status { shards: 0 });
+        let unpin =
+            self.call(&loan.owner, Some(Notice::Unpin(loan.pin, None)), Request::Status { shards: 0 });
         self.host.timeout(STATUS_PATIENCE, unpin).await;
         done
     }
@@ -125,6 +126,7 @@ impl Visitor {
     async fn pin(&self, Loan { shard, owner, pin }: &Loan, footing: Footing) -> Result<Reply, Refusal> {
         let (earlier, statements) = Default::default();
         let part = Arc::new(Part {
+            interactive: None,
             shard: shard.clone(),
             earlier,
             depth: 0,

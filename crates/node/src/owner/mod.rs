@@ -11,6 +11,7 @@ mod pins;
 mod run;
 mod shard;
 mod snapshots;
+mod turns;
 
 use std::{
     sync::{
@@ -39,6 +40,7 @@ pub struct Owner {
     pub shards: Shards,
     pub holds: participant::Holds,
     pub pins: pins::Pins,
+    pub turns: turns::Turns,
     pub long_runs: run::LongRuns,
     pub backlog: snapshots::Backlog,
     load: AtomicU32,
@@ -77,7 +79,7 @@ impl Life {
         };
         // All but the commonest task are boxed, to keep its future small.
         let result = match task {
-            Task::Run(part, goal) => self.run_alone(&shard, &part, goal).await,
+            Task::Run(part, goal) => self.run_alone(&shard, part, goal).await,
             Task::Coordinate(plan) => Box::pin(self.coordinate(&plan)).await,
             Task::Lock { part, goal, hold, patience, coordinator } => {
                 Box::pin(self.lock(&shard, &part, goal, hold, patience, coordinator)).await
@@ -108,11 +110,11 @@ impl Life {
     async fn run_alone(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
-        part: &Arc<Part>,
+        part: Arc<Part>,
         goal: Goal,
     ) -> Result<Reply, Refusal> {
         let (ticket, appended, told) = if goal == Goal::Commit && part.may_write() {
-            let (lock, tip, ran) = self.run_locked(shard, part, goal, Patience::Free).await?;
+            let (lock, tip, ran) = self.run_locked(shard, &part, goal, Patience::Free).await?;
             let (ticket, appended) = match ran.change(&tip.state) {
                 Some((image, delta)) => (self.append(shard, &tip, image, delta, None)?, true),
                 // A transaction that fails or changes nothing is a read.
@@ -123,9 +125,12 @@ impl Life {
         } else {
             let tip = shard.tip(self.host.now())?;
             let tip = if broken("read-last-settled") { shard.settled() } else { tip };
-            let ran = self.run_unlocked(shard, &tip.state, part, goal, Effort::default()).await?;
+            let ran = self.run_unlocked(shard, &tip.state, &part, goal, Effort::default()).await?;
             (tip.read(&self.log), false, ran.told)
         };
+        drop(self.finish_turn(&part, goal));
+        // Freed now, its memory is reused while still in the processor's cache.
+        drop(part);
         self.settle(ticket, appended).await?;
         if appended {
             shard.advance();
@@ -157,6 +162,7 @@ impl Life {
             if round % 10 == 0 {
                 self.log_events();
             }
+            self.owner.turns.lapse(self.host.now());
             if round % 100 == 0 {
                 self.owner.pins.lapse(self.host.now());
             }

@@ -17,6 +17,7 @@ use super::{
     lock::Guard,
     pins::Pin,
     run::{QUEUE_PATIENCE, Ran},
+    turns::Turn,
 };
 use crate::{
     life::Life,
@@ -32,6 +33,7 @@ pub struct Hold {
     shard: Arc<Shard>,
     tip: Tip<Image>,
     ran: Ran,
+    turn: Option<Turn>,
     coordinator: Incarnation,
     renewed_at: Instant,
 }
@@ -87,7 +89,8 @@ impl Life {
         }
         let told = std::mem::take(&mut ran.told);
         let (shard, renewed_at) = (shard.clone(), self.host.now());
-        let held = Hold { lock: Some(lock), shard, tip, ran, coordinator, renewed_at };
+        let turn = self.finish_turn(part, goal);
+        let held = Hold { lock: Some(lock), shard, tip, ran, turn, coordinator, renewed_at };
         self.owner.holds.held.lock().insert(hold, held);
         Ok(Reply::Told(told))
     }
@@ -101,7 +104,7 @@ impl Life {
         keep: bool,
         pin: bool,
     ) -> Result<Reply, Refusal> {
-        let Hold { lock, shard, tip, ran, .. } = self.owner.holds.take(hold).ok_or(Cause::LockBusy)?;
+        let Hold { lock, shard, tip, ran, turn, .. } = self.owner.holds.take(hold).ok_or(Cause::LockBusy)?;
         let (outcome, _) = self.verdicts.watch(txn);
         let change = if keep { ran.change(&tip.state) } else { None };
         let (image, delta) = change.unwrap_or_else(|| (tip.state.clone(), Bytes::new()));
@@ -109,7 +112,7 @@ impl Life {
             true => tip.read(&self.log),
             false => self.append(&shard, &tip, image, delta, Some(outcome.clone()))?,
         };
-        drop(lock);
+        drop((lock, turn));
         if pin {
             // Its token reaches the client's node only if the verdict is commit, which vouches for it.
             let overlay = ran.image.unwrap_or_else(|| tip.state.clone());

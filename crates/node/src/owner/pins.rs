@@ -64,6 +64,10 @@ impl Life {
         footing: Footing,
         reveal: Reveal,
     ) -> Result<Reply, Refusal> {
+        if let Some(transaction) = part.interactive.filter(|_| footing == Footing::Tip && reveal.when_settled)
+        {
+            self.await_turn(&shard.id, &part.statements, transaction).await;
+        }
         let now = self.host.now();
         let mut pin = match footing {
             Footing::Tip => shard.tip(now).map(|base| Pin {

@@ -23,6 +23,7 @@ use super::{
     Shard,
     lock::{Guard, Queue},
     open::unreadable,
+    turns::Contest,
 };
 use crate::{
     client::digests,
@@ -68,7 +69,9 @@ pub struct Effort {
 
 enum Halt {
     Stopped(Stop),
-    Refused(Refusal),
+    /// A replayed statement gave another answer.
+    Conflict(Contest),
+    Overloaded,
 }
 
 /// The statements that are running on threads of their own.
@@ -203,7 +206,11 @@ impl Life {
                 Err(Halt::Stopped(Stop::Short(index, shortage))) => {
                     return Err(Refusal::Short(index, Box::new(shortage)));
                 }
-                Err(Halt::Refused(refusal)) => return Err(refusal),
+                Err(Halt::Overloaded) => return Err(Cause::Overloaded.into()),
+                Err(Halt::Conflict(contest)) => {
+                    self.owner.turns.note_conflict(contest, self.host.now());
+                    return Err(Cause::Conflict.into());
+                }
             }
         }
     }
@@ -218,11 +225,7 @@ impl Life {
         let long_runs = &self.owner.long_runs;
         let cancel = Some(long_runs.flag(part.token));
         let turns = async { (shard.long_runs.acquire().await, long_runs.threads.acquire().await) };
-        let _turns = self
-            .host
-            .timeout(QUEUE_PATIENCE * 5, turns)
-            .await
-            .ok_or(Halt::Refused(Cause::Overloaded.into()))?;
+        let _turns = self.host.timeout(QUEUE_PATIENCE * 5, turns).await.ok_or(Halt::Overloaded)?;
         let (shared, image, part) = (self.shared.clone(), image.clone(), part.clone());
         let run = move || {
             // A large write keeps its lock while it waits here, or it might never finish.
@@ -291,13 +294,16 @@ fn replay(
     then: &[sql::Statement],
     options: &RunOptions,
 ) -> Result<Run, Halt> {
-    let conflict = || Halt::Refused(Cause::Conflict.into());
+    let conflict = |step: &Step| Halt::Conflict(Contest::over(options.database, &step.statement));
     let statements: Vec<_> = steps.iter().map(|step| &step.statement).chain(then).collect();
     let run = engine.run(image, &statements, options).map_err(|stop| match stop {
-        Stop::Short(index, _) if index < steps.len() => conflict(),
+        Stop::Short(index, _) if index < steps.len() => conflict(steps[index]),
         Stop::Short(index, shortage) => Halt::Stopped(Stop::Short(index - steps.len(), shortage)),
         other => Halt::Stopped(other),
     })?;
-    let now_told = digests(&run.answers, run.result.as_ref().err()).take(steps.len());
-    if now_told.eq(steps.iter().map(|step| step.told)) { Ok(run) } else { Err(conflict()) }
+    let differs = {
+        let mut now_told = digests(&run.answers, run.result.as_ref().err());
+        steps.iter().find(|step| now_told.next() != Some(step.told))
+    };
+    differs.map_or(Ok(run), |step| Err(conflict(step)))
 }
