@@ -54,6 +54,9 @@ pub struct Args {
     /// The shortest gap between log writes. Doubling it halves the bill, and adds about that much latency
     #[arg(long, env = "BUCKETBOUND_BATCH_WINDOW", default_value = "10ms", value_parser = units::duration)]
     batch_window: Duration,
+    /// Send no copies of overdue bucket requests, for measuring what they buy
+    #[arg(long, hide = true, env = "BUCKETBOUND_NO_RESENDS")]
+    no_resends: bool,
     /// Log writes in flight at once
     #[arg(long, hide = true, env = "BUCKETBOUND_LOG_DEPTH")]
     log_depth: Option<std::num::NonZeroUsize>,
@@ -115,7 +118,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         Some(file) => Host::new(Arc::new(FaultyClock::new(Arc::new(RealMachine::new()), file))),
         None => Host::real(),
     };
-    let bucket = args.location.open(&host)?;
+    let bucket = args.location.open(&host)?.with_resends(!args.no_resends);
     bucket.probe().await.map_err(anyhow::Error::msg).context("refusing this bucket")?;
     let (format, key) = tokio::join!(bucket.adopt_format(), ClusterKey::adopt(&bucket));
     format.map_err(anyhow::Error::msg).context("refusing this bucket")?;
