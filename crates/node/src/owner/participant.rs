@@ -112,18 +112,14 @@ impl Life {
             true => tip.read(&self.log),
             false => self.append(&shard, &tip, image, delta, Some(outcome.clone()))?,
         };
-        drop(turn);
+        drop((lock, turn));
         if pin {
             // Its token reaches the client's node only if the verdict is commit, which vouches for it.
             let overlay = ran.image.unwrap_or_else(|| tip.state.clone());
             let (epoch, used_at) = (shard.epoch, self.host.now());
             self.owner.pins.insert(hold, Pin { epoch, base: tip, overlay, vouched: true, used_at });
         }
-        let decided = self.clone().await_verdict(shard, outcome, pin.then_some(hold));
-        self.host.duty(async move {
-            decided.await;
-            drop(lock);
-        });
+        self.host.duty(self.clone().await_verdict(shard, outcome, pin.then_some(hold)));
 
         if !broken("vote-before-durable") && ticket.gate.wait().await != Durability::Durable {
             return Err(Cause::Fenced.into());
