@@ -229,10 +229,17 @@ impl Executor {
         }
     }
 
-    /// `None` if the process is dead. What `act` has captured is dropped outside the lock.
+    /// `None` if the process is dead.
     fn with<T>(&self, process: usize, act: impl FnOnce(&mut Tenant, Duration) -> T) -> Option<T> {
-        let state = &mut *self.state.lock();
-        Some(act(state.living.get_mut(&process)?, state.now))
+        let mut state = self.state.lock();
+        let State { now, living, .. } = &mut *state;
+        if let Some(tenant) = living.get_mut(&process) {
+            return Some(act(tenant, *now));
+        }
+        // `act` may own a task, and dropping a task calls back in here.
+        drop(state);
+        drop(act);
+        None
     }
 
     /// Drops every task, since tasks and the executor keep each other alive.
