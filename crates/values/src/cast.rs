@@ -3,9 +3,7 @@
 use num_traits::ToPrimitive;
 
 use crate::{
-    Category, Env, Function, Native, Result, SqlError, Type, Typmod, Value, Volatility,
-    error::check_size,
-    fail,
+    Category, Env, Function, Native, Result, SqlError, Type, Typmod, Value, Volatility, fail,
     functions::{float, integer},
     json,
     routine::Call,
@@ -170,9 +168,9 @@ pub(crate) fn convert(value: &Value, from: Type, to: Type, env: &Env) -> Result<
                 _ => fail!(INVALID_PARAMETER, "cannot cast this kind of jsonb to type {to}"),
             }
         }
-        (Array(from), Array(to)) => Value::Array(
-            value.array().iter().map(|item| convert(item, *from, *to, env)).collect::<Result<_>>()?,
-        ),
+        (Array(from), Array(to)) => {
+            Value::gather(value.array().iter().map(|item| convert(item, *from, *to, env)))?
+        }
         _ => to.parse_text(&from.to_text(value, env), env)?,
     })
 }
@@ -200,15 +198,7 @@ fn constrain(value: Value, ty: Type, typmod: Typmod, explicit: bool) -> Result<V
         .into(),
         Value::Array(items) => {
             let element = ty.element().expect("an array has an array type");
-            if element == Type::Bpchar {
-                check_size(items.len() * typmod.length())?;
-            }
-            Value::Array(
-                items
-                    .into_iter()
-                    .map(|item| constrain(item, element, typmod, explicit))
-                    .collect::<Result<_>>()?,
-            )
+            Value::gather(items.into_iter().map(|item| constrain(item, element, typmod, explicit)))?
         }
         other => other,
     })

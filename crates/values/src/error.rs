@@ -202,3 +202,12 @@ pub(crate) fn wraps_around(what: &str) -> SqlError {
         "PostgreSQL would overflow and give a wrong answer.",
     )
 }
+
+/// The most steps of a search whose time is the product of two lengths: a few seconds' worth. Nothing
+/// can cancel a function once it runs.
+pub(crate) fn check_work(steps: usize) -> Result<()> {
+    if steps > 1 << 30 {
+        fail!(LIMIT_EXCEEDED, "the arguments are too long to search one for the other");
+    }
+    Ok(())
+}

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Interval, Numeric, Type, json::Json};
+use crate::{Interval, Numeric, Result, Type, error::check_size, json::Json};
 
 /// `==` asks whether two values are written the same. SQL's equality is [`Type::compare`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -62,6 +62,16 @@ impl Value {
                 Self::Array(items) => items.iter().map(Self::size).sum(),
                 _ => 0,
             }
+    }
+
+    /// An array, unless its items come to too much: ten bytes of input can be a number of 131,072 digits.
+    pub(crate) fn gather(items: impl IntoIterator<Item = Result<Self>>) -> Result<Self> {
+        let mut bytes = 0;
+        let count = |item: Result<Self>| {
+            bytes += item.as_ref().map_or(0, Self::size);
+            check_size(bytes).and(item)
+        };
+        items.into_iter().map(count).collect::<Result<_>>().map(Self::Array)
     }
 
     pub fn is_null(&self) -> bool {

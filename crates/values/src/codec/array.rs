@@ -1,7 +1,7 @@
 //! Arrays as text: `{1,NULL,"a b"}`.
 
 use super::{is_space, trim};
-use crate::{Env, Result, SqlError, SqlState, Type, Value};
+use crate::{Env, Result, SqlError, SqlState, Type, Value, error::check_size};
 
 pub fn unsupported_shape() -> SqlError {
     SqlError::unsupported(
@@ -10,7 +10,7 @@ pub fn unsupported_shape() -> SqlError {
     )
 }
 
-pub fn parse(element: Type, text: &str, env: &Env) -> Result<Vec<Value>> {
+pub fn parse(element: Type, text: &str, env: &Env) -> Result<Value> {
     let malformed = || SqlError::new(SqlState::INVALID_TEXT, format!("malformed array literal: \"{text}\""));
     let inside = trim(text).strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
     if trim(text).starts_with('[') || inside.is_some_and(|inside| trim(inside).starts_with('{')) {
@@ -22,12 +22,12 @@ pub fn parse(element: Type, text: &str, env: &Env) -> Result<Vec<Value>> {
         if !items.is_empty() {
             rest = rest.strip_prefix(',').ok_or_else(malformed)?;
         }
+        check_size(items.len() * size_of::<Value>())?;
         items.push(item(&mut rest).ok_or_else(malformed)?);
     }
-    items
-        .iter()
-        .map(|item| item.as_ref().map_or(Ok(Value::Null), |item| element.parse_text(item, env)))
-        .collect()
+    Value::gather(
+        items.iter().map(|item| item.as_ref().map_or(Ok(Value::Null), |item| element.parse_text(item, env))),
+    )
 }
 
 /// Takes one item, up to the next comma. The inner None is NULL.

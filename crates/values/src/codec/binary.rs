@@ -73,7 +73,7 @@ impl Type {
                 [JSONB_VERSION] => self.read_text(reader.rest(), env)?,
                 [version] => fail!(INTERNAL, "unsupported jsonb version number {version}"),
             },
-            Self::Array(element) => read_array(*element, &mut reader, env)?.into(),
+            Self::Array(element) => read_array(*element, &mut reader, env)?,
             Self::Unknown
             | Self::Void
             | Self::Text
@@ -119,7 +119,7 @@ impl Type {
     }
 }
 
-fn read_array(element: Type, reader: &mut Reader, env: &Env) -> Result<Vec<Value>> {
+fn read_array(element: Type, reader: &mut Reader, env: &Env) -> Result<Value> {
     let (dimensions, flags, oid) = (reader.i32()?, reader.i32()?, reader.i32()? as u32);
     if dimensions < 0 || !matches!(flags, 0 | 1) {
         fail!(INVALID_BINARY, "invalid array header");
@@ -135,18 +135,13 @@ fn read_array(element: Type, reader: &mut Reader, env: &Env) -> Result<Vec<Value
         },
         _ => return Err(unsupported_shape()),
     };
-    // Nothing is reserved on the word of `count`: the items must really be there.
-    let mut items = Vec::new();
-    for _ in 0..count {
-        items.push(match reader.i32()? {
-            -1 => Value::Null,
-            length if length as usize > reader.0.len() => {
-                fail!(INVALID_BINARY, "insufficient data left in message")
-            }
-            length => element.read_binary(reader.take(length as usize)?, env)?,
-        });
-    }
-    Ok(items)
+    Value::gather((0..count).map(|_| match reader.i32()? {
+        -1 => Ok(Value::Null),
+        length if length as usize > reader.0.len() => {
+            fail!(INVALID_BINARY, "insufficient data left in message")
+        }
+        length => element.read_binary(reader.take(length as usize)?, env),
+    }))
 }
 
 fn write_array(element: Type, items: &[Value], out: &mut impl BufMut) {

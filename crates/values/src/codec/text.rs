@@ -34,7 +34,7 @@ impl Type {
             Self::Interval => Interval::parse(text)?.into(),
             Self::Json => json::validate(text).map(|()| text)?.into(),
             Self::Jsonb => json::Json::parse(text)?.into_value()?,
-            Self::Array(element) => array::parse(*element, text, env)?.into(),
+            Self::Array(element) => array::parse(*element, text, env)?,
         })
     }
 

@@ -1,10 +1,14 @@
 //! The functions and operators of arrays.
 
 use super::{Generators, Scalars, compare::ordered, rows, text};
-use crate::{Result, Type, Value, error::check_size, routine::Call};
+use crate::{Result, Type, Value, routine::Call};
 
 pub fn add(table: &mut Scalars) {
-    table.add("array(anycompatible...) -> anycompatiblearray", |call| bounded(call.to_vec())).takes_nulls();
+    table
+        .add("array(anycompatible...) -> anycompatiblearray", |call| {
+            Value::gather(call.iter().cloned().map(Ok))
+        })
+        .takes_nulls();
     table.add("subscript(anyarray, int4) -> anyelement", |call| {
         Ok(call[0].array().get((call[1].int() - 1) as usize).cloned().into())
     });
@@ -86,11 +90,6 @@ fn ordered_element(call: &Call) -> Result<Type> {
     ordered(call.types[0]).map(|_| element(call))
 }
 
-fn bounded(items: Vec<Value>) -> Result<Value> {
-    check_size(items.iter().map(Value::size).sum())?;
-    Ok(items.into())
-}
-
 /// The length along the dimension asked for. An empty array has no dimensions.
 fn extent(call: &Call) -> Option<i64> {
     Some(call[0].array().len() as i64)
@@ -106,7 +105,7 @@ fn concatenate(call: &Call) -> Result<Value> {
     if parts == [None, None] {
         Ok(Value::Null)
     } else {
-        bounded(parts.map(Option::unwrap_or_default).concat())
+        Value::gather(parts.into_iter().flatten().flatten().cloned().map(Ok))
     }
 }
 
@@ -128,10 +127,7 @@ fn string_to_array(call: &Call) -> Result<Value> {
         Value::Text(separator) => &mut text::split(text, separator),
         _ => &mut text.matches(|_| true),
     };
-    let mut items = Vec::new();
-    for part in parts.map(Value::from) {
-        check_size(items.len() * size_of::<Value>())?;
-        items.push(if Some(&part) == call.get(2) { Value::Null } else { part });
-    }
-    Ok(items.into())
+    Value::gather(
+        parts.map(|part| Ok(Some(Value::from(part)).filter(|part| Some(part) != call.get(2)).into())),
+    )
 }

@@ -2,7 +2,9 @@
 
 use super::{Generators, Scalars, rows};
 use crate::{
-    Result, Type, Value, fail,
+    Result, Type, Value,
+    error::check_work,
+    fail,
     json::{self, Json, Key, Level},
     routine::Call,
 };
@@ -45,8 +47,8 @@ pub fn add(table: &mut Scalars) {
         .stable();
     table.refuse("array_to_json(anyarray, bool) -> json");
 
-    table.add("@>(jsonb, jsonb) -> bool", |call| Ok(parse(call, 0)?.contains(&parse(call, 1)?).into()));
-    table.add("<@(jsonb, jsonb) -> bool", |call| Ok(parse(call, 1)?.contains(&parse(call, 0)?).into()));
+    table.add("@>(jsonb, jsonb) -> bool", |call| contains(&call[0], &call[1]));
+    table.add("<@(jsonb, jsonb) -> bool", |call| contains(&call[1], &call[0]));
     table.add("? jsonb_exists(jsonb, text) -> bool", |call| Ok(has(&parse(call, 0)?, call[1].text()).into()));
     table.add("?|(jsonb, text[]) -> bool", |call| {
         parse(call, 0).map(|json| keys(call).any(|key| has(&json, key)).into())
@@ -175,6 +177,12 @@ fn build_object(call: &Call) -> Result<Value> {
 
 fn keys<'a>(call: &'a Call) -> impl Iterator<Item = &'a str> {
     call[1].array().iter().filter(|key| !key.is_null()).map(Value::text)
+}
+
+fn contains(whole: &Value, part: &Value) -> Result<Value> {
+    let items = |document: &Value| document.text().matches(',').count();
+    check_work(items(whole) * items(part))?;
+    Ok(Json::parse(whole.text())?.contains(&Json::parse(part.text())?).into())
 }
 
 fn has(json: &Json, key: &str) -> bool {

@@ -3,7 +3,7 @@
 use super::{Scalars, regex::Pattern, text::lower};
 use crate::{
     Result, SqlError, Type, Value,
-    error::check_size,
+    error::{check_size, check_work},
     fail,
     routine::{Call, Scalar},
 };
@@ -43,7 +43,10 @@ pub fn add(table: &mut Scalars) {
 fn like(text: &str, pattern: &str, fold: fn(char) -> char) -> Result<bool> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut latest = None;
+    let mut steps = 0;
     loop {
+        steps += 1;
+        check_work(steps)?;
         let matched = match pattern.next() {
             Some('%') => {
                 latest = Some((text.clone(), pattern.clone()));

@@ -6,7 +6,7 @@ use super::Scalars;
 use crate::{
     Result, Type, Value,
     cast::convert,
-    error::{check_size, wraps_around},
+    error::{check_size, check_work, wraps_around},
     fail,
     routine::Call,
 };
@@ -71,12 +71,13 @@ pub fn add(table: &mut Scalars) {
     });
     table.add("overlay(text, text, int4[, int4]) -> text", overlay);
     table.add("split_part(text, text, int4) -> text", split_part);
-    table.add("btrim(text[, text]) -> text", |call| Ok(call[0].text().trim_matches(trimmed(call)).into()));
+    table.add("btrim(text[, text]) -> text", |call| Ok(call[0].text().trim_matches(trimmed(call)?).into()));
     table.add("ltrim(text[, text]) -> text", |call| {
-        Ok(call[0].text().trim_start_matches(trimmed(call)).into())
+        Ok(call[0].text().trim_start_matches(trimmed(call)?).into())
     });
-    table
-        .add("rtrim(text[, text]) -> text", |call| Ok(call[0].text().trim_end_matches(trimmed(call)).into()));
+    table.add("rtrim(text[, text]) -> text", |call| {
+        Ok(call[0].text().trim_end_matches(trimmed(call)?).into())
+    });
     table.add("lpad(text, int4[, text]) -> text", |call| {
         pad(call).and_then(|(text, fill)| join([&fill, text], ""))
     });
@@ -94,6 +95,7 @@ pub fn add(table: &mut Scalars) {
         from => join(call[0].text().split(from), call[2].text()),
     });
     table.add("translate(text, text, text) -> text", |call| {
+        check_work(call[0].text().len() * (call[1].text().len() + call[2].text().len()))?;
         let translate = |c| {
             call[1]
                 .text()
@@ -173,8 +175,10 @@ fn split_part(call: &Call) -> Result<Value> {
     Ok(usize::try_from(at).ok().and_then(|at| parts.nth(at)).unwrap_or("").into())
 }
 
-fn trimmed<'a>(call: &'a Call) -> impl Fn(char) -> bool + 'a {
-    |c| call.get(1).map_or(" ", Value::text).contains(c)
+fn trimmed<'a>(call: &'a Call) -> Result<impl Fn(char) -> bool + 'a> {
+    let set = call.get(1).map_or(" ", Value::text);
+    check_work(call[0].text().len() * set.len())?;
+    Ok(|c| set.contains(c))
 }
 
 /// The text cut to the width, and the fill that it lacks.

@@ -207,6 +207,7 @@ impl fmt::Display for Decimal {
         let (digits, scale) = (self.digits(), self.scale as usize);
         let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
         write!(f, "{}{whole:0>1}", if self.is_negative() { "-" } else { "" })?;
-        if scale > 0 { write!(f, ".{fraction:0>scale$}") } else { Ok(()) }
+        // Not by a width, which the formatter limits to 65,535.
+        if scale > 0 { write!(f, ".{}{fraction}", "0".repeat(scale - fraction.len())) } else { Ok(()) }
     }
 }
