@@ -107,7 +107,9 @@ impl Binder<'_> {
             values::common_type("IN", &types(&all)).and_then(|ty| values::operator("=", Some(ty), ty));
         match equality {
             Ok(Function { native: Some(Native::Comparison), args, .. }) if candidates.len() > 1 => {
-                let all = self.unify("IN", all)?;
+                // A parameter among the candidates gets the common type, and the operand the operator's.
+                let common = vec![values::common_type("IN", &types(&all))?; candidates.len()];
+                let all = [vec![operand.clone()], self.coerce_all(candidates.to_vec(), &common)?].concat();
                 self.coerce_all(all, &vec![args[0]; candidates.len() + 1]).map(Some)
             }
             _ => Ok(None),

@@ -55,6 +55,15 @@ impl Binder<'_> {
                 let typmod = values[0].typmod;
                 Ok(Typed { typmod, ..self.function(&name, values)? })
             }
+            // PostgreSQL compares these without a cast, and so keeps the first one's type.
+            ("nullif", [left, right])
+                if matches!(
+                    (left.ty, right.ty),
+                    (Type::Date, Type::Timestamp) | (Type::Date | Type::Timestamp, Type::Timestamptz)
+                ) =>
+            {
+                refuse("NULLIF of two kinds of date or timestamp")
+            }
             ("nullif", [left, right]) => {
                 let (left, right) = self.comparable(vec![left.clone()], "=", vec![right.clone()])?;
                 let sql = format!("nullif({}, {})", left[0].collated(), right[0].collated());

@@ -1,0 +1,74 @@
+# Holding our answers to a real PostgreSQL's
+
+## The problem
+
+The rule is PostgreSQL's answer and SQLSTATE, or 0A000. Expected values written by hand would hold only what we believed,
+and much of what we believed was wrong. So neither of these suites has any: each starts PostgreSQL 15 and asks it.
+
+| Suite | Asks | Command |
+|---|---|---|
+| Values | Every overload in *PostgreSQL's* catalog that we know, every cast, input with typing mistakes, binary formats, aggregates over moving frames, and which overload is picked for each pair of types | `SEED=3 SCALE=15 cargo test -p values --test postgres` |
+| Written cases | About 660 requests over the wire, to two nodes | `cargo test -p bucketbound --test answers written` |
+| Generated | Random schemas, indexes, foreign keys, queries, writes and savepoints; a fifth with parameters and binary results | `ROUNDS=420 cargo test -p bucketbound --test answers generated -- --nocapture` |
+
+The reference sorts by bytes (collation C) and changes case by `C.UTF-8`. With plain C, `upper('é')` is `é`.
+
+Before the generator met our engine it was run with PostgreSQL on both sides, one of them without hash joins, hash
+aggregates or sequential scans. Of 106,496 requests one differed (`max` of equal `char(4)` values), and the generator
+now spells those alike. So its queries have one right answer.
+
+## Decisions
+
+- **PostgreSQL's rules for overloads, with its losing candidates too.** `trunc(NULL)` is ambiguous there only because of a
+  type that we lack. So overloads that we do not implement are declared, and refused if they win. A list of its
+  built-in names tells "we lack it" (0A000) from "no such thing" (42883).
+- **Our own calendar, and a library only for zone offsets.** The library ends at the year 9999, and PostgreSQL at 294276.
+- **Lenient input is refused, not imitated.** Text that is no form we know is 22007 only if it could be nothing at all.
+- **Regular expressions run on a linear-time engine.** It prefers the first alternative and PostgreSQL the longest, so when
+  a match's place matters we find both, and refuse if they differ.
+- **Where PostgreSQL 15 overflows silently, we refuse.** `make_interval(2147483647)` is `-1 years` there.
+
+## What differed in the values
+
+| Class | Example | Now |
+|---|---|---|
+| **Wrong value** | `age('2026-12-31', '2026-11-01')` was 2 months: we carried days upwards, and PostgreSQL only borrows. Not met at `SCALE=1`; 12 times in 1.1 million calls at `SCALE=15` | fixed |
+| Wrong scale | `10000 ^ 1.5`: the number of digits depends on how an estimate is rounded | fixed |
+| Float rounding | `date_part('epoch', interval)` is a sum of floats there, not the exact value rounded | fixed |
+| Missing error | `avg` of floats fails if a variance that it never uses overflows | fixed |
+| Which error | `'32768x'::int2`, `'1e400x'::float8`, an interval of `-4:99` | fixed |
+| Letters | `[[:upper:]]` without case is every letter; a `name` knows only ASCII | fixed; refused |
+| PostgreSQL overflows | `make_interval`, `right(s, -2147483648)`, time plus a huge interval, the age of infinity | refused |
+| Half-valid values | lone surrogates in `json`; comparing `json[]` | refused |
+
+## What differed over the wire
+
+Joins, subqueries, grouping, windows, NULLs and ordering showed no wrong row. We had expected the trouble there, in
+collations lost on the way through SQLite. It was in the parser, in types, and in the order of evaluation:
+
+| Class | Example | Now |
+|---|---|---|
+| **A statement saw its own rows** | A subquery in ON CONFLICT DO UPDATE saw rows that the same INSERT had added. Met only after foreign keys and transactions had changed what the seeds generate | refused |
+| **A guard did not guard** | `CHECK (n = 0 OR total / n > 0)` raised 22012. SQLite stops early in a condition, but not in a value | fixed for checks, outputs, SET and RETURNING |
+| **Misread by the parser** | `~1 + 3`, `-2 ^ 2`, `x ISNULL` (taken for an alias), `INTERVAL(0) '1.5 s'`, `char 'abc'` | fixed or refused |
+| Valid, but called a syntax error | Some forty forms, such as a frame's EXCLUDE, `FOR NO KEY UPDATE`, `LIKE t INCLUDING ALL` | respelt or refused |
+| Wrong column type | `SELECT id::bigint ... ORDER BY id` was `integer`, since the cast leaves SQLite's text as it was; `nullif(date, timestamp)` | fixed; refused |
+| Wrong parameter type | `varchar_column IN ($1, $2)`; a parameter in both the select list and WHERE; `concat($1)` | fixed |
+| Which error | GREATEST of unlike types; `lag('a')`; a bad literal before another mistake | fixed |
+| Needless refusals | INTERSECT ALL, EXCEPT ALL, `make_interval(days => 3)`, `'1 month - 1 day'` | added |
+
+RESULTS
+
+## Differences that remain
+
+- **Whether an error in an expression is met** is up to the plan, in SQL. PostgreSQL folds `1 / 0` even for a table with no
+  rows, and drops `NULL + x / 0` without trying it. The generator counts these apart, and fails if they pass 1%.
+- PostgreSQL parses a whole multi-statement query before it runs any of it. We meet a syntax error when we reach it, so
+  `INSERT ...; COMMIT; SELEC 1` commits.
+- The parser's gaps are known from a list of phrases. A valid form that is not on it still gets 42601.
+- A few things that PostgreSQL rejects are accepted, such as `FOR UPDATE` beside an aggregate.
+- Metadata: `INTERVAL '1' MONTH` has no type modifier; PostgreSQL may report a modifier for a CASE that it has folded, and
+  may flag a binary array as having nulls when it has none.
+- No function makes a value of more than 64 MiB (54000), where PostgreSQL allows 1 GiB, and jsonb nests 100 deep (54001).
+- A moving window frame is folded again for each row, except by `count` and by `min` and `max` of plain types. A wide frame
+  over many rows is slow.
