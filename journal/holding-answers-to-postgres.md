@@ -57,7 +57,18 @@ collations lost on the way through SQLite. It was in the parser, in types, and i
 | Which error | GREATEST of unlike types; `lag('a')`; a bad literal before another mistake | fixed |
 | Needless refusals | INTERSECT ALL, EXCEPT ALL, `make_interval(days => 3)`, `'1 month - 1 day'` | added |
 
-RESULTS
+## Where it stands
+
+Measured with `ROUNDS=420`, in about a minute:
+
+| Requests | Same answer | Same SQLSTATE | Refused | An error that only one side's plan met | Different |
+|---|---|---|---|---|---|
+| 104,368 | 98,994 | 5,045 | 287 | 42 | 0 |
+
+Those seeds were the ones we fixed against, so we also ran new ones. `SEED=1000 ROUNDS=1200` (299,502 requests) showed four
+differences, of which we read two: the `nullif` above, and the type of a parameter before IN. With those fixed,
+`SEED=1800 ROUNDS=800` (199,441 requests, half of them new) showed one, and it was the generator's: an order that left
+2.5 and 2.50 tied. The values suite agrees at `SEED=3 SCALE=15` and at `SEED=7 SCALE=10`.
 
 ## Differences that remain
 

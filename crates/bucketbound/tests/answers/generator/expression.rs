@@ -5,10 +5,11 @@ use rand::{Rng, seq::IndexedRandom};
 use super::{Generator, Kind, grammar};
 
 impl Generator {
-    pub(super) fn expression(&mut self, mut kind: Kind, depth: usize) -> String {
+    pub(super) fn expression(&mut self, kind: Kind, depth: usize) -> String {
         if self.mistakes > 0 && self.chance(10) {
             self.mistakes -= 1;
-            kind = self.any_kind();
+            let wrong = self.any_kind();
+            return self.spelt_alike(wrong, depth);
         }
         let form = match self.shape.random_range(0..100) {
             _ if depth == 0 => return self.leaf(kind),
