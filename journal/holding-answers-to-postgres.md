@@ -63,7 +63,7 @@ Measured with `ROUNDS=420`, in about a minute:
 
 | Requests | Same answer | Same SQLSTATE | Refused | An error that only one side's plan met | Different |
 |---|---|---|---|---|---|
-| 104,368 | 98,994 | 5,045 | 287 | 42 | 0 |
+| 104,368 | 98,994 | 5,008 | 324 | 42 | 0 |
 
 Those seeds were the ones we fixed against, so we also ran new ones. `SEED=1000 ROUNDS=1200` (299,502 requests) showed four
 differences, of which we read two: the `nullif` above, and the type of a parameter before IN. With those fixed,
