@@ -104,6 +104,21 @@ async fn a_dead_owners_databases_serve_again_within_30_seconds() -> Result<()> {
     conclude(rig, |_| {}).await
 }
 
+/// It goes on answering pings, so only its expired heartbeat can end the calls that wait for it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_owner_whose_clock_stops_does_not_keep_other_nodes_clients_waiting() -> Result<()> {
+    let rig = cluster().await?;
+    let (owner, _) = busiest_owner(&rig).await?;
+    rig.set_clock(owner, |clock| clock.rate = 0.0).await?;
+    sleep(LEASE_TERM + 20 * SECOND).await;
+    rig.set_clock(owner, |clock| clock.rate = 1.0).await?;
+    conclude(rig, |history| {
+        let elsewhere = history.transactions.iter().filter(|it| it.node != owner);
+        assert!(elsewhere.map(Transaction::latency).max() < Some(30 * SECOND));
+    })
+    .await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_owner_paused_20_seconds_past_its_lease_serves_nothing_of_its_own() -> Result<()> {
     let rig = cluster().await?;

@@ -101,7 +101,7 @@ impl Link {
             Some(since) => {
                 *since = now.min(*since + lost_time);
                 if now - *since > HANG_UP_AFTER {
-                    self.hang_up.notify_waiters();
+                    self.hang_up();
                 }
             }
             None if ping_anyway || (!connection.calls.is_empty() && now - state.heard_at > PING_AFTER) => {
@@ -110,6 +110,11 @@ impl Link {
             }
             None => {}
         }
+    }
+
+    /// Ends the connection, and fails the calls on it.
+    pub fn hang_up(&self) {
+        self.hang_up.notify_waiters();
     }
 
     /// Keeps the link up until the peer is gone.

@@ -111,11 +111,15 @@ impl Life {
         for round in 0usize.. {
             let due = self.host.now() + CHECK_EVERY;
             self.host.sleep_until(due).await;
-            let (now, links) = (self.host.now(), self.peers.links.read());
+            let (now, roster, links) = (self.host.now(), self.members.roster(), self.peers.links.read());
             // If one peer is silent, we need to know whether the trouble is ours.
             let worried = round % IDLE_PING == 0
                 && links.values().any(|link| link.silent_for(now) > link::SILENT_AFTER);
-            for (index, link) in links.values().enumerate() {
+            for (index, (peer, link)) in links.iter().enumerate() {
+                // One that has been given up may still answer pings, and never its calls.
+                if !roster.live.contains_key(peer) {
+                    link.hang_up();
+                }
                 let its_turn = round % IDLE_PING == 0 && round / IDLE_PING % links.len() == index;
                 link.check(now, now - due, worried || its_turn);
             }
