@@ -13,6 +13,7 @@
 mod chores;
 mod clock;
 mod cluster;
+mod delays;
 mod dice;
 mod executor;
 mod network;

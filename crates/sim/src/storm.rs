@@ -230,7 +230,7 @@ fn any_point(cluster: &Cluster) -> Point {
 }
 
 /// Either side of a step of winding up a log, or of taking a shard over.
-fn recovery_point(cluster: &Cluster) -> Point {
+pub fn recovery_point(cluster: &Cluster) -> Point {
     let (verb, about) = cluster.dice.pick(&[
         (Verb::List, "/floor/"),
         (Verb::Get, "/floor/"),

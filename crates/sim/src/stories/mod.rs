@@ -16,7 +16,8 @@ use bucket::Latency;
 use lab::history::{Action, Outcome, Shape};
 
 use crate::{
-    Cluster, Halt, Point, Setup, Story, Trap, Verb, chores, cluster::list, micros, millis, secs, storm,
+    Cluster, Halt, Point, Setup, Story, Trap, Verb, chores, cluster::list, delays, micros, millis, secs,
+    storm,
 };
 
 type Step<T = ()> = Result<T, Halt>;
@@ -30,6 +31,7 @@ macro_rules! stories {
 pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
+    delays::storm_of_delays in delays::prepare,
     failover::an_owner_is_killed in watched_trio,
     failover::an_owner_is_paused in watched_trio,
     failover::an_owner_is_cut_from_its_peers in watched_trio,

@@ -1,0 +1,43 @@
+# Deliberate mistakes, to test the tests
+
+## The problem
+
+A hundred thousand passing seeds say little if no seed could have failed. Our three small models of the protocol each came with
+mistakes that they must catch, 36 in all. We put every one into the real code behind `host::broken`, which is constant `false` in a
+release build, and added one of our own. A mistake counts as caught only if a client sees it or the cluster does not recover. A
+node's own assertion does not count, and the same seed must pass without the mistake.
+
+## Random faults are not enough
+
+Seeds of the first 1,000 storms that fail, measured with `cargo run -p sim -- --story storm --broken NAME`:
+
+| Failing seeds | Mistakes |
+|---|---|
+STORMTABLE
+
+So each mistake names a story that steers into its race, and `every_deliberate_mistake_is_caught` runs that until it fails.
+With `cargo run -p sim -- --broken NAME --seeds 0..100`, the rarest were `no-lock-order` (11 seeds, left to the storm) and
+`confirm-then-list` (13). Most stories catch theirs under more than half their seeds.
+
+The last row is also a warning. A bug that we have not thought of, and that is as deep as those, would get past a short sweep.
+
+## Mistakes that the code cannot make as the models do
+
+Often a second rule covers for the first, so the switch drops both, or the nearest rule that does stand alone.
+
+| Mistake | Why not as modelled | What the switch does |
+|---|---|---|
+| `no-floor-recheck` | There is no check after sealing. A log is wound up into a last floor, which counts only if it is the newest | Trusts our own last floor |
+| `missing-is-end` | Log positions are read only while winding up, and one can be missing only if a newer floor already makes the result void | Takes a missing roll-up for an empty one |
+| `unnamed-rollups` | Roll-ups are never listed, so a missing one is always noticed | Deletes them before the floor that drops them is published |
+| `resend-confirms` | A resend is not an event that the log can see | Lets a position already in flight confirm a read |
+| `claim-any-epoch` | Recovering again for the later epoch would seal the winner's log, and be safe | Also keeps what was recovered for the lost epoch |
+| `confirm-then-list` | Garbage is fixed by our last snapshot, and never includes a later epoch's objects, so listing late is harmless | Confirms before publishing that snapshot |
+| `collect-after-handover` | For the same reason, going on collecting is harmless | Also sweeps later epochs' objects |
+| `list-own-upload` | A node publishes and collects under one lock | Also forgets that uploads have been published |
+| `order-by-version` | A snapshot's name does not hold its version | Orders by count, then by the earlier epoch |
+| `adopt-again` | Recovery refuses a snapshot of its own epoch | Drops that check too |
+| `replay-handed-epoch` | Reading a log seals it, so nothing waits for ever: the giver is fenced instead | As modelled. Its story fails if a handover fences a healthy node |
+| `vote-skips-aborted` | A rewind tells the coordinators of the prepares that it drops | Drops that message too |
+| `prepare-without-lock` | An append checks that its base is still the tip | Drops that check too |
+| `no-lock-order` | Every wait for a lock is bounded, so disorder costs only retries | Also waits for an hour |
