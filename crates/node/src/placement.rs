@@ -107,16 +107,19 @@ impl Life {
         let settled = async {
             let ticket = shard.state.lock().history.tip().read(&self.log);
             self.settle(ticket, false).await?;
-            self.snapshot(shard, false).await
+            let snapshot = self.snapshot(shard, false).await?;
+            // Nobody will read this epoch's log. Another thread may be slow to mark an entry durable.
+            let state = shard.state.lock();
+            let is_complete = state.covered == Some(state.history.newest());
+            if is_complete { Ok(snapshot) } else { Err(Refusal::from(Cause::Moving)) }
         };
         let snapshot = settled.await.inspect_err(|_| shard.state.lock().tenure = Tenure::Serving)?;
 
         // Once the create is sent, it may land at any time, so there is no going back.
         {
             let _not_collecting = shard.archive.lock().await;
-            let mut state = shard.state.lock();
-            assert_eq!(state.covered, Some(state.history.newest()), "a handover would lose commits");
-            state.tenure = if broken("serve-until-stored") { Tenure::Serving } else { Tenure::Left };
+            shard.state.lock().tenure =
+                if broken("serve-until-stored") { Tenure::Serving } else { Tenure::Left };
         }
         if broken("adopt-again") {
             self.owner.shards.remove(&shard.id);
