@@ -18,7 +18,7 @@ which we ran with the fix taken out to see it fail.
 
 | Bug | Found by | Fix | Story |
 |---|---|---|---|
-| **A handover lost acknowledged commits.** Two payments had different coordinators, and the giver heard of the later one first. That settled the tip, but the settled version only advanced over verdicts that the giver had heard itself. Its last snapshot stopped short of both, and a handed-over epoch's log is never read | Seed 127, the only one of the first 5,000. It needed no fault but a SIGTERM at the wrong moment | A snapshot advances to the last version known to be settled, and a handover asserts that its snapshot covers the tip | `verdicts_arrive_out_of_order_at_a_handover` |
+| **A handover lost acknowledged commits.** Two payments had different coordinators, and the giver heard of the later one first. That settled the tip, but the settled version only advanced over verdicts that the giver had heard itself. Its last snapshot stopped short of both, and a handed-over epoch's log is never read | Seed 127, the only one of the first 5,000. It takes only a handover and one late message | A snapshot advances to the last version known to be settled, and a handover is called off unless its snapshot covers the tip | `verdicts_arrive_out_of_order_at_a_handover` |
 | **A database was out for ever for one node's clients.** That node had given the owner up, but only the owner's executor announced deaths, and the executor saw nothing wrong | The calm: 8 of the first 5,000 seeds, such as 1588 | Whoever gives a node up announces it, if the next listing shows that nobody has | `only_one_peer_gives_a_node_up` |
 | A whole transaction with a savepoint was told "1 row" by a write that was later lost, and then "duplicate key". It is the first bug in the table above, seen from another side | Seeds 6122 and 6805 of 15,000, as a cycle | As above | `a_savepoint_comes_between_a_count_and_an_error` |
 | A late copy of a node's "aside" mark outlived the node, and stayed in every listing for ever. On a living node it would have kept shards away for good | The check that a calm cluster leaves no marks: seed 4968 of 10,000 in `storm_with_chores` | A node repairs its own mark, and a mark without a heartbeat is struck off | `a_mark_lands_after_it_was_taken_back` |
@@ -28,4 +28,5 @@ which we ran with the fix taken out to see it fail.
 | Bug | Fix | Test |
 |---|---|---|
 | A floor's key could be freed between our LIST and our GET, and taken by a stale sealer's last floor with a void seal. We would then have claimed shards from a log that was still being written | List again after reading a last floor | The variant `no-second-listing`, caught by `a_void_floor_takes_a_freed_key` |
+| Two threads can announce two log positions as durable out of order. A handover that heard of the later one could snapshot without an entry in the earlier, whose client was about to be told that it had committed | The same check on a handover's snapshot | None: the simulation has one thread |
 | An interactive transaction's pin outlived its epoch. If the shard was handed away and back meanwhile, the pin's pages could be gone, and its client would hear that the database was corrupt | A pin ends with its epoch, and the client retries | None: no simulated client thinks for that long |

@@ -28,21 +28,30 @@ refuse gets there in 200 ms, so six runs in ten have a storm of under five secon
 **A few kinds of fault for each seed,** with chores at any pace between 50 ms and seconds, and page thresholds so low that a dozen
 pages behave like a large database.
 
+**Three storms.** The plain one missed ten of the deliberate mistakes (`testing-the-tests.md`), so `storm_of_delays` keeps several
+kinds of request held up at all times. `storm_with_chores` adds schema changes, sequences, large rows and dropped databases.
+
 **Stories beside storms.** A seed means something else after any change to a node. A story holds or freezes chosen requests, by verb
 and part of a key, and leaves the rest to the seed. It may go astray under some seeds, so the tests run many.
 
 ## What it costs
 
-Measured in the test profile on a busy machine: SWEEPCOST
+Measured in the test profile on a busy machine: a plain storm takes 40 ms of CPU on average, simulates 13 s, and commits
+78 transactions. One with chores takes 64 ms. `./test` runs 2,400 storms for each core, about two minutes' worth.
 
 ## Sweeps
 
-SWEEPS
+Each is `cargo run -p sim -- --story STORY --seeds SEEDS --threads 12`. Earlier, shorter sweeps found the bugs in `bugs-found.md`.
+
+| Commit | Story | Seeds | Simulated | Committed | Refused | Unknown | Failed seeds |
+|---|---|---|---|---|---|---|---|
+| 0b0ce01 | `storm` | 0..100000 | 355 h | 7,824,252 | 2,939,516 | 589,293 | 0 |
+| 0b0ce01 | `storm_with_chores` | 0..15000 | 57 h | 1,189,104 | 435,128 | 88,947 | 0 |
 
 ## What we got wrong
 
 - We expected the bugs to be in sealing and deleting, where the design is subtle. None of those that runs found was. They were in
-  handovers, membership and sessions, which had looked too plain to model.
+  membership, in sessions, and where handovers meet prepares, all of which the models leave out.
 - Twice the test was wrong, before it first landed. One story dropped a transaction in flight, which then committed unrecorded. And the
   chores took 57014 for a wrong answer, when a clock had jumped past the default statement timeout; they now turn that timeout
   off, and 57014 still fails them.

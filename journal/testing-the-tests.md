@@ -4,8 +4,8 @@
 
 A hundred thousand passing seeds say little if no seed could have failed. Our three small models of the protocol each came with
 mistakes that they must catch, 36 in all. We put every one into the real code behind `host::broken`, which is constant `false` in a
-release build, and added one of our own. A mistake counts as caught only if a client sees it or the cluster does not recover. A
-node's own assertion does not count, and the same seed must pass without the mistake.
+release build, and added one of our own. A mistake counts as caught only if a client sees it or the cluster does not recover, with
+one exception in the last table. A node's own assertion does not count, and the same seed must pass without the mistake.
 
 ## Random faults are not enough
 
@@ -13,13 +13,18 @@ Seeds of the first 1,000 storms that fail, measured with `cargo run -p sim -- --
 
 | Failing seeds | Mistakes |
 |---|---|
-STORMTABLE
+| Over 100 | `list-own-upload`, `last-log-only`, `order-by-version`, `claim-any-epoch`, `no-lock-order`, `taken-is-ours`, `claim-without-seal` |
+| 10 to 100 | `serve-until-stored`, `listed-is-commit`, `unnamed-rollups`, `vote-before-durable`, `no-summary-check`, `adopt-again`, `delete-summary`, `ack-with-gap`, `collect-after-handover`, `vote-skips-aborted`, `unconfirmed-read`, `error-does-not-wait`, `delete-seal`, `floor-past-seal`, `resend-confirms`, `reuse-versions` |
+| 2 to 4 | `no-floor-recheck`, `trust-own-seal`, `snapshot-before-floor`, `prepare-without-lock` |
+| None, but 1 to 10 in `storm_of_delays` | `no-confirm`, `inherited-snapshot`, `confirm-then-list`, `read-last-settled`, `missing-is-end`, `one-floor-first` |
+| None in either | `no-second-listing`, `no-empty-prepare`, `delete-empty-record` |
+| None, since no client is wronged | `replay-handed-epoch` |
 
 So each mistake names a story that steers into its race, and `every_deliberate_mistake_is_caught` runs that until it fails.
 With `cargo run -p sim -- --broken NAME --seeds 0..100`, the rarest were `no-lock-order` (11 seeds, left to the storm) and
 `confirm-then-list` (13). Most stories catch theirs under more than half their seeds.
 
-The last row is also a warning. A bug that we have not thought of, and that is as deep as those, would get past a short sweep.
+The three that no storm caught are also a warning. A bug that we have not thought of, and that is as deep as those, would get past a short sweep.
 
 ## Mistakes that the code cannot make as the models do
 
