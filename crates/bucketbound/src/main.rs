@@ -47,6 +47,8 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Run the benchmark cases, and write their tables and plots into docs/performance.md
     Suite(lab::suite::Args),
+    /// Measure what must not depend on the size of a database, their number, or the cluster's age
+    Scale(lab::scale::Args),
     /// Kill, pause and cut off nodes under load, and check what clients saw against each promise
     Chaos(lab::chaos::Args),
 }
@@ -62,6 +64,7 @@ impl Command {
             Self::Bench(args) => bench::run(*args).await,
             Self::Demo(args) => demo::run(args).await,
             Self::Suite(args) => lab::suite::run(args).await,
+            Self::Scale(args) => lab::scale::run(args).await,
             Self::Bucket(args) => lab::bucket::run(args).await,
             Self::Chaos(args) => lab::chaos::run(args).await,
         }

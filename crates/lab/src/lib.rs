@@ -8,5 +8,6 @@ pub mod cluster;
 pub mod history;
 pub mod plot;
 pub mod postgres;
+pub mod scale;
 pub mod suite;
 pub mod units;

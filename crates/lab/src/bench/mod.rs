@@ -11,10 +11,10 @@ mod faults;
 mod lane;
 mod ledger;
 mod load;
-mod meter;
+pub(crate) mod meter;
 mod noise;
-mod options;
-mod pool;
+pub(crate) mod options;
+pub(crate) mod pool;
 mod read;
 pub mod report;
 mod rival;
@@ -93,6 +93,17 @@ impl Bench {
 
     pub fn busiest_database(&self) -> &str {
         &self.ledger.merchants[0].database
+    }
+
+    /// Busiest first, each with its number of accounts.
+    pub fn databases(&self) -> impl Iterator<Item = (&str, i64)> {
+        let generators = i64::from(self.ledger.generators);
+        let accounts = move |numbers: &std::ops::Range<i64>| (numbers.end - numbers.start) * generators;
+        self.ledger.merchants.iter().map(move |merchant| (&*merchant.database, accounts(&merchant.numbers)))
+    }
+
+    pub fn load_time(&self) -> Duration {
+        self.load_time
     }
 
     /// The local cluster, if this started one.

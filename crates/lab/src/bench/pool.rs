@@ -110,7 +110,7 @@ impl Pool {
         Ok(Arc::new(Self { servers: servers.clone(), size, idle, available: Semaphore::new(size) }))
     }
 
-    pub fn servers(&self) -> &Servers {
+    pub fn servers(&self) -> &Arc<Servers> {
         &self.servers
     }
 

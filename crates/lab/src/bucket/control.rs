@@ -6,7 +6,7 @@ use anyhow::Context;
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
 
-use super::Faults;
+use super::{Census, Faults};
 
 /// Requests received since the server started, whatever came of them, and what it holds now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,38 @@ pub struct Stats {
     pub throttled: u64,
     pub objects: u64,
     pub bytes: u64,
+}
+
+impl Stats {
+    pub fn requests(&self) -> u64 {
+        self.put + self.get + self.list + self.delete
+    }
+
+    /// The requests since `earlier`, and what is held now.
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            put: self.put - earlier.put,
+            get: self.get - earlier.get,
+            list: self.list - earlier.list,
+            delete: self.delete - earlier.delete,
+            throttled: self.throttled - earlier.throttled,
+            ..self
+        }
+    }
+}
+
+impl std::iter::Sum for Stats {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| Self {
+            put: sum.put + part.put,
+            get: sum.get + part.get,
+            list: sum.list + part.list,
+            delete: sum.delete + part.delete,
+            throttled: sum.throttled + part.throttled,
+            objects: sum.objects + part.objects,
+            bytes: sum.bytes + part.bytes,
+        })
+    }
 }
 
 /// The body of `PUT /_faults`.
@@ -50,6 +82,10 @@ impl Control {
 
     pub async fn stats(&self) -> anyhow::Result<Stats> {
         Ok(serde_json::from_slice(&self.call(Method::GET, "_stats", Vec::new()).await?)?)
+    }
+
+    pub async fn census(&self) -> anyhow::Result<Census> {
+        Ok(serde_json::from_slice(&self.call(Method::GET, "_census", Vec::new()).await?)?)
     }
 
     /// Replaces the faults of one access key id, or with `None` those that everyone suffers.

@@ -61,10 +61,8 @@ async fn route(
     request: Request<Incoming>,
 ) -> anyhow::Result<Response<Body>> {
     match (request.method(), request.uri().path()) {
-        (&Method::GET, "/_stats") => {
-            let response = Response::builder().header("content-type", "application/json");
-            return Ok(response.body(serde_json::to_vec(&state.stats())?.into())?);
-        }
+        (&Method::GET, "/_stats") => return json(&state.stats()),
+        (&Method::GET, "/_census") => return json(&state.census()),
         (&Method::PUT, "/_faults") => {
             let body = Limited::new(request.into_body(), 64 << 10).collect().await;
             match serde_json::from_slice(&body.map_err(anyhow::Error::from_boxed)?.to_bytes()) {
@@ -95,6 +93,11 @@ async fn call_s3(s3: S3Service, mut request: Request<Incoming>) -> anyhow::Resul
         Ok(response) if response.status() != HANG_UP => Ok(response),
         _ => Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
     }
+}
+
+fn json(value: &impl serde::Serialize) -> anyhow::Result<Response<Body>> {
+    let response = Response::builder().header("content-type", "application/json");
+    Ok(response.body(serde_json::to_vec(value)?.into())?)
 }
 
 fn refusal(status: StatusCode, reason: impl ToString) -> anyhow::Result<Response<Body>> {

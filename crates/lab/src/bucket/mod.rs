@@ -2,8 +2,9 @@
 //!
 //! Nodes reach it exactly as they would reach S3. Every bucket name exists, and any credentials
 //! are accepted: the access key id only tells clients apart, so that one can be given [`Faults`].
-//! Beside S3's paths it serves `GET /_stats`, and `PUT` and `DELETE /_faults`; see [`Control`].
+//! Beside S3's paths it serves `GET /_stats` and `/_census`, and `PUT` and `DELETE /_faults`; see [`Control`].
 
+mod census;
 mod control;
 mod faults;
 mod http;
@@ -13,6 +14,7 @@ mod s3;
 mod segment;
 
 use std::{
+    collections::BTreeMap,
     net::SocketAddr,
     path::PathBuf,
     sync::{Arc, Weak},
@@ -21,6 +23,7 @@ use std::{
 
 pub use ::bucket::Latency;
 use anyhow::Context;
+pub use census::Census;
 pub use control::{Control, Stats};
 pub use faults::{Faults, Outage};
 use parking_lot::{Mutex, RwLock};
@@ -74,13 +77,26 @@ struct State {
     latency: Latency,
     limits: Option<Limits>,
     faults: RwLock<Switchboard>,
-    requests: Mutex<Stats>,
+    prefix_depth: usize,
+    /// By kind of object.
+    requests: Mutex<BTreeMap<&'static str, Stats>>,
 }
 
 impl State {
     fn stats(&self) -> Stats {
         let (objects, bytes) = self.objects.totals();
-        Stats { objects, bytes, ..*self.requests.lock() }
+        Stats { objects, bytes, ..self.requests.lock().values().copied().sum() }
+    }
+
+    /// Visits every object.
+    fn census(&self) -> Census {
+        let mut kinds = self.requests.lock().clone();
+        self.objects.visit(|path, facts| {
+            let stats = kinds.entry(census::kind_of(path, self.prefix_depth)).or_default();
+            stats.objects += 1;
+            stats.bytes += facts.size;
+        });
+        kinds.into_iter().map(|(kind, stats)| (kind.to_owned(), stats)).collect()
     }
 }
 
@@ -92,6 +108,7 @@ impl Server {
             latency,
             limits: (!no_limits).then(|| Limits::new(prefix_depth)),
             faults: RwLock::default(),
+            prefix_depth,
             requests: Mutex::default(),
         });
         let listener = http::listen(&listen).await.with_context(|| format!("cannot listen on {listen}"))?;

@@ -84,6 +84,10 @@ impl Objects {
         (index.records.len() as u64, index.bytes)
     }
 
+    pub fn visit(&self, mut visitor: impl FnMut(&str, Facts)) {
+        self.index.read().records.iter().for_each(|(path, record)| visitor(path, record.facts));
+    }
+
     pub fn find(&self, path: &str) -> Option<Record> {
         self.index.read().records.get(path).cloned()
     }

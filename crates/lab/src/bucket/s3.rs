@@ -79,7 +79,9 @@ impl Operations {
         {
             fate = Fate::refusal(Reply::SlowDown);
         }
-        let mut requests = self.0.requests.lock();
+        let kind = super::census::kind_of(paths.first().map_or("", String::as_str), self.0.prefix_depth);
+        let mut kinds = self.0.requests.lock();
+        let requests = kinds.entry(kind).or_default();
         requests.throttled += u64::from(fate.reply == Reply::SlowDown);
         match verb {
             Verb::Get => requests.get += 1,

@@ -156,6 +156,13 @@ impl Process {
         Usage::of(self.pid())
     }
 
+    /// The most memory that its latest life, which must not have ended, has had resident.
+    pub fn peak_resident_bytes(&self) -> anyhow::Result<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid()))?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        Ok(peak.context("/proc has an unknown format")?.trim().parse::<u64>()? << 10)
+    }
+
     fn signal(&self, signal: Signal) {
         let life = self.life.lock();
         if let (None, Some(pid)) = (life.exit.get(), Pid::from_raw(life.pid as i32)) {

@@ -1,0 +1,22 @@
+//! The local bucket's totals, split by what the objects are for.
+
+use std::collections::BTreeMap;
+
+use super::Stats;
+
+/// Keys that fit none of these count as `other`.
+const KINDS: [&str; 9] = ["nodes", "log", "floor", "rollup", "record", "summary", "lease", "image", "pages"];
+
+/// The answer to `GET /_census`.
+pub type Census = BTreeMap<String, Stats>;
+
+/// What a path, or the prefix of a listing, is for. A listing of a whole shard is a `lease`'s.
+pub(super) fn kind_of(path: &str, prefix_depth: usize) -> &'static str {
+    let mut segments = path.split('/').skip(1 + prefix_depth);
+    let word = match (segments.next(), segments.next()) {
+        (Some("nodes"), _) => Some("nodes"),
+        (_, Some("db")) => segments.nth(1).filter(|word| !word.is_empty()).or(Some("lease")),
+        (_, word) => word,
+    };
+    KINDS.into_iter().find(|kind| word == Some(kind)).unwrap_or("other")
+}

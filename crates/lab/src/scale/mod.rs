@@ -1,0 +1,61 @@
+//! Benchmarks of what must not grow with the size of a database, the number of idle databases, or
+//! the age of the cluster.
+//!
+//! Each case runs real processes over the local bucket, checks every answer, and holds its figures
+//! against their bars. A wrong answer is an error. A missed bar is only reported, since it may say
+//! more about the machine than about the system. `docs/scale.md` has the results.
+
+mod cold;
+mod documents;
+mod findings;
+mod merchants;
+mod serve;
+mod site;
+mod soak;
+mod traffic;
+
+use anyhow::Result;
+
+use self::{findings::Findings, site::Site};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    case: Case,
+    #[command(flatten)]
+    site: site::Options,
+    /// Print the figures as JSON
+    #[arg(long, global = true, env = "BUCKETBOUND_JSON")]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Case {
+    /// Create many databases with their schema, and count requests once the cluster is idle
+    Idle(merchants::Idle),
+    /// Kill every node under month-end load, restart them with empty disks, and ask every database
+    Restart(merchants::Restart),
+    /// Time the first read and the first commit on a large and on a small cold database
+    Cold(cold::Cold),
+    /// Kill the owner of a large database under load
+    Takeover(cold::Takeover),
+    /// Serve far more data than the caches hold, beside a scan, and while the caches are damaged
+    Serve(serve::Serve),
+    /// Update steadily for a long time, and see whether anything grows
+    Soak(soak::Soak),
+}
+
+pub async fn run(Args { case, site, json }: Args) -> Result<()> {
+    let (site, mut findings) = (Site::new(site)?, Findings::new(json));
+    findings.note_load("before");
+    match case {
+        Case::Idle(case) => case.run(&site, &mut findings).await?,
+        Case::Restart(case) => case.run(&site, &mut findings).await?,
+        Case::Cold(case) => case.run(&site, &mut findings).await?,
+        Case::Takeover(case) => case.run(&site, &mut findings).await?,
+        Case::Serve(case) => case.run(&site, &mut findings).await?,
+        Case::Soak(case) => case.run(&site, &mut findings).await?,
+    }
+    findings.note_load("after");
+    findings.finish()
+}

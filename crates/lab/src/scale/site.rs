@@ -1,0 +1,133 @@
+//! Where a case runs, and what every case asks of its cluster.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
+use tempfile::TempDir;
+
+use crate::{
+    bench::{
+        self, Bench,
+        options::Isolation,
+        pool::{Pool, Servers},
+    },
+    bucket::{Census, Latency},
+    client::Login,
+    cluster::{self, Cache, Cluster, Storage},
+};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// Keep the data and logs here. cold, takeover and serve use again what one of them has loaded
+    /// [default: a temporary directory]
+    #[arg(long, global = true, env = "BUCKETBOUND_DIR")]
+    dir: Option<PathBuf>,
+    /// How long the local bucket takes to answer
+    #[arg(long, global = true, env = "BUCKETBOUND_LATENCY", default_value = "20-80ms")]
+    latency: Latency,
+    /// More flags for the nodes, such as "--memory 2GiB"
+    #[arg(
+        long,
+        global = true,
+        env = "BUCKETBOUND_NODE_FLAGS",
+        allow_hyphen_values = true,
+        value_name = "FLAGS"
+    )]
+    node_flags: Option<String>,
+}
+
+pub struct Site {
+    options: Options,
+    dir: PathBuf,
+    _temporary: Option<TempDir>,
+}
+
+impl Site {
+    pub fn new(options: Options) -> Result<Self> {
+        let (dir, _temporary) = match &options.dir {
+            Some(dir) => (dir.clone(), None),
+            None => {
+                let temporary = tempfile::Builder::new().prefix("bucketbound-scale-").tempdir()?;
+                (temporary.path().to_owned(), Some(temporary))
+            }
+        };
+        Ok(Self { options, dir, _temporary })
+    }
+
+    /// Its caches start empty, whatever ran here before.
+    pub async fn cluster(&self, nodes: usize, flags: &str) -> Result<Cluster> {
+        let mut options = cluster::Options::new(std::env::current_exe()?, &self.dir, nodes);
+        options.storage = Storage::Local { latency: self.options.latency };
+        let flags = [flags, self.options.node_flags.as_deref().unwrap_or_default()].join(" ");
+        options
+            .nodes
+            .iter_mut()
+            .for_each(|node| node.args = flags.split_whitespace().map(Into::into).collect());
+        for entry in std::fs::read_dir(&self.dir).into_iter().flatten().flatten() {
+            if entry.file_name().to_string_lossy().starts_with("node-") && entry.path().is_dir() {
+                std::fs::remove_dir_all(entry.path())?;
+            }
+        }
+        Cluster::start(options).await
+    }
+
+    /// A cluster with the month-end merchants loaded. `flags` are those of `bench`.
+    pub async fn month_end(&self, flags: &str) -> Result<Bench> {
+        let mut options = bench::Options::from_flags(flags)?;
+        options.target.dir = Some(self.dir.clone());
+        options.target.latency = self.options.latency;
+        options.target.node_flags.clone_from(&self.options.node_flags);
+        Bench::start(options).await
+    }
+}
+
+pub async fn connect(cluster: &Cluster, connections: usize) -> Result<Arc<Pool>> {
+    let addresses = cluster.sql_addresses().iter().map(ToString::to_string).collect();
+    let servers = Servers::discover(addresses, Login::default(), Isolation::Serializable).await?;
+    Pool::open(&Arc::new(servers), connections).await
+}
+
+pub async fn kill_all(cluster: &Cluster) {
+    join_all(cluster.nodes().iter().map(|node| node.kill())).await;
+}
+
+pub async fn restart_all_empty(cluster: &Cluster) -> Result<()> {
+    try_join_all(cluster.nodes().iter().map(|node| node.restart(Cache::Empty))).await.map(drop)
+}
+
+pub async fn census(cluster: &Cluster) -> Result<Census> {
+    cluster.control()?.census().await
+}
+
+/// The requests since `before`, and what the bucket holds now.
+pub async fn census_since(cluster: &Cluster, before: &Census) -> Result<Census> {
+    let mut now = census(cluster).await?;
+    for (kind, stats) in &mut now {
+        *stats = stats.since(before.get(kind).copied().unwrap_or_default());
+    }
+    Ok(now)
+}
+
+/// Of the node that has had the most.
+pub fn peak_resident_bytes(cluster: &Cluster) -> Result<f64> {
+    let peak = |most: u64, node: &Arc<cluster::Node>| anyhow::Ok(most.max(node.peak_resident_bytes()?));
+    Ok(cluster.nodes().iter().try_fold(0, peak)? as f64)
+}
+
+pub async fn owner_of(cluster: &Cluster, database: &str) -> Result<Arc<cluster::Node>> {
+    let owner = cluster.manifest().owners().await?.remove(database);
+    Ok(cluster.node(owner.with_context(|| format!("nobody owns {database}"))?))
+}
+
+/// How many verdicts the nodes are waiting for, according to `bucketbound status`.
+pub async fn in_doubt(cluster: &Cluster) -> Result<u64> {
+    let mut status = tokio::process::Command::new(std::env::current_exe()?);
+    status.args(["status", "--json", "--bucket", &cluster.location()]).envs(cluster.variables("observer"));
+    let said: serde_json::Value = serde_json::from_slice(&status.output().await?.stdout)?;
+    let nodes = said["nodes"].as_array().into_iter().flatten();
+    let counts: Vec<_> = nodes.filter_map(|node| node["status"]["in_doubt"].as_u64()).collect();
+    ensure!(counts.len() == cluster.nodes().len(), "only {} nodes gave their status", counts.len());
+    Ok(counts.iter().sum())
+}

@@ -1,0 +1,76 @@
+//! An open loop over [`documents`](super::documents), timed from each transaction's intended start.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use rand::seq::IndexedRandom;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+use super::documents::{self, Database, Document};
+use crate::bench::{meter::Durations, pool::Pool, report::Percentiles};
+
+/// The part of each database that skewed traffic favours: its newest rows.
+const RECENT: i64 = 50;
+
+#[derive(Clone)]
+pub struct Traffic {
+    pub pool: Arc<Pool>,
+    /// Each gets traffic in proportion to its size.
+    pub databases: Arc<[Arc<Database>]>,
+    pub rate: u32,
+    /// The share that only reads. A fifth of the others write two rows, usually in two databases.
+    pub reads: f64,
+    /// The share that goes to recent rows. The rest goes anywhere.
+    pub skew: f64,
+}
+
+pub struct Outcome {
+    pub latency: Percentiles,
+    pub per_second: f64,
+}
+
+impl Traffic {
+    /// Retries are part of a transaction, so the slowest of them shows the longest outage.
+    pub async fn run(&self, duration: Duration) -> Result<Outcome> {
+        let (start, mut running, mut latency) = (Instant::now(), JoinSet::new(), Durations::default());
+        let gap = Duration::from_secs(1) / self.rate;
+        let count = (duration.as_secs_f64() * f64::from(self.rate)) as u32;
+        for due in (0..count).map(|number| start + gap * number) {
+            sleep_until(due).await;
+            let traffic = self.clone();
+            running.spawn(async move { traffic.transaction().await.map(|()| due.elapsed()) });
+            while let Some(ended) = running.try_join_next() {
+                latency.record(ended??);
+            }
+        }
+        while let Some(ended) = running.join_next().await {
+            latency.record(ended??);
+        }
+        Ok(Outcome {
+            latency: latency.percentiles(),
+            per_second: f64::from(count) / start.elapsed().as_secs_f64(),
+        })
+    }
+
+    async fn transaction(&self) -> Result<()> {
+        if rand::random_bool(self.reads) {
+            documents::read(&self.pool, self.document()).await
+        } else if rand::random_bool(0.2) {
+            documents::write(&self.pool, &[self.document(), self.document()]).await
+        } else {
+            documents::write(&self.pool, &[self.document()]).await
+        }
+    }
+
+    fn document(&self) -> Document<'_> {
+        let database = self.databases.choose_weighted(&mut rand::rng(), |database| database.rows);
+        let database = database.expect("there are rows");
+        match rand::random_bool(self.skew) {
+            true => (database, database.rows - 1 - database.any_row() / RECENT),
+            false => (database, database.any_row()),
+        }
+    }
+}
