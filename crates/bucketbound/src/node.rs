@@ -114,6 +114,11 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         args.peer_listen
     );
 
+    // They save a few percent of CPU, and keep a few hundred megabytes resident that nothing uses.
+    #[cfg(target_os = "linux")]
+    if args.memory < 2 << 30 {
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
     let host = match args.clock_file {
         Some(file) => Host::new(Arc::new(FaultyClock::new(Arc::new(RealMachine::new()), file))),
         None => Host::real(),

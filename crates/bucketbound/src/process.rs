@@ -12,6 +12,9 @@ use tracing_subscriber::EnvFilter;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// Each has a heap of its own. Up to 32 wait inside long statements, for work that the others do.
+const BLOCKING_THREADS: usize = 64;
+
 #[derive(clap::Args)]
 #[group(skip)]
 #[command(next_help_heading = "Process")]
@@ -53,6 +56,7 @@ impl Args {
         // One log write wakes hundreds of tasks, and the overflow goes to the shared queue. By
         // default a busy thread looks there so rarely that those tasks become the slowest 1%.
         builder.global_queue_interval(3);
+        builder.max_blocking_threads(BLOCKING_THREADS);
         let runtime = builder.enable_all().build().context("cannot start threads")?;
         let outcome = runtime.block_on(command);
         // The command has finished all that matters: a stray blocking task must not delay the exit.

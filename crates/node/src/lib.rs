@@ -9,6 +9,7 @@
 //! Everything else belongs to one [`life`], and is dropped whole when that life's log ends.
 
 mod admission;
+mod budget;
 mod client;
 mod coordinator;
 mod life;
@@ -25,6 +26,7 @@ mod succession;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use bucket::Bucket;
+use budget::Budget;
 pub use client::Client;
 use front::Front;
 use host::{Host, Instant, Network, Stream};
@@ -96,6 +98,7 @@ struct Shared {
     engine: Engine,
     metrics: Metrics,
     started_at: Instant,
+    budget: Budget,
     config: Config,
 }
 
@@ -108,9 +111,10 @@ pub struct Node {
 impl Node {
     /// Joins the cluster that lives in `bucket`, and returns when it is ready for clients.
     pub async fn start(host: Host, bucket: Bucket, network: Arc<dyn Network>, config: Config) -> Arc<Self> {
-        // The rest is for changes that await a snapshot, the log's buffers, and connections.
-        let caches =
-            CacheConfig { memory_bytes: config.memory_bytes / 5 * 2, disk: config.disk_cache.clone() };
+        let caches = CacheConfig {
+            memory_bytes: Budget::of(config.memory_bytes).cache,
+            disk: config.disk_cache.clone(),
+        };
         let pages = PageStore::new(host.clone(), bucket.clone(), caches);
         Self::start_with(host, bucket, network, pages, config).await
     }
@@ -121,11 +125,14 @@ impl Node {
         bucket: Bucket,
         network: Arc<dyn Network>,
         pages: Arc<PageStore>,
-        config: Config,
+        mut config: Config,
     ) -> Arc<Self> {
+        let budget = Budget::of(config.memory_bytes);
+        config.tuning.protocol.roll_up_bytes = budget.roll_up.min(config.tuning.protocol.roll_up_bytes);
         let front = Front::new(host.clone(), config.front.clone());
         let (engine, metrics, started_at) = (Engine::default(), Metrics::default(), host.now());
-        let shared = Arc::new(Shared { host, bucket, network, pages, engine, metrics, started_at, config });
+        let shared =
+            Arc::new(Shared { host, bucket, network, pages, engine, metrics, started_at, budget, config });
         let life = RwLock::new(Life::begin(&shared, false).await);
         let node = Arc::new(Self { shared, front, life });
         node.shared.host.duty(node.clone().reincarnate());

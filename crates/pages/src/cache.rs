@@ -21,7 +21,7 @@ use crate::{
     PageStore,
     index::Index,
     manifest::{Object, ObjectNumber, Root},
-    page::{PAGE_SIZE, Page, PageNumber},
+    page::{PAGE_FOOTPRINT, Page, PageNumber},
 };
 
 /// What the table, the queues and the allocator spend on an entry and on the ghost it leaves.
@@ -51,7 +51,7 @@ pub struct BySize;
 impl Weighter<(u64, Key), Cached> for BySize {
     fn weight(&self, _: &(u64, Key), cached: &Cached) -> u64 {
         let bytes = match cached {
-            Cached::Page(_) => PAGE_SIZE,
+            Cached::Page(_) => PAGE_FOOTPRINT,
             Cached::Section(index) => size_of_val(index.extents()),
             Cached::Root(root) => {
                 let objects = root.objects.len() + 2 * root.sections.len();
@@ -72,7 +72,7 @@ pub fn memory(bytes: usize) -> Memory {
     let options = OptionsBuilder::new()
         .shards(1 << parts.ilog2())
         .weight_capacity(bytes as u64)
-        .estimated_items_capacity(bytes / PAGE_SIZE + 1)
+        .estimated_items_capacity(bytes / PAGE_FOOTPRINT + 1)
         .hot_allocation(PROTECTED_SHARE)
         .build()
         .expect("every option is set");

@@ -3,6 +3,8 @@
 use std::sync::{Arc, LazyLock};
 
 pub const PAGE_SIZE: usize = 4096;
+/// What a page takes in memory: its reference counts push it into the allocator's next size class.
+pub const PAGE_FOOTPRINT: usize = PAGE_SIZE / 4 * 5;
 pub const HEADER_SIZE: usize = 100;
 
 /// Counted from 1, as SQLite does.

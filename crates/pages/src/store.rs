@@ -23,7 +23,7 @@ use crate::{
     PageError, Tuning,
     cache::{self, Memory, Shelf},
     disk::Disk,
-    page::PAGE_SIZE,
+    page::PAGE_FOOTPRINT,
 };
 
 /// Requests in flight. One of up to `PERMIT_BYTES` takes one permit, and a larger one several.
@@ -32,8 +32,9 @@ const BULK_PERMITS: usize = 128;
 const PERMIT_BYTES: u64 = 256 << 10;
 /// Neighbourhoods being warmed at once.
 const WARMERS: usize = 4;
-/// Bytes waiting for the disk. Beyond this, it does without.
-const DISK_BACKLOG_BYTES: usize = 64 << 20;
+/// Bytes waiting for the disk are an eighth of the cache, within these. Beyond that, it does without.
+const LEAST_DISK_BACKLOG: usize = 16 << 20;
+const MOST_DISK_BACKLOG: usize = 64 << 20;
 /// About 100 us of compression. Less than this is not worth changing threads for.
 const OFFLOAD_BYTES: usize = 128 << 10;
 
@@ -114,13 +115,15 @@ impl PageStore {
             });
             disk
         });
-        let read_ahead_pages = config.memory_bytes / 8 / PAGE_SIZE;
+        let read_ahead_pages = config.memory_bytes / 8 / PAGE_FOOTPRINT;
         Arc::new(Self {
-            memory: cache::memory(config.memory_bytes - read_ahead_pages * PAGE_SIZE),
+            memory: cache::memory(config.memory_bytes - read_ahead_pages * PAGE_FOOTPRINT),
             read_ahead: Arc::new(Semaphore::new(read_ahead_pages)),
             warmers: Arc::new(Semaphore::new(WARMERS)),
             disk,
-            disk_backlog: Arc::new(Semaphore::new(DISK_BACKLOG_BYTES)),
+            disk_backlog: Arc::new(Semaphore::new(
+                (config.memory_bytes / 8).clamp(LEAST_DISK_BACKLOG, MOST_DISK_BACKLOG),
+            )),
             demand: Semaphore::new(DEMAND_PERMITS),
             bulk: Semaphore::new(BULK_PERMITS),
             flights: Mutex::default(),

@@ -2,7 +2,8 @@
 //!
 //! Snapshotting thousands of shards every few seconds would cost more PUTs than the log itself. A
 //! roll-up is one. Roll-ups merge four to one, twice, so that a shard's entries lie in about a
-//! dozen at most, and each is dropped once snapshots cover all that it holds.
+//! dozen at most, and each is dropped once snapshots cover all that it holds. Large ones
+//! stop merging early, since merging needs them in memory.
 
 use std::{sync::Arc, time::Duration};
 
@@ -48,7 +49,7 @@ impl Keeper {
             covered: Mutex::default(),
             coverage_grew: Notify::new(),
         });
-        host.duty(keeper.clone().keep(tuning.roll_up_every));
+        host.duty(keeper.clone().keep(tuning.roll_up_every, tuning.roll_up_bytes));
         keeper
     }
 
@@ -58,7 +59,7 @@ impl Keeper {
         self.coverage_grew.notify_one();
     }
 
-    async fn keep(self: Arc<Self>, every: Duration) {
+    async fn keep(self: Arc<Self>, every: Duration, bytes: usize) {
         let writer = self.log.writer();
         let (mut floor, mut rollups) = (Floor::default(), Vec::<RollUp>::new());
         loop {
@@ -67,13 +68,13 @@ impl Keeper {
                 () = self.log.grown() => {}
                 () = self.coverage_grew.notified() => {}
             }
-            self.host.sleep(every).await;
+            self.host.timeout(every, self.log.grown_to(bytes)).await;
             let (batches, aborted) = self.log.take_decided();
             let position = batches.last().map_or(floor.position, |last| last.position.next());
             let (id, covered) = (self.host.random(), self.covered.lock().clone());
             let upload;
             (rollups, upload) =
-                self.host.offload(move || roll_up(rollups, &batches, &aborted, &covered, id)).await;
+                self.host.offload(move || roll_up(rollups, batches, &aborted, &covered, id, bytes)).await;
             let names: Vec<_> = rollups.iter().map(|rollup| rollup.name).collect();
             if position == floor.position && names == floor.rollups {
                 continue;
@@ -106,10 +107,11 @@ impl Keeper {
 /// The roll-ups that the next floor needs, and the body of the last one if it is new.
 fn roll_up(
     mut rollups: Vec<RollUp>,
-    batches: &[Arc<Batch>],
+    batches: Vec<Arc<Batch>>,
     aborted: &Set<TxnId>,
     covered: &Map<ShardId, Version>,
     id: u64,
+    most_kept_bytes: usize,
 ) -> (Vec<RollUp>, Option<bytes::Bytes>) {
     let needed =
         |shard: &ShardId, version: Version| covered.get(shard).is_none_or(|&through| version > through);
@@ -117,16 +119,19 @@ fn roll_up(
         rollup.needed_for.retain(|(shard, last)| needed(shard, *last));
         !rollup.needed_for.is_empty()
     });
-    let mut frames = rollup::frames(batches, |entry| {
+    let mut frames = rollup::frames(&batches, |entry| {
         needed(&entry.shard, entry.version) && entry.prepare.is_none_or(|txn| !aborted.contains(&txn))
     });
+    drop(batches);
     if frames.is_empty() {
         return (rollups, None);
     }
 
+    let kept = rollups.iter().map(|rollup| &rollup.frames).chain([&frames]);
+    let is_large = kept.map(rollup::size).sum::<usize>() > most_kept_bytes;
     let mut level = 0;
     while level < TOP_LEVEL
-        && rollups.iter().rev().take_while(|rollup| rollup.level == level).count() >= MERGE - 1
+        && (is_large || rollups.iter().rev().take_while(|rollup| rollup.level == level).count() >= MERGE - 1)
     {
         while let Some(older) = rollups.pop_if(|rollup| rollup.level == level) {
             for (shard, mut earlier) in older.frames {

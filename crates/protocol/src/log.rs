@@ -5,7 +5,15 @@
 //! long we slept. That also makes the log a way to ask "are we still the owner?": a position
 //! first sent after some moment becomes durable only if nobody had taken over by then.
 
-use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bucket::{Bucket, Created, envelope};
 use host::{Host, Instant, Set, broken};
@@ -51,6 +59,13 @@ impl Gate {
 struct Written {
     batch: Arc<Batch>,
     prepares: Vec<Outcome>,
+    bytes: usize,
+}
+
+impl Written {
+    fn is_decided(&self) -> bool {
+        self.prepares.iter().all(|outcome| outcome.get().is_some())
+    }
 }
 
 /// The next position, not yet sent.
@@ -69,7 +84,6 @@ struct Flight {
     written: Written,
     gate: Gate,
     sent_at: Instant,
-    bytes: usize,
     ours: bool,
 }
 
@@ -88,6 +102,8 @@ pub struct Log {
     bucket: Bucket,
     writer: Incarnation,
     state: Mutex<State>,
+    /// The size of the deltas in `state.durable`.
+    durable_bytes: AtomicUsize,
     work: Notify,
     grew: Notify,
     ended: SetOnce<&'static str>,
@@ -100,6 +116,7 @@ impl Log {
             bucket: bucket.clone(),
             writer,
             state: Mutex::default(),
+            durable_bytes: AtomicUsize::new(0),
             work: Notify::new(),
             grew: Notify::new(),
             ended: SetOnce::new(),
@@ -154,7 +171,7 @@ impl Log {
     pub fn lag(&self) -> Duration {
         self.state.lock().flights.front().map_or(Duration::ZERO, |flight| {
             // 20 MB a second.
-            self.host.now() - (flight.sent_at + Duration::from_nanos(flight.bytes as u64 * 50))
+            self.host.now() - (flight.sent_at + Duration::from_nanos(flight.written.bytes as u64 * 50))
         })
     }
 
@@ -175,9 +192,9 @@ impl Log {
     /// The oldest durable batches, as far as all their prepares have a verdict, and which aborted.
     pub(crate) fn take_decided(&self) -> (Vec<Arc<Batch>>, Set<TxnId>) {
         let mut state = self.state.lock();
-        let decided = |written: &&Written| written.prepares.iter().all(|outcome| outcome.get().is_some());
-        let count = state.durable.iter().take_while(decided).count();
+        let count = state.durable.iter().take_while(|written| written.is_decided()).count();
         let taken: Vec<_> = state.durable.drain(..count).collect();
+        self.durable_bytes.fetch_sub(taken.iter().map(|written| written.bytes).sum(), Relaxed);
         drop(state);
         let prepares = taken.iter().flat_map(|written| &written.prepares);
         let aborted =
@@ -188,6 +205,20 @@ impl Log {
     /// Returns once some durable batch is waiting to be taken.
     pub(crate) async fn grown(&self) {
         while self.state.lock().durable.is_empty() {
+            self.grew.notified().await;
+        }
+    }
+
+    /// What is durable, and stays in memory until it has been rolled up.
+    pub fn unrolled_bytes(&self) -> usize {
+        self.durable_bytes.load(Relaxed)
+    }
+
+    /// Returns once this much is waiting to be taken, and some of it can be.
+    pub(crate) async fn grown_to(&self, bytes: usize) {
+        while self.unrolled_bytes() < bytes
+            || !self.state.lock().durable.front().is_some_and(Written::is_decided)
+        {
             self.grew.notified().await;
         }
     }
@@ -221,8 +252,8 @@ impl Log {
         let position = state.next;
         state.next = position.next();
         let batch = Arc::new(Batch { writer: self.writer, position, entries, verdicts });
-        let written = Written { batch: batch.clone(), prepares };
-        state.flights.push_back(Flight { written, gate, sent_at: now, bytes, ours: false });
+        let written = Written { batch: batch.clone(), prepares, bytes };
+        state.flights.push_back(Flight { written, gate, sent_at: now, ours: false });
         drop(state);
 
         let log = self.clone();
@@ -248,6 +279,7 @@ impl Log {
             gates.extend(broken("ack-with-gap").then(|| flight.gate.clone()));
         }
         while let Some(flight) = state.flights.pop_front_if(|flight| flight.ours) {
+            self.durable_bytes.fetch_add(flight.written.bytes, Relaxed);
             state.durable.push_back(flight.written);
             gates.push(flight.gate);
         }

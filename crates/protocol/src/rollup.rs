@@ -60,6 +60,10 @@ pub(crate) fn frames(batches: &[Arc<Batch>], keep: impl Fn(&Entry) -> bool) -> F
     by_shard.into_iter().map(|(shard, entries)| (shard.clone(), vec![frame(&entries)])).collect()
 }
 
+pub(crate) fn size(frames: &Frames) -> usize {
+    frames.values().flatten().map(|frame| frame.bytes.len()).sum()
+}
+
 pub(crate) fn encode(id: u64, frames: &Frames) -> (RollUpName, Index, Bytes) {
     let mut end = 0;
     let mut place = |frames: &[Frame]| {

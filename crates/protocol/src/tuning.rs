@@ -11,6 +11,8 @@ pub struct Tuning {
     pub positions_in_flight: usize,
     /// Bounds the log that a takeover reads: about 200 objects at the default window.
     pub roll_up_every: Duration,
+    /// Or as soon as there is this much, which bounds the memory that the log takes, too.
+    pub roll_up_bytes: usize,
     pub summarize_every: Duration,
 }
 
@@ -20,6 +22,7 @@ impl Default for Tuning {
             batch_window: Duration::from_millis(10),
             positions_in_flight: 64,
             roll_up_every: Duration::from_secs(2),
+            roll_up_bytes: 64 << 20,
             summarize_every: Duration::from_secs(15),
         }
     }

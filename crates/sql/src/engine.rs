@@ -102,7 +102,10 @@ impl Engine {
         static THREADS: AtomicUsize = AtomicUsize::new(0);
         thread_local!(static SEAT: usize = THREADS.fetch_add(1, Ordering::Relaxed) % SEATS);
         let Seat(seat) = &self.seats[SEAT.with(|seat| *seat)];
-        let mut worker = seat.lock().take().unwrap_or_default();
+        // Threads for long work come and go, and must not each leave a worker behind.
+        let spare = || self.seats.iter().rev().find_map(|Seat(other)| other.lock().take());
+        let own = seat.lock().take();
+        let mut worker = own.or_else(spare).unwrap_or_default();
         let done = work(&mut worker);
         *seat.lock() = Some(worker);
         done

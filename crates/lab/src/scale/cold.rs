@@ -32,13 +32,16 @@ pub async fn load(cluster: &Cluster, databases: &[Arc<Database>], findings: &mut
 
 #[derive(clap::Args)]
 pub struct Cold {
+    /// Nodes in the cluster
+    #[arg(long, env = "BUCKETBOUND_NODES", default_value_t = 3)]
+    nodes: usize,
     /// The large database
     #[arg(long, env = "BUCKETBOUND_LARGE", default_value = "10GB", value_parser = size)]
     large: u64,
     /// The small one
     #[arg(long, env = "BUCKETBOUND_SMALL", default_value = "1MB", value_parser = size)]
     small: u64,
-    /// First reads of each, and as many first commits. The node is killed and wiped before every one
+    /// First reads of each, and as many first commits. All nodes are killed and wiped before every one
     #[arg(long, env = "BUCKETBOUND_SAMPLES", default_value_t = 100)]
     samples: usize,
 }
@@ -46,14 +49,16 @@ pub struct Cold {
 impl Cold {
     pub async fn run(self, site: &Site, findings: &mut Findings) -> Result<()> {
         let databases = [Database::new(self.small, 0), Database::new(self.large, 0)];
-        let cluster = site.cluster(1, "").await?;
+        let cluster = site.cluster(self.nodes, "--cache-size 1GiB").await?;
         load(&cluster, &databases, findings).await?;
+        // A database that has gone cold has long had its snapshot.
+        site::await_collection(&cluster).await?;
 
         let mut times: [[Durations; 2]; 2] = Default::default();
         for commits in [false, true].into_iter().cycle().take(2 * self.samples) {
             site::restart_all_empty(&cluster).await?;
             let pool = site::connect(&cluster, databases.len()).await?;
-            // Meanwhile it winds up its predecessor's log, which is the takeover case's to time.
+            // Meanwhile they wind up their predecessors' logs, which is the takeover case's to time.
             sleep(Duration::from_millis(600)).await;
             let firsts =
                 try_join_all(databases.iter().map(|database| first(&pool, database, commits))).await?;

@@ -1,10 +1,11 @@
 //! Where a case runs, and what every case asks of its cluster.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
+use tokio::time::sleep;
 
 use crate::{
     bench::{
@@ -108,6 +109,17 @@ pub async fn census_since(cluster: &Cluster, before: &Census) -> Result<Census> 
         *stats = stats.since(before.get(kind).copied().unwrap_or_default());
     }
     Ok(now)
+}
+
+/// Waits until no log, living or dead, holds anything that a snapshot lacks.
+pub async fn await_collection(cluster: &Cluster) -> Result<()> {
+    for _ in 0..120 {
+        sleep(Duration::from_secs(5)).await;
+        if census(cluster).await?.get("rollup").is_none_or(|rollups| rollups.objects == 0) {
+            return Ok(());
+        }
+    }
+    bail!("some roll-ups are still there after ten minutes")
 }
 
 /// Of the node that has had the most.

@@ -25,8 +25,9 @@ const OPEN_PATIENCE: Duration = Duration::from_millis(1500);
 /// Takeovers in progress in the whole cluster, of which each node has an equal share. At five round
 /// trips each, that is 5,000 shards a second, and about 50,000 requests over 256 prefixes.
 const OPENS_AT_ONCE: usize = 1600;
-/// A shard whose recovery crosses this many epochs gets a snapshot, so that the next does not.
-const LONGEST_CHAIN: u64 = 3;
+/// A shard whose recovery crosses this many epochs gets a snapshot, so that the next does not. At
+/// twice as many it gets one at once, since its owners are evidently dying before one is due.
+const LONG_CHAIN: u64 = 3;
 
 type Opening = Arc<SetOnce<Result<Arc<Shard>, Refusal>>>;
 
@@ -156,8 +157,12 @@ impl Life {
         };
         self.shared.metrics.took_over(id, cause, from);
         tracing::debug!(shard = %id, epoch = epoch.0, entries, cause, "took a shard over");
-        if entries > 0 || epoch.0 - snapshot.id.map_or(0, |id| id.epoch.0) >= LONGEST_CHAIN {
+        let chain = epoch.0 - snapshot.id.map_or(0, |id| id.epoch.0);
+        if entries > 0 || chain >= LONG_CHAIN {
             self.note_change(&shard, &mut shard.state.lock(), logged_bytes);
+        }
+        if chain >= 2 * LONG_CHAIN {
+            self.snapshot_soon(&shard);
         }
         let away_from_home = self.members.roster().home(id, |_| true) != Some(self.me);
         self.routes.set_holder(id, away_from_home.then_some(self.me));

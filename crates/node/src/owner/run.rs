@@ -162,7 +162,7 @@ impl Life {
         effort: &mut Effort,
     ) -> Result<(), Refusal> {
         effort.misses += 1;
-        effort.long |= effort.misses > INLINE_MISSES;
+        effort.long |= effort.misses > INLINE_MISSES || effort.held.is_full();
         match self.within_deadline(image.fetch(miss, &mut effort.held)).await? {
             Ok(()) => Ok(()),
             Err(error) => Err(self.blame(shard, error).await),

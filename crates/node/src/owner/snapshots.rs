@@ -80,6 +80,10 @@ impl Life {
         Ok(ticket)
     }
 
+    pub(super) fn snapshot_soon(&self, shard: &Arc<Shard>) {
+        self.owner.backlog.schedule(shard, &mut shard.state.lock(), self.host.now());
+    }
+
     pub(super) fn note_change(&self, shard: &Arc<Shard>, state: &mut State, logged_bytes: usize) {
         let (backlog, tuning) = (&self.owner.backlog, &self.shared.config.tuning);
         backlog.account(state, state.history.tip_state().dirty_bytes());
@@ -91,14 +95,11 @@ impl Life {
         }
     }
 
-    /// Above this, snapshots are written early.
-    fn dirty_budget(&self) -> usize {
-        self.shared.config.memory_bytes / 4
-    }
-
-    /// Whether writers must wait for snapshots to catch up.
+    /// Whether writers must wait for snapshots or roll-ups to catch up.
     pub(super) fn is_short_of_memory(&self) -> bool {
-        self.owner.backlog.dirty_bytes() > self.dirty_budget() / 2 * 3
+        let budget = &self.shared.budget;
+        self.owner.backlog.dirty_bytes() > budget.most_dirty
+            || self.log.unrolled_bytes() > budget.most_unrolled
     }
 
     pub(super) async fn await_memory(&self) {
@@ -113,7 +114,7 @@ impl Life {
         loop {
             let turn = turns.clone().acquire_owned().await;
             let shard = loop {
-                let (now, pressed) = (self.host.now(), backlog.dirty_bytes() > self.dirty_budget());
+                let (now, pressed) = (self.host.now(), backlog.dirty_bytes() > self.shared.budget.dirty);
                 let wait = match backlog.due.lock().first_entry() {
                     Some(first) if first.key().0 <= now || pressed => break first.remove(),
                     // Memory can fill up without the backlog changing.
@@ -122,10 +123,13 @@ impl Life {
                 };
                 self.host.timeout(wait, backlog.changed.notified()).await;
             };
+            // Its upload is a copy of its dirty pages, so a large one takes several turns.
+            let share = shard.state.lock().dirty_bytes * SNAPSHOTS_AT_ONCE / self.shared.budget.uploads;
+            let more_turns = turns.clone().acquire_many_owned(share.min(SNAPSHOTS_AT_ONCE / 2) as u32).await;
             let life = self.clone();
             self.host.duty(async move {
                 let _ = life.snapshot(&shard, true).await;
-                drop(turn);
+                drop((turn, more_turns));
             });
         }
     }

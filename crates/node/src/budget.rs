@@ -1,0 +1,37 @@
+//! How a node's memory is shared out.
+//!
+//! The shares are of what we can count, and leave room for what follows from each: a dirty page
+//! takes a third more than its size, and a roll-up exists as entries, as frames and as a body. With
+//! everything at its limit they come to about the whole, which leaves the allocator its quarter.
+
+/// Code, stacks, connections, plans and SQLite's own memory.
+const RESERVE: usize = 96 << 20;
+
+pub struct Budget {
+    /// Pages that the bucket has too.
+    pub cache: usize,
+    /// With more dirty pages than this, snapshots are written early.
+    pub dirty: usize,
+    /// With more than this, writers wait.
+    pub most_dirty: usize,
+    /// The dirty pages of the snapshots being written.
+    pub uploads: usize,
+    /// With this much in the log, it is rolled up early.
+    pub roll_up: usize,
+    /// With more than this, writers wait.
+    pub most_unrolled: usize,
+}
+
+impl Budget {
+    pub fn of(memory_bytes: usize) -> Self {
+        let bytes = memory_bytes - RESERVE.min(memory_bytes / 4);
+        Self {
+            cache: bytes / 5 * 2,
+            dirty: bytes / 6,
+            most_dirty: bytes / 4,
+            uploads: (bytes / 12).max(1),
+            roll_up: bytes / 48,
+            most_unrolled: bytes / 16,
+        }
+    }
+}
