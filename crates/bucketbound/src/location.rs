@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, anyhow};
-use bucket::{Bucket, S3Store};
+use bucket::{Bucket, Limited, S3Store};
 use host::{Host, Outgoing};
 use node::{ClusterKey, Inspector, SecureNetwork, Visitor};
 
@@ -15,11 +15,15 @@ pub struct Location {
     /// The cluster's place in the bucket. Endpoint and credentials come from the AWS_* variables
     #[arg(long, env = "BUCKETBOUND_BUCKET", value_name = "s3://NAME/PREFIX")]
     bucket: String,
+    /// The most requests to have in flight, each on a connection. Half are for reads
+    #[arg(long, env = "BUCKETBOUND_BUCKET_CONNECTIONS", default_value_t = 4096, value_name = "N")]
+    bucket_connections: usize,
 }
 
 impl Location {
-    fn store(&self) -> anyhow::Result<Arc<S3Store>> {
-        S3Store::open(&self.bucket).map(Arc::new).map_err(anyhow::Error::msg)
+    fn store(&self) -> anyhow::Result<Arc<Limited<S3Store>>> {
+        let store = S3Store::open(&self.bucket).map_err(anyhow::Error::msg)?;
+        Ok(Arc::new(Limited::new(store, self.bucket_connections)))
     }
 
     pub fn open(&self, host: &Host) -> anyhow::Result<Bucket> {

@@ -15,6 +15,9 @@ use crate::{
 pub const CUT_OFF: &str = "we reach the bucket but not our peers";
 /// A heartbeat seen this long after a peer fell silent was written after it did.
 const STILL_BEATING: Duration = Duration::from_secs(2);
+/// Starting again costs every peer two handshakes, so in a large cluster that is only slow, nodes
+/// that give up quickly make it slower still. This comes to 8 s at most.
+const PATIENCE_PER_NODE: Duration = Duration::from_millis(40);
 
 /// Our peers, as winding up and taking over see them.
 pub struct Neighbourhood<'a>(pub &'a Arc<Life>);
@@ -113,6 +116,7 @@ impl Life {
     /// comes back standing aside, until it reaches most of its peers again.
     pub async fn watch_isolation(self: Arc<Self>) {
         let mut cut_off = self.members.roster().live.get(&self.me).is_some_and(|me| me.aside);
+        let mut in_majority_at = self.host.now();
         loop {
             self.host.sleep(Duration::from_millis(500)).await;
             let (now, roster) = (self.host.now(), self.members.roster());
@@ -129,10 +133,14 @@ impl Life {
             }
             // Equal sides are told apart by who has the highest id.
             let outnumbered = (beyond.len(), beyond.iter().max()) > (with_us.len(), with_us.iter().max());
+            if !outnumbered {
+                in_majority_at = now;
+            }
             if cut_off && with_us.len() > beyond.len() {
                 cut_off = false;
                 self.stand_aside(false).await;
-            } else if outnumbered && !cut_off {
+            } else if !cut_off && now - in_majority_at > PATIENCE_PER_NODE * roster.live.len().min(200) as u32
+            {
                 return self.log.end(CUT_OFF);
             }
         }

@@ -33,6 +33,8 @@ use crate::bucket::{Control, Faults, Latency, Stats};
 
 /// How long nodes get to finish their work when the whole cluster stops.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// Shared among the nodes. Unlike S3, the local bucket is one process on one port.
+const BUCKET_CONNECTIONS: usize = 12_000;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -167,6 +169,8 @@ impl Cluster {
         let threads = (cores() / self.options.nodes.len().max(1)).clamp(2, 8);
         let mut env = self.variables(&node_name(index));
         env.insert("BUCKETBOUND_THREADS".to_owned(), threads.to_string());
+        let connections = (BUCKET_CONNECTIONS / self.options.nodes.len().max(4)).max(32);
+        env.insert("BUCKETBOUND_BUCKET_CONNECTIONS".to_owned(), connections.to_string());
         env.extend(options.env.clone());
 
         let launch = Launch { argv, env, log: cache_dir.with_extension("log"), address: sql };
