@@ -30,6 +30,11 @@ use crate::{
 const DEMAND_PERMITS: usize = 1024;
 const BULK_PERMITS: usize = 128;
 const PERMIT_BYTES: u64 = 256 << 10;
+/// Threads that may be reading the disk, writing it, and compressing. Each thread keeps megabytes of
+/// half-used heap, so they are few, and apart, so that a scan's work does not delay a lookup's.
+const DISK_READERS: usize = 8;
+const DISK_WRITERS: usize = 2;
+const COMPUTERS: usize = 6;
 /// Neighbourhoods being warmed at once.
 const WARMERS: usize = 4;
 /// Bytes waiting for the disk are an eighth of the cache, within these. Beyond that, it does without.
@@ -92,6 +97,9 @@ pub struct PageStore {
     pub(crate) warmers: Arc<Semaphore>,
     disk: Option<Arc<Disk>>,
     disk_backlog: Arc<Semaphore>,
+    disk_readers: Semaphore,
+    disk_writers: Arc<Semaphore>,
+    computers: Semaphore,
     demand: Semaphore,
     bulk: Semaphore,
     flights: Mutex<Flights>,
@@ -124,6 +132,9 @@ impl PageStore {
             disk_backlog: Arc::new(Semaphore::new(
                 (config.memory_bytes / 8).clamp(LEAST_DISK_BACKLOG, MOST_DISK_BACKLOG),
             )),
+            disk_readers: Semaphore::new(DISK_READERS),
+            disk_writers: Arc::new(Semaphore::new(DISK_WRITERS)),
+            computers: Semaphore::new(COMPUTERS),
             demand: Semaphore::new(DEMAND_PERMITS),
             bulk: Semaphore::new(BULK_PERMITS),
             flights: Mutex::default(),
@@ -154,7 +165,11 @@ impl PageStore {
         bytes: usize,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if bytes < OFFLOAD_BYTES { work() } else { self.host.offload(work).await }
+        if bytes < OFFLOAD_BYTES {
+            return work();
+        }
+        let _turn = self.computers.acquire().await;
+        self.host.offload(work).await
     }
 
     /// Reads from the disk or the bucket. `decode` is given the key and the bytes, and checks them.
@@ -195,6 +210,7 @@ impl PageStore {
         if let Some(disk) = self.disk.clone().filter(|disk| disk.has(nonce, &range)) {
             let (key, range, decode) = (key.clone(), range.clone(), decode.clone());
             let read = move || decode(&key, &disk.read(nonce, &range)?).ok();
+            let _turn = self.disk_readers.acquire().await;
             if let Some(decoded) = self.host.offload(read).await {
                 self.count(|totals| totals.disk_reads += 1);
                 return Ok(decoded);
@@ -226,8 +242,9 @@ impl PageStore {
     pub(crate) fn keep_on_disk(&self, nonce: u64, start: u64, bytes: Bytes) {
         let Some(disk) = self.disk.clone() else { return };
         let Ok(permit) = self.disk_backlog.clone().try_acquire_many_owned(bytes.len() as u32) else { return };
-        let host = self.host.clone();
+        let (host, writers) = (self.host.clone(), self.disk_writers.clone());
         self.host.spawn(async move {
+            let _turn = writers.acquire().await;
             host.offload(move || disk.write(nonce, start, &bytes)).await;
             drop(permit);
         });

@@ -19,15 +19,15 @@ use crate::{
     units::{duration, size},
 };
 
-/// Loads what is missing, and says how fast that went.
-pub async fn load(cluster: &Cluster, databases: &[Arc<Database>], findings: &mut Findings) -> Result<()> {
+/// Loads what is missing, if anything is, and says how fast that went.
+pub async fn load(cluster: &Cluster, databases: &[Arc<Database>], findings: &mut Findings) -> Result<bool> {
     let connections = if databases.len() > 100 { 32 } else { 4 } * cluster.nodes().len().max(2);
     let (pool, started) = (site::connect(cluster, connections).await?, Instant::now());
     let bytes = documents::load(&pool, databases).await? as f64;
     if bytes > 0.0 {
         findings.note("loading", bytes / 1e6 / started.elapsed().as_secs_f64(), "MB/s");
     }
-    Ok(())
+    Ok(bytes > 0.0)
 }
 
 #[derive(clap::Args)]

@@ -57,9 +57,10 @@ impl Serve {
             findings.bar(name, peak / MIB, "MiB", each as f64 * 1.25 / MIB);
             anyhow::Ok(())
         };
-        cold::load(&cluster, &databases, findings).await?;
+        if cold::load(&cluster, &databases, findings).await? {
+            note_memory(findings, "while loading")?;
+        }
         findings.note("in the bucket", cluster.stats().await?.bytes as f64 / 1e9, "GB");
-        note_memory(findings, "while loading")?;
         site::restart_all_empty(&cluster).await?;
 
         let pool = site::connect(&cluster, self.rate as usize / 2).await?;
