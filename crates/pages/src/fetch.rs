@@ -87,7 +87,8 @@ impl Image {
 
         let (mut wanted, urgency) = self.guess(miss, held.misses);
         wanted.retain(|&number| number != page && self.is_stored(number));
-        wanted.truncate(store.read_ahead.available_permits());
+        // Half, so that one scan never leaves another to go a page at a time.
+        wanted.truncate(store.read_ahead.available_permits().div_ceil(2));
         let permit = store.read_ahead.clone().try_acquire_many_owned(wanted.len() as u32).ok();
         wanted.truncate(permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits));
 

@@ -193,7 +193,13 @@ impl Life {
         loop {
             let performed = match effort.long {
                 false => perform(&self.shared.engine, image, part, inline(shard, goal)),
-                true => Box::pin(self.perform_at_length(shard, image, part, goal)).await,
+                true => {
+                    // A run that waits holds its own pages, and needs the allowance that these take up.
+                    if self.shared.config.tuning.threads_may_block {
+                        effort.held = Held::default();
+                    }
+                    Box::pin(self.perform_at_length(shard, image, part, goal)).await
+                }
             };
             match performed {
                 Ok(ran) => return Ok(Ok(ran)),
