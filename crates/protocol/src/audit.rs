@@ -61,7 +61,7 @@ impl Audit {
     pub fn show(&mut self, key: &str, body: &Bytes) -> Result<bool, Corrupt> {
         self.keys.insert(key.to_owned());
         if key.starts_with(keys::NODES) {
-            return envelope::unwrap::<u64>(key, body).map(|_| true);
+            return envelope::unwrap(key, body).map(|()| true);
         }
         if let Some((shard, epoch)) = keys::shard_of(key).zip(keys::lease_epoch(key)) {
             let tenures = self.shards.entry(shard).or_default();

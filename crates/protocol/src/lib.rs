@@ -13,6 +13,7 @@
 //! - [`Audit`] checks a stopped cluster's objects against each other.
 
 mod audit;
+mod beat;
 mod entry;
 mod estate;
 mod floor;

@@ -11,7 +11,11 @@ use host::{Host, Instant};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use crate::{Incarnation, Log, ShardId, keys};
+use crate::{
+    Incarnation, Log, ShardId,
+    beat::{self, Beat},
+    keys,
+};
 
 pub const LEASE_TERM: Duration = Duration::from_secs(15);
 /// With the LIST below, an idle node makes 0.94 requests a second.
@@ -62,7 +66,7 @@ impl Roster {
 
 struct Watched {
     member: Member,
-    etag: String,
+    beat: Option<Beat>,
     /// How long we have watched it stand still, while we could reach the bucket ourselves.
     still_for: Duration,
     /// When we first heard of it. A listing begun before then need not show it.
@@ -74,13 +78,14 @@ struct Watched {
 
 impl Watched {
     fn new(member: Member, met_at: u64) -> Self {
-        Self { member, etag: String::new(), still_for: Duration::ZERO, met_at, gone: false, announced: false }
+        Self { member, beat: None, still_for: Duration::ZERO, met_at, gone: false, announced: false }
     }
 }
 
 #[derive(Default)]
 struct State {
     watched: BTreeMap<Incarnation, Watched>,
+    beats: u64,
     listings_begun: u64,
     listed_at: Option<Instant>,
     /// When we sent the last heartbeat that arrived. A slow reply must not lengthen the term.
@@ -216,8 +221,10 @@ impl Members {
     async fn beat(&self) {
         let (sent_at, key) =
             (self.host.now(), mark(self.log.writer(), &format!("at-{}", keys::escape(&self.address))));
-        self.bucket.put(&key, envelope::wrap(&self.host.random())).await;
-        self.state.lock().renewed_at = sent_at;
+        let body = beat::body(self.state.lock().beats, self.host.random());
+        self.bucket.put(&key, body).await;
+        let mut state = self.state.lock();
+        (state.renewed_at, state.beats) = (sent_at, state.beats + 1);
     }
 
     async fn renew(self: Arc<Self>) {
@@ -285,7 +292,7 @@ impl Members {
         state.watched.retain(|node, watched| seen.contains_key(node) || watched.met_at >= listing);
         let mut misstated = None;
         for (node, marks) in seen {
-            let (address, etag) = marks.beat.unwrap_or_default();
+            let (address, beat) = marks.beat.unwrap_or_default();
             let member = Member { address, aside: marks.aside, beat_at: now };
             let watched = state.watched.entry(node).or_insert_with(|| Watched::new(member, 0));
             watched.announced = marks.gone;
@@ -294,10 +301,10 @@ impl Members {
             } else if watched.met_at < listing {
                 watched.member.aside = marks.aside;
             }
-            if watched.etag == etag && node != me {
+            if watched.beat.as_ref().is_some_and(|last| !beat.is_news_after(last)) && node != me {
                 watched.still_for += watched_for;
             } else {
-                (watched.etag, watched.still_for, watched.member.beat_at) = (etag, Duration::ZERO, now);
+                (watched.beat, watched.still_for, watched.member.beat_at) = (Some(beat), Duration::ZERO, now);
             }
             if marks.gone {
                 self.give_up(node, watched, "the bucket says so");
@@ -330,21 +337,21 @@ fn mark(node: Incarnation, kind: &str) -> String {
 /// What a listing shows of one node.
 #[derive(Default)]
 struct Marks {
-    /// Its address, and its heartbeat's ETag.
-    beat: Option<(Arc<str>, String)>,
+    /// With its address.
+    beat: Option<(Arc<str>, Beat)>,
     aside: bool,
     gone: bool,
 }
 
 fn read_marks(listed: Vec<Listed>) -> BTreeMap<Incarnation, Marks> {
     let mut seen: BTreeMap<Incarnation, Marks> = BTreeMap::new();
-    for Listed { key, etag, .. } in listed {
+    for Listed { key, etag, size } in listed {
         let Some((node, kind)) = key[keys::NODES.len()..].split_once('-') else { continue };
         let Some(marks) = Incarnation::parse(node).map(|node| seen.entry(node).or_default()) else {
             continue;
         };
         match kind.strip_prefix("at-").and_then(keys::unescape) {
-            Some(address) => marks.beat = Some((address.into(), etag)),
+            Some(address) => marks.beat = Some((address.into(), Beat { etag, size })),
             None => {
                 (marks.aside, marks.gone) = (marks.aside || kind == "aside", marks.gone || kind == "gone")
             }
