@@ -4,6 +4,9 @@
 //! interactive one runs twice, on different versions, and must not conflict with every other insert:
 //! it draws only values that a separate transaction has reserved for it. The exception is a counter
 //! that its own transaction made or set, which no other transaction can see yet.
+//!
+//! A grant is void once its counter has been set or made again, for that counter will give out the
+//! same values to others.
 
 use serde::{Deserialize, Serialize};
 use values::{Result, Value, fail};
@@ -18,6 +21,7 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Shortage {
     sequence: Id,
+    set_at: i64,
     count: u32,
 }
 
@@ -37,6 +41,7 @@ pub(crate) struct Grants(Vec<Grant>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Grant {
     sequence: Id,
+    set_at: i64,
     next: i64,
     increment: i64,
     left: u32,
@@ -47,9 +52,10 @@ impl Grants {
         let field = reserved.rows().next().and_then(|row| row.fields().next().flatten());
         let text = field.and_then(|field| str::from_utf8(field).ok()).unwrap_or_default();
         let numbers: Vec<i64> = text.split(' ').filter_map(|number| number.parse().ok()).collect();
-        let [next, increment, count] = numbers[..] else { return None };
-        self.0.push(Grant { sequence: shortage.sequence, next, increment, left: u32::try_from(count).ok()? });
-        Some(())
+        let [next, increment, count, set_at] = numbers[..] else { return None };
+        let left = u32::try_from(count).ok()?;
+        let grant = Grant { sequence: shortage.sequence, set_at, next, increment, left };
+        (set_at == shortage.set_at).then(|| self.0.push(grant))
     }
 }
 
@@ -149,8 +155,10 @@ impl Counters {
 pub fn nextval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let sequence = context.catalog.sequence(arguments[0].int() as Id)?;
     let counters = &mut context.counters;
-    let own = counters.get(sequence.id).0.set_at == context.env.transaction_time;
+    let set_at = counters.get(sequence.id).0.set_at;
+    let own = set_at == context.env.transaction_time;
     if let Some(Grants(grants)) = counters.grants.as_mut().filter(|_| !own) {
+        grants.retain(|grant| grant.sequence != sequence.id || grant.set_at == set_at);
         if let Some(grant) = grants.iter_mut().find(|grant| grant.sequence == sequence.id && grant.left > 0) {
             let value = grant.next;
             (grant.next, grant.left) = (value.wrapping_add(grant.increment), grant.left - 1);
@@ -159,7 +167,7 @@ pub fn nextval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
         // This run is lost. It goes on with values that nobody will see, to learn how many it needs.
         let granted = grants.iter().rfind(|grant| grant.sequence == sequence.id);
         let after_grants = granted.map(|grant| grant.next.wrapping_sub(grant.increment));
-        let shortage = counters.shortage.get_or_insert(Shortage { sequence: sequence.id, count: 0 });
+        let shortage = counters.shortage.get_or_insert(Shortage { sequence: sequence.id, set_at, count: 0 });
         if shortage.sequence == sequence.id {
             shortage.count = shortage.count.saturating_add(1);
             if let (1, Some(last)) = (shortage.count, after_grants) {
@@ -185,8 +193,11 @@ pub fn setval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
 
 /// Takes values for [`Grants::add`].
 pub fn reserve(context: &mut Context, arguments: &[Value]) -> Result<Value> {
-    let sequence = context.catalog.sequence(arguments[0].int() as Id)?;
+    let Ok(sequence) = context.catalog.sequence(arguments[0].int() as Id) else {
+        fail!(RETRY, "the transaction was not committed: another transaction dropped a sequence that it uses")
+    };
     let wanted = u32::try_from(arguments[1].int()).unwrap_or(1);
-    let (first, count) = context.counters.change(sequence.id).advance(sequence, wanted)?;
-    Ok(format!("{first} {} {count}", sequence.increment).into())
+    let counter = context.counters.change(sequence.id);
+    let (first, count) = counter.advance(sequence, wanted)?;
+    Ok(format!("{first} {} {count} {}", sequence.increment, counter.set_at).into())
 }

@@ -125,7 +125,7 @@ impl Statement {
     }
 
     /// Adds the values that [`Shortage::reservation`] returned to those it will draw from. `None` if
-    /// `reserved` is the answer to something else.
+    /// `reserved` is the answer to something else, such as a counter that has been set since.
     pub fn grant(&mut self, shortage: &Shortage, reserved: &Answer) -> Option<()> {
         self.grants.get_or_insert_default().add(shortage, reserved)
     }

@@ -204,6 +204,24 @@ fn a_replay_draws_the_values_that_were_granted() {
 }
 
 #[test]
+fn a_grant_is_void_once_its_sequence_has_restarted() {
+    let Database { engine, image: pinned, .. } = billing(1);
+    let mut insert = statements("INSERT INTO invoices (cents) VALUES (1)", 2000).unwrap();
+    insert[0].draw_only_grants();
+    let Err(Stop::Short(0, shortage)) = attempt(&engine, &pinned, &insert, &options(false)) else {
+        panic!("it has no grant")
+    };
+    let reserve = |image| attempt(&engine, image, &[shortage.reservation()], &options(true)).unwrap();
+    let reserved = reserve(&pinned);
+    insert[0].grant(&shortage, &reserved.answers[0]).unwrap();
+
+    let truncate = "TRUNCATE invoices RESTART IDENTITY CASCADE";
+    let restarted = run(&engine, &reserved.result.unwrap(), truncate).result.unwrap();
+    assert!(matches!(attempt(&engine, &restarted, &insert, &options(false)), Err(Stop::Short(0, _))));
+    assert_eq!(insert[0].grant(&shortage, &reserve(&restarted).answers[0]), None);
+}
+
+#[test]
 fn a_transaction_needs_no_grant_for_a_sequence_that_it_made() {
     let Database { engine, mut image, .. } = Database::new();
     for mut statement in statements("CREATE TABLE t (id serial); INSERT INTO t DEFAULT VALUES", 7).unwrap() {
