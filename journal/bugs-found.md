@@ -11,6 +11,7 @@ What each was, what found it, and the fix.
 | A paused coordinator could stall a healthy database for longer than 2 s. Each lock request that it had left in the queue got the lock in turn, for a whole 600 ms term | `chaos --seed 11`: a stall of 2.9 s in a short pause. The cause is from reading the code | Once one of a coordinator's locks lapses, its earlier requests are refused |
 | An owner cut from the bucket kept requests waiting for 5 to 6 s, though it knew after 2 s that its log was stuck | `chaos --seed 12`: the bar for answers | A wait ends as soon as the log is stuck |
 | A `serial` column gave out one value twice, so a plain INSERT failed with 23505. An interactive transaction kept the value that it had reserved while another dropped and created the database. By the code, `setval` and `RESTART IDENTITY` did the same | `audit/run.py`, seeds 1 and 2. No fault is needed | A grant names the setting of the counter that it came from, and is void under any other |
+| A node that started while the bucket was paused for 17 s gave up after 15 s and exited, while running nodes carried on | `audit/run.py --seed 2 -- --collect-eagerly` | A starting node waits two minutes for a silent bucket |
 
 ## Found by the simulation
 

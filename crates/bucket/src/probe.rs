@@ -4,14 +4,17 @@
 //! seem to work until two nodes owned one shard. A probe cannot prove that creates are atomic,
 //! but it catches a server that does not try.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures::join;
 
 use crate::{Bucket, Created, Fault, spread};
 
-const TIME_LIMIT: Duration = Duration::from_secs(15);
+/// How long a refusal may last. Silence gets several such turns: running nodes outlive an outage
+/// of the bucket, and one that happens to start during it should too.
+const TURN: Duration = Duration::from_secs(15);
+const TURNS_OF_SILENCE: u32 = 8;
 const FIRST: Bytes = Bytes::from_static(b"first");
 const SECOND: Bytes = Bytes::from_static(b"second");
 
@@ -34,12 +37,18 @@ impl Bucket {
                 verdict = self.check_creates(&prefix) => verdict,
             }
         };
-        self.host.timeout(TIME_LIMIT, checks).await.unwrap_or_else(|| {
-            Err(match self.last_fault() {
-                Some(Fault::Refused(reason)) => format!("the bucket refuses us: {reason}"),
-                Some(fault) => format!("the bucket cannot be reached: {fault}"),
-                None => format!("the bucket cannot be reached: no answer in {TIME_LIMIT:?}"),
-            })
+        let mut checks = pin!(checks);
+        for _ in 0..TURNS_OF_SILENCE {
+            if let Some(verdict) = self.host.timeout(TURN, &mut checks).await {
+                return verdict;
+            }
+            if let Some(Fault::Refused(reason)) = self.last_fault() {
+                return Err(format!("the bucket refuses us: {reason}"));
+            }
+        }
+        Err(match self.last_fault() {
+            Some(fault) => format!("the bucket cannot be reached: {fault}"),
+            None => format!("the bucket cannot be reached: no answer in {:?}", TURN * TURNS_OF_SILENCE),
         })
     }
 

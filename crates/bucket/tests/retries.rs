@@ -228,3 +228,11 @@ async fn the_probe_passes_a_sound_bucket_and_says_what_is_wrong_with_others() {
     assert!(complaint(|| Cue::Hang).await.contains("cannot be reached"));
     assert!(complaint(|| Cue::Fail(Fault::Refused("denied".into()))).await.contains("refuses us: denied"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_probe_outlasts_an_outage() {
+    let end = tokio::time::Instant::now() + millis(60_000);
+    let (_, bucket, _) =
+        scripted(move |_, _| if tokio::time::Instant::now() < end { Cue::Hang } else { Cue::Answer });
+    assert_eq!(bucket.probe().await, Ok(()));
+}
