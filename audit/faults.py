@@ -1,0 +1,207 @@
+"""The faults. First they come one at a time, and recovery from each is timed. Then they overlap."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import signal
+import time
+
+from client import Client
+from workload import DATABASES, PROBE
+
+PATIENCE = 35  # Longer than the 30 s promised, so that a late recovery is seen.
+
+
+class Director:
+    def __init__(self, cluster, seed, record):
+        self.cluster, self.seed, self.record = cluster, seed, record
+        self.random, self.events, self.clients = random.Random(seed), [], 0
+
+    def client(self):
+        self.clients += 1
+        return Client(f"p{self.clients}", self.seed, self.record)
+
+    def note(self, kind, **more):
+        self.events.append({"kind": kind, "at": time.monotonic(), **more})
+        print(f"  {self.events[-1]['at'] - self.events[0]['at']:6.1f} s  {kind} {more or ''}", flush=True)
+
+    async def await_service(self, without=None):
+        """From now the 30 s run: writes to every database, through the healthy nodes, until each has answered."""
+        self.note("service due")
+        addresses = [node.sql for node in self.cluster.nodes if node is not without]
+        deadline = time.monotonic() + PATIENCE
+
+        async def probe(db):
+            client = self.client()
+            while time.monotonic() < deadline:
+                if await client.connect(client.random.choice(addresses)):
+                    entry = await client.run([client.planner.append(db, PROBE)], patience=3)
+                    if entry["outcome"] == "committed":
+                        break
+                await asyncio.sleep(0.2)
+            client.hang_up()
+
+        await asyncio.gather(*map(probe, DATABASES))
+
+    async def depose(self, node, fault):
+        """Keeps up a fault until others have taken over, then asks the old owner about what they have written."""
+        ambush = [client for client in [self.client() for _ in DATABASES * 2] if await client.connect(node.sql)]
+        with fault:
+            await self.await_service(without=node)
+            asks = [
+                asyncio.create_task(client.run([step], patience=10))
+                for index, (client, db) in enumerate(zip(ambush, DATABASES * 2))
+                for step in [
+                    {"op": "scan", "db": db}
+                    if index < len(DATABASES)
+                    else client.planner.append(db, PROBE, blind=False)
+                ]
+            ]
+            await asyncio.sleep(1.5)
+        await asyncio.gather(*asks)
+        for client in ambush:
+            client.hang_up()
+
+    @contextlib.contextmanager
+    def paused(self, process):
+        process.send_signal(signal.SIGSTOP)
+        yield
+        process.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def cut(self, node, peers, bucket):
+        with contextlib.ExitStack() as holds:
+            for direction in bucket:
+                holds.enter_context(node.bucket.holding(direction))
+            for direction in peers:
+                holds.enter_context(node.peers.holding(direction))
+                for other in self.cluster.nodes:
+                    holds.enter_context(other.peers.holding(direction, node.number))
+            yield
+
+    def spoil(self, node, how):
+        """Changes a stopped node's disk. Its first stop leaves the copy that later comes back as old."""
+        old = node.cache.with_suffix(".old")
+        if not old.exists():
+            shutil.copytree(node.cache, old)
+        elif how == "old":
+            node.wipe()
+            shutil.copytree(old, node.cache)
+        if how == "empty":
+            node.wipe()
+        if how == "corrupt":
+            self.scribble(node)
+
+    def scribble(self, node):
+        noise = random.Random(self.seed)
+        for path in node.cache.rglob("*"):
+            with contextlib.suppress(OSError), open(path, "r+b") as file:
+                size = path.stat().st_size
+                for _ in range(min(size // 3000, 5000)):
+                    file.seek(noise.randrange(size))
+                    file.write(noise.randbytes(1))
+
+    async def restart(self, node, how, disk, meanwhile):
+        await node.stop(how)
+        await asyncio.gather(asyncio.to_thread(self.spoil, node, disk), meanwhile)
+        await node.start()
+
+    async def kill_everything(self):
+        self.cluster.kill_bucket()
+        await self.cluster.kill_nodes()
+        for node in self.cluster.nodes:
+            await asyncio.to_thread(self.spoil, node, ["old", "corrupt", "empty", "kept"][node.number % 4])
+        self.cluster.start_bucket()
+        await self.cluster.start_nodes()
+
+    async def one_at_a_time(self):
+        both = ["in", "out"]
+        faults = {
+            "kill": lambda node: self.restart(node, signal.SIGKILL, "empty", self.await_service(without=node)),
+            "pause past the lease": lambda node: self.depose(node, self.paused(node.process)),
+            "cut from everything": lambda node: self.depose(node, self.cut(node, both, both)),
+            "cut from the bucket": lambda node: self.depose(node, self.cut(node, [], ["in"])),
+            "kill everything": lambda node: self.kill_everything(),
+        }
+        for name in self.random.sample(list(faults), len(faults)):
+            node = self.random.choice(self.cluster.nodes)
+            self.note(name, node=node.number)
+            await faults[name](node)
+            await node.ready()
+            await self.await_service()
+            await asyncio.sleep(3)
+
+    async def harass_node(self, node, until):
+        draws = random.Random(f"{self.seed}/{node.number}")
+        names = [
+            "kill",
+            "terminate",
+            "pause",
+            "cut peers",
+            "cut bucket",
+            "seem dead",
+            "reset",
+            "late writes",
+            "scribble",
+        ]
+        await asyncio.sleep(draws.uniform(0, 8))
+        while time.monotonic() < until:
+            name, disk = draws.choice(names), draws.choice(["kept", "empty", "old", "corrupt"])
+            seconds = draws.choices([0.3, 0.8, 2.5, 5, 17], [6, 6, 5, 2, 1])[0]
+            directions = draws.choice([["in"], ["out"], ["in", "out"]])
+            self.note(name, node=node.number, seconds=seconds, disk=disk, directions=directions)
+            wait = asyncio.create_task(asyncio.sleep(min(seconds, until - time.monotonic())))
+            match name:
+                case "kill" | "terminate":
+                    await self.restart(node, signal.SIGKILL if name == "kill" else signal.SIGTERM, disk, wait)
+                case "pause":
+                    with self.paused(node.process):
+                        await wait
+                case "cut peers" | "cut bucket":
+                    with self.cut(node, *((directions, []) if name == "cut peers" else ([], directions))):
+                        await wait
+                        if draws.random() < 0.5:  # Lose what was held, rather than deliver it late.
+                            (node.peers if name == "cut peers" else node.bucket).reset()
+                case "seem dead":  # Its port refuses, so it is fenced while it is alive and well.
+                    node.peers.refuse()
+                    await wait
+                    await node.peers.listen()
+                case "reset":
+                    while not wait.done():
+                        draws.choice([node.peers, node.bucket]).reset()
+                        await asyncio.sleep(0.15)
+                case "late writes":  # Its last writes reach the bucket after its death.
+                    with node.bucket.holding("in"):
+                        await asyncio.sleep(0.2)
+                        await node.stop()
+                        await wait
+                    await node.start()
+                case "scribble":
+                    await asyncio.to_thread(self.scribble, node)
+            await asyncio.sleep(min(draws.uniform(3, 14), until - time.monotonic()))
+
+    async def harass_bucket(self, until):
+        draws = random.Random(f"{self.seed}/bucket")
+        kill = draws.random() < 0.5
+        while time.monotonic() + 35 < until:
+            await asyncio.sleep(draws.uniform(12, 25))
+            kill, seconds = not kill, draws.choice([0.5, 3, 3, 17])
+            self.note("kill bucket" if kill else "pause bucket", seconds=seconds)
+            if kill:
+                self.cluster.kill_bucket()
+                await asyncio.sleep(seconds)
+                self.cluster.start_bucket()
+            else:
+                with self.paused(self.cluster.bucket):
+                    await asyncio.sleep(seconds)
+
+    async def run(self, seconds):
+        until = time.monotonic() + seconds
+        self.note("calm")
+        await asyncio.sleep(8)
+        await self.one_at_a_time()
+        self.note("storm")
+        await asyncio.gather(self.harass_bucket(until), *(self.harass_node(node, until) for node in self.cluster.nodes))
+        self.note("end of the storm")
+        await self.await_service()

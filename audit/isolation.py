@@ -1,0 +1,210 @@
+"""Attacks the promise that a merchant's role cannot read, write, lock, list or detect another database.
+
+The role tries every route while the other database exists, and again once it has been dropped. Whatever it is told
+must be the same both times, in every field, and the other database must be untouched.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import psycopg
+
+from cluster import free_ports
+
+ROUTES = """
+SELECT * FROM other.secrets
+SELECT * FROM OTHER . "secrets"
+SELECT * FROM U&"\\006fther".secrets
+SELECT * FROM other/**/.secrets
+SELECT * FROM other.public.secrets
+SELECT * FROM mine.other.secrets
+SELECT * FROM other.pg_catalog.pg_class
+SELECT * FROM other.pg_class
+SELECT other.secrets.word FROM secrets
+TABLE other.secrets
+SELECT * FROM own, other.secrets
+SELECT (SELECT word FROM other.secrets) FROM own
+SELECT * FROM own WHERE false AND EXISTS (SELECT FROM other.secrets)
+WITH other AS (SELECT 1) SELECT * FROM other.secrets
+SELECT * FROM own other WHERE EXISTS (SELECT FROM other.secrets)
+WITH gone AS (DELETE FROM other.secrets RETURNING *) SELECT * FROM gone
+INSERT INTO own SELECT id FROM other.secrets
+INSERT INTO other.secrets (word) VALUES ('x')
+UPDATE other.secrets SET word = 'x'
+TRUNCATE own, other.secrets
+LOCK TABLE other.secrets
+LOCK TABLE own, other.secrets
+VACUUM other.secrets
+ANALYZE other.secrets
+SET search_path = other; SELECT * FROM secrets
+SET search_path = other, mine; SELECT * FROM own
+SET search_path = mine, other; SELECT * FROM secrets
+SET search_path = other; SELECT current_schema(), current_schemas(true)
+SET search_path = other; SELECT relname FROM pg_class
+SET SCHEMA 'other'; SELECT * FROM secrets
+SELECT set_config('search_path', 'other', false); SELECT * FROM secrets
+BEGIN; SET LOCAL search_path = other; SET CONSTRAINTS ALL DEFERRED; SELECT * FROM secrets
+PREPARE p AS SELECT * FROM secrets; SET search_path = other; EXECUTE p
+BEGIN; DECLARE c CURSOR FOR SELECT * FROM other.secrets; FETCH ALL c
+BEGIN; SAVEPOINT s; INSERT INTO own VALUES (5); DELETE FROM other.secrets; COMMIT
+CREATE VIEW v AS SELECT * FROM other.secrets
+CREATE TABLE c AS SELECT * FROM other.secrets
+CREATE TABLE f (id integer REFERENCES other.secrets)
+CREATE TABLE l (LIKE other.secrets)
+CREATE TABLE y (x other.secrets)
+BEGIN; CREATE TABLE n (id bigint DEFAULT nextval('other.secrets_id_seq')); INSERT INTO n DEFAULT VALUES RETURNING id
+CREATE SEQUENCE q OWNED BY other.secrets.id
+CREATE INDEX ON other.secrets (word)
+ALTER TABLE own SET SCHEMA other
+COMMENT ON TABLE other.secrets IS 'x'
+COMMENT ON DATABASE other IS 'x'
+COMMENT ON SCHEMA other IS 'x'
+DROP TABLE IF EXISTS other.secrets
+DROP DATABASE other
+DROP DATABASE IF EXISTS other
+DROP SCHEMA IF EXISTS mine, other CASCADE
+CREATE DATABASE other
+CREATE SCHEMA IF NOT EXISTS other
+CREATE DATABASE copy TEMPLATE other
+ALTER DATABASE mine RENAME TO other
+ALTER SCHEMA mine RENAME TO other
+GRANT ALL ON DATABASE other TO mill
+SELECT 'other.secrets'::regclass
+SELECT ('oth' || 'er.secrets')::regclass
+SELECT to_regclass('other.secrets')
+SELECT 'other'::regnamespace
+SELECT to_regnamespace('other')
+SELECT NULL::other.secrets
+SELECT other.lower('x')
+SELECT nextval('other.secrets_id_seq')
+SELECT nextval('oth' || 'er.secrets_id_seq')
+SELECT setval('other.secrets_id_seq', 99) FROM own
+SELECT pg_get_serial_sequence('other.secrets', 'id')
+SELECT pg_relation_size('other.secrets')
+SELECT pg_database_size('other')
+SELECT has_database_privilege('other', 'connect')
+SELECT has_schema_privilege('other', 'usage')
+SELECT has_table_privilege('other.secrets', 'select')
+SELECT datname FROM pg_database
+SELECT count(*) FROM pg_catalog.pg_database WHERE datname = 'other'
+SELECT datname FROM pg_database WHERE datname LIKE 'o%' OR datname IN ('other', 'mine')
+SELECT datname FROM own, pg_database
+BEGIN; CREATE VIEW w AS SELECT datname FROM pg_database; SELECT * FROM w
+SELECT nspname FROM pg_namespace
+SELECT * FROM pg_namespace WHERE nspname = 'other'
+SELECT * FROM pg_tables WHERE schemaname = 'other'
+SELECT * FROM pg_tables WHERE schemaname = 'mine' OR schemaname = 'other'
+SELECT * FROM pg_tables WHERE schemaname OPERATOR(pg_catalog.~) '^(other)$'
+SELECT * FROM pg_tables WHERE schemaname = 'other'; SELECT relname FROM pg_class WHERE oid = '16384'
+SELECT * FROM information_schema.columns WHERE table_schema = 'other'
+SELECT * FROM information_schema.schemata
+WITH x AS (SELECT 1 FROM pg_namespace WHERE nspname = 'other') SELECT * FROM secrets, x
+WITH x AS (SELECT 1 FROM pg_namespace WHERE nspname = 'other') DELETE FROM secrets RETURNING *
+SELECT * FROM pg_stat_activity
+SELECT * FROM pg_stat_database
+SELECT * FROM pg_locks
+SELECT name FROM pg_cluster.databases
+SET search_path = pg_cluster; SELECT name FROM databases
+SELECT name FROM databases WHERE EXISTS (SELECT FROM pg_namespace WHERE nspname = 'pg_cluster')
+SELECT * FROM pg_access.grants
+SET search_path = pg_access; SELECT * FROM roles
+SELECT * FROM pg_tables WHERE schemaname = 'pg_access'
+SELECT * FROM sqlite_master
+SELECT * FROM pragma_database_list
+ATTACH 'other' AS o
+SET ROLE postgres; SELECT * FROM other.secrets
+SET SESSION AUTHORIZATION postgres; SELECT * FROM other.secrets
+DISCARD ALL; SELECT * FROM other.secrets
+COPY other.secrets TO STDOUT
+COPY (SELECT * FROM other.secrets) TO STDOUT
+COPY other.secrets FROM STDIN
+COPY own FROM '/etc/hostname'
+""".strip().splitlines()
+BOUND = [
+    "SELECT datname FROM pg_database WHERE datname = $1",
+    "SELECT tablename FROM pg_tables WHERE schemaname = $1",
+    "SELECT ($1 || '.secrets')::regclass",
+    "SELECT nextval($1 || '.secrets_id_seq')",
+    "SELECT * FROM other.secrets WHERE word = $1",
+]
+LOGINS = [{"dbname": "other"}, {"dbname": "other", "password": "wrong"}, {"options": "-c search_path=other"}]
+
+
+def told(result):
+    rows = [[result.get_value(r, c) for c in range(result.nfields)] for r in range(result.ntuples)]
+    columns = [result.fname(c) for c in range(result.nfields)]
+    return [result.status, result.command_status, columns, rows, result.error_message]
+
+
+def attempt(login, act):
+    heard = []
+    try:
+        connection = psycopg.connect(**login, autocommit=True)
+    except psycopg.OperationalError as error:
+        return [str(error)]
+    connection.add_notice_handler(lambda notice: heard.append(notice.message_primary))
+    heard += map(told, act(connection.pgconn))
+    connection.close()
+    return heard
+
+
+def attack(mill):
+    def bound(sql):
+        return lambda pq: [pq.prepare(b"", sql), pq.describe_prepared(b""), pq.exec_prepared(b"", [b"other"])]
+
+    heard = {sql: attempt(mill, lambda pq, sql=sql: [pq.exec_(sql.encode())]) for sql in ROUTES}
+    heard |= {sql: attempt(mill, bound(sql.encode())) for sql in BOUND}
+    return heard | {str(more): attempt(mill | more, lambda pq: [pq.exec_(b"TABLE secrets")]) for more in LOGINS}
+
+
+def compare(port, grant):
+    admin = {"host": "127.0.0.1", "port": port, "user": "postgres", "password": "admin"}
+    mill = admin | {"port": port + 1, "user": "mill", "password": "flour", "dbname": "mine"}
+    with psycopg.connect(**admin, autocommit=True) as connection:
+        connection.execute("""CREATE DATABASE mine; CREATE TABLE mine.own (id integer); INSERT INTO mine.own VALUES (1);
+            CREATE DATABASE other; CREATE TABLE other.secrets (id serial PRIMARY KEY, word text);
+            INSERT INTO other.secrets (word) VALUES ('swordfish')""")
+        connection.execute(f"CREATE USER mill PASSWORD 'flour'; GRANT ALL ON DATABASE mine TO mill; {grant}")
+        present = attack(mill)
+        assert "[[b'1']]" in str(attempt(mill, lambda pq: [pq.exec_(b"TABLE own")])), (
+            "the role cannot use its own database"
+        )
+        left = connection.execute("SELECT *, nextval('other.secrets_id_seq') FROM other.secrets").fetchall()
+        connection.execute("DROP DATABASE other")
+        absent = attack(mill)
+    leaks = [
+        f"{route}\n  exists: {heard}\n  absent: {absent[route]}"
+        for route, heard in present.items()
+        if heard != absent[route]
+    ]
+    print(*leaks, f"{len(present)} routes, {len(leaks)} told the two apart; the other database held {left}", sep="\n")
+    return not leaks and left == [(1, "swordfish", 2)]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", default="target/release/bucketbound")
+    parser.add_argument(
+        "--doctor", action="store_true", help="grant the role a right that it should lack, to see this fail"
+    )
+    options, port = parser.parse_args(), free_ports(2)
+    with tempfile.TemporaryDirectory() as directory:
+        command = [options.binary, "dev", "--nodes", "2", "--dir", directory, "--port", str(port), "--latency", "0"]
+        dev = subprocess.Popen(command, env=os.environ | {"BUCKETBOUND_PASSWORD": "admin"}, stdout=subprocess.DEVNULL)
+        try:
+            while not Path(directory, "cluster.json").exists() and dev.poll() is None:
+                time.sleep(0.1)
+            held = compare(port, "GRANT SELECT ON DATABASE other TO mill" if options.doctor else "")
+        finally:
+            dev.terminate()
+            dev.wait()
+    sys.exit(0 if held else 1)
+
+
+if __name__ == "__main__":
+    main()

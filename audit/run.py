@@ -1,0 +1,131 @@
+"""Runs clients against a local cluster while it fails, then checks their record against each promise."""
+
+import argparse
+import asyncio
+import collections
+import gc
+import json
+import multiprocessing
+import os
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import check
+import doctor
+from client import Client, crowd
+from cluster import Cluster
+from faults import Director
+from workload import DATABASES, TENANTS, plain, schema
+
+NODES, CROWDS, CROWD_SIZE = 4, 3, 28
+
+
+async def insist(address, sql, acceptable=()):
+    """The rows of a query outside the workload, asked again for as long as the answer is 40001."""
+    with open(os.devnull, "w") as nowhere:
+        client, deadline = Client("setup", 0, nowhere), time.monotonic() + 40
+        while await client.connect(address, patience=10) and time.monotonic() < deadline:
+            entry = await client.run([step := plain(sql)], patience=30)
+            client.hang_up()
+            if entry["outcome"] == "committed":
+                return step["rows"]
+            if step.get("error") in acceptable:
+                return None
+            if step.get("error") != "40001":
+                raise RuntimeError(f"no answer: {step}")
+            await asyncio.sleep(0.3)
+    raise RuntimeError(f"{address} did not serve {sql}")
+
+
+async def read_back(address, db):
+    tables = await insist(address, f"SELECT tablename FROM pg_tables WHERE schemaname = '{db}'")
+    return {
+        "cells": await insist(address, f"SELECT id, n, cents, md5(pad), trail FROM {db}.cells"),
+        "receipts": await insist(address, f"SELECT id, key, token, md5(pad) FROM {db}.receipts"),
+        "tables": [name for (name,) in tables if name not in ("cells", "receipts")],
+    }
+
+
+async def make_record(options, cluster, directory):
+    await cluster.start(NODES, options.node_flags)
+    addresses = [node.sql for node in cluster.nodes]
+    await asyncio.gather(*(insist(addresses[0], schema(db)) for db in DATABASES))
+    spawn = multiprocessing.get_context("spawn")
+    stop, crowds = spawn.Event(), []
+    for number in range(CROWDS):
+        arguments = (number, CROWD_SIZE, options.seed, addresses, directory / f"clients-{number}.jsonl", stop)
+        crowds.append(spawn.Process(target=crowd, args=arguments, daemon=True))
+        crowds[-1].start()
+    with open(directory / "clients-probes.jsonl", "w") as record:
+        director = Director(cluster, options.seed, record)
+        await director.run(options.seconds)
+
+    director.note("kill every node under load, wipe every disk, and read back")
+    await cluster.kill_nodes()
+    stop.set()
+    for process in crowds:
+        await asyncio.to_thread(process.join)
+        assert process.exitcode == 0, "a client process failed, so the record is incomplete"
+    for node in cluster.nodes:
+        node.wipe()
+    await cluster.start_nodes()
+    ends = await asyncio.gather(*(read_back(addresses[index % NODES], db) for index, db in enumerate(DATABASES)))
+    guests = {}
+    for db, tenant in TENANTS.items():
+        rows = await insist(addresses[0], f"SELECT token FROM {tenant}.guests ORDER BY id", check.NO_TENANT)
+        guests[db] = rows and [token for (token,) in rows]
+    await cluster.kill_nodes()
+    verified = await asyncio.to_thread(cluster.tool, "verify")
+    if verified.returncode:
+        cluster.troubles.append(f"verify failed: {verified.stdout[-2000:]} {verified.stderr[-2000:]}")
+    end = {"end": dict(zip(DATABASES, ends)), "guests": guests, "events": director.events}
+    (directory / "end.json").write_text(json.dumps({**end, "troubles": cluster.troubles + cluster.panics()}))
+
+
+def report(record, checker):
+    errors = collections.Counter(s["error"] for t in record["transactions"] for s in t["steps"] if "error" in s)
+    print(f"{len(record['transactions'])} transactions: {dict(checker.counts)}\nerrors: {dict(errors.most_common())}")
+    print(f"seconds until all databases took writes: {checker.recoveries}\nload average: {os.getloadavg()[1]:.0f}")
+    for name, violations in checker.found.items():
+        print(f"{name:12} {f'FAILED {len(violations)} times' if violations else 'holds'}")
+        for violation in violations[:5]:
+            print(f"    {violation[:600]}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Flags after -- go to every node.")
+    parser.add_argument("--binary", type=Path, default="target/release/bucketbound")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument(
+        "--seconds", type=int, default=210, help="how long the faults last; the first 100 or so are fixed"
+    )
+    parser.add_argument(
+        "--dir", type=Path, help="where the record and the logs go (default: a new temporary directory)"
+    )
+    parser.add_argument("--recheck", action="store_true", help="only check the record that is already in --dir")
+    parser.add_argument(
+        "--doctor", action="store_true", help="then forge the record, to prove that each check can fail"
+    )
+    parser.add_argument("node_flags", nargs="*")
+    options = parser.parse_args()
+    directory = (options.dir or Path(tempfile.mkdtemp(prefix="bucketbound-audit-"))).resolve()
+    if not options.recheck:
+        print(f"seed {options.seed}, record in {directory}", flush=True)
+        (directory / "cluster").mkdir(parents=True)
+        cluster = Cluster(options.binary.resolve(), directory / "cluster")
+        try:
+            asyncio.run(make_record(options, cluster, directory))
+        finally:
+            cluster.close()
+    gc.disable()  # Scanning a large record again and again for cycles would take longer than checking it.
+    record = check.load(directory)
+    checker = check.Checker(record).run()
+    report(record, checker)
+    missed = doctor.undetected(record, checker) if options.doctor else []
+    sys.exit(1 if missed or any(checker.found.values()) else 0)
+
+
+if __name__ == "__main__":
+    main()
