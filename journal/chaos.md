@@ -29,3 +29,43 @@ the first run. Tests hold only the promises, because a busy machine can miss any
 further fault in an episode, since its victim may be the successor. The saved history lists these moments.
 
 **Collection runs as early as it can,** unless `--collect-lazily` is given, so that sleepers wake after their keys are gone.
+
+## Runs so far
+
+All measured on one 32-core machine that was shared and often overloaded, several clusters at a time, with 60 to 200 clients
+and 3 to 5 nodes each. `bugs-found.md` has the failures.
+
+| Commit | Seeds | Minutes | Result |
+|---|---|---|---|
+| 2648109 | 1, 11-14, 21 | 13 | Seed 12 broke promise 2. Seeds 11, 12 and 21 missed bars |
+| With the fixes for those | 11, 12, 15, 21 | 10 | Promises and bars kept |
+| The same, rebased | 31-34 | 23 | No verdict: the machine ran out of ports, `status` failed, and `chaos` gave up. It now goes on, without timing that episode |
+| e2e7da7 | 31-34 | 28 | Promises kept, and bars in the episodes that could be timed |
+| c0243a7 | 41-44 | 32 | Seed 44 broke promise 5 |
+| With its fix, which became 0265c1c | 44, 51-53 | 29 | Promises and bars kept. Seed 53 ran on versitygw |
+
+The worst times for lone faults since the first fixes, at 20-80 ms: a killed owner's databases were back in 1.6 s, and a paused or
+cut-off owner's in 17.4 s. Other databases stalled for just under 2 s once, and otherwise 1.5 s at most. The slowest answer took 3.4 s.
+
+## What it catches, and what it misses
+
+We built a release binary in which an environment variable switched on the simulator's deliberate mistakes, and ran `chaos --seed 1
+--clients 60` with nine of them: first with two frozen pauses or three kills, and then, for those that survived, 100 s of overlapping faults.
+
+| Mistake | Caught as |
+|---|---|
+| `unconfirmed-read` | Stale reads |
+| `claim-without-seal`, `taken-is-ours` | Lost writes and stale reads |
+| `listed-is-commit` | Lost writes, torn payments and failed assertions |
+| `vote-before-durable` | Lost writes and a torn payment, only in the second run |
+| `ack-with-gap` | A node's own assertion, only in the second run |
+| `error-does-not-wait`, `no-empty-prepare`, `read-last-settled` | **Not caught** |
+
+Our guess is that the last three need a fault inside a window of milliseconds, which a dozen faults rarely hit. The simulator catches them.
+So an hour of `chaos` says little about rare interleavings, and is no substitute for it.
+
+## Seen, and not fixed
+
+- While two nodes are cut only from each other, each refuses requests for the other's databases. No third node relays them.
+- A transaction sent whole but with a savepoint takes the interactive path. On this workload's hot rows about 60% of those got 40001,
+  against under 1% of the other whole ones.
