@@ -35,7 +35,12 @@ pub struct Tcp {
 
 impl Tcp {
     pub async fn listen(address: &str) -> io::Result<Self> {
-        let listener = TcpListener::bind(address).await?;
+        let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
+        let socket = socket_for(address)?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        // Every other node dials at once. Those beyond the usual 128 would wait a second to try again.
+        let listener = socket.listen(4096)?;
         Ok(Self { address: listener.local_addr()?, listener })
     }
 
@@ -71,6 +76,10 @@ impl Network for Outgoing {
     }
 }
 
+fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
 async fn connect(from: IpAddr, address: &str) -> Result<Box<dyn Stream>, ConnectError> {
     match dial(from, address).await {
         Ok(stream) => Ok(Box::new(stream)),
@@ -83,7 +92,7 @@ async fn dial(from: IpAddr, address: &str) -> io::Result<TcpStream> {
     let mut targets: Vec<_> = tokio::net::lookup_host(address).await?.collect();
     targets.sort_by_key(|target| target.is_ipv4() != from.is_ipv4());
     let target = *targets.first().ok_or(io::ErrorKind::NotFound)?;
-    let socket = if target.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    let socket = socket_for(target)?;
     // Calling from the address we listen on lets firewalls, and fault injectors, tell nodes apart. But
     // a bound socket shares its port with no other, and 200 nodes on one address would need 39,800.
     if target.is_ipv4() == from.is_ipv4() && !from.is_unspecified() && from != target.ip() {

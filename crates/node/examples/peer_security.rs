@@ -31,6 +31,7 @@ async fn answer(network: Arc<dyn Network>) {
         tokio::spawn(async move {
             while stream.read_exact(&mut [0; REQUEST]).await.is_ok() {
                 stream.write_all(&[0; REPLY]).await.unwrap();
+                stream.flush().await.unwrap();
             }
         });
     }
@@ -38,6 +39,7 @@ async fn answer(network: Arc<dyn Network>) {
 
 async fn call(stream: &mut Box<dyn Stream>) {
     stream.write_all(&[0; REQUEST]).await.unwrap();
+    stream.flush().await.unwrap();
     stream.read_exact(&mut [0; REPLY]).await.unwrap();
 }
 

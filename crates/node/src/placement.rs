@@ -24,6 +24,8 @@ const BUSY: f32 = 1000.0;
 const UNEVEN: f32 = 1.35;
 /// A shard is not moved for load again so soon after it arrived, or after we last moved one.
 const RESIDENCE: Duration = Duration::from_secs(30);
+/// A node that is leaving begins no handover after this. The quietest shards are left to be claimed.
+const LEAVE_WITHIN: Duration = Duration::from_secs(20);
 
 impl Life {
     pub async fn balance(self: Arc<Self>) {
@@ -159,7 +161,9 @@ impl Life {
                 }
             }
         };
-        stream::iter(shards).for_each_concurrent(4 * MOVES_PER_ROUND, leave).await;
+        // One that was dropped half way would be served by nobody until we had gone.
+        let in_time = shards.into_iter().take_while(|_| self.host.now() - now < LEAVE_WITHIN);
+        stream::iter(in_time).for_each_concurrent(4 * MOVES_PER_ROUND, leave).await;
     }
 
     /// Lets the transactions that we have a hand in finish, and says that we are gone.

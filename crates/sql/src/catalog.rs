@@ -205,9 +205,31 @@ impl Catalog {
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         match bytes.split_first() {
-            Some((&FORMAT, rest)) if let Ok(catalog) = postcard::from_bytes(rest) => Ok(catalog),
+            Some((&FORMAT, rest))
+                if let Some(catalog) = postcard::from_bytes(rest).ok().filter(Self::is_sound) =>
+            {
+                Ok(catalog)
+            }
             _ => fail!(CORRUPT, "the database's catalog is damaged, or of a newer format"),
         }
+    }
+
+    /// Whether its tables refer only to what it has.
+    fn is_sound(&self) -> bool {
+        let within = |table: &Table, columns: &[usize]| columns.iter().all(|&at| at < table.columns.len());
+        let keys_fit = |table: &Table, index: &Index| {
+            let fits = |key: &Key| match &key.term {
+                Term::Column(column) => within(table, &[*column]),
+                Term::Expression(expression) => within(table, &expression.columns),
+            };
+            !index.keys.is_empty() && index.keys.iter().all(fits)
+        };
+        let has_parent = |(table, key): (&Table, &ForeignKey)| {
+            let parent = self.tables.iter().find(|parent| parent.id == key.parent);
+            within(table, &key.columns) && parent.is_some_and(|parent| within(parent, &key.parent_columns))
+        };
+        self.tables.iter().all(|table| table.indexes.iter().all(|index| keys_fit(table, index)))
+            && self.foreign_keys().all(has_parent)
     }
 
     pub fn new_id(&mut self) -> Id {

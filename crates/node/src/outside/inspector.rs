@@ -9,6 +9,7 @@ use protocol::{
     Estates, Incarnation, Neighbours, NotAcquired, Rights, ShardId, Takeover, Trouble, TxnId, Verdicts,
     Version, keys,
 };
+use tracing::Instrument;
 
 use crate::owner::Snapshotted;
 
@@ -53,7 +54,11 @@ impl Inspector {
     /// What the shard's next owner would serve. A name that has never had a lease is empty.
     pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Trouble> {
         let (bucket, estates, snapshots) = (&self.bucket, &self.estates, &Snapshotted(&self.pages));
-        match (Takeover { bucket, estates, snapshots, rights: &Alone, shard }).inspect().await {
+        match (Takeover { bucket, estates, snapshots, rights: &Alone, shard })
+            .inspect()
+            .instrument(tracing::info_span!("in_memory_only"))
+            .await
+        {
             Ok(acquired) => {
                 let (_, mut image) = acquired.snapshot.state;
                 acquired.deltas.iter().try_for_each(|delta| image.apply(delta))?;

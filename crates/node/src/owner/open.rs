@@ -22,6 +22,9 @@ use crate::{
 
 /// A takeover is a dozen round trips at worst. After this the client is refused, and it goes on.
 const OPEN_PATIENCE: Duration = Duration::from_millis(1500);
+/// Finding that a shard cannot be read takes about as long, and a client that came back just too late
+/// each time would never be told.
+const REMEMBER_DAMAGE: Duration = Duration::from_secs(3);
 /// Takeovers in progress in the whole cluster, of which each node has an equal share. At five round
 /// trips each, that is 5,000 shards a second, and about 50,000 requests over 256 prefixes.
 const OPENS_AT_ONCE: usize = 1600;
@@ -107,7 +110,7 @@ impl Life {
 
     async fn take_over(self: Arc<Self>, id: ShardId, creates: bool, opening: Opening) {
         let nodes = self.members.roster().live.len().clamp(8, 200);
-        let _turn = self.owner.shards.opens.acquire_many(nodes as u32).await;
+        let turn = self.owner.shards.opens.acquire_many(nodes as u32).await;
         let takeover = Takeover {
             bucket: &self.bucket,
             estates: &self.estates,
@@ -125,7 +128,13 @@ impl Life {
             Err(NotAcquired::Contended) => Err(Cause::Moving.into()),
             Err(NotAcquired::Unreadable(trouble)) => Err(unreadable(&id, trouble)),
         };
+        drop(turn);
         match &result {
+            Err(Refusal::Failed(_)) => {
+                let _ = opening.set(result);
+                self.host.sleep(REMEMBER_DAMAGE).await;
+                return self.owner.shards.remove(&id);
+            }
             Ok(shard) => drop(self.owner.shards.slots.write().insert(id, Slot::Open(shard.clone()))),
             Err(_) => self.owner.shards.remove(&id),
         }
