@@ -47,6 +47,8 @@ Each is `cargo run -p sim -- --story STORY --seeds SEEDS --threads 12`. Earlier,
 |---|---|---|---|---|---|---|---|
 | 0b0ce01 | `storm` | 0..100000 | 355 h | 7,824,252 | 2,939,516 | 589,293 | 0 |
 | 0b0ce01 | `storm_with_chores` | 0..15000 | 57 h | 1,189,104 | 435,128 | 88,947 | 0 |
+| 50c5ade | `storm_of_delays` | 0..30000 | 103 h | 2,267,451 | 1,110,886 | 221,364 | 0 |
+| 50c5ade | Each of the other 28 | 0..1000 | | | | | 0 |
 
 ## What we got wrong
 
