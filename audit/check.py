@@ -158,24 +158,22 @@ class Checker:
         return name in self.spans
 
     def check_answers(self, transaction, took_effect):
-        """A transaction that failed must still have heard the truth: at one moment if it was sent whole."""
+        """A transaction that failed must still have heard the truth, all of it about one moment."""
         for index, (step, own) in enumerate(with_own_writes(transaction)):
             if step is None or "answered" not in step:
                 continue
-            reader = transaction["id"]
             if not took_effect:
-                reader += "" if is_whole(transaction) else f"/{index}"
-                self.spans[reader] = (transaction["start"], step["answered"])
+                self.spans[transaction["id"]] = (transaction["start"], step["answered"])
             where = f"{transaction['id']} step {index}"
             if "error" in step:
-                self.check_refusal(transaction, step, own, reader, where)
+                self.check_refusal(transaction, step, own, where)
                 continue
             for thing, version in self.versions(step, own, took_effect, where):
                 self.counts["answers"] += 1
                 if version is None:
                     self.fail("answer", f"{where} heard {step['rows']}, which {thing} never held")
                 else:
-                    self.saw(transaction, reader, thing, version, where)
+                    self.saw(transaction, thing, version, where)
 
     def versions(self, step, own, took_effect, where):
         """The version of each thing that an answer shows, or None where it shows no version at all."""
@@ -206,8 +204,8 @@ class Checker:
         elif op == "mistake":
             self.fail("answer", f"{where} divided by zero")
 
-    def saw(self, transaction, reader, thing, version, where):
-        history = self.history[thing]
+    def saw(self, transaction, thing, version, where):
+        history, reader = self.history[thing], transaction["id"]
         if version:
             self.edge(self.writer(history[version - 1])["id"], reader)
         if version < len(history):
@@ -216,7 +214,7 @@ class Checker:
             if following["outcome"] == "committed" and following["end"] < transaction["start"]:
                 self.fail("stale", f"{where} missed {following['id']} in {thing}, acknowledged before it began")
 
-    def check_refusal(self, transaction, step, own, reader, where):
+    def check_refusal(self, transaction, step, own, where):
         """An error is an answer too: it must have been true at some moment while the client waited."""
         if step["op"] == "mistake" or step["error"] not in MISTAKES.get(step["op"], []):
             return
@@ -237,7 +235,7 @@ class Checker:
         if not versions:
             self.fail("refusal", f"{where} heard {step['error']}, which was never true of {thing} while it waited")
         elif len(versions) == 1:
-            self.saw(transaction, reader, thing, versions[0], where)
+            self.saw(transaction, thing, versions[0], where)
 
     def check_errors(self, transaction):
         failed = False
