@@ -12,6 +12,7 @@ What each was, what found it, and the fix.
 | An owner cut from the bucket kept requests waiting for 5 to 6 s, though it knew after 2 s that its log was stuck | `chaos --seed 12`: the bar for answers | A wait ends as soon as the log is stuck |
 | A `serial` column gave out one value twice, so a plain INSERT failed with 23505. An interactive transaction kept the value that it had reserved while another dropped and created the database. By the code, `setval` and `RESTART IDENTITY` did the same | `audit/run.py`, seeds 1 and 2. No fault is needed | A grant names the setting of the counter that it came from, and is void under any other |
 | A node that started while the bucket was paused for 17 s gave up after 15 s and exited, while running nodes carried on | `audit/run.py --seed 2 -- --collect-eagerly` | A starting node waits two minutes for a silent bucket |
+| An interactive transaction read one database, and then heard 3D000 from another that was dropped only after that reading. The error came from reserving a sequence value, which runs on the tip | `audit/run.py --seed 2 -- --collect-eagerly`, as a cycle of four transactions. No fault is needed | A reservation that finds its sequence gone is a conflict |
 | A node whose clock had stopped still answered pings, so calls to it hung even after it had been given up and replaced. Soon every client was waiting on it, and a database committed nothing for 31 s | `chaos --seed 44 --together 1`: promise 5. Now the test `an_owner_whose_clock_stops_...`, which fails without the fix | Hang up on a peer that has been given up. Until its heartbeat expires, such calls still wait |
 
 ## Found by the simulation

@@ -193,9 +193,7 @@ pub fn setval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
 
 /// Takes values for [`Grants::add`].
 pub fn reserve(context: &mut Context, arguments: &[Value]) -> Result<Value> {
-    let Ok(sequence) = context.catalog.sequence(arguments[0].int() as Id) else {
-        fail!(RETRY, "the transaction was not committed: another transaction dropped a sequence that it uses")
-    };
+    let sequence = context.catalog.sequence(arguments[0].int() as Id)?;
     let wanted = u32::try_from(arguments[1].int()).unwrap_or(1);
     let counter = context.counters.change(sequence.id);
     let (first, count) = counter.advance(sequence, wanted)?;

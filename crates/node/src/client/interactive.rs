@@ -13,7 +13,7 @@ use std::sync::Arc;
 use front::{Cancel, Outcome, Routed, Transaction};
 use protocol::ShardId;
 use sql::{Description, Shortage, Statement};
-use values::SqlError;
+use values::{SqlError, SqlState};
 
 use super::{Client, Draft, digests, outcome};
 use crate::message::{Cause, Footing, Goal, Notice, Part, Refusal, Reply, Reveal, Step, Task, Token, Told};
@@ -232,7 +232,10 @@ impl Interactive {
         let mut draft = Draft::new(&self.client.node.life());
         draft.add([Routed { database: shard.0.clone(), statement: shortage.reservation() }]);
         match self.client.finish(draft.plan(Goal::Commit), cancel).await {
-            Ok(Told { error: Some(error), .. }) => Err(Refusal::Failed(Box::new(error))),
+            Ok(Told { error: Some(error), .. }) if error.state == SqlState::SEQUENCE_EXHAUSTED => {
+                Err(Refusal::Failed(Box::new(error)))
+            }
+            // Any other error says that the sequence has gone, which is not true of our moment.
             Ok(Told { answers, .. }) => Ok(answers
                 .first()
                 .and_then(|reserved| statement.grant(shortage, reserved))
@@ -264,9 +267,7 @@ impl Transaction for Interactive {
                     all.answers.extend(answers);
                     all.error = error;
                 }
-                Err(Refusal::Failed(error)) if error.state != values::SqlState::CANCELED => {
-                    all.error = Some(*error)
-                }
+                Err(Refusal::Failed(error)) if error.state != SqlState::CANCELED => all.error = Some(*error),
                 Err(refusal) => return outcome(Err(refusal)),
             }
         }
