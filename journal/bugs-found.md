@@ -34,3 +34,9 @@ which we ran with the fix taken out to see it fail.
 | A floor's key could be freed between our LIST and our GET, and taken by a stale sealer's last floor with a void seal. We would then have claimed shards from a log that was still being written | List again after reading a last floor | The variant `no-second-listing`, caught by `a_void_floor_takes_a_freed_key` |
 | Two threads can announce two log positions as durable out of order. A handover that heard of the later one could snapshot without an entry in the earlier, whose client was about to be told that it had committed | The same check on a handover's snapshot | None: the simulation has one thread |
 | An interactive transaction's pin outlived its epoch. If the shard was handed away and back meanwhile, the pin's pages could be gone, and its client would hear that the database was corrupt | A pin ends with its epoch, and the client retries | None: no simulated client thinks for that long |
+
+## Tests that were wrong
+
+| Test | What happened | Replacement |
+|---|---|---|
+| `a_coordinator_killed_before_its_record_leaves_payments_absent`, once, at `ba52c81` | Its set-up asked who owned the busiest database three seconds after a node rejoined. That is just when databases are handed back to it, and in mid-handover nobody owns one | It asks again for up to two seconds. Its faults, workload and checks are the same |

@@ -46,7 +46,13 @@ async fn conclude(rig: Rig, expect: impl FnOnce(&History)) -> Result<()> {
 
 /// The owner of the busiest database, and all the databases that it owns.
 async fn busiest_owner(rig: &Rig) -> Result<(usize, Vec<u32>)> {
-    let owners = rig.owners().await?;
+    let mut owners = rig.owners().await?;
+    // It has none in the middle of a handover, which must be over within two seconds.
+    let deadline = rig.workload.now() + 2 * SECOND;
+    while owners[0].is_none() && rig.workload.now() < deadline {
+        sleep(SECOND / 20).await;
+        owners = rig.owners().await?;
+    }
     let owner = owners[0].expect("the busiest database has an owner");
     Ok((
         owner,
