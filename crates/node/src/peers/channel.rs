@@ -1,9 +1,14 @@
 //! Frames on a byte stream. Senders only append to a buffer, and one task writes whatever has
 //! gathered there, so a burst of replies costs one system call.
+//!
+//! Waking a thread in another process costs more than running a transaction's SQL. A whole
+//! transaction is about to wait for the log's batch window anyway, so on a busy link it waits a
+//! fraction of that for others to share the cost.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use bytes::{Buf, BytesMut};
+use host::{Host, Instant};
 use parking_lot::Mutex;
 use protocol::Incarnation;
 use serde::{Deserialize, Serialize};
@@ -12,7 +17,7 @@ use tokio::{
     sync::Notify,
 };
 
-use crate::message::{Notice, Request, Response};
+use crate::message::{Notice, Request, Response, Task};
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
 const PREAMBLE: [u8; 8] = *b"BKBPEER\x01";
@@ -43,41 +48,82 @@ pub enum Frame {
     Notice(Notice),
 }
 
+/// Whether a frame may wait a moment for company.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Haste {
+    Urgent,
+    Patient,
+}
+
+impl Haste {
+    /// For a request and its response. Anything else may be keeping a lock or a client waiting.
+    pub fn of(request: &Request) -> Self {
+        match request {
+            Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. } => Self::Patient,
+            _ => Self::Urgent,
+        }
+    }
+}
+
+struct Gathered {
+    bytes: Vec<u8>,
+    haste: Haste,
+}
+
 pub struct Outbox {
-    buffer: Mutex<Vec<u8>>,
+    gathered: Mutex<Gathered>,
     filled: Notify,
 }
 
 impl Outbox {
     pub fn new() -> Self {
-        let outbox = Self { buffer: Mutex::new(PREAMBLE.to_vec()), filled: Notify::new() };
+        let gathered = Mutex::new(Gathered { bytes: PREAMBLE.to_vec(), haste: Haste::Urgent });
+        let outbox = Self { gathered, filled: Notify::new() };
         outbox.filled.notify_one();
         outbox
     }
 
     pub fn send(&self, frame: &Frame) {
-        let mut buffer = self.buffer.lock();
-        let start = buffer.len();
-        buffer.extend([0; 4]);
-        postcard::to_io(frame, &mut *buffer).expect("messages serialize");
-        let length = (buffer.len() - start - 4) as u32;
-        buffer[start..start + 4].copy_from_slice(&length.to_le_bytes());
-        drop(buffer);
-        if start == 0 {
+        self.send_with(Haste::Urgent, frame);
+    }
+
+    pub fn send_with(&self, haste: Haste, frame: &Frame) {
+        let mut gathered = self.gathered.lock();
+        let (start, bytes) = (gathered.bytes.len(), &mut gathered.bytes);
+        bytes.extend([0; 4]);
+        postcard::to_io(frame, &mut *bytes).expect("messages serialize");
+        let length = (bytes.len() - start - 4) as u32;
+        bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
+        if start == 0 || (haste, gathered.haste) == (Haste::Urgent, Haste::Patient) {
+            gathered.haste = haste;
+            drop(gathered);
             self.filled.notify_one();
         }
     }
 
-    /// Writes until the stream fails.
-    pub async fn pump(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
-        let mut writing = Vec::new();
+    /// Writes until the stream fails. Patient frames go at most once in each `beat` of the clock,
+    /// so a quiet link adds no delay, and one timer serves all the busy ones.
+    pub async fn pump(
+        &self,
+        mut stream: impl AsyncWrite + Unpin,
+        host: &Host,
+        beat: Duration,
+    ) -> io::Result<()> {
+        let (mut writing, mut next_beat) = (Vec::new(), Instant::default());
         loop {
             self.filled.notified().await;
-            std::mem::swap(&mut writing, &mut self.buffer.lock());
+            let mut now = host.now();
+            if now < next_beat && self.gathered.lock().haste == Haste::Patient {
+                host.timeout(next_beat - now, self.filled.notified()).await;
+                now = host.now();
+            }
+            std::mem::swap(&mut writing, &mut self.gathered.lock().bytes);
             stream.write_all(&writing).await?;
             stream.flush().await?;
             writing.clear();
             writing.shrink_to(BUFFER);
+            let into_beat = now.0.as_nanos().checked_rem(beat.as_nanos()).unwrap_or(0);
+            next_beat = now + (beat - Duration::from_nanos(into_beat as u64));
         }
     }
 }

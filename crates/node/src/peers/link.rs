@@ -13,7 +13,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::{
     CallError,
-    channel::{Frame, Inbox, Outbox},
+    channel::{Frame, Haste, Inbox, Outbox},
 };
 use crate::{
     life::Life,
@@ -89,7 +89,7 @@ impl Link {
             };
             life.host.timeout(patience, connected).await;
         };
-        outbox.send(&Frame::Call(id, request));
+        outbox.send_with(Haste::of(&request), &Frame::Call(id, request));
         response.await.map_err(|_| CallError::Lost)
     }
 
@@ -172,7 +172,7 @@ impl Link {
         };
         tokio::select! {
             biased;
-            ended = outbox.pump(writer) => ended,
+            ended = outbox.pump(writer, &life.host, life.beat()) => ended,
             ended = listen => ended,
             () = self.hang_up.notified() => Err(io::ErrorKind::TimedOut.into()),
         }

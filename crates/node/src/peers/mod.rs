@@ -6,7 +6,7 @@ pub mod secure;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use channel::{Card, Frame, Inbox, Outbox};
+use channel::{Card, Frame, Haste, Inbox, Outbox};
 use host::{Instant, Stream};
 use link::Link;
 use parking_lot::RwLock;
@@ -96,6 +96,11 @@ impl Life {
         }
     }
 
+    /// How long a patient frame may wait on a busy link: 3 ms at the default window.
+    fn beat(&self) -> Duration {
+        self.shared.config.tuning.protocol.batch_window * 3 / 10
+    }
+
     fn card(&self) -> Card {
         let aside = self.members.roster().live.get(&self.me).is_some_and(|member| member.aside);
         Card { node: self.me, address: self.shared.config.advertise.as_str().into(), aside }
@@ -159,7 +164,10 @@ impl Life {
                     Frame::Call(id, request) => {
                         let (life, outbox) = (self.clone(), outbox.clone());
                         self.host.spawn(async move {
-                            outbox.send(&Frame::Return(id, life.handle(request).await))
+                            outbox.send_with(
+                                Haste::of(&request),
+                                &Frame::Return(id, life.handle(request).await),
+                            )
                         });
                     }
                     Frame::Notice(notice) => self.notice(notice),
@@ -174,7 +182,7 @@ impl Life {
         };
         tokio::select! {
             biased;
-            ended = outbox.pump(writer) => ended,
+            ended = outbox.pump(writer, &self.host, self.beat()) => ended,
             ended = listen => ended,
         }
     }
