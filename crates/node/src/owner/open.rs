@@ -28,6 +28,9 @@ const REMEMBER_DAMAGE: Duration = Duration::from_secs(3);
 /// Takeovers in progress in the whole cluster, of which each node has an equal share. At five round
 /// trips each, that is 5,000 shards a second, and about 50,000 requests over 256 prefixes.
 const OPENS_AT_ONCE: usize = 1600;
+/// A node's share is never less. After a large cluster restarts, nearly every takeover is the node's
+/// first from that estate, which doubles its round trips.
+const LEAST_OPENS: usize = 16;
 /// A shard whose recovery crosses this many epochs gets a snapshot, so that the next does not. At
 /// twice as many it gets one at once, since its owners are evidently dying before one is due.
 const LONG_CHAIN: u64 = 3;
@@ -109,7 +112,7 @@ impl Life {
     }
 
     async fn take_over(self: Arc<Self>, id: ShardId, creates: bool, opening: Opening) {
-        let nodes = self.members.roster().live.len().clamp(8, 200);
+        let nodes = self.members.roster().live.len().clamp(8, OPENS_AT_ONCE / LEAST_OPENS);
         let turn = self.owner.shards.opens.acquire_many(nodes as u32).await;
         let takeover = Takeover {
             bucket: &self.bucket,

@@ -93,7 +93,13 @@ pub fn failure(error: rusqlite::Error) -> SqlError {
         // Uniqueness is the only constraint that SQLite keeps.
         Some(ErrorCode::ConstraintViolation) => SqlState::UNIQUE_VIOLATION,
         Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => SqlState::CORRUPT,
-        Some(ErrorCode::TooBig | ErrorCode::OutOfMemory | ErrorCode::DiskFull) => SqlState::LIMIT_EXCEEDED,
+        // There is no disk: the page store has refused.
+        Some(ErrorCode::DiskFull) => {
+            let most = pages::MAX_WRITTEN_BYTES >> 20;
+            return SqlError::new(SqlState::LIMIT_EXCEEDED, format!("transaction writes or sorts over {most} MiB"))
+                .with_hint("Work in batches, with LIMIT or a range of keys.");
+        }
+        Some(ErrorCode::TooBig | ErrorCode::OutOfMemory) => SqlState::LIMIT_EXCEEDED,
         Some(ErrorCode::Unknown) | None if message.contains("too large") => return syntax::too_deep(),
         Some(ErrorCode::Unknown) | None => {
             return SqlError::unsupported("a statement of this shape", "Try writing it more simply.")
