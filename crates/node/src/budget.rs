@@ -5,7 +5,7 @@
 //! everything at its limit they come to about the whole, which leaves the allocator its quarter.
 
 /// Code, stacks, connections, plans and SQLite's own memory.
-const RESERVE: usize = 96 << 20;
+const RESERVE: usize = 160 << 20;
 
 pub struct Budget {
     /// Pages that the bucket has too.
@@ -24,7 +24,7 @@ pub struct Budget {
 
 impl Budget {
     pub fn of(memory_bytes: usize) -> Self {
-        let bytes = memory_bytes - RESERVE.min(memory_bytes / 4);
+        let bytes = memory_bytes - RESERVE.min(memory_bytes / 3);
         Self {
             cache: bytes / 5 * 2,
             dirty: bytes / 6,

@@ -3,7 +3,8 @@
 //! Recovery is the newest snapshot, then the entries after it in its own epoch and each later one.
 //! A floor drops entries only once a snapshot holds them, so every floor is read *before* the
 //! snapshots are listed. The other way round, we could pair an old snapshot with a floor that
-//! relies on a newer one, and lose what lies between.
+//! relies on a newer one, and lose what lies between. To save round trips we go ahead with an
+//! earlier listing, and keep the result only if a listing after the floors shows the same snapshots.
 
 use std::sync::Arc;
 
@@ -103,35 +104,45 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     ) -> Result<Acquired<S::State>, NotAcquired> {
         let ours = Lease { holder: me, handed_over_at: None, for_load: false };
         for _ in 0..ATTEMPTS {
-            let (listing, mut floor_read_at) = (self.list().await, 0);
+            let listing = self.list().await;
             let (epoch, lease, previous) = match listing.0.newest_lease {
                 None if may_create => (Epoch(0), ours.clone(), None),
                 None => return Err(NotAcquired::NoSuchShard),
                 Some(epoch) => match Lease::read(self.bucket, self.shard, epoch).await? {
                     lease if lease.holder == me => (epoch, lease, None),
                     lease if self.rights.is_gone(lease.holder).await => {
-                        floor_read_at = self.estates.wind_up(lease.holder, self.rights).await?.read_at;
                         (epoch.next(), ours.clone(), Some(lease))
                     }
                     lease => return Err(NotAcquired::Held(lease.holder)),
                 },
             };
-            // Recovery only reads, so it need not wait to hear that the claim was ours.
             let adopted = listing.0.newest_lease == Some(epoch);
-            let claim = async { adopted || lease.create(self.bucket, self.shard, epoch).await };
             let from = previous.as_ref().map(|previous| previous.holder);
-            let known: Vec<_> = previous.into_iter().chain([lease.clone()]).collect();
-            let recover = async {
-                let is_stale = floor_read_at > listing.1 && !broken("snapshot-before-floor");
-                let listing = if is_stale { self.list().await } else { listing };
-                self.recover(listing, epoch, &known).await
+            let claim = async {
+                if let Some(holder) = from {
+                    self.estates.wind_up(holder, self.rights).await?;
+                }
+                Ok::<_, Corrupt>(adopted || lease.create(self.bucket, self.shard, epoch).await)
             };
-            let (claimed, recovered) = tokio::join!(biased; claim, recover);
+            // Recovery only reads, so a first try need not wait to hear that the claim was ours.
+            let known: Vec<_> = previous.into_iter().chain([lease.clone()]).collect();
+            let first_try = async {
+                if broken("one-floor-first") {
+                    Ok(None)
+                } else {
+                    self.recover_from(&listing, epoch, &known).await
+                }
+            };
+            let (claimed, first_try) = tokio::join!(biased; claim, first_try);
+            let claimed = claimed?;
             if claimed
                 || (broken("claim-any-epoch") && lease.create(self.bucket, self.shard, epoch.next()).await)
             {
+                let (snapshot, deltas, version) = match first_try {
+                    Ok(Some(recovered)) => recovered,
+                    _ => self.recover(epoch, &known).await?,
+                };
                 let epoch = if claimed { epoch } else { epoch.next() };
-                let (snapshot, deltas, version) = recovered?;
                 return Ok(Acquired { epoch, lease, from, snapshot, deltas, version });
             }
         }
@@ -141,11 +152,10 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     /// What a successor would recover, without claiming anything. This ends the holder's log, so
     /// it is for a [rehearsal](bucket::Rehearsal).
     pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
-        let listing = self.list().await;
-        let epoch = listing.0.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
+        let epoch = self.list().await.0.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
         let lease = Lease::read(self.bucket, self.shard, epoch).await?;
         let known = [lease.clone(), Lease { handed_over_at: None, ..lease.clone() }];
-        let (snapshot, deltas, version) = self.recover(listing, epoch.next(), &known).await?;
+        let (snapshot, deltas, version) = self.recover(epoch.next(), &known).await?;
         Ok(Acquired { epoch, lease, from: None, snapshot, deltas, version })
     }
 
@@ -155,23 +165,18 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     }
 
     /// The state in which `epoch` begins. `known` are the last few leases, ending with its own.
-    async fn recover(
-        &self,
-        mut listing: Listing,
-        epoch: Epoch,
-        known: &[Lease],
-    ) -> Result<Recovered<S::State>, NotAcquired> {
+    async fn recover(&self, epoch: Epoch, known: &[Lease]) -> Result<Recovered<S::State>, NotAcquired> {
         let mut failure = NotAcquired::Contended;
         for _ in 0..ATTEMPTS {
+            let listing = self.list().await;
+            if listing.0.newest_lease > Some(epoch) {
+                return Err(NotAcquired::Contended);
+            }
             match self.recover_from(&listing, epoch, known).await {
                 Ok(Some(recovered)) => return Ok(recovered),
                 Ok(None) => {}
                 Err(missing @ Trouble::Missing(_)) => failure = NotAcquired::Unreadable(missing),
                 Err(corrupt) => return Err(NotAcquired::Unreadable(corrupt)),
-            }
-            listing = self.list().await;
-            if listing.0.newest_lease > Some(epoch) {
-                return Err(NotAcquired::Contended);
             }
         }
         Err(failure)
@@ -208,15 +213,17 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             try_join_all(taken_over.iter().map(|&(_, holder)| self.estates.wind_up(holder, self.rights)))
                 .await?;
         let is_stale = estates.iter().any(|estate| estate.read_at > *listed_at);
-        if is_stale && !broken("one-floor-first") && !broken("snapshot-before-floor") {
-            return Ok(None);
-        }
+        let is_stale = is_stale && !broken("one-floor-first") && !broken("snapshot-before-floor");
+        let still_chosen = async { !is_stale || self.list().await.0.snapshots == survey.snapshots };
 
         let read = taken_over.iter().zip(&estates);
         let read =
             read.map(|(&(epoch, holder), estate)| self.entries(holder, estate, epoch, snapshot.version));
-        let entries = try_join_all(read.collect::<Vec<_>>()).await?;
-        let (deltas, version) = replay(snapshot.version, entries.into_iter().flatten()).map_err(|lost| {
+        let (true, entries) = tokio::join!(biased; still_chosen, try_join_all(read.collect::<Vec<_>>()))
+        else {
+            return Ok(None);
+        };
+        let (deltas, version) = replay(snapshot.version, entries?.into_iter().flatten()).map_err(|lost| {
             Trouble::Missing(format!("{}, the log entry for {lost:?},", keys::shard(self.shard)))
         })?;
         Ok(Some((snapshot, deltas, version)))

@@ -96,8 +96,11 @@ pub fn failure(error: rusqlite::Error) -> SqlError {
         // There is no disk: the page store has refused.
         Some(ErrorCode::DiskFull) => {
             let most = pages::MAX_WRITTEN_BYTES >> 20;
-            return SqlError::new(SqlState::LIMIT_EXCEEDED, format!("transaction writes or sorts over {most} MiB"))
-                .with_hint("Work in batches, with LIMIT or a range of keys.");
+            return SqlError::new(
+                SqlState::LIMIT_EXCEEDED,
+                format!("transaction writes or sorts over {most} MiB"),
+            )
+            .with_hint("Work in batches, with LIMIT or a range of keys.");
         }
         Some(ErrorCode::TooBig | ErrorCode::OutOfMemory) => SqlState::LIMIT_EXCEEDED,
         Some(ErrorCode::Unknown) | None if message.contains("too large") => return syntax::too_deep(),
