@@ -1,0 +1,39 @@
+# Watching a cluster, and restarting it in turn
+
+## Views
+
+`pg_cluster` is a throwaway SQLite image, filled from the nodes' statuses for each request and queried by the real engine.
+Functions that return text would have had no WHERE or JOIN. Tables in a real database would have cost an idle cluster bucket
+writes, and failed just when they were needed. We meant to call it `bucketbound`; but `pg_` names were already readable by
+the administrator alone and writable by nobody, so that name needed no rule of its own.
+
+## Metrics and logs
+
+A transaction costs two clock readings and three atomic additions. In a `perf` profile of a node under `bench`, the counting
+was 0.26% of the samples. Page hits in memory are not counted, as that would be a shared write for each page; misses are.
+
+Takeovers and forced verdicts are summed by cause and by the node at fault, and logged once a second. Forcing used to log a
+line for each record.
+
+## Restarts
+
+```sh
+bucketbound bench --nodes 8 --merchants 40000 --rate 5000 --duration 165 --warm-up 10 \
+  $(for t in 2 22 42 62 82 102 122 142; do echo --fault restart@${t}s; done)
+```
+
+The bar is 2 s for each database. All runs shared 32 cores with other work, at a load average of 70 to 130, so **this wants
+repeating on a quiet machine.** No request failed in the two that finished, and their books balanced.
+
+| Run | Longest wait for the restarted node's databases, node by node |
+|---|---|
+| 4 nodes at 8,000 tx/s | Abandoned: the nodes were starved of CPU, and the median reached 11 s |
+| As above, with its default of 750 connections | 1.2, 1.4, 1.4, **2.4, 6.6, 5.4, 3.9, 7.4 s** |
+| With `--connections 4000`, to find the cause | 1.1, 1.2, 1.3, 1.4, 1.3, 1.4, 1.5, 1.5 s |
+
+The second run missed the bar. Its waits were mostly in the generator: at p99, 5.7 of 5.9 s passed before a request was sent.
+750 connections carry 5,000 tx/s only while the mean stays under 150 ms. In the third, no request was unsent for over 42 ms.
+Both have a p99 of 300 to 700 ms for as long as restarts go on, since thousands of databases move out and back.
+
+The abandoned run showed a real fault. A node with 10,000 databases could not hand them all over within its 25 s, and the
+time limit dropped handovers half way, leaving those databases unserved until it exited. It now begins none after 20 s.
