@@ -14,6 +14,7 @@ mod pace;
 mod probe;
 mod rehearsal;
 mod s3;
+mod striped;
 
 use std::ops::Range;
 
@@ -26,6 +27,7 @@ pub use limited::Limited;
 pub use memory::MemoryStore;
 pub use rehearsal::Rehearsal;
 pub use s3::S3Store;
+pub use striped::Striped;
 
 /// The most keys that S3 lists, or deletes, in one request.
 pub const KEYS_PER_REQUEST: usize = 1000;

@@ -32,8 +32,13 @@ pub struct S3Store {
 impl S3Store {
     /// Opens `s3://NAME/PREFIX`, with endpoint and credentials from the `AWS_*` variables.
     pub fn open(url: &str) -> Result<Self, String> {
-        let text = |word: std::ffi::OsString| word.to_string_lossy().into_owned();
-        Self::with_variables(url, std::env::vars_os().map(|(name, value)| (text(name), text(value))))
+        Self::with_variables(url, environment())
+    }
+
+    /// As [`open`](Self::open), at another endpoint than the variables'.
+    pub fn open_at(url: &str, endpoint: &str) -> Result<Self, String> {
+        let others = environment().filter(|(name, _)| !name.starts_with("AWS_ENDPOINT"));
+        Self::with_variables(url, others.chain([("AWS_ENDPOINT_URL".into(), endpoint.into())]))
     }
 
     /// As [`open`](Self::open), with these variables in place of the environment's.
@@ -69,6 +74,11 @@ impl S3Store {
     fn path(&self, key: &str) -> Result<Path, Fault> {
         Path::parse([&self.prefix, key].concat()).map_err(|error| Fault::Refused(error.to_string()))
     }
+}
+
+fn environment() -> impl Iterator<Item = (String, String)> {
+    let text = |word: std::ffi::OsString| word.to_string_lossy().into_owned();
+    std::env::vars_os().map(move |(name, value)| (text(name), text(value)))
 }
 
 /// Settings that variables may override. `plain_host` is the endpoint, if it is not HTTPS.

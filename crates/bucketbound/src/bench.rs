@@ -1,10 +1,10 @@
 //! `bench`: progress on standard error, results on standard output, and failure if an answer was wrong.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lab::bench::{
-    Bench, Options,
+    Bench, Options, merge,
     report::{Report, Tick},
 };
 
@@ -21,6 +21,9 @@ pub struct Args {
     /// Draw the last rate's timeline in this SVG file
     #[arg(long, env = "BUCKETBOUND_PLOT", value_name = "FILE")]
     plot: Option<PathBuf>,
+    /// Run nothing, and add up the JSON reports of generators that ran together
+    #[arg(long, env = "BUCKETBOUND_MERGE", group = "system", num_args = 1.., value_name = "FILE")]
+    merge: Vec<PathBuf>,
     #[command(flatten)]
     options: Options,
 }
@@ -28,9 +31,15 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let say = |text: String| if args.json { eprintln!("{text}") } else { println!("{text}") };
     let stop = stop_signal()?;
-    let report = tokio::select! {
-        report = measure(&args.options, say) => report?,
-        () = stop => bail!("stopped before the audit"),
+    let report = if args.merge.is_empty() {
+        tokio::select! {
+            report = measure(&args.options, say) => report?,
+            () = stop => bail!("stopped before the audit"),
+        }
+    } else {
+        let merged = merge(&args.merge.iter().map(|path| read(path)).collect::<Result<Vec<_>>>()?)?;
+        merged.stages.iter().for_each(|stage| say(stage.to_string()));
+        merged
     };
     say(report.audit.to_string());
     report.violations.examples.iter().for_each(|example| say(format!("VIOLATION: {example}")));
@@ -45,6 +54,11 @@ pub async fn run(args: Args) -> Result<()> {
     let idle = report.stages.iter().all(|stage| stage.counts.committed == 0);
     ensure!(args.options.data.load_only || !idle, "nothing committed");
     Ok(())
+}
+
+fn read(path: &Path) -> Result<Report> {
+    let text = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_slice(&text).with_context(|| format!("{} is not a report", path.display()))
 }
 
 async fn measure(options: &Options, say: impl Fn(String)) -> Result<Report> {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, anyhow};
-use bucket::{Bucket, Limited, S3Store};
+use bucket::{Bucket, Limited, S3Store, Striped};
 use host::{Host, Outgoing};
 use node::{ClusterKey, Inspector, SecureNetwork, Visitor};
 
@@ -15,14 +15,21 @@ pub struct Location {
     /// The cluster's place in the bucket. Endpoint and credentials come from the AWS_* variables
     #[arg(long, env = "BUCKETBOUND_BUCKET", value_name = "s3://NAME/PREFIX")]
     bucket: String,
+    /// Several local buckets that share the keys, for clusters that outgrow one. The same list for all, for ever
+    #[arg(long, hide = true, env = "BUCKETBOUND_BUCKET_SERVERS", value_delimiter = ',')]
+    bucket_servers: Vec<String>,
     /// The most requests to have in flight, each on a connection. Half are for reads
     #[arg(long, env = "BUCKETBOUND_BUCKET_CONNECTIONS", default_value_t = 4096, value_name = "N")]
     bucket_connections: usize,
 }
 
 impl Location {
-    fn store(&self) -> anyhow::Result<Arc<Limited<S3Store>>> {
-        let store = S3Store::open(&self.bucket).map_err(anyhow::Error::msg)?;
+    fn store(&self) -> anyhow::Result<Arc<Limited<Striped<S3Store>>>> {
+        let servers = match &self.bucket_servers[..] {
+            [] => S3Store::open(&self.bucket).map(|store| vec![store]),
+            endpoints => endpoints.iter().map(|endpoint| S3Store::open_at(&self.bucket, endpoint)).collect(),
+        };
+        let store = Striped::new(servers.map_err(anyhow::Error::msg)?);
         Ok(Arc::new(Limited::new(store, self.bucket_connections)))
     }
 

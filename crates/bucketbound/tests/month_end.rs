@@ -2,7 +2,10 @@
 
 use std::process::{Command, Stdio};
 
-use lab::bench::report::Report;
+use lab::{
+    bench::{Kind, report::Report},
+    cluster::{Cluster, Options},
+};
 
 fn bucketbound(arguments: &str) -> String {
     let mut command = Command::new(env!("CARGO_BIN_EXE_bucketbound"));
@@ -47,4 +50,39 @@ fn payouts_go_on_beside_a_noisy_merchant() {
 #[test]
 fn interactive_clients_lose_no_update() {
     bench("--think 1ms --contenders 4");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_generators_and_a_recorder_share_a_running_cluster() -> anyhow::Result<()> {
+    let dir = tempfile::tempdir()?;
+    let options = Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir.path().join("cluster"), 3);
+    let cluster = Cluster::start(options).await?;
+    let addresses = cluster.sql_addresses().iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
+    let run = |arguments: String| tokio::task::spawn_blocking(move || bucketbound(&arguments));
+    let bench =
+        format!("bench --addresses {addresses} --merchants 20 --customers 500 --seed 7 --generators 2");
+    run(format!("{bench} --load-only")).await?;
+
+    let traffic = "--json --warm-up 0s --duration 2s";
+    let (light, heavy, recorded) = tokio::try_join!(
+        run(format!("{bench} {traffic} --generator 0 --rate 50")),
+        run(format!("{bench} {traffic} --generator 1 --rate 300")),
+        run(format!(
+            "chaos --addresses {addresses} --clients 4 --duration 2s --dir {}/record",
+            dir.path().display()
+        )),
+    )?;
+    assert!(recorded.contains("kept") && !recorded.contains(": 0 committed"), "{recorded}");
+
+    let files = ["light", "heavy"].map(|name| dir.path().join(name).display().to_string());
+    std::fs::write(&files[0], &light)?;
+    std::fs::write(&files[1], &heavy)?;
+    let merged = run(format!("bench --json --merge {}", files.join(" "))).await?;
+    let [light, heavy, merged] =
+        [light, heavy, merged].map(|text| serde_json::from_str::<Report>(&text).unwrap().stages.remove(0));
+    assert_eq!(merged.offered_per_second, Some(350));
+    assert_eq!(merged.counts.committed, light.counts.committed + heavy.counts.committed);
+    let [light, heavy, merged] = [light, heavy, merged].map(|stage| stage.latency[&Kind::Read]);
+    assert_eq!((merged.count, merged.max_ms), (light.count + heavy.count, light.max_ms.max(heavy.max_ms)));
+    Ok(())
 }

@@ -4,7 +4,7 @@ mod contract;
 
 use std::{sync::Arc, time::Duration};
 
-use bucket::{Bucket, Latency, MemoryStore, S3Store, Store};
+use bucket::{Bucket, Latency, MemoryStore, S3Store, Store, Striped};
 use host::Host;
 use lab::{
     bucket::{Args, Faults, Server, variables},
@@ -29,6 +29,21 @@ async fn local(faults: Faults) -> bucket::Counts {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn memory() {
     contract(MemoryStore::new(Host::real(), QUICK)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn striped() {
+    let stripes = [(); 3].map(|()| MemoryStore::new(Host::real(), QUICK));
+    let bucket = contract(Striped::new(stripes.into())).await;
+    // These lie on all the servers.
+    let keys: Vec<_> = (10..40).map(|number| format!("z{number}/key")).collect();
+    for key in &keys {
+        bucket.put(key, "body".into()).await;
+    }
+    let page = bucket.list_page("z", Some(&keys[4]), 10).await;
+    assert_eq!(page.into_iter().map(|object| object.key).collect::<Vec<_>>(), keys[5..15]);
+    bucket.delete(keys).await;
+    assert_eq!(bucket.list("z", None).await, []);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

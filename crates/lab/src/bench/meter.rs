@@ -4,9 +4,10 @@
 //! or between retries is never left out. It belongs to the measurement if the transaction was due
 //! inside it. Throughput goes by when transactions end, so that a backlog does not inflate it.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{
@@ -25,8 +26,28 @@ pub enum Ending {
     Failed,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Bins", into = "Bins")]
 pub struct Durations(Histogram<u64>);
+
+/// Microseconds, and how many took that long.
+type Bins = Vec<(u64, u64)>;
+
+impl From<Durations> for Bins {
+    fn from(durations: Durations) -> Self {
+        durations.0.iter_recorded().map(|bin| (bin.value_iterated_to(), bin.count_at_value())).collect()
+    }
+}
+
+impl From<Bins> for Durations {
+    fn from(bins: Bins) -> Self {
+        let mut durations = Self::default();
+        for (micros, count) in bins {
+            durations.0.record_n(micros.min(u32::MAX.into()), count).expect("the histogram grows");
+        }
+        durations
+    }
+}
 
 impl Default for Durations {
     fn default() -> Self {
@@ -56,7 +77,7 @@ impl Durations {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub counts: Counts,
     pub latency: [Durations; Kind::ALL.len()],
@@ -76,6 +97,12 @@ impl Tally {
         self.latency.iter_mut().zip(&other.latency).for_each(|(ours, theirs)| ours.add(theirs));
         self.refusals.add(&other.refusals);
         self.waits.add(&other.waits);
+    }
+
+    /// Of the kinds that occurred.
+    pub fn latency_by_kind(&self) -> BTreeMap<Kind, Percentiles> {
+        let kinds = Kind::ALL.into_iter().map(|kind| (kind, self.latency[kind as usize].percentiles()));
+        kinds.filter(|(_, percentiles)| percentiles.count > 0).collect()
     }
 
     fn count(&mut self, ending: Ending, retries: u32) {

@@ -11,6 +11,7 @@ mod faults;
 mod lane;
 mod ledger;
 mod load;
+mod merge;
 pub(crate) mod meter;
 mod noise;
 pub(crate) mod options;
@@ -26,7 +27,7 @@ mod write;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -41,7 +42,7 @@ use self::{
     report::{Report, StageReport, Tick},
     target::Target,
 };
-pub use self::{options::Options, workload::Kind};
+pub use self::{merge::merge, options::Options, workload::Kind};
 use crate::{bucket::Faults, cluster::Cluster};
 
 /// A system with the merchants loaded. Whatever it started ends when it is dropped.
@@ -52,6 +53,7 @@ pub struct Bench {
     load_time: Duration,
     /// One for each lane of each stage.
     seeds: Mutex<SmallRng>,
+    stages_begun: AtomicU32,
     stopped: Arc<AtomicBool>,
 }
 
@@ -81,7 +83,8 @@ impl Bench {
             cluster.set_faults(None, Faults { slow: percent / 100.0, ..Faults::default() }).await?;
         }
         let seeds = Mutex::new(SmallRng::seed_from_u64(seed ^ u64::from(ledger.generator) << 32));
-        Ok(Self { options: Arc::new(options), ledger, target, load_time, seeds, stopped: Arc::default() })
+        let (stages_begun, stopped) = Default::default();
+        Ok(Self { options: Arc::new(options), ledger, target, load_time, seeds, stages_begun, stopped })
     }
 
     /// Says what was loaded into what.

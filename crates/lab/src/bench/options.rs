@@ -69,7 +69,7 @@ pub struct TargetOptions {
     /// Keep the local cluster's data and logs here [default: a temporary directory]
     #[arg(long, env = "BUCKETBOUND_DIR")]
     pub dir: Option<PathBuf>,
-    /// The local bucket behind --addresses, to count its requests
+    /// The local bucket behind --addresses, to count its requests. Give each of its servers to one generator
     #[arg(long, env = "BUCKETBOUND_BUCKET_URL", value_name = "URL")]
     pub bucket_url: Option<String>,
     /// The role to log in as
@@ -151,7 +151,7 @@ pub struct TrafficOptions {
     /// How long to run each rate before measuring
     #[arg(long, env = "BUCKETBOUND_WARM_UP", default_value = "10s", value_parser = duration)]
     pub warm_up: Duration,
-    /// Begin at this Unix time, together with other generators
+    /// Begin at this Unix time, together with other generators. Later rates begin in step too
     #[arg(long, env = "BUCKETBOUND_START_AT", value_name = "SECONDS")]
     pub start_at: Option<u64>,
     /// Shares of reads, local writes and payments

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use super::workload::Kind;
+use super::{meter::Tally, workload::Kind};
 use crate::plot::{Figure, Mark, Panel, Series};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +59,20 @@ pub struct StageReport {
     pub runaway: Option<RunawayReport>,
     pub flood: Option<FloodReport>,
     pub timeline: Vec<Tick>,
+    /// From one of several generators.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub share: Option<Share>,
+    /// In a merged report, how far apart the generators began, if they were not together.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seconds_apart: Option<f64>,
+}
+
+/// What merging needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Share {
+    /// In Unix time.
+    pub(super) began_at: f64,
+    pub(super) tally: Tally,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -196,6 +210,7 @@ impl StageReport {
                 format!("{count} first requests took {p50_ms:.0} ms at p50 and {p99_ms:.0} ms at p99")
             },
         ));
+        remarks.extend(self.seconds_apart.map(|apart| format!("the generators began {apart:.0} s apart")));
         let due: u64 = self.latency.values().map(|latency| latency.count).sum();
         if due > self.waits.count {
             remarks.push(format!("{} transactions never got a connection", due - self.waits.count));

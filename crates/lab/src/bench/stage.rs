@@ -8,7 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, SystemTime},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
@@ -30,13 +30,15 @@ use super::{
     noise,
     options::Options,
     pool::Pool,
-    report::{StageReport, Tick},
+    report::{Share, StageReport, Tick},
     target::Gauge,
-    workload::{Kind, Workload},
+    workload::Workload,
 };
 
 /// About a third of what one lane can send, so that it is seldom late.
 const RATE_PER_LANE: u32 = 12_500;
+/// Between the stages of generators that start together, for the last answers and new connections.
+const AGREED_PAUSE: Duration = Duration::from_secs(8);
 
 /// What the lanes of a stage share.
 pub struct Stage {
@@ -98,7 +100,9 @@ struct ReadyLane {
 pub async fn run(bench: &Bench, rate: Option<u32>, observe: &mut impl FnMut(&Tick)) -> Result<StageReport> {
     let (options, plan) = (&bench.options, Plan::new(bench, rate));
     let lanes = try_join_all((0..plan.lanes).map(|index| start_lane(bench, plan, index))).await?;
-    let agreed = options.traffic.start_at.map(|at| SystemTime::UNIX_EPOCH + Duration::from_secs(at));
+    let period = options.traffic.warm_up + options.traffic.duration + AGREED_PAUSE;
+    let after_first = period * bench.stages_begun.fetch_add(1, Relaxed);
+    let agreed = options.traffic.start_at.map(|at| UNIX_EPOCH + Duration::from_secs(at) + after_first);
     let start =
         Instant::now() + agreed.and_then(|at| at.duration_since(SystemTime::now()).ok()).unwrap_or_default();
     let warm = start + options.traffic.warm_up;
@@ -112,6 +116,7 @@ pub async fn run(bench: &Bench, rate: Option<u32>, observe: &mut impl FnMut(&Tic
         stopped: bench.stopped.clone(),
     });
     sleep_until(start).await;
+    let began_at = UNIX_EPOCH.elapsed()?.as_secs_f64();
 
     let (mut meters, mut threads) = (Vec::new(), Vec::new());
     for ReadyLane { go, thread } in lanes {
@@ -131,7 +136,6 @@ pub async fn run(bench: &Bench, rate: Option<u32>, observe: &mut impl FnMut(&Tic
 
     let mut total = Tally::default();
     meters.iter().for_each(|meter| total.add(&meter.lock().total));
-    let latency = Kind::ALL.into_iter().map(|kind| (kind, total.latency[kind as usize].percentiles()));
     let seconds = timeline.last().map_or(0.0, |tick| tick.second);
     let mut contenders = stage.contenders.lock().clone();
     contenders.sort_unstable();
@@ -142,7 +146,7 @@ pub async fn run(bench: &Bench, rate: Option<u32>, observe: &mut impl FnMut(&Tic
         committed_per_second: total.counts.committed as f64 / seconds.max(f64::EPSILON),
         counts: total.counts,
         limit_ms: options.traffic.limit.as_secs_f64() * 1000.0,
-        latency: latency.filter(|(_, percentiles)| percentiles.count > 0).collect(),
+        latency: total.latency_by_kind(),
         refusals: total.refusals.percentiles(),
         waits: total.waits.percentiles(),
         bucket: gauge.bucket_use(total.counts.committed),
@@ -152,6 +156,8 @@ pub async fn run(bench: &Bench, rate: Option<u32>, observe: &mut impl FnMut(&Tic
         runaway,
         flood,
         timeline,
+        share: options.data.generator.map(|_| Share { began_at, tally: total }),
+        seconds_apart: None,
     })
 }
 

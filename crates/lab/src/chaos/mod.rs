@@ -8,6 +8,7 @@ mod cache;
 mod clock;
 mod episode;
 mod fault;
+mod remote;
 mod report;
 mod rig;
 mod wires;
@@ -30,6 +31,7 @@ pub use wires::Wires;
 use self::episode::Episode;
 use crate::{
     bucket::Latency,
+    client::Login,
     cluster::{NodeOptions, Options, Storage},
     history::{History, Shape},
     units,
@@ -76,6 +78,18 @@ pub struct Args {
     /// A new directory for the history, report, timeline and logs [default: a temporary one]
     #[arg(long, env = "BUCKETBOUND_DIR")]
     dir: Option<PathBuf>,
+    /// Start nothing and harm nothing: record these nodes, once, while you inflict the faults
+    #[arg(
+        long,
+        env = "BUCKETBOUND_ADDRESSES",
+        value_delimiter = ',',
+        requires = "duration",
+        value_name = "HOST:PORT"
+    )]
+    addresses: Vec<String>,
+    /// Their administrator's password
+    #[arg(long, env = "BUCKETBOUND_PASSWORD", hide_env_values = true)]
+    password: Option<String>,
     /// Run nothing, and check this saved history again
     #[arg(long, env = "BUCKETBOUND_CHECK", value_name = "HISTORY")]
     check: Option<PathBuf>,
@@ -87,7 +101,8 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let report = match &args.check {
         Some(saved) => Report::new(&History::load(saved)?, Vec::new(), Vec::new()),
-        None => experiment(&args).await?,
+        None if args.addresses.is_empty() => experiment(&args).await?,
+        None => observe(&args).await?,
     };
     match args.json {
         true => println!("{}", serde_json::to_string_pretty(&report)?),
@@ -101,8 +116,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+async fn observe(args: &Args) -> anyhow::Result<Report> {
+    let (seed, duration) = (args.seed(), args.duration.context("--addresses needs --duration")?);
+    let dir = args.new_dir(seed)?;
+    eprintln!("Seed {seed}. The history, report and timeline go to {}", dir.display());
+    let login = Login { password: args.password.clone(), ..Login::default() };
+    let shape = shape(args.addresses.len(), args.databases, args.clients);
+    let history = remote::record(args.addresses.clone(), login, shape, seed, duration).await?;
+    keep(&history, Vec::new(), Vec::new(), seed, &dir)
+}
+
 async fn experiment(args: &Args) -> anyhow::Result<Report> {
-    let (storage, seed) = (args.storage(), args.seed.unwrap_or_else(|| rand::random_range(0..1_000_000)));
+    let (storage, seed) = (args.storage(), args.seed());
     let faults = args.faults(&storage)?;
     let dir = args.new_dir(seed)?;
     eprintln!("Seed {seed}. The history, report, timeline and logs go to {}", dir.display());
@@ -131,13 +156,25 @@ async fn experiment(args: &Args) -> anyhow::Result<Report> {
     eprintln!("Killing every node, and reading everything back through fresh ones");
     let (history, crashes) = rig.finish().await?;
     rig.cluster.stop().await;
-    history.save(&dir.join("history.jsonl"))?;
-    let report = Report::new(&history, episodes, crashes);
-    fs::write(dir.join("report.json"), serde_json::to_vec_pretty(&report)?)?;
-    report.plot(&history, format!("chaos, seed {seed}"), &dir.join("timeline.svg"))?;
+    let report = keep(&history, episodes, crashes, seed, &dir)?;
     if report.promises_kept {
         discard_data(&dir)?;
     }
+    Ok(report)
+}
+
+/// Saves a history, checks it, and saves what was found.
+fn keep(
+    history: &History,
+    episodes: Vec<Episode>,
+    crashes: Vec<String>,
+    seed: u64,
+    dir: &Path,
+) -> anyhow::Result<Report> {
+    history.save(&dir.join("history.jsonl"))?;
+    let report = Report::new(history, episodes, crashes);
+    fs::write(dir.join("report.json"), serde_json::to_vec_pretty(&report)?)?;
+    report.plot(history, format!("chaos, seed {seed}"), &dir.join("timeline.svg"))?;
     Ok(report)
 }
 
@@ -166,6 +203,10 @@ fn discard_data(dir: &Path) -> anyhow::Result<()> {
 }
 
 impl Args {
+    fn seed(&self) -> u64 {
+        self.seed.unwrap_or_else(|| rand::random_range(0..1_000_000))
+    }
+
     fn storage(&self) -> Storage {
         match (&self.versitygw, &self.bucket) {
             (Some(binary), _) => Storage::Versitygw { binary: binary.clone() },

@@ -1,14 +1,17 @@
 //! What a run found, for people, for scripts, and as a plot.
 
-use std::{fmt, path::Path, time::Duration};
+use std::{fmt, ops::Range, path::Path, time::Duration};
 
 use serde::Serialize;
 
 use super::episode::{ANSWER_BAR, Episode, STALL_BAR, Timing};
 use crate::{
-    history::{Findings, History, Outcome, Transaction, check},
+    history::{Findings, History, Outcome, Spell, Transaction, check, outages, spells},
     plot::{Figure, Mark, Panel, Series},
 };
+
+/// Shorter outages cannot be told from the gaps between probes.
+const NOTABLE: Duration = Duration::from_secs(2);
 
 const PROMISES: [&str; 5] = [
     "An acknowledged commit is in the bucket",
@@ -27,6 +30,8 @@ pub struct Report {
     pub promises: Vec<Promise>,
     pub crashes: Vec<String>,
     pub episodes: Vec<(Episode, Option<Timing>)>,
+    /// Where no faults are known, when databases were out.
+    pub spells: Vec<Spell>,
     pub findings: Findings,
 }
 
@@ -47,6 +52,11 @@ impl Report {
             seconds: history.transactions.iter().map(|it| it.end).max().unwrap_or_default().as_secs_f64(),
             promises: PROMISES.into_iter().zip(1..).map(promise).collect(),
             crashes,
+            spells: if episodes.is_empty() {
+                spells(outages(&history.transactions, NOTABLE))
+            } else {
+                Vec::new()
+            },
             episodes: episodes.into_iter().zip(timings).collect(),
             findings,
         }
@@ -108,6 +118,13 @@ impl fmt::Display for Report {
                 write!(f, "{:>16}", format!("{:.1}{verdict} s", time.as_secs_f64()))?;
             }
             writeln!(f)?;
+        }
+        for Spell { span: Range { start, end }, databases, longest } in &self.spells {
+            let count = databases.len();
+            writeln!(
+                f,
+                "From {start:.1?} to {end:.1?}, {count} databases were out, for up to {longest:.1?}"
+            )?;
         }
         writeln!(f, "\nIn {:.0} s: {}", self.seconds, self.findings)?;
         let longest =

@@ -20,7 +20,7 @@ use std::{
 
 use anyhow::Context;
 pub use check::{Anomaly, Findings, Violation, check};
-pub use outage::{Outage, outages};
+pub use outage::{Outage, Spell, outages, spells};
 pub use record::{Connect, Plan, Session, Shape, Workload};
 use serde::{Deserialize, Serialize};
 

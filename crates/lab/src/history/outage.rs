@@ -1,6 +1,10 @@
 //! When each database was asked and did not serve.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use serde::Serialize;
 
@@ -28,6 +32,34 @@ impl Outage {
         });
         stretches.max().unwrap_or_default()
     }
+}
+
+/// Outages that overlap, as those of one fault do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Spell {
+    pub span: Range<Duration>,
+    pub databases: BTreeSet<u32>,
+    pub longest: Duration,
+}
+
+pub fn spells(mut outages: Vec<Outage>) -> Vec<Spell> {
+    outages.sort_by_key(|outage| outage.from);
+    let mut spells = Vec::<Spell>::new();
+    for outage @ Outage { database, from, until } in outages {
+        match spells.last_mut().filter(|spell| from <= spell.span.end) {
+            Some(spell) => {
+                spell.span.end = spell.span.end.max(until);
+                spell.databases.insert(database);
+                spell.longest = spell.longest.max(outage.length());
+            }
+            None => spells.push(Spell {
+                span: from..until,
+                databases: [database].into(),
+                longest: outage.length(),
+            }),
+        }
+    }
+    spells
 }
 
 /// Every outage of at least `shortest`, by database and then by time. One that never ended runs to

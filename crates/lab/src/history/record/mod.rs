@@ -53,6 +53,7 @@ struct Shared {
     began: Instant,
     shape: Shape,
     connect: Connect,
+    login: Login,
     planner: Mutex<Planner>,
     transactions: Mutex<Vec<Transaction>>,
     /// Every client holds a share until it has recorded its last transaction.
@@ -61,12 +62,17 @@ struct Shared {
 
 impl Workload {
     pub fn new(host: &Host, shape: Shape, connect: Connect, seed: u64) -> Self {
+        Self::with_login(host, shape, connect, Login::default(), seed)
+    }
+
+    pub fn with_login(host: &Host, shape: Shape, connect: Connect, login: Login, seed: u64) -> Self {
         assert!(shape.databases > 0 && shape.nodes > 0, "a workload needs databases and nodes");
         Self(Arc::new(Shared {
             host: host.scope(),
             began: host.now(),
             shape,
             connect,
+            login,
             planner: Mutex::new(Planner::new(shape.databases, seed)),
             transactions: Mutex::default(),
             running: Arc::default(),
@@ -211,7 +217,7 @@ impl Workload {
         let login = async {
             let stream =
                 (self.0.connect)(node).await.map_err(|error| Failure::NeverSent(error.to_string()))?;
-            Connection::open(stream, &Login::default()).await
+            Connection::open(stream, &self.0.login).await
         };
         let silent = || Err(Failure::NeverSent(format!("node {node} did not answer a login")));
         self.0.host.timeout(LOGIN_LIMIT, login).await.unwrap_or_else(silent)
