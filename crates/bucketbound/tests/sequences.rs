@@ -1,0 +1,30 @@
+//! A sequence that is restarted or dropped under an interactive transaction.
+
+use anyhow::Result;
+use lab::{
+    client::{Connection, Login},
+    cluster::{Cluster, Options},
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_whose_sequence_restarts_or_goes_is_told_to_retry() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir.path(), 1)).await?;
+    let (address, login) = (cluster.node(0).sql.to_string(), Login::default());
+    let mut slow = Connection::connect(&address, &login).await?;
+    let mut other = Connection::connect(&address, &login).await?;
+    other.query("CREATE DATABASE shop; CREATE TABLE shop.t (id serial PRIMARY KEY)").await?;
+
+    let insert = "INSERT INTO shop.t DEFAULT VALUES";
+    for (first, meanwhile, then) in [
+        (insert, "TRUNCATE shop.t RESTART IDENTITY", "COMMIT"),
+        ("TABLE shop.t", "DROP DATABASE shop", insert),
+    ] {
+        slow.query("BEGIN").await?;
+        slow.query(first).await?;
+        other.query(meanwhile).await?;
+        assert_eq!(slow.query(then).await.unwrap_err().code(), Some("40001"), "after {meanwhile}");
+        slow.query("ROLLBACK").await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,104 @@
+# An independent check
+
+The fault tests and the database came from one design, so they could share a blind spot. `audit/` was written from the
+documents alone, without reading `lab`, `sim` or the protocol. The database's code was opened only to explain a finding.
+It found three bugs. None lost or doubled a commit. Every figure here is measured.
+
+## The promises
+
+| # | Promise | Check |
+|---|---|---|
+| 1 | An acknowledged commit is in the bucket, and fresh nodes see it after any crashes | `lost` |
+| 2 | Committed transactions, across databases too, fit one order that agrees with real time | `order` |
+| 3 | A read begun after an acknowledgment sees that write | `stale` |
+| 4 | A node without a lease makes no write visible and answers no read, whatever its pauses | `lost`, `stale` |
+| 5 | A node that comes back with an old, empty or damaged disk catches up before it answers | `stale`, `answer` |
+| 6 | A kill, pause, cut or restart may cost time, but never a right answer | all |
+| 7 | After 40001, any other error but 40003, or ROLLBACK, nothing commits, then or later | `resurrected` |
+| 8 | After 40003 or a lost connection, a transaction is in all its databases or in none | `torn` |
+| 9 | A block, a query string and a pipeline up to Sync are each atomic; ROLLBACK TO undoes just its part | `torn`, `resurrected` |
+| 10 | Definitions are transactional, creating and dropping a database too | `torn`, `answer` |
+| 11 | Nothing is applied twice, and an idempotency key is won once | `invented` |
+| 12 | Rows, "0 rows" and constraint errors are true of one moment, even if the transaction fails | `answer`, `refusal`, `order` |
+| 13 | RETURNING gives what is stored, and sequence values are unique | `answer`, `error` |
+| 14 | A cancel request or `statement_timeout` never hides a commit; 57P01 comes between transactions | `resurrected` |
+| 15 | Any other error is PostgreSQL's code for a real mistake | `error`, `refusal` |
+| 16 | A transaction sent whole never conflicts | `conflict`, before the first fault |
+| 17 | A database whose owner dies serves again within 30 s | `recovery` |
+| 18 | No node panics or exits unasked, and `verify` accepts the bucket | `processes` |
+| 19 | A merchant's role cannot read, write, lock, list or detect another database | `isolation.py` |
+
+Promised but not checked here: wrong clocks (promise 4), damaged objects in the bucket, speed and cost, the breadth of SQL,
+`export`, TLS, limits, and a revoke's 4 s. The load is a few hundred transactions a second, not month-end's.
+
+## Method
+
+84 clients use libpq against four nodes and 20 skewed databases: query strings, pipelines, prepared statements and interactive
+blocks, with savepoints, payments over up to six databases, 200 KB rows, ALTER TABLE, databases dropped and made again, cancel
+requests, timeouts, and clients that hang up. Every write appends its name to a trail, so the last read orders the writes, and a
+length and digest place every earlier answer in that order. The checker looks for a cycle among those orders and real time.
+
+Faults first come singly: a kill, a pause past the lease, a cut from the bucket, a cut from everything, and the death of every
+process. A deposed owner is asked, on connections opened beforehand, about what its successors have written. Then for two minutes
+faults overlap: kills, SIGTERM, pauses, one-way cuts, resets, a live node whose port refuses, writes that reach the bucket after
+their sender's death, old, empty and corrupted caches, and a paused or killed bucket. Last, every node is killed under load and
+wiped, and fresh ones read everything back.
+
+`--doctor` forges a record in 18 ways, at least one for each check, and all 18 were caught. A run takes under four minutes:
+`audit/run.py --seed N`, and for an eager one, `-- --collect-eagerly`.
+
+## Results
+
+The machine had 32 cores and was shared, so the load average stands beside each time.
+
+| Build | Seed | Sent | Committed | Slowest recovery | Load | Result |
+|---|---|---|---|---|---|---|
+| 2806054 | 1 | 93,225 | 30,525 | 17.3 s | 184 | Bug 1 |
+| 2806054 | 2, eager | 82,289 | 33,226 | 17.2 s | 186 | Bugs 1 and 2 |
+| c0243a7 and fix 1 | 1 | 102,041 | 30,075 | 17.5 s | 112 | Holds |
+| c0243a7 and fix 1 | 2, eager | 83,043 | 34,332 | 17.2 s | 113 | Bug 2 |
+| 6c0d414 and fixes 1, 2 | 2, eager | 77,439 | 32,589 | 16.9 s | 102 | Bug 3 |
+| 6c0d414 and fixes 1, 2 | 3 | 87,909 | 28,764 | 17.8 s | 102 | Holds |
+| 6c0d414 and fixes 1, 2 | 4, eager, `--memory 64MiB` | 74,435 | 35,746 | 17.5 s | 102 | Holds |
+| b654b42 | 5 | 90,926 | 32,408 | 17.1 s | 113 | Holds |
+| b654b42 | 6, eager | 85,548 | 33,249 | 15.2 s | 113 | Holds |
+| b654b42 | 1, eager | 85,532 | 31,155 | 17.5 s | 113 | Holds |
+| b76b2c3 and fix 3 | 2, eager | 76,949 | 34,654 | 17.1 s | 80 | Holds |
+| b76b2c3 and fix 3 | 7 | 73,037 | 34,987 | 17.8 s | 80 | Holds |
+
+Most of what did not commit was refused with 40001 during faults, to clients that do not back off. About 1,500 writing transactions a
+run had an unknown outcome, and a little under half of those had committed. After a kill, every database took writes within 2 s.
+
+1. A serial value was given out twice when its database was made again under an interactive transaction (fixed in 8323e3f).
+2. A node that started during a 17 s pause of the bucket exited (2c30558).
+3. A transaction that then failed heard of two different moments, the second as 3D000 (861bc57).
+
+[bugs-found.md](bugs-found.md) has their causes. The two that need no fault were in sequences, where an interactive transaction
+runs a second, hidden one. `crates/bucketbound/tests/sequences.rs` now makes both happen every time.
+
+## Where the audit was wrong
+
+Both corrections were tried on the records that had failed, without running again.
+
+- It expected serial values in the order of commits, which PostgreSQL does not promise either. It now requires exactly the
+  right set of rows.
+- It took any 40001 as final, even one that the client undid with ROLLBACK TO before a COMMIT whose answer was lost. Such a
+  transaction is now unknown: it must be whole or absent, and the undone writes absent. The documents said "never will be"
+  without this exception, and now state it.
+
+It was also too kind: in the first four runs, each answer in a failed interactive transaction could be true of a different
+moment. Requiring one moment found bug 3.
+
+Two earlier runs were void. The proxy read `/proc/net/tcp` to learn who was calling, which starved it, and in one of them a
+paused node died silently, most likely of the SIGHUP that a stopped process gets when its shell exits.
+
+## One merchant against another
+
+`audit/isolation.py` tries 115 routes as a merchant: qualified and disguised names, `search_path`, views, catalogs, `regclass`,
+sequences, locks, COPY, `pg_cluster` and logins. It does so while the other database exists and again after dropping it. No answer
+differed in any field, and the other database was untouched. With one grant too many, 32 routes differ. By hand, a twin database
+with the same schema, whose plans are shared, did not leak its name either. Timing was not examined.
+
+The client test first expected "permission denied" from `\dt other.*`, and now expects nothing at all, as for an absent database.
+That is as strict, and on detection stricter: the old form never compared the two cases. It also shows that `\dt` lists the role's
+own tables, so an empty answer is not a broken command. It compares only standard output; `isolation.py` compares errors and notices.
