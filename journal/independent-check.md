@@ -101,4 +101,4 @@ with the same schema, whose plans are shared, did not leak its name either. Timi
 
 The client test first expected "permission denied" from `\dt other.*`, and now expects nothing at all, as for an absent database.
 That is as strict, and on detection stricter: the old form never compared the two cases. It also shows that `\dt` lists the role's
-own tables, so an empty answer is not a broken command. It compares only standard output; `isolation.py` compares errors and notices.
+own tables, so an empty answer is not a broken command. It compares standard error too, and needs psql to succeed.
