@@ -1,0 +1,34 @@
+//! The scale benchmarks at toy sizes: their answers are checked, and their timings are not.
+
+use std::process::Command;
+
+fn figures_of(case: &str) -> Vec<String> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_bucketbound"));
+    command.args(["scale", "--json", "--latency", "2-8ms", "--node-flags=--collect-eagerly"]);
+    let output = command.args(case.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let barred = report["figures"].as_array().unwrap().iter().filter(|figure| figure["at_most"].is_number());
+    barred.map(|figure| figure["name"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn every_database_answers_after_all_nodes_restart() {
+    let bars = figures_of("restart --nodes 4 --merchants 50 --rate 200 --warm-up 1s --askers 16");
+    assert!(bars.contains(&"until all 50 have".to_owned()), "{bars:?}");
+}
+
+#[test]
+fn cold_databases_keep_their_commits_through_many_epochs() {
+    assert_eq!(figures_of("cold --nodes 2 --large 8MB --samples 4").len(), 4);
+}
+
+#[test]
+fn successors_keep_what_their_predecessors_acknowledged() {
+    assert_eq!(figures_of("takeover --large 8MB --rate 100 --duration 1s --kills 2").len(), 2);
+}
+
+#[test]
+fn caches_that_are_full_corrupt_or_deleted_change_no_answer() {
+    assert_eq!(figures_of("serve --nodes 1 --large 20MB --rate 100 --duration 1s").len(), 2);
+}
