@@ -32,6 +32,11 @@ pub trait Machine: Send + Sync + 'static {
     /// Runs work that blocks or computes for long, away from the threads that serve requests.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
     fn random(&self) -> u64;
+    /// Tasks per thread that are ready and have found no room in a thread's own queue. None, on a
+    /// machine where work takes no time.
+    fn backlog(&self) -> usize {
+        0
+    }
 }
 
 /// A handle on the machine. Tasks spawned through it end when it is [stopped](Host::stop).
@@ -79,6 +84,10 @@ impl Host {
 
     pub fn random(&self) -> u64 {
         self.machine.random()
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.machine.backlog()
     }
 
     /// A duration between half and one and a half times `mean`, so that nodes do not act in step.

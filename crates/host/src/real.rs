@@ -42,4 +42,9 @@ impl Machine for RealMachine {
     fn random(&self) -> u64 {
         rand::random()
     }
+
+    fn backlog(&self) -> usize {
+        let metrics = self.runtime.metrics();
+        metrics.global_queue_depth() / metrics.num_workers()
+    }
 }

@@ -129,6 +129,10 @@ impl Machine for FaultyClock {
     fn random(&self) -> u64 {
         self.dial.real.random()
     }
+
+    fn backlog(&self) -> usize {
+        self.dial.real.backlog()
+    }
 }
 
 #[cfg(test)]

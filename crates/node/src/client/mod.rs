@@ -17,6 +17,7 @@ use values::SqlError;
 
 use crate::{
     Node, Shared,
+    admission::Door,
     life::Life,
     message::{Cause, Footing, Goal, Notice, Part, Plan, Refusal, Reply, Task, Token, Told},
 };
@@ -86,6 +87,9 @@ impl Client {
             return Box::pin(self.node.life().consult_views(task)).await;
         }
         let host = &self.node.shared.host;
+        if task.begins_transaction() {
+            self.node.life().admit(Door::Clients).await?;
+        }
         let (began, mut pause) = (host.now(), Duration::from_millis(2));
         loop {
             let life = self.node.life();

@@ -28,6 +28,7 @@ use run::Effort;
 pub use shard::{Shard, Tenure};
 
 use crate::{
+    admission::Door,
     life::Life,
     message::{Cause, Goal, Part, Patience, Refusal, Reply, Response, Task},
 };
@@ -69,7 +70,7 @@ impl Life {
         let admitted = async {
             let shard = self.open(&shard, creates, insist, may_wait).await?;
             if task.begins_transaction() {
-                self.admit().await?;
+                self.admit(Door::Shards).await?;
             }
             Ok(shard)
         };
