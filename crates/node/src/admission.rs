@@ -1,33 +1,28 @@
-//! Keeps a node that is offered too much at the load that it can bear.
+//! Keeps new transactions out of the scheduler while it is behind.
 //!
 //! Past its limit, a node's work queues up inside the scheduler, where lock holders, votes and
-//! heartbeats wait behind new arrivals, and throughput falls. So while that queue never empties,
-//! new transactions are spaced out at a rate that adapts, and those that would wait too long for
-//! their turn are refused.
+//! heartbeats wait behind new arrivals, and throughput falls. So while there is a backlog, new
+//! transactions wait here instead, and are let in a few at a time as it clears. Those that have
+//! waited too long are refused. Nothing estimates a rate, so nothing is held back from an idle thread.
 //!
-//! There are two doors. Refusing our own clients is cheap, as nothing has been forwarded yet. But a
-//! node that is swamped by one of its shards must refuse that work, whoever's client sent it. So we
-//! narrow the door that is letting more in.
+//! There are two doors, served in turn. A node that is swamped by one of its shards must still
+//! forward its own clients' work, and one that is swamped by clients must still serve its shards.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, task::Poll, time::Duration};
 
 use host::Instant;
 use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
 
 use crate::{life::Life, message::Cause};
 
-const PROBE_EVERY: Duration = Duration::from_millis(12);
-/// Every log write wakes a crowd. Only a backlog at this many probes in a row is a queue.
-const PROBES: usize = 4;
-/// Tasks per thread: a few milliseconds, which a payment meets about ten times.
-const TOO_LONG: usize = 32;
-const LONGEST_WAIT: Duration = Duration::from_millis(120);
-/// Transactions per second that are never held back: a backlog at this load is not their doing.
-const LEAST_RATE: f64 = 1000.0;
-/// Nor is this share of the best rate of late. The backlog at the start of an overload takes a
-/// while to clear, and cutting until it has would leave the node half idle.
-const KEEP: f64 = 0.7;
-const FORGET: Duration = Duration::from_secs(60);
+/// Tasks per thread. Every log write wakes a crowd, which is not yet a queue.
+const BEHIND: usize = 32;
+/// About a millisecond of work.
+const AT_ONCE: usize = 16;
+/// A refusal costs a third of what serving does, so it must not come so fast that a pool of
+/// connections can keep us busy refusing.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub enum Door {
@@ -35,117 +30,97 @@ pub enum Door {
     Shards,
 }
 
-#[derive(Default)]
-pub struct Admission([Mutex<Pace>; 2]);
+/// Dropping the sender refuses it.
+type Waiter = (Instant, oneshot::Sender<()>);
 
 #[derive(Default)]
-struct Pace {
-    admitted: u32,
-    recent: f64,
-    /// Transactions per second, while there is a limit.
-    rate: Option<f64>,
-    next_turn: Instant,
+pub struct Admission {
+    queues: [Mutex<VecDeque<Waiter>>; 2],
+    knocked: Notify,
 }
 
-impl Pace {
-    /// How long to wait, or `None` to be refused.
-    fn turn(&mut self, now: Instant) -> Option<Duration> {
-        let wait = self.rate.map_or(Duration::ZERO, |_| self.next_turn - now);
-        if wait > LONGEST_WAIT {
-            return None;
-        }
-        if let Some(rate) = self.rate {
-            // Arrivals come in bursts, so a little unused time is kept for the next one.
-            let earliest = Instant(now.0.saturating_sub(PROBE_EVERY));
-            self.next_turn = self.next_turn.max(earliest) + Duration::from_secs_f64(1.0 / rate);
-        }
-        self.admitted += 1;
-        Some(wait)
+impl Admission {
+    /// `None` to go straight in.
+    fn enter(
+        &self,
+        door: Door,
+        is_behind: bool,
+        now: impl FnOnce() -> Instant,
+    ) -> Option<oneshot::Receiver<()>> {
+        let mut queue = self.queues[door as usize].lock();
+        (is_behind || !queue.is_empty()).then(|| {
+            let (admit, admitted) = oneshot::channel();
+            queue.push_back((now(), admit));
+            self.knocked.notify_one();
+            admitted
+        })
     }
 
-    /// Returns the recent rate of admissions.
-    fn measure(&mut self, elapsed: Duration) -> f64 {
-        let latest = f64::from(std::mem::take(&mut self.admitted)) / elapsed.as_secs_f64().max(0.001);
-        self.recent += (latest - self.recent) * (elapsed.as_secs_f64() * 4.0).min(1.0);
-        self.recent
-    }
-
-    fn narrow(&mut self, floor: f64) {
-        self.rate = Some((self.rate.unwrap_or(f64::MAX).min(self.recent * 1.1) * 0.95).max(floor));
-    }
-
-    fn widen(&mut self) {
-        self.rate = self.rate.map(|rate| rate * 1.02).filter(|&rate| rate < 2.0 * self.recent);
+    /// Refuses the oldest if they are overdue, and lets in the next few. Returns whether any still wait.
+    fn serve(&self, is_behind: bool, now: Instant) -> bool {
+        let serve = |queue: &Mutex<VecDeque<Waiter>>| {
+            let mut queue = queue.lock();
+            let overdue = queue.iter().take_while(|(since, _)| now - *since > LONGEST_WAIT).count();
+            queue.drain(..overdue);
+            let count = if is_behind { 0 } else { queue.len().min(AT_ONCE) };
+            queue.drain(..count).for_each(|(_, admit)| _ = admit.send(()));
+            !queue.is_empty()
+        };
+        self.queues.each_ref().map(serve).contains(&true)
     }
 }
 
 impl Life {
     pub async fn admit(&self, door: Door) -> Result<(), Cause> {
-        let turn = self.admission.0[door as usize].lock().turn(self.host.now());
-        // A refusal takes a moment too, or clients that retry at once would leave us time for nothing else.
-        let wait = turn.unwrap_or(LONGEST_WAIT / 2);
-        if wait > Duration::from_millis(1) {
-            self.host.sleep(wait).await;
-        }
-        turn.map(drop).ok_or(Cause::Overloaded)
+        let is_behind = self.host.backlog() > BEHIND;
+        let Some(admitted) = self.admission.enter(door, is_behind, || self.host.now()) else { return Ok(()) };
+        self.within_deadline(admitted).await?.map_err(|_| Cause::Overloaded)
     }
 
-    pub async fn watch_backlog(self: Arc<Self>) {
-        let [clients, shards] = &self.admission.0;
-        let (mut busy, mut before, mut best) = (false, 0, 0.0);
+    pub async fn keep_doors(self: Arc<Self>) {
         loop {
-            let (began, mut backlog) = (self.host.now(), if busy { usize::MAX } else { 0 });
-            for _ in 0..if busy { PROBES } else { 1 } {
-                self.host.sleep(if busy { PROBE_EVERY } else { 25 * PROBE_EVERY }).await;
-                backlog = backlog.min(self.host.backlog());
+            self.admission.knocked.notified().await;
+            while self.admission.serve(self.host.backlog() > BEHIND, self.host.now()) {
+                go_to_the_back().await;
             }
-            let elapsed = self.host.now() - began;
-            let (sent, served) = (clients.lock().measure(elapsed), shards.lock().measure(elapsed));
-            best = served.max(best * (1.0 - elapsed.as_secs_f64() / FORGET.as_secs_f64()));
-            if backlog <= TOO_LONG {
-                self.admission.0.iter().for_each(|pace| pace.lock().widen());
-            } else if backlog >= before - before / 8 {
-                // A queue that is shrinking needs only time.
-                (if served > 1.25 * sent { shards } else { clients })
-                    .lock()
-                    .narrow(LEAST_RATE.max(best * KEEP));
-            }
-            (busy, before) = (sent + served > LEAST_RATE / 2.0, backlog);
         }
     }
 }
 
+/// Lets every task that is ready on this thread run first.
+async fn go_to_the_back() {
+    let mut has_gone = false;
+    std::future::poll_fn(|context| match std::mem::replace(&mut has_gone, true) {
+        true => Poll::Ready(()),
+        false => {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+    })
+    .await
+}
+
 #[cfg(test)]
 mod tests {
+    use tokio::sync::oneshot::error::TryRecvError;
+
     use super::*;
 
-    /// Offers `offered` a second to a node that can do `capacity`. Returns what it admits in the end.
-    fn settle(offered: u64, capacity: f64) -> f64 {
-        let (mut pace, mut now, mut admitted) = (Pace::default(), Instant::default(), Vec::new());
-        for _ in 0..200 {
-            for _ in 0..offered / 10 {
-                now = now + Duration::from_nanos(1_000_000_000 / offered);
-                pace.turn(now);
-            }
-            let rate = f64::from(pace.admitted) * 10.0;
-            pace.measure(Duration::from_millis(100));
-            if rate > capacity {
-                pace.narrow(LEAST_RATE)
-            } else {
-                pace.widen()
-            }
-            admitted.push(rate);
-        }
-        admitted[100..].iter().sum::<f64>() / 100.0
-    }
-
     #[test]
-    fn a_node_below_its_limit_refuses_nothing() {
-        assert_eq!(settle(9_000, 10_000.0), 9_000.0);
-    }
+    fn a_crowd_at_one_door_does_not_block_the_other_and_is_refused_in_the_end() {
+        let (admission, start) = (Admission::default(), Instant::default());
+        assert!(admission.enter(Door::Shards, false, || start).is_none());
+        let wait = |door| admission.enter(door, true, || start).expect("we are behind");
+        let (mut crowd, mut client) =
+            (Vec::from_iter((0..100).map(|_| wait(Door::Shards))), wait(Door::Clients));
 
-    #[test]
-    fn a_node_offered_twice_its_limit_stays_near_it() {
-        assert!((8_500.0..10_500.0).contains(&settle(20_000, 10_000.0)));
+        assert!(admission.serve(true, start));
+        assert_eq!(client.try_recv(), Err(TryRecvError::Empty));
+        assert!(admission.serve(false, start));
+        assert_eq!((client.try_recv(), crowd[0].try_recv()), (Ok(()), Ok(())));
+        assert!(admission.enter(Door::Shards, false, || start).is_some(), "nobody jumps the queue");
+
+        assert!(!admission.serve(false, start + 2 * LONGEST_WAIT));
+        assert_eq!(crowd[AT_ONCE].try_recv(), Err(TryRecvError::Closed));
     }
 }

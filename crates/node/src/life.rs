@@ -75,7 +75,7 @@ impl Life {
         life.host.duty(life.clone().keep_snapshots());
         life.host.duty(life.clone().sweep());
         life.host.duty(life.clone().balance());
-        life.host.duty(life.clone().watch_backlog());
+        life.host.duty(life.clone().keep_doors());
         life.greet_peers().await;
         tracing::info!(incarnation = %me, address = shared.config.advertise, "joined the cluster");
         life
