@@ -1,0 +1,54 @@
+# Under overload, new work waits at the door and not in the scheduler
+
+## The problem
+
+Just past its limit a cluster did not slow down, it fell over. Offered 26,000 tx/s, two small nodes
+that could do about 30,000 committed 16,000, and refusals took 1.4 s. On 8 nodes, 120,000 tx/s held
+in some runs and not in others. The refusals were all "lock not to be had": a coordinator's next
+message waited behind thousands of new arrivals in tokio's shared queue while it held a lock.
+
+All figures here are measured, on a shared machine unless it says otherwise, with
+
+```sh
+bucketbound bench --nodes 2 --merchants 5000 --node-flags "--threads 2" --connections 16000 \
+  --rate 20000,26000,32000,52000 --retries 0 --patience 2s --duration 8s --warm-up 3s
+```
+
+or that command with slightly different rates and times. Each pair ran at once, one run each.
+
+## What we tried
+
+1. **Pace admission while our own timer runs late** (`dd12944` has it). It passed its unit tests and
+   did next to nothing. tokio runs a woken timer from the thread's own queue, so it was under 6 ms late
+   while requests waited for seconds in the shared one. What does make it late is *other* processes,
+   where doing less does not help. On a quiet 32-core machine it made no difference that we could see.
+2. **Pace admission by the shared queue's depth**, at the client's node and at the owner (`1264054`).
+   It saw the overload, and refused within 100 ms. But it went on cutting while the first backlog
+   drained, down to a third of capacity, and with a floor added it still committed 18,400 of 26,000,
+   against 20,300 without it. Estimating a rate was the mistake.
+3. **No rate at all.** While the shared queue is deep, new transactions wait in a queue of ours, and a
+   task that keeps going to the back of the scheduler lets in 16 at a time. Chosen.
+
+| Offered | Option 1: committed | 40001 after (p50) | Option 3: committed | 40001 after (p50) |
+|---|---|---|---|---|
+| 20,000 | 19,937 | | 19,980 | |
+| 26,000 | 15,983 | 1,372 ms | 26,801 | 509 ms |
+| 32,000 | 15,579 | 1,349 ms | 31,072 | 665 ms |
+| 52,000 | 17,114 | 1,313 ms | 26,614 | 505 ms |
+
+## Refusing is not free
+
+We expected a refusal to be nearly free. It takes about 45 µs (a read, a scan, a write), against 130 µs
+to serve. If every excess request reached a node at twice its limit, only half the limit would commit
+(modelled), and with refusals after 200 ms we measured worse than that on a busy machine. So a refusal comes after
+500 ms, which slows a pool of connections down. The price is that most of a large excess waits in the
+client's pool and never hears 40001.
+
+## The lock is unfair, too
+
+A fair lock is handed to a task that is not running. We expected that to be the convoy, and made the
+shard's lock one that a running task can take first, with those who hold other locks woken first. By
+itself it gained nothing that we could measure (8 nodes, quiet machine, three runs each against
+`first-version`: 130,100-131,900 tx/s committed under overload, against 126,300-136,400). We kept it
+because the queue that it avoids grows with the scheduler's delay. Thin LTO, tried in an earlier pair
+of runs, changed the CPU per transaction by less than the noise, and we dropped it.
