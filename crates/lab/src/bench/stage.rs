@@ -37,6 +37,8 @@ use super::{
 
 /// About a third of what one lane can send, so that it is seldom late.
 const RATE_PER_LANE: u32 = 12_500;
+/// An interactive transaction takes a round trip and a timer for each of its statements.
+const INTERACTIVE_RATE_PER_LANE: u32 = 2_000;
 /// Between the stages of generators that start together, for the last answers and new connections.
 const AGREED_PAUSE: Duration = Duration::from_secs(8);
 
@@ -80,7 +82,8 @@ impl Plan {
     fn new(bench: &Bench, rate: Option<u32>) -> Self {
         let connections = bench.target.connections(&bench.options, rate);
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
-        let needed = rate.unwrap_or(connections.saturating_mul(12)).div_ceil(RATE_PER_LANE);
+        let per_lane = bench.options.clients.think.map_or(RATE_PER_LANE, |_| INTERACTIVE_RATE_PER_LANE);
+        let needed = rate.unwrap_or(connections.saturating_mul(12)).div_ceil(per_lane);
         let lanes = bench.options.clients.lanes.unwrap_or(needed.min(cores.div_ceil(2)));
         Self { rate, connections, lanes: lanes.min(connections) }
     }
