@@ -158,6 +158,12 @@ impl Bucket {
             attempts.push(Attempt { sent_at, reply: send() });
             *counter(&mut self.seen.lock().counts) += 1;
 
+            // The first copy goes with a twin: whoever waits is late already, and gets the faster of two.
+            let is_first_copy = attempts.len() == 2 && failures == 0;
+            if is_first_copy && self.buy_twin(sent_at, bytes) {
+                continue;
+            }
+
             let mut next_attempt = self.copy_due(sent_at, bytes).boxed();
             loop {
                 let (sent_at, reply) = tokio::select! {
@@ -191,6 +197,13 @@ impl Bucket {
                 return;
             }
         }
+    }
+
+    fn buy_twin(&self, now: Instant, bytes: usize) -> bool {
+        let mut seen = self.seen.lock();
+        let bought = self.resends && bytes <= pace::SMALL_BYTES && seen.pace.buy_copy(now);
+        seen.counts.resent += u64::from(bought);
+        bought
     }
 
     fn note(&self, key: &str, fault: Fault) {

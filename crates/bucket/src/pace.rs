@@ -17,7 +17,7 @@ const LEAST_ROUND_TRIP: Duration = Duration::from_millis(20);
 const MOST_ROUND_TRIP: Duration = Duration::from_secs(1);
 
 /// Larger requests say little about latency.
-const SMALL_BYTES: usize = 256 << 10;
+pub const SMALL_BYTES: usize = 256 << 10;
 /// A modest rate for one connection to S3: a megabyte adds 20 ms to the time allowed.
 const BYTES_PER_SECOND: f64 = 50e6;
 
