@@ -1,12 +1,16 @@
 //! One incarnation of a node: its log, its view of the cluster, and the shards it owns.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bucket::Bucket;
 use futures::future::BoxFuture;
 use host::Host;
 use protocol::{
-    Estates, Incarnation, Keeper, Log, Members, Outcome, Recorder, Settlement, Ticket, TxnId, Verdicts,
+    Estates, Incarnation, Keeper, Listing, Log, Members, Outcome, Recorder, Settlement, Ticket, TxnId,
+    Verdicts,
 };
 
 use crate::{
@@ -52,10 +56,17 @@ impl Life {
             let members = members.clone();
             move |coordinator| members.roster().gone.contains(&coordinator)
         });
-        let life = Arc::new(Self {
+        let life = Arc::new_cyclic(|life: &Weak<Self>| Self {
             shared: shared.clone(),
             keeper: Keeper::start(&host, &bucket, &log, tuning),
-            recorder: Recorder::start(&host, &bucket, me, &verdicts, tuning),
+            recorder: Recorder::start(&host, &bucket, me, &verdicts, tuning, {
+                let life = life.clone();
+                move |listings| {
+                    if let Some(life) = life.upgrade() {
+                        life.announce(listings);
+                    }
+                }
+            }),
             estates: Estates::new(&host, &bucket, me, &verdicts),
             peers: Peers::default(),
             routes: Routes::default(),
@@ -93,6 +104,11 @@ impl Life {
         if node == self.me { self.notice(notice) } else { self.peers.tell(node, notice) }
     }
 
+    fn announce(&self, listings: Vec<Listing>) {
+        self.peers.tell_all(Notice::Listed(listings.clone()));
+        self.verdicts.consider(listings);
+    }
+
     /// Boxed, because a coordinator calls its own node.
     pub fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'_, Response> {
         let plain = |result| Response { result, heat: None };
@@ -124,6 +140,7 @@ impl Life {
             }
             Notice::Cancel(token) => self.owner.long_runs.cancel(token),
             Notice::Decided(txn, verdict) => self.verdicts.learn(txn, verdict),
+            Notice::Listed(listings) => self.verdicts.consider(listings),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::{Epoch, Incarnation, ShardId, TxnId, Verdict};
+use protocol::{Epoch, Incarnation, Listing, ShardId, TxnId, Verdict};
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Shortage, Statement};
 use values::{SqlError, SqlState};
@@ -183,6 +183,8 @@ pub enum Notice {
     Unpin(Token, Option<Token>),
     Cancel(Token),
     Decided(TxnId, Verdict),
+    /// One of the sender's records is in the bucket.
+    Listed(Vec<Listing>),
 }
 
 /// What statements gave.

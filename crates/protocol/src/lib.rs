@@ -14,6 +14,7 @@
 
 mod audit;
 mod beat;
+mod chains;
 mod entry;
 mod estate;
 mod floor;
@@ -35,6 +36,7 @@ mod tuning;
 mod verdicts;
 
 pub use audit::Audit;
+pub use chains::Listing;
 pub use entry::Entry;
 pub use estate::{Estate, Estates, Neighbours};
 pub use history::{History, Rewound, Settlement, Ticket, Tip};

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::{
-    Incarnation, Outcome, RecordId, Tuning, TxnId, Verdict, Verdicts,
+    Incarnation, Listing, Outcome, RecordId, Tuning, TxnId, Verdict, Verdicts,
     ledger::Ledger,
     pacer::Pacer,
     record::{self, Record, Ruling, Summary},
@@ -73,15 +73,18 @@ pub struct Recorder {
     verdicts: Arc<Verdicts>,
     state: Mutex<State>,
     progress: Notify,
+    announce: Box<dyn Fn(Vec<Listing>) + Send + Sync>,
 }
 
 impl Recorder {
+    /// `announce` is given what each record lists, once that is in the bucket.
     pub fn start(
         host: &Host,
         bucket: &Bucket,
         coordinator: Incarnation,
         verdicts: &Arc<Verdicts>,
         tuning: &Tuning,
+        announce: impl Fn(Vec<Listing>) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let state = State {
             open: Vec::new(),
@@ -98,6 +101,7 @@ impl Recorder {
             verdicts: verdicts.clone(),
             state: Mutex::new(state),
             progress: Notify::new(),
+            announce: Box::new(announce),
         });
         host.duty(recorder.clone().summarize(tuning.clone()));
         recorder
@@ -144,6 +148,16 @@ impl Recorder {
             Ok(ruling) => ruling,
             Err(error) => return tracing::error!(%error, "transactions stay in doubt"),
         };
+
+        if let Ruling::Record(record) = &ruling
+            && !record.listed.is_empty()
+        {
+            let listing = |(&serial, follows): (_, &Vec<_>)| Listing {
+                txn: TxnId { record: id, serial },
+                follows: follows.clone(),
+            };
+            (self.announce)(record.listed.iter().map(listing).collect());
+        }
 
         let mut deciding: FuturesUnordered<_> = txns
             .iter()

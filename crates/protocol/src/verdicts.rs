@@ -20,12 +20,15 @@ use tokio::sync::{Notify, OnceCell, SetOnce};
 
 use crate::{
     Incarnation, RecordId, TxnId, Verdict,
+    chains::{Chains, Listing},
     ledger::Ledger,
     record::{self, Ruling},
 };
 
 /// Known verdicts are kept between one and two of these. After that, the bucket still has them.
 const REMEMBER: Duration = Duration::from_secs(10);
+/// The same for listings, which come from the whole cluster and help only while a chain is young.
+const REMEMBER_LISTINGS: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 const RECORDS_AT_ONCE: usize = 256;
 
@@ -54,6 +57,12 @@ struct InDoubt {
     forced_at: Option<Instant>,
 }
 
+impl InDoubt {
+    fn end(self, verdict: Verdict) {
+        let _ = self.outcome.0.1.set(verdict);
+    }
+}
+
 #[derive(Default)]
 struct Known {
     verdicts: Map<TxnId, Verdict>,
@@ -76,11 +85,24 @@ struct State {
     recent: Known,
     older: Known,
     rotated_at: Instant,
+    chains: Chains,
+    chains_aged_at: Instant,
 }
 
 impl State {
     fn get(&self, txn: TxnId) -> Option<Verdict> {
-        self.recent.get(txn).or_else(|| self.older.get(txn))
+        let told = self.recent.get(txn).or_else(|| self.older.get(txn));
+        told.or_else(|| self.chains.has_committed(txn).then_some(Verdict::Commit))
+    }
+
+    /// Returns the doubts that these listings end, each with a commit.
+    fn conclude(&mut self, listings: Vec<Listing>) -> Vec<InDoubt> {
+        let Self { chains, recent, older, in_doubt, .. } = self;
+        let told = |txn| recent.get(txn).or_else(|| older.get(txn)) == Some(Verdict::Commit);
+        let concluded = chains.conclude(listings, told);
+        let ended: Vec<_> = concluded.iter().filter_map(|txn| in_doubt.remove(txn)).collect();
+        recent.verdicts.extend(ended.iter().map(|watched| (watched.outcome.txn(), Verdict::Commit)));
+        ended
     }
 }
 
@@ -150,10 +172,23 @@ impl Verdicts {
         let before = state.recent.verdicts.insert(txn, verdict);
         assert!(before.is_none_or(|before| before == verdict), "{txn:?} has two verdicts");
         let watched = state.in_doubt.remove(&txn);
+        let followers = state.chains.followers(txn).filter(|_| verdict == Verdict::Commit).collect();
+        let concluded = state.conclude(followers);
         drop(state);
-        if let Some(watched) = watched {
-            let _ = watched.outcome.0.1.set(verdict);
+        watched.into_iter().for_each(|watched| watched.end(verdict));
+        concluded.into_iter().for_each(|watched| watched.end(Verdict::Commit));
+    }
+
+    /// Learns whatever commits follow from a record that is in the bucket.
+    pub fn consider(&self, listings: Vec<Listing>) {
+        let (now, mut state) = (self.host.now(), self.state.lock());
+        if now - state.chains_aged_at > REMEMBER_LISTINGS {
+            state.chains.age();
+            state.chains_aged_at = now;
         }
+        let concluded = state.conclude(listings);
+        drop(state);
+        concluded.into_iter().for_each(|watched| watched.end(Verdict::Commit));
     }
 
     pub fn get(&self, txn: TxnId) -> Option<Verdict> {

@@ -65,8 +65,12 @@ impl Link {
     }
 
     pub fn send(&self, frame: &Frame) {
+        self.send_with(Haste::Urgent, frame);
+    }
+
+    pub fn send_with(&self, haste: Haste, frame: &Frame) {
         let outbox = self.state.lock().connection.as_ref().map(|connection| connection.outbox.clone());
-        outbox.inspect(|outbox| outbox.send(frame));
+        outbox.inspect(|outbox| outbox.send_with(haste, frame));
     }
 
     pub async fn call(&self, life: &Life, request: Request) -> Result<Response, CallError> {

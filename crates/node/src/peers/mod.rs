@@ -20,6 +20,8 @@ use crate::{
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// Every so many checks, one peer is pinged though we are not waiting for it.
 const IDLE_PING: usize = 4;
+/// What all tell all grows with the square of the cluster: at this size, 3,000 messages a second each.
+const LARGEST_AUDIENCE: usize = 31;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallError {
@@ -36,6 +38,14 @@ pub struct Peers {
 impl Peers {
     pub fn tell(&self, node: Incarnation, notice: Notice) {
         self.links.read().get(&node).inspect(|link| link.send(&Frame::Notice(notice)));
+    }
+
+    /// Tells every peer, unless there are so many that it would cost more than it could save.
+    pub fn tell_all(&self, notice: Notice) {
+        let (links, frame) = (self.links.read(), Frame::Notice(notice));
+        if links.len() <= LARGEST_AUDIENCE {
+            links.values().for_each(|link| link.send_with(Haste::Patient, &frame));
+        }
     }
 
     pub fn silent_for(&self, node: Incarnation, now: Instant) -> Duration {
