@@ -173,7 +173,9 @@ impl Cluster {
         env.insert("BUCKETBOUND_BUCKET_CONNECTIONS".to_owned(), connections.to_string());
         env.extend(options.env.clone());
 
-        let launch = Launch { argv, env, log: cache_dir.with_extension("log"), address: sql };
+        // S3 has processors of its own, so a crowd of nodes must not starve the bucket that stands for it.
+        let yields = self.options.nodes.len() > cores();
+        let launch = Launch { argv, env, log: cache_dir.with_extension("log"), address: sql, yields };
         let process = Process::spawn(self.family.clone(), launch)?;
         nodes.push(Arc::new(Node { index, sql, peer, cache_dir, process, _ports: [sql_port, peer_port] }));
         Ok(nodes[index].clone())

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, setpriority_process};
 use tokio::{
     net::TcpStream,
     sync::SetOnce,
@@ -55,6 +55,8 @@ pub struct Launch {
     pub log: PathBuf,
     /// It is ready once this accepts connections.
     pub address: SocketAddr,
+    /// Whether it gives way to other processes when cores are short.
+    pub yields: bool,
 }
 
 pub struct Process {
@@ -185,6 +187,10 @@ impl Launch {
         let mut child = command.spawn().with_context(|| format!("cannot start {}", self.argv[0]))?;
 
         let life = Life { pid: child.id().expect("not yet waited for"), exit: Arc::default() };
+        if self.yields {
+            // Its threads, which it has yet to start, inherit this.
+            let _ = setpriority_process(Pid::from_raw(life.pid as i32), 15);
+        }
         let exit = life.exit.clone();
         tokio::spawn(async move { exit.set(child.wait().await.expect("it is our child")) });
         Ok(life)

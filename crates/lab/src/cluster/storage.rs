@@ -48,8 +48,10 @@ impl OpenStorage {
                 (argv, env.map(|(theirs, name)| (theirs.to_owned(), ours[name].clone())).into())
             }
         };
-        let process =
-            Process::spawn(family, Launch { argv, env, log: options.dir.join("bucket.log"), address })?;
+        let process = Process::spawn(
+            family,
+            Launch { argv, env, log: options.dir.join("bucket.log"), address, yields: false },
+        )?;
         process.ready().await?;
         Ok(Self { kind, server: Some((process, port)) })
     }
