@@ -26,6 +26,7 @@ which we ran with the fix taken out to see it fail.
 | **A database was out for ever for one node's clients.** That node had given the owner up, but only the owner's executor announced deaths, and the executor saw nothing wrong | The calm: 8 of the first 5,000 seeds, such as 1588 | Whoever gives a node up announces it, if the next listing shows that nobody has | `only_one_peer_gives_a_node_up` |
 | A whole transaction with a savepoint was told "1 row" by a write that was later lost, and then "duplicate key". It is the first bug in the table above, seen from another side | Seeds 6122 and 6805 of 15,000, as a cycle | As above | `a_savepoint_comes_between_a_count_and_an_error` |
 | A late copy of a node's "aside" mark outlived the node, and stayed in every listing for ever. On a living node it would have kept shards away for good | The check that a calm cluster leaves no marks: seed 4968 of 10,000 in `storm_with_chores` | A node repairs its own mark, and a mark without a heartbeat is struck off | `a_mark_lands_after_it_was_taken_back` |
+| **A dead node's database was out for over 30 s.** Two of its old heartbeats, whose PUTs had timed out, landed 8 and 19 s after it died, and each started its lease again | Seed 230 of `storm`, after an unrelated change of timing. With the fix taken out and put back, that seed failed and passed | Each heartbeat is a byte longer than the last, so a listing shows which are late. One that is newer than any that a peer has seen can still delay it | None: a trap cannot hold one heartbeat and let the next pass. `beat.rs` has a test |
 
 ## Found by reading
 

@@ -70,7 +70,7 @@ impl Life {
             estates: Estates::new(&host, &bucket, me, &verdicts),
             peers: Peers::default(),
             routes: Routes::default(),
-            owner: Owner::default(),
+            owner: Owner::new(&shared.budget),
             admission: Admission::default(),
             host,
             bucket,

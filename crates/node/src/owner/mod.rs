@@ -29,6 +29,7 @@ pub use shard::{Shard, Tenure};
 
 use crate::{
     admission::Door,
+    budget::Budget,
     life::Life,
     message::{Cause, Goal, Part, Patience, Refusal, Reply, Response, Task},
 };
@@ -36,7 +37,6 @@ use crate::{
 /// With the log this far behind, new work is refused at once rather than left to time out.
 pub const LOG_STUCK: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 pub struct Owner {
     pub shards: Shards,
     pub holds: participant::Holds,
@@ -48,6 +48,11 @@ pub struct Owner {
 }
 
 impl Owner {
+    pub fn new(budget: &Budget) -> Self {
+        let (shards, holds, pins, turns, backlog, load) = Default::default();
+        Self { shards, holds, pins, turns, long_runs: run::LongRuns::new(budget.long_runs), backlog, load }
+    }
+
     /// Transactions per second.
     pub fn load(&self) -> u32 {
         self.load.load(Ordering::Relaxed)

@@ -37,7 +37,6 @@ const INLINE_STEPS: u64 = 100_000;
 const INLINE_BYTES: usize = 32 << 10;
 /// After this many fetches it is a scan, and starting again each time would be quadratic.
 const INLINE_MISSES: u32 = 24;
-const LONG_RUNS: usize = 32;
 /// How long a transaction that holds nothing waits for a lock, a thread or memory.
 pub(super) const QUEUE_PATIENCE: Duration = Duration::from_secs(2);
 /// Ends the deadlock that a change of heat can cause among those who were already waiting.
@@ -80,13 +79,11 @@ pub struct LongRuns {
     running: Mutex<Map<Token, std::sync::Weak<AtomicBool>>>,
 }
 
-impl Default for LongRuns {
-    fn default() -> Self {
-        Self { threads: Semaphore::new(LONG_RUNS), running: Mutex::default() }
-    }
-}
-
 impl LongRuns {
+    pub fn new(threads: usize) -> Self {
+        Self { threads: Semaphore::new(threads), running: Mutex::default() }
+    }
+
     pub fn cancel(&self, token: Token) {
         let flag = self.running.lock().get(&token).and_then(std::sync::Weak::upgrade);
         flag.inspect(|flag| flag.store(true, Ordering::Relaxed));
