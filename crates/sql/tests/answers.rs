@@ -6,9 +6,23 @@
 
 mod support;
 
+use std::{
+    io::Write,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::mpsc::{self, RecvTimeoutError, Sender},
+    time::{Duration, Instant},
+};
+
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use sql::RunOptions;
 use support::Database;
+
+/// For each transaction of a transcript, with each seed.
+const MUTANTS: usize = 100;
+/// Far above what a mutant's budget of steps allows.
+const HUNG_AFTER: Duration = Duration::from_secs(60);
+/// Far above the engine's limits on one transaction.
+const MOST_MEMORY: u64 = 2 << 30;
 
 fn check(transcript: &str) {
     let mut database = Database::new();
@@ -39,17 +53,46 @@ fn words(text: &str) -> Vec<String> {
         .collect()
 }
 
-/// Beside each transaction, runs damaged copies of it: `MUTANTS` of them, or 100. Whatever they
-/// answer, none may panic or meet an internal error.
-fn mutate(transcript: &str) {
-    let mutants = std::env::var("MUTANTS").map_or(100, |count| count.parse().expect("a number"));
+/// Runs `work`, and ends the process if that takes so long that it must be hung.
+fn watched<T>(text: &str, watchdog: &Sender<Option<String>>, work: impl FnOnce() -> T) -> T {
+    watchdog.send(Some(text.into())).unwrap();
+    let done = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| panic!("{text}"));
+    watchdog.send(None).unwrap();
+    done
+}
+
+fn watchdog() -> Sender<Option<String>> {
+    let (sender, news) = mpsc::channel::<Option<String>>();
+    std::thread::spawn(move || {
+        while let Ok(Some(text)) = news.recv() {
+            if news.recv_timeout(HUNG_AFTER) == Err(RecvTimeoutError::Timeout) {
+                // The test's captured output would be lost.
+                writeln!(std::io::stderr(), "hung on {text}").unwrap();
+                std::process::abort();
+            }
+        }
+    });
+    sender
+}
+
+/// The most that this process has ever held, where the system says.
+fn peak_memory() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kibibytes = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
+    Some(kibibytes.parse::<u64>().ok()? << 10)
+}
+
+/// Beside each transaction, runs damaged copies of it, and says how many. Whatever they answer, none
+/// may panic, hang or meet an internal error.
+fn mutate(transcript: &str, seed: u64) -> usize {
     let texts: Vec<_> =
         transcript.lines().filter_map(|line| line.strip_prefix("> ").or(line.strip_prefix("! "))).collect();
     let donors: Vec<_> = texts.iter().map(|text| words(text)).collect();
-    let (mut database, mut random) = (Database::new(), StdRng::seed_from_u64(mutants));
+    let (mut database, mut random) = (Database::new(), StdRng::seed_from_u64(seed));
+    let watchdog = watchdog();
     let options = RunOptions { budget: Some(200_000), ..support::options(true) };
     for (text, original) in texts.iter().zip(&donors) {
-        for _ in 0..mutants {
+        for _ in 0..MUTANTS {
             let mut mutant = original.clone();
             for _ in 0..random.random_range(1..=2) {
                 let donor = donors.choose(&mut random).expect("a transcript has statements");
@@ -65,32 +108,49 @@ fn mutate(transcript: &str) {
                 mutant.splice(at..at + cut, donor[from..from + taken].iter().cloned());
             }
             let mutant = mutant.join(" ");
-            let Ok(statements) = support::statements(&mutant, 0) else { continue };
-            let run =
-                || database.engine.run(&database.image, &statements.iter().collect::<Vec<_>>(), &options);
-            let Ok(run) = std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)) else {
-                panic!("{mutant}")
-            };
+            let run = watched(&mutant, &watchdog, || {
+                let statements = support::statements(&mutant, 0).ok()?;
+                database.engine.run(&database.image, &statements.iter().collect::<Vec<_>>(), &options).ok()
+            });
             // SQLite turns a panic inside a callback into an error.
             let internal = |error: &values::SqlError| {
                 error.state.0.starts_with(b"XX") || format!("{error:?}").contains("panic")
             };
-            let error = run.ok().and_then(|run| run.result.err()).filter(internal);
+            let error = run.and_then(|run| run.result.err()).filter(internal);
             assert!(error.is_none(), "{mutant}: {error:?}");
         }
         database.run(text);
     }
+    texts.len() * MUTANTS
 }
 
 macro_rules! transcripts {
-    ($($name:ident),+) => {$(
-        #[test]
-        fn $name() {
-            let transcript = include_str!(concat!("answers/", stringify!($name), ".txt"));
-            check(transcript);
-            mutate(transcript);
-        }
-    )+};
+    ($($name:ident),+) => {
+        const TRANSCRIPTS: &[&str] = &[$(include_str!(concat!("answers/", stringify!($name), ".txt"))),+];
+        $(
+            #[test]
+            fn $name() {
+                check(include_str!(concat!("answers/", stringify!($name), ".txt")));
+            }
+        )+
+    };
 }
 
 transcripts!(writes, constraints, queries, expressions, definitions, catalogs);
+
+/// Set `BUCKETBOUND_FUZZ_SECONDS` to go on for longer, and `BUCKETBOUND_FUZZ_SEED` to go elsewhere.
+#[test]
+fn mutated_statements_are_answered_or_refused() {
+    let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect("a number"));
+    let until = Instant::now() + Duration::from_secs(setting("BUCKETBOUND_FUZZ_SECONDS").unwrap_or(0));
+    let mut mutants = 0;
+    for seed in setting("BUCKETBOUND_FUZZ_SEED").unwrap_or(100).. {
+        mutants += TRANSCRIPTS.iter().map(|transcript| mutate(transcript, seed)).sum::<usize>();
+        let peak = peak_memory().unwrap_or(0);
+        println!("after seed {seed}: {mutants} mutants, at most {} MiB", peak >> 20);
+        assert!(peak < MOST_MEMORY);
+        if Instant::now() >= until {
+            break;
+        }
+    }
+}
