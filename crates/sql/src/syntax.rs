@@ -161,6 +161,13 @@ pub fn parse<T>(text: &str, rule: impl FnOnce(&mut Parser) -> Result<T, ParserEr
         while parser.consume_token(&Token::SemiColon) {}
         match parser.peek_token().token {
             Token::EOF => Ok(tree),
+            // The parser has taken FOR for the last output's name.
+            Token::Word(word)
+                if matches!(word.keyword, Keyword::UPDATE | Keyword::SHARE)
+                    && matches!(&parser.get_current_token().token, Token::Word(last) if last.keyword == Keyword::FOR) =>
+            {
+                refuse("FOR UPDATE or FOR SHARE without FROM")
+            }
             token => fail!(SYNTAX_ERROR, "syntax error at or near \"{token}\""),
         }
     });

@@ -8,7 +8,7 @@ use super::{
     aggregate::Window,
     join,
     scope::{Clause, Namespace, Scope, rename},
-    select::{comparable_key, order_clause},
+    select::{comparable_key, nothing_to_lock, order_clause},
 };
 use crate::{
     plan::Direct,
@@ -158,8 +158,10 @@ impl Binder<'_> {
             Some(OrderByKind::All(_)) => return refuse("ORDER BY ALL"),
         };
         check_brackets(query)?;
+        let locks = !query.locks.is_empty();
         let sorted = match &*query.body {
-            SetExpr::Select(select) => self.select(select, order)?,
+            SetExpr::Select(select) => self.select(select, order, locks)?,
+            SetExpr::SetOperation { .. } | SetExpr::Values(_) if locks => return Err(nothing_to_lock()),
             body if order.is_empty() => self.body(body)?,
             body => self.sorted(body, order)?,
         };
@@ -214,7 +216,7 @@ impl Binder<'_> {
 
     fn body(&mut self, body: &SetExpr) -> Result<Query> {
         match body {
-            SetExpr::Select(select) => self.select(select, &[]),
+            SetExpr::Select(select) => self.select(select, &[], false),
             SetExpr::Query(query) => self.query(query),
             SetExpr::Values(values) => self.values(values),
             SetExpr::SetOperation { .. } => self.set_operations(body),

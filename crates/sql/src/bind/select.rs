@@ -1,7 +1,7 @@
 //! One SELECT: its outputs, grouping, DISTINCT and order.
 
 use sqlparser::ast::{self, Distinct, Expr, GroupByExpr, OrderByExpr, OrderBySort, SelectItem};
-use values::{Result, fail};
+use values::{Result, SqlError, fail};
 
 use super::{
     Binder, Field, Typed,
@@ -73,6 +73,14 @@ pub fn order_clause(keys: &[SortKey]) -> String {
     }
 }
 
+/// PostgreSQL refuses this too, with the same SQLSTATE.
+pub fn nothing_to_lock() -> SqlError {
+    SqlError::unsupported(
+        "FOR UPDATE or FOR SHARE on rows that are not a table's own",
+        "Leave it out: every transaction is serializable.",
+    )
+}
+
 /// An entry of a select list once stars are spelt out.
 #[derive(Clone)]
 enum Item<'e> {
@@ -84,7 +92,12 @@ enum Item<'e> {
 }
 
 impl Binder<'_> {
-    pub(super) fn select(&mut self, select: &ast::Select, order: &[OrderByExpr]) -> Result<Query> {
+    pub(super) fn select(
+        &mut self,
+        select: &ast::Select,
+        order: &[OrderByExpr],
+        locks: bool,
+    ) -> Result<Query> {
         let group_by = match &select.group_by {
             GroupByExpr::Expressions(keys, modifiers) if modifiers.is_empty() => keys,
             other => return refuse(other),
@@ -103,7 +116,7 @@ impl Binder<'_> {
         ])?;
         let (from, names) = self.sources(&select.from, Namespace::default())?;
         let scope = Scope::new(names, Clause::Plain("WHERE"));
-        Ok(self.within(scope, |binder| binder.select_from(from, select, group_by, order))?.0)
+        Ok(self.within(scope, |binder| binder.select_from(from, select, group_by, order, locks))?.0)
     }
 
     fn select_from(
@@ -112,6 +125,7 @@ impl Binder<'_> {
         select: &ast::Select,
         group_by: &[Expr],
         order: &[OrderByExpr],
+        locks: bool,
     ) -> Result<Query> {
         let distinct = select.distinct == Some(Distinct::Distinct);
         let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { &keys[..] } else { &[] };
@@ -146,6 +160,10 @@ impl Binder<'_> {
 
         let scope = self.scope();
         let grouped = scope.aggregated || !group_by.is_empty() || select.having.is_some();
+        let merges_rows = grouped || distinct || !distinct_on.is_empty();
+        if locks && (merges_rows || scope.windowed || scope.generators.is_some()) {
+            return Err(nothing_to_lock());
+        }
         if let Some(name) = scope.ungrouped.first().filter(|_| grouped) {
             fail!(
                 GROUPING_ERROR,
