@@ -74,10 +74,11 @@ differences, of which we read two: the `nullif` above, and the type of a paramet
 
 - **Whether an error in an expression is met** is up to the plan, in SQL. PostgreSQL folds `1 / 0` even for a table with no
   rows, and drops `NULL + x / 0` without trying it. The generator counts these apart, and fails if they pass 1%.
-- PostgreSQL parses a whole multi-statement query before it runs any of it. We meet a syntax error when we reach it, so
-  `INSERT ...; COMMIT; SELEC 1` commits.
+- PostgreSQL parses a whole multi-statement query before it runs any of it. We parse ahead only what follows a COMMIT,
+  so that `INSERT ...; COMMIT; SELEC 1` commits nothing. Elsewhere the error undoes what came before it anyway, and parsing would
+  cost every transaction.
 - The parser's gaps are known from a list of phrases. A valid form that is not on it still gets 42601.
-- A few things that PostgreSQL rejects are accepted, such as `FOR UPDATE` beside an aggregate.
+- A few things that PostgreSQL rejects are accepted, such as `FOR UPDATE` on the nullable side of an outer join.
 - Metadata: `INTERVAL '1' MONTH` has no type modifier; PostgreSQL may report a modifier for a CASE that it has folded, and
   may flag a binary array as having nulls when it has none.
 - No function makes a value of more than 64 MiB (54000), where PostgreSQL allows 1 GiB, and jsonb nests 100 deep (54001).

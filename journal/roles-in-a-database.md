@@ -22,4 +22,7 @@ merchant could empty everyone's cache by changing its own password in a loop.
 
 A role carries a random identity, so that a session of a dropped role does not inherit the rights of a new one with its name.
 
-Dropping a database leaves its grants. Removing them would make every DROP DATABASE a transaction with `pg_access`.
+At first, dropping a database left its grants, to keep DROP DATABASE out of `pg_access`. That handed the next merchant of the same
+name to the old one's role. Now the drop deletes them in its own transaction. The generation changes only if there were some, and a
+cluster that never had a role pays one look at whether `pg_access` exists. A first grant that commits after that look counts as
+made after the drop, which is allowed, since a grant may come before its database.

@@ -19,7 +19,7 @@ use crate::{Backend, Cancel, Ending, Routed, scram::Verifier};
 pub const ADMINISTRATOR: &str = "postgres";
 /// The database that always exists, and that anyone may connect to.
 pub const ALWAYS_THERE: &str = "postgres";
-const ROLES_DATABASE: &str = "pg_access";
+pub const ROLES_DATABASE: &str = "pg_access";
 /// Stands for all databases in the table of grants. No database has this name.
 const ALL: &str = "";
 
@@ -209,9 +209,9 @@ fn fresh_number(host: &Host) -> String {
     format!("{:016x}", host.random())
 }
 
-/// The statements that make these changes, each with the role that it is about.
-pub fn statements<'a>(host: &Host, changes: &'a [RoleChange]) -> Vec<(Routed, &'a str)> {
-    let preparation = [
+/// Makes the database of roles, unless it is there.
+fn preparation() -> [Routed; 5] {
+    [
         statement(Effect::CreateDatabase, &format!("CREATE SCHEMA IF NOT EXISTS {ROLES_DATABASE}"), &[]),
         write("CREATE TABLE IF NOT EXISTS generation (id integer PRIMARY KEY, number text NOT NULL)", &[]),
         write(
@@ -224,7 +224,23 @@ pub fn statements<'a>(host: &Host, changes: &'a [RoleChange]) -> Vec<(Routed, &'
              writes boolean NOT NULL, PRIMARY KEY (role, database))",
             &[],
         ),
-    ];
+        write("CREATE INDEX IF NOT EXISTS grants_by_database ON grants (database)", &[]),
+    ]
+}
+
+/// The statements that take away every grant on a database, so that none passes to the next of its name.
+pub fn revoking_all(host: &Host, database: &str) -> impl Iterator<Item = Routed> + use<> {
+    preparation().into_iter().chain([
+        write(
+            "UPDATE generation SET number = $2 WHERE EXISTS (SELECT 1 FROM grants WHERE database = $1)",
+            &[database, &fresh_number(host)],
+        ),
+        write("DELETE FROM grants WHERE database = $1", &[database]),
+    ])
+}
+
+/// The statements that make these changes, each with the role that it is about.
+pub fn statements<'a>(host: &Host, changes: &'a [RoleChange]) -> Vec<(Routed, &'a str)> {
     // A login always reads its role afresh, so passwords and new roles leave the caches alone.
     let affects_sessions = |change: &RoleChange| {
         matches!(change, RoleChange::Drop(_) | RoleChange::Grant { .. } | RoleChange::Revoke { .. })
@@ -236,7 +252,7 @@ pub fn statements<'a>(host: &Host, changes: &'a [RoleChange]) -> Vec<(Routed, &'
         )
     });
     let changes = changes.iter().map(|change| (statement_for(host, change), change.role()));
-    preparation.into_iter().chain(generation).map(|statement| (statement, "")).chain(changes).collect()
+    preparation().into_iter().chain(generation).map(|statement| (statement, "")).chain(changes).collect()
 }
 
 fn statement_for(host: &Host, change: &RoleChange) -> Routed {

@@ -10,11 +10,12 @@ use std::sync::{
 
 use pages::{Image, Miss, OnMiss, PageError};
 use parking_lot::Mutex;
-use values::SqlError;
+use values::{SqlError, SqlState};
 
 use crate::{
-    Answer, Description, Shortage, Statement,
+    Answer, Arguments, Description, Effect, Shortage, Statement,
     database::{self, Management},
+    syntax,
     worker::Worker,
 };
 
@@ -110,6 +111,16 @@ impl Engine {
         *seat.lock() = Some(worker);
         done
     }
+}
+
+/// Fails if the parser finds a syntax error in a template. Any other mistake is left for when it runs.
+pub fn check_syntax(template: Arc<str>) -> Result<(), SqlError> {
+    let statement = Statement::new(template, Arguments::default(), Effect::Read);
+    let error = match Management::is(&statement) {
+        true => Management::parse(&statement).err(),
+        false => syntax::statement(&statement.template).err(),
+    };
+    error.filter(|error| error.state == SqlState::SYNTAX_ERROR).map_or(Ok(()), Err)
 }
 
 /// Creating or dropping the database replaces its file, so it parts the statements around it.

@@ -33,7 +33,7 @@ mod transaction;
 mod worker;
 
 pub use answer::{Answer, Column, Command, Description, Object, Row};
-pub use engine::{Engine, Run, RunOptions, Stop};
+pub use engine::{Engine, Run, RunOptions, Stop, check_syntax};
 pub use schema::schema_fingerprint;
 pub use sequence::Shortage;
 pub use statement::{Argument, Arguments, Effect, Format, Formats, Settings, Source, Statement};

@@ -174,8 +174,20 @@ impl<B: Backend> Session<'_, B> {
         }
         // Hashing a password takes a millisecond.
         self.spend(TURN).await?;
+        self.block.changes_roles = true;
         for (statement, role) in roles::statements(&self.front.host, changes) {
             self.defer(statement, Reply::Role(role.into()))?;
+        }
+        Ok(())
+    }
+
+    /// Goes before DROP DATABASE, in its transaction. A cluster that never had a role only looks.
+    pub(super) async fn revoke_all_on(&mut self, database: &str) -> Result<()> {
+        if self.block.changes_roles || self.backend.exists(roles::ROLES_DATABASE).await? {
+            self.block.changes_roles = true;
+            for statement in roles::revoking_all(&self.front.host, database) {
+                self.defer(statement, Reply::Silent)?;
+            }
         }
         Ok(())
     }

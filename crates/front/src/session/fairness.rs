@@ -1,7 +1,7 @@
 //! A session shares its thread and its node's memory with other merchants' sessions. However much
 //! a client sends at once, the session works in short turns, and its replies stay bounded.
 
-use std::task::Poll;
+use std::{collections::BTreeSet, task::Poll};
 
 use sql::scan::{Scanned, Scanner};
 use values::{Result, fail};
@@ -13,6 +13,9 @@ use crate::Backend;
 pub const TURN: u32 = 256;
 /// Scanning more than this would take milliseconds, so it is done on another thread.
 const LONG_TEXT_BYTES: usize = 256 << 10;
+/// The same for parsing, which is far slower.
+const LONG_TO_PARSE_BYTES: usize = 4 << 10;
+const BYTES_PARSED_PER_WORK: u32 = 4;
 const MAX_REPLY_BYTES: usize = 512 << 20;
 
 impl<B: Backend> Session<'_, B> {
@@ -42,6 +45,22 @@ impl<B: Backend> Session<'_, B> {
         let text = text.to_owned();
         let scan = move || Scanner::default().scan(&text, declared, &mut scanned).map(|()| scanned);
         Box::pin(self.front.host.offload(scan)).await
+    }
+
+    /// Parses statements here, which otherwise only their owners do.
+    pub(super) async fn check_syntax(&mut self, statements: &[Result<Scanned>]) -> Result<()> {
+        let template = |statement: &Result<Scanned>| match statement {
+            Ok(Scanned::Query(query)) => Some(query.template.clone()),
+            _ => None,
+        };
+        let templates: BTreeSet<_> = statements.iter().filter_map(template).collect();
+        let bytes: usize = templates.iter().map(|template| template.len()).sum();
+        let check = move || templates.into_iter().try_for_each(sql::check_syntax);
+        if bytes < LONG_TO_PARSE_BYTES {
+            self.spend(bytes as u32 / BYTES_PARSED_PER_WORK).await?;
+            return check();
+        }
+        self.front.host.offload(check).await
     }
 
     /// Takes back the emptied vector that [`Session::scan`] returned.

@@ -23,7 +23,7 @@ use std::{sync::Arc, time::Duration};
 
 use sql::{
     Arguments, Format, Formats, Statement,
-    scan::{Query, Scanned, Scanner},
+    scan::{Control, Query, Scanned, Scanner},
 };
 use values::{Result, SqlError, SqlState, fail};
 
@@ -279,6 +279,11 @@ impl<'a, B: Backend> Session<'a, B> {
         {
             return Err(error.clone());
         }
+        // PostgreSQL parses everything first. An error undoes all but what a COMMIT before it has kept.
+        let commits = |it: &Result<Scanned>| matches!(it, Ok(Scanned::Control(Control::Commit { .. })));
+        if let Some(commit) = scanned.iter().position(commits).filter(|commit| commit + 1 < scanned.len()) {
+            Box::pin(self.check_syntax(&scanned[commit + 1..])).await?;
+        }
         if scanned.is_empty() {
             self.replies.empty_query();
         }
@@ -374,6 +379,9 @@ impl<'a, B: Backend> Session<'a, B> {
             Some(mut database) => {
                 if query.reads_only_catalog() {
                     database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
+                }
+                if query.drops_database && !statement.read_only {
+                    Box::pin(self.revoke_all_on(&database)).await?;
                 }
                 self.pending.changes_schema |= query.may_change_schema;
                 self.defer(Routed { database, statement }, reply)

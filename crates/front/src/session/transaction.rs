@@ -33,6 +33,8 @@ pub struct Block<T> {
     pub modes: Modes,
     /// There once a statement has had to run before the end was in sight.
     pub interactive: Option<T>,
+    /// It has written to the roles, and may have made the first, which nobody else can see yet.
+    pub changes_roles: bool,
     started: Option<i64>,
     savepoints: Vec<Savepoint>,
 }
@@ -50,6 +52,7 @@ impl<T> Default for Block<T> {
             status: Status::Idle,
             modes: Modes::default(),
             interactive: None,
+            changes_roles: false,
             started: None,
             savepoints: Vec::new(),
         }

@@ -137,3 +137,37 @@ async fn changes_reach_open_sessions_within_seconds() {
     .await;
     assert!(["28000", "closed"].contains(&&*ask(&merchant, "SELECT a FROM theirs.t").await));
 }
+
+#[tokio::test]
+async fn grants_go_with_their_database() {
+    let (server, administrator) = platform().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let grants = async || ask(&administrator, "SELECT database FROM pg_access.grants ORDER BY 1").await;
+    assert_eq!(ask(&administrator, "GRANT SELECT ON DATABASE theirs TO merchant").await, "");
+    assert_eq!(ask(&merchant, "SELECT count(*) FROM t").await, "0");
+    assert_eq!(ask(&administrator, "BEGIN; DROP DATABASE mine; ROLLBACK").await, "");
+    assert_eq!(ask(&administrator, "DROP SCHEMA mine").await, "2BP01");
+    assert_eq!(grants().await, "mine,theirs");
+
+    // Only the drop can tell the caches now.
+    tokio::time::sleep(Duration::from_millis(2100)).await;
+    assert_eq!(ask(&merchant, "SELECT count(*) FROM t").await, "0");
+    administrator.execute("DROP DATABASE mine", &[]).await.unwrap();
+    assert_eq!(grants().await, "theirs");
+    assert_eq!(ask(&administrator, "CREATE DATABASE mine; CREATE TABLE mine.t (a int)").await, "");
+    assert_eq!(log_in(&server, "merchant", "first", "mine").await.err().unwrap(), "42501");
+    assert_eq!(ask(&merchant, "SELECT count(*) FROM t").await, "42501");
+}
+
+#[tokio::test]
+async fn a_drop_makes_no_roles_and_sees_those_of_its_own_transaction() {
+    let (server, mut wire) = Server::with_table().await;
+    wire.check("Q DROP DATABASE m1", "C(DROP DATABASE) Z(I)").await;
+    assert_eq!(server.databases.take_calls(), "exists(pg_access) whole(m1)");
+    wire.check(
+        "Q CREATE DATABASE m2; CREATE ROLE first; GRANT ALL ON DATABASE m2 TO first; DROP SCHEMA m2",
+        "C(CREATE DATABASE) C(CREATE ROLE) C(GRANT) C(DROP SCHEMA) Z(I)",
+    )
+    .await;
+    wire.check("Q SELECT role FROM pg_access.grants", "T(role:25) C(SELECT 0) Z(I)").await;
+}

@@ -53,6 +53,7 @@ pub struct Query {
     pub may_change_schema: bool,
     /// CREATE, ALTER or DROP of a database or schema.
     pub manages_database: bool,
+    pub drops_database: bool,
     pub names: Names,
 }
 

@@ -121,6 +121,7 @@ pub fn query(
         effect,
         may_change_schema: !is_data,
         manages_database: walk.manages_database,
+        drops_database: walk.manages_database && first == Kind::Word(Keyword::Drop),
         names,
     })
 }
