@@ -71,6 +71,16 @@ impl Access {
         }
     }
 
+    /// For `pg_roles`, with whether each may log in. A role learns of no other.
+    pub async fn visible_roles(&self, backend: &mut impl Backend) -> Result<Vec<(String, bool)>> {
+        if let Self::Role(role) = self {
+            return Ok(vec![(role.name.clone(), role.may_log_in)]);
+        }
+        let all = statement(Effect::Read, "SELECT name, may_log_in FROM roles ORDER BY name", &[]);
+        let Some([all]) = read(backend, [all]).await? else { return Ok(Vec::new()) };
+        Ok(rows(&all).map(|[name, may_log_in]| (name, may_log_in == "t")).collect())
+    }
+
     pub fn check_reading(&self, database: &str) -> Result<()> {
         self.require(database, Right::Read, database)
     }
@@ -141,7 +151,7 @@ impl Roles {
         backend: &mut impl Backend,
         name: &str,
     ) -> Result<Option<Arc<Role>>> {
-        let reads = vec![
+        let reads = [
             statement(Effect::Read, "SELECT number FROM generation", &[]),
             statement(
                 Effect::Read,
@@ -151,16 +161,7 @@ impl Roles {
             statement(Effect::Read, "SELECT database, writes FROM grants WHERE role = $1", &[name]),
         ];
         let sent = host.now();
-        let outcome = backend.whole(reads, Ending::Commit, &Cancel::default()).await;
-        let [generation, role, grants] = match (outcome.error, <[Answer; 3]>::try_from(outcome.answers)) {
-            (None, Ok(answers)) => answers,
-            (Some(error), _)
-                if [SqlState::UNKNOWN_DATABASE, SqlState::UNKNOWN_SCHEMA].contains(&error.state) =>
-            {
-                return Ok(None);
-            }
-            _ => fail!(RETRY, "the roles cannot be read just now"),
-        };
+        let Some([generation, role, grants]) = read(backend, reads).await? else { return Ok(None) };
         let generation = rows(&generation).next().map(|[number]| number).unwrap_or_default();
         let grants = rows(&grants)
             .map(|[database, writes]| (database, if writes == "t" { Right::Write } else { Right::Read }))
@@ -182,6 +183,16 @@ impl Roles {
             cache.roles.insert(name.into(), role.clone());
         }
         Ok(role)
+    }
+}
+
+/// `None` if there has never been a role.
+async fn read<const N: usize>(backend: &mut impl Backend, reads: [Routed; N]) -> Result<Option<[Answer; N]>> {
+    let outcome = backend.whole(reads.into(), Ending::Commit, &Cancel::default()).await;
+    match (outcome.error.map(|error| error.state), outcome.answers.try_into()) {
+        (None, Ok(answers)) => Ok(Some(answers)),
+        (Some(SqlState::UNKNOWN_DATABASE | SqlState::UNKNOWN_SCHEMA), _) => Ok(None),
+        _ => fail!(RETRY, "the roles cannot be read just now"),
     }
 }
 

@@ -47,6 +47,8 @@ pub struct Statement {
     pub expected_columns: Option<u64>,
     /// For a query of `pg_database`: the databases that the client may know of.
     pub databases: Option<Arc<[String]>>,
+    /// For a query of `pg_roles`: those besides the administrator, and whether each may log in.
+    pub roles: Option<Arc<[(String, bool)]>>,
     pub(crate) grants: Option<Box<Grants>>,
 }
 
@@ -110,6 +112,7 @@ impl Statement {
             result_formats: Formats::All(Format::Text),
             expected_columns: None,
             databases: None,
+            roles: None,
             grants: None,
         }
     }

@@ -114,6 +114,7 @@ impl<'a> Transaction<'a> {
         context.env = Env::new(statement.now, statement.now, zone, seed);
         context.settings.clone_from(&statement.settings);
         context.databases.clone_from(&statement.databases);
+        context.roles.clone_from(&statement.roles);
         context.shelf = Shelf::after(answer_bytes);
         context.counters.begin(statement.grants.as_deref());
         if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {

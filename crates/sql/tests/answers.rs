@@ -67,7 +67,7 @@ fn watchdog() -> Sender<Option<String>> {
         while let Ok(Some(text)) = news.recv() {
             if news.recv_timeout(HUNG_AFTER) == Err(RecvTimeoutError::Timeout) {
                 // The test's captured output would be lost.
-                writeln!(std::io::stderr(), "hung on {text}").unwrap();
+                std::io::stderr().write_all(format!("hung on {text}\n").as_bytes()).unwrap();
                 std::process::abort();
             }
         }

@@ -39,6 +39,10 @@ async fn psql_lists_and_describes() {
     }
     let elsewhere = run(&mut platform.psql(1, r"\d payer.payments")).await;
     assert!(elsewhere.contains("amount|numeric(12,2)|"), "{elsewhere}");
+
+    run(&mut platform.psql(0, "CREATE ROLE dormant")).await;
+    let roles = run(&mut platform.psql(1, r"\du")).await;
+    assert!(roles.contains("dormant|Cannot login|{}") && roles.contains("postgres|Superuser"), "{roles}");
 }
 
 #[tokio::test]

@@ -33,6 +33,9 @@ impl<B: Backend> Session<'_, B> {
         if query.names.lists_databases {
             statement.databases = Some(self.visible_databases(listed).await?.into());
         }
+        if query.names.lists_roles {
+            statement.roles = Some(self.access.visible_roles(&mut self.backend).await?.into());
+        }
         self.catalog_in_use = match named.map(|name| if &*name == "public" { self.own.clone() } else { name })
         {
             Some(name) if self.is_visible(&name).await? => Some(name),

@@ -171,3 +171,13 @@ async fn a_drop_makes_no_roles_and_sees_those_of_its_own_transaction() {
     .await;
     wire.check("Q SELECT role FROM pg_access.grants", "T(role:25) C(SELECT 0) Z(I)").await;
 }
+
+#[tokio::test]
+async fn a_role_is_listed_to_itself_and_to_the_administrator() {
+    let (server, administrator) = platform().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    assert_eq!(ask(&administrator, "CREATE ROLE rival").await, "");
+    let all = "SELECT rolname || ' ' || rolcanlogin FROM pg_roles ORDER BY 1";
+    assert_eq!(ask(&administrator, all).await, "merchant true,postgres true,rival false");
+    assert_eq!(ask(&merchant, all).await, "merchant true,postgres true");
+}

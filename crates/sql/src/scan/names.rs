@@ -27,6 +27,8 @@ pub struct Names {
     pub catalog: bool,
     /// It reads `pg_database`.
     pub lists_databases: bool,
+    /// It reads `pg_roles`.
+    pub lists_roles: bool,
     /// What a query of the catalog asks about.
     pub subject: Subject,
 }
@@ -235,6 +237,7 @@ impl Walk {
 
     fn table(&mut self, table: &str, qualified: bool, shadowed: bool) -> Result<()> {
         self.names.lists_databases |= table == "pg_database";
+        self.names.lists_roles |= table == "pg_roles";
         match (qualified, shadowed) {
             (false, false) if table.starts_with("pg_") => self.names.catalog = true,
             (false, false) => self.names.unqualified = true,

@@ -26,6 +26,7 @@ pub struct Context {
     pub database: String,
     pub settings: Option<Arc<Settings>>,
     pub databases: Option<Arc<[String]>>,
+    pub roles: Option<Arc<[(String, bool)]>>,
     pub catalog: Arc<Catalog>,
     pub counters: Counters,
     pub meter: Meter,

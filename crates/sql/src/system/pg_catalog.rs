@@ -19,6 +19,7 @@ pub const CLASSES: &[(&str, Id)] = &[
     ("pg_namespace", 2615),
 ];
 const FIRST_DATABASE: Id = 16_384;
+const FIRST_ROLE: Id = 16_384;
 const HEAP: Id = 2;
 const BTREE: Id = 403;
 const DEFAULT_COLLATION: Id = 100;
@@ -140,8 +141,14 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "pg_roles",
-        columns: "rolname:name rolsuper:bool=t rolinherit:bool=t rolcreaterole:bool=t rolcreatedb:bool=t rolcanlogin:bool=t oid:oid",
-        rows: |_| vec![row![oid: ADMINISTRATOR, rolname: "postgres"]],
+        columns: "rolname:name rolsuper:bool=f rolinherit:bool=t rolcreaterole:bool=f rolcreatedb:bool=f rolcanlogin:bool=t
+            rolreplication:bool=f rolconnlimit:int4=-1 rolvaliduntil:timestamptz rolbypassrls:bool=f oid:oid",
+        rows: |context| {
+            let others = context.roles.as_deref().unwrap_or_default().iter().zip(FIRST_ROLE..);
+            let others = others.map(|((name, may_log_in), oid)| row![oid: oid, rolname: name, rolcanlogin: *may_log_in]);
+            let administrator = row![oid: ADMINISTRATOR, rolname: "postgres", rolsuper: true, rolcreaterole: true, rolcreatedb: true];
+            std::iter::once(administrator).chain(others).collect()
+        },
     },
     Table {
         name: "pg_tables",
@@ -171,6 +178,7 @@ pub const TABLES: &[Table] = &[
             context.catalog.views.iter().map(of).collect()
         },
     },
+    empty("pg_auth_members", "roleid:oid member:oid grantor:oid admin_option:bool"),
     empty("pg_enum", "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"),
     empty("pg_extension", "oid:oid extname:name extowner:oid extnamespace:oid extversion:text"),
     empty("pg_inherits", "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"),
