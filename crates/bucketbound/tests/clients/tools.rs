@@ -46,6 +46,29 @@ async fn psql_lists_and_describes() {
 }
 
 #[tokio::test]
+async fn psql_drops_databases_with_their_grants() {
+    let platform = Platform::start().await;
+    let set_up = "CREATE DATABASE one; CREATE DATABASE two; CREATE DATABASE three; CREATE ROLE tenant; \
+                  GRANT ALL ON DATABASE one, two, three, payer TO tenant";
+    run(&mut platform.psql(0, set_up)).await;
+    run(&mut platform.psql(1, "DROP DATABASE IF EXISTS never; DROP DATABASE one")).await;
+    let mut one_by_one = platform.psql(1, "BEGIN");
+    for command in [
+        "DROP DATABASE two",
+        "SAVEPOINT s",
+        "DROP DATABASE payer",
+        "ROLLBACK TO s",
+        "DROP DATABASE three",
+        "COMMIT",
+    ] {
+        one_by_one.args(["--command", command]);
+    }
+    run(&mut one_by_one).await;
+    let grants = "SELECT database FROM pg_access.grants WHERE role = 'tenant'";
+    assert_eq!(run(&mut platform.psql(0, grants)).await, "payer");
+}
+
+#[tokio::test]
 async fn pgbench_loads_and_runs_in_every_mode() {
     let platform = Platform::start().await;
     run(platform.client(0, "pgbench").args(["--initialize", "payer"])).await;

@@ -100,6 +100,12 @@ impl<B: Backend> Session<'_, B> {
                 "CLOSE CURSOR ALL"
             }
             Control::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
+            Control::Prepare { name, types, text } => {
+                Box::pin(self.prepare(name, types, text)).await.map(|()| "PREPARE")?
+            }
+            Control::Execute { name, arguments } => {
+                return Box::pin(self.execute_named(name, arguments, reply)).await;
+            }
             Control::Nothing(tag) => tag,
             Control::Role { tag, changes } => self.change_roles(tag, changes).await.map(|()| *tag)?,
             Control::Show(_) | Control::Select(_) => {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use sql::{
     Arguments, Description, Effect, Format,
-    scan::{Query, Scanned},
+    scan::{Control, Query, Scanned},
 };
 use values::{Result, fail};
 
@@ -139,7 +139,24 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Describes a statement in the database that a portal was bound to, or else where it leads now.
-    async fn description(&mut self, prepared: &Prepared, bound: Option<Arc<str>>) -> Result<Description> {
+    pub(super) async fn description(
+        &mut self,
+        prepared: &Prepared,
+        bound: Option<Arc<str>>,
+    ) -> Result<Description> {
+        if let Some(Scanned::Control(Control::Execute { name, .. })) = &prepared.statement {
+            let named = self.named_query(name)?;
+            let columns = self.description_of_own(&named, None).await?.columns;
+            return Ok(Description { parameters: prepared.declared.clone(), columns });
+        }
+        self.description_of_own(prepared, bound).await
+    }
+
+    async fn description_of_own(
+        &mut self,
+        prepared: &Prepared,
+        bound: Option<Arc<str>>,
+    ) -> Result<Description> {
         let columns = match &prepared.statement {
             Some(Scanned::Query(query)) if !query.may_change_schema || query.parameters > 0 => {
                 self.check_not_failed(None)?;

@@ -15,6 +15,7 @@ mod copying;
 mod extended;
 mod fairness;
 mod local;
+mod named;
 mod pending;
 mod prepared;
 mod transaction;

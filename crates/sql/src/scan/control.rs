@@ -5,6 +5,7 @@ use values::{Result, SqlError};
 use super::{
     cursor::{self, Cursor},
     lexer::Kind,
+    prepare::{self, Constant},
     role::{self, RoleChange},
 };
 
@@ -37,6 +38,15 @@ pub enum Control {
     Close(Option<String>),
     Show(String),
     DiscardAll,
+    Prepare {
+        name: String,
+        types: Vec<u32>,
+        text: String,
+    },
+    Execute {
+        name: String,
+        arguments: Vec<Constant>,
+    },
     /// Lets go of something that no session ever holds here. Only its command tag is left.
     Nothing(&'static str),
     /// A SELECT of nothing but session functions.
@@ -125,7 +135,9 @@ pub fn parse(cursor: &mut Cursor) -> Result<Option<Control>> {
         }
         Control::Nothing("UNLISTEN")
     } else if cursor.eat("prepare") {
-        return Err(values::SqlError::unsupported("PREPARE", "Have the driver prepare the statement."));
+        prepare::prepare(cursor)?
+    } else if cursor.eat("execute") {
+        prepare::execute(cursor)?
     } else if cursor.eat("checkpoint") {
         Control::Nothing("CHECKPOINT")
     } else if let Some((tag, changes)) = role::parse(cursor)? {

@@ -1,0 +1,73 @@
+//! PREPARE and EXECUTE in SQL. They share their names with the protocol's prepared statements.
+
+use std::sync::Arc;
+
+use sql::{
+    Arguments, Format,
+    scan::{Constant, Scanned},
+};
+use values::{Result, SqlError, fail};
+
+use super::{Session, TEXT, fairness::TURN, pending::Reply, prepared::Prepared};
+use crate::Backend;
+
+impl<B: Backend> Session<'_, B> {
+    pub(super) async fn prepare(&mut self, name: &str, types: &[u32], text: &str) -> Result<()> {
+        let Some(Scanned::Query(query)) = self.scan(text, types.len()).await?.pop().transpose()? else {
+            return Err(not_a_query());
+        };
+        let mut types = types.to_vec();
+        types.resize(query.parameters, 0);
+        let prepared = Arc::new(Prepared::new(Some(Scanned::Query(query)), types, text.len()));
+        self.settle_types(&prepared).await?;
+        self.statements.add(name, prepared)
+    }
+
+    /// The parameters' types, which stay as they were first found, like the columns.
+    async fn settle_types<'p>(&mut self, prepared: &'p Prepared) -> Result<&'p [u32]> {
+        if let Some(types) = prepared.described.get() {
+            return Ok(types);
+        }
+        self.spend(TURN).await?;
+        let description = self.description(prepared, None).await?;
+        prepared.remember_columns(description.columns.as_deref());
+        Ok(prepared.described.get_or_init(|| description.parameters))
+    }
+
+    pub(super) fn named_query(&self, name: &str) -> Result<Arc<Prepared>> {
+        let prepared = self.statements.get(name)?;
+        matches!(prepared.statement, Some(Scanned::Query(_)))
+            .then(|| prepared.clone())
+            .ok_or_else(not_a_query)
+    }
+
+    pub(super) async fn execute_named(
+        &mut self,
+        name: &str,
+        constants: &[Constant],
+        reply: Reply,
+    ) -> Result<()> {
+        let prepared = self.named_query(name)?;
+        let Some(Scanned::Query(query)) = &prepared.statement else { return Err(not_a_query()) };
+        let types = self.settle_types(&prepared).await?;
+        if !types.is_empty() && types.len() != constants.len() {
+            fail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\"");
+        }
+        let mut arguments = Arguments::default();
+        for (&oid, constant) in types.iter().zip(constants) {
+            arguments.push_parameter(oid, Format::Text, constant.text_for(oid)?.map(str::as_bytes));
+        }
+        arguments.append(&query.literals);
+        let formats = if let Reply::Rows { formats, .. } = &reply { formats.clone() } else { TEXT };
+        let mut statement = self.statement(query, arguments, formats);
+        statement.expected_columns = prepared.expected_columns();
+        self.submit(self.route(query)?, statement, query, reply).await
+    }
+}
+
+fn not_a_query() -> SqlError {
+    SqlError::unsupported(
+        "PREPARE or EXECUTE of a statement that the session answers itself",
+        "Send it as it is.",
+    )
+}

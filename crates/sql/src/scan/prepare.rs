@@ -1,0 +1,98 @@
+//! PREPARE and EXECUTE, whose arguments may only be constants.
+
+use values::{Result, SqlError, Type, fail};
+
+use super::{Control, cursor::Cursor, lexer::Kind};
+use crate::syntax;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Constant {
+    Null,
+    String(String),
+    Number(String),
+    Boolean(bool),
+}
+
+impl Constant {
+    /// Its text for a parameter of this type, if reading that text gives what PostgreSQL's cast would.
+    pub fn text_for(&self, oid: u32) -> Result<Option<&str>> {
+        let is_one_of = |types: &[Type]| types.iter().any(|ty| ty.oid() == oid);
+        Ok(Some(match self {
+            Self::Null => return Ok(None),
+            Self::String(text) => text,
+            Self::Boolean(true) if is_one_of(&[Type::Bool]) => "true",
+            Self::Boolean(false) if is_one_of(&[Type::Bool]) => "false",
+            Self::Number(digits) if is_one_of(&[Type::Numeric, Type::Float4, Type::Float8]) => digits,
+            Self::Number(digits)
+                if is_one_of(&[Type::Int2, Type::Int4, Type::Int8]) && !digits.contains(['.', 'e', 'E']) =>
+            {
+                digits
+            }
+            _ => return Err(not_plain()),
+        }))
+    }
+}
+
+fn not_plain() -> SqlError {
+    SqlError::unsupported(
+        "an argument of EXECUTE that needs working out or casting",
+        "Write it as a quoted string.",
+    )
+}
+
+/// What follows PREPARE.
+pub fn prepare(cursor: &mut Cursor) -> Result<Control> {
+    let name = cursor.name()?;
+    if name == "transaction" && cursor.string().is_ok() {
+        return Err(SqlError::unsupported("two-phase commit", "One transaction may span databases."));
+    }
+    let (text, header) = (cursor.text, cursor.rest);
+    while !cursor.eat("as") {
+        cursor.take(|_, _| Some(())).ok_or_else(|| cursor.unexpected())?;
+    }
+    let types = match &header[..header.len() - cursor.rest.len() - 1] {
+        [] => Vec::new(),
+        [open, .., close] if open.kind == Kind::Open && close.kind == Kind::Close => {
+            let list = &text[open.end..close.start];
+            syntax::parse(list, |parser| parser.parse_comma_separated(|parser| parser.parse_data_type()))?
+        }
+        _ => return Err(Cursor::new(text, header).unexpected()),
+    };
+    if u16::try_from(types.len()).is_err() {
+        fail!(LIMIT_EXCEEDED, "a statement may have at most {} parameters", u16::MAX);
+    }
+    let types = types.iter().map(|written| Ok(syntax::data_type(written)?.0.oid())).collect::<Result<_>>()?;
+    let start = *cursor;
+    cursor.expect(&["select", "insert", "update", "delete", "with", "values", "table", "("])?;
+    cursor.rest = &[];
+    let text = text[start.rest[0].start..start.rest[start.rest.len() - 1].end].into();
+    Ok(Control::Prepare { name, types, text })
+}
+
+/// What follows EXECUTE.
+pub fn execute(cursor: &mut Cursor) -> Result<Control> {
+    let (name, mut arguments) = (cursor.name()?, Vec::new());
+    if cursor.eat_kind(Kind::Open) {
+        arguments = cursor.list(|cursor| constant(cursor).ok_or_else(not_plain))?;
+        if !cursor.eat_kind(Kind::Close) {
+            return Err(not_plain());
+        }
+    }
+    Ok(Control::Execute { name, arguments })
+}
+
+fn constant(cursor: &mut Cursor) -> Option<Constant> {
+    let words =
+        [("null", Constant::Null), ("true", Constant::Boolean(true)), ("false", Constant::Boolean(false))];
+    if let Some((_, constant)) = words.into_iter().find(|(word, _)| cursor.eat(word)) {
+        return Some(constant);
+    }
+    if let Ok(text) = cursor.string() {
+        return Some(Constant::String(text));
+    }
+    let negative = cursor.eat("-");
+    let digits = cursor.take(|text, token| (token.kind == Kind::Number).then(|| token.text(text)))?;
+    // A float would keep the sign of a zero, which a number in SQL does not have.
+    let is_zero = digits.split(['e', 'E']).next()?.bytes().all(|byte| matches!(byte, b'0' | b'.'));
+    Some(Constant::Number(format!("{}{digits}", if negative && !is_zero { "-" } else { "" })))
+}
