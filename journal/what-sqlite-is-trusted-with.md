@@ -39,5 +39,9 @@ writing expected answers by hand.
 ## Damaged statements
 
 A panic ends a node, so the transcript tests also run copies of each statement with words spliced in from others. 30,000 copies of each,
-some ten million in all (`MUTANTS=30000 cargo test -p sql --test answers`, four minutes), met no panic and no internal error. The
+some ten million in four minutes, met no panic and no internal error. The
 mutation is blind, so this says more about the parser and the typed pass than about running.
+
+That run would not have noticed a hang or growing memory, so the test now watches for both: 60 s on one statement, or 2 GiB.
+`BUCKETBOUND_FUZZ_SECONDS=600 BUCKETBOUND_FUZZ_SEED=1000 cargo test -p sql --test answers mutated -- --nocapture` tried 8,143,200
+statements on one thread in the test profile, found nothing, and peaked at 41 MiB. Each runs with a budget of 200,000 steps.
