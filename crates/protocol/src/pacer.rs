@@ -1,7 +1,7 @@
 //! Spaces out a stream of batched PUTs.
 //!
 //! A lone request is sent at once. Under load, the gap is the batch window if that fills batches,
-//! and up to two and a half windows if it does not: 200 lightly loaded nodes would otherwise pay
+//! and up to three windows if it does not: 200 lightly loaded nodes would otherwise pay
 //! for a PUT every other transaction.
 
 use std::time::Duration;
@@ -10,7 +10,7 @@ use host::Instant;
 
 /// Batches smaller than this are worth waiting longer for.
 const WORTHWHILE: f64 = 12.0;
-const WIDEST: f64 = 2.5;
+const WIDEST: f64 = 3.0;
 const WHEN_THROTTLED: u32 = 4;
 
 pub(crate) struct Pacer {
