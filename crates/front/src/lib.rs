@@ -73,9 +73,17 @@ impl Front {
     }
 
     /// Refuses new connections, and closes each session with 57P01 once it is between transactions.
-    /// Returns when all are closed, or when those left have had their time.
-    pub async fn drain(&self) {
+    pub fn turn_away(&self) {
         self.registry.drain(self.host.now() + DRAIN_GRACE);
+    }
+
+    pub fn reopen(&self) {
+        self.registry.reopen();
+    }
+
+    /// Turns clients away, and returns when all are gone, or when those left have had their time.
+    pub async fn drain(&self) {
+        self.turn_away();
         self.host.timeout(2 * DRAIN_GRACE, self.registry.emptied()).await;
     }
 }

@@ -1,6 +1,12 @@
 //! A node's open sessions: how many there are, and how to reach one to cancel or close it.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
@@ -12,8 +18,8 @@ use crate::Cancel;
 pub struct Registry {
     limit: usize,
     sessions: Mutex<Map<u32, Arc<Line>>>,
-    /// When sessions inside a transaction have had their time.
-    draining: OnceLock<Instant>,
+    /// When sessions inside a transaction have had their time, in nanoseconds. Zero unless draining.
+    draining: AtomicU64,
     left: Notify,
 }
 
@@ -33,13 +39,13 @@ pub struct Seat<'a> {
 
 impl Registry {
     pub fn new(limit: usize) -> Self {
-        Self { limit, sessions: Mutex::default(), draining: OnceLock::new(), left: Notify::new() }
+        Self { limit, sessions: Mutex::default(), draining: AtomicU64::new(0), left: Notify::new() }
     }
 
     pub fn enter(&self, host: &Host) -> Result<Seat<'_>> {
         let mut sessions = self.sessions.lock();
         if self.draining().is_some() {
-            fail!(CANNOT_CONNECT_NOW, "this node is shutting down");
+            fail!(CANNOT_CONNECT_NOW, "this node is shutting down, or cut off from its peers");
         }
         if sessions.len() >= self.limit {
             fail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already: this node takes {}", self.limit);
@@ -63,12 +69,17 @@ impl Registry {
 
     pub fn drain(&self, deadline: Instant) {
         let sessions = self.sessions.lock();
-        self.draining.set(deadline).ok();
+        self.draining.store(deadline.0.as_nanos() as u64, SeqCst);
         sessions.values().for_each(|line| line.drain.notify_one());
     }
 
+    pub fn reopen(&self) {
+        self.draining.store(0, SeqCst);
+    }
+
     pub fn draining(&self) -> Option<Instant> {
-        self.draining.get().copied()
+        let nanoseconds = self.draining.load(SeqCst);
+        (nanoseconds > 0).then(|| Instant(Duration::from_nanos(nanoseconds)))
     }
 
     pub async fn emptied(&self) {

@@ -96,6 +96,7 @@ struct Shared {
     network: Arc<dyn Network>,
     pages: Arc<PageStore>,
     engine: Engine,
+    front: Arc<Front>,
     metrics: Metrics,
     started_at: Instant,
     budget: Budget,
@@ -104,7 +105,6 @@ struct Shared {
 
 pub struct Node {
     shared: Arc<Shared>,
-    front: Arc<Front>,
     life: RwLock<Arc<Life>>,
 }
 
@@ -131,17 +131,27 @@ impl Node {
         config.tuning.protocol.roll_up_bytes = budget.roll_up.min(config.tuning.protocol.roll_up_bytes);
         let front = Front::new(host.clone(), config.front.clone());
         let (engine, metrics, started_at) = (Engine::default(), Metrics::default(), host.now());
-        let shared =
-            Arc::new(Shared { host, bucket, network, pages, engine, metrics, started_at, budget, config });
+        let shared = Arc::new(Shared {
+            host,
+            bucket,
+            network,
+            pages,
+            engine,
+            front,
+            metrics,
+            started_at,
+            budget,
+            config,
+        });
         let life = RwLock::new(Life::begin(&shared, false).await);
-        let node = Arc::new(Self { shared, front, life });
+        let node = Arc::new(Self { shared, life });
         node.shared.host.duty(node.clone().reincarnate());
         node
     }
 
     /// Serves one PostgreSQL client to the end of its connection.
     pub async fn serve(self: &Arc<Self>, stream: impl Stream) {
-        self.front.serve(stream, self.client()).await;
+        self.shared.front.serve(stream, self.client()).await;
     }
 
     pub fn client(self: &Arc<Self>) -> Client {
@@ -162,7 +172,7 @@ impl Node {
     pub async fn shut_down(&self) {
         let (host, life) = (&self.shared.host, self.life());
         host.timeout(Duration::from_secs(25), life.hand_everything_over()).await;
-        host.timeout(Duration::from_secs(3), self.front.drain()).await;
+        host.timeout(Duration::from_secs(3), self.shared.front.drain()).await;
         host.stop();
         host.timeout(Duration::from_secs(2), life.take_leave()).await;
         life.host.stop();
@@ -184,6 +194,12 @@ impl Node {
             life.host.stop();
             life.log_events();
             let aside = cause == succession::CUT_OFF;
+            // But one that is cut off could only refuse them, and a pool keeps a connection that answers.
+            if aside {
+                self.shared.front.turn_away()
+            } else {
+                self.shared.front.reopen()
+            }
             let (next, ()) =
                 tokio::join!(biased; Life::begin(&self.shared, aside), life.members.announce_gone(life.me));
             *self.life.write() = next;

@@ -113,7 +113,7 @@ impl Life {
     }
 
     /// A node on the smaller side of a partition gives its shards up, by ending its own log. It
-    /// comes back standing aside, until it reaches most of its peers again.
+    /// comes back standing aside, and takes no clients until it reaches most of its peers again.
     pub async fn watch_isolation(self: Arc<Self>) {
         let mut cut_off = self.members.roster().live.get(&self.me).is_some_and(|me| me.aside);
         let mut in_majority_at = self.host.now();
@@ -138,6 +138,7 @@ impl Life {
             }
             if cut_off && with_us.len() > beyond.len() {
                 cut_off = false;
+                self.shared.front.reopen();
                 self.stand_aside(false).await;
             } else if !cut_off && now - in_majority_at > PATIENCE_PER_NODE * roster.live.len().min(200) as u32
             {

@@ -169,7 +169,8 @@ impl<'a, B: Backend> Session<'a, B> {
         loop {
             let draining = self.front.registry.draining();
             if draining.is_some_and(|deadline| !in_transaction || self.front.host.now() >= deadline) {
-                let message = "terminating connection because this node is shutting down";
+                let message =
+                    "terminating connection because this node is shutting down, or cut off from its peers";
                 return Err(SqlError::new(SqlState::SHUTTING_DOWN, message).into());
             }
             tokio::select! {

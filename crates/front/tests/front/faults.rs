@@ -97,6 +97,16 @@ async fn draining_lets_open_transactions_finish() {
     tokio::join!(server.front.drain(), clients);
 }
 
+#[tokio::test]
+async fn clients_that_were_turned_away_can_come_back() {
+    let (server, mut idle) = Server::with_table().await;
+    server.front.turn_away();
+    idle.expect("E(57P01) closed").await;
+    assert_eq!(refusal(&server, &["user", "postgres"]).await, "E(57P03) closed");
+    server.front.reopen();
+    server.connect().await.check("Q BEGIN; COMMIT", "C(BEGIN) C(COMMIT) Z(I)").await;
+}
+
 async fn refusal(server: &Server, parameters: &[&str]) -> String {
     let mut wire = Wire::new(server.accept().0);
     wire.write(&startup(parameters)).await;
