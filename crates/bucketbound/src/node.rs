@@ -12,7 +12,14 @@ use lab::{chaos::FaultyClock, units};
 use node::{ClusterKey, Config, Node, SecureNetwork, Tuning};
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::{http, location::Location, process::stop_signal};
+use crate::{
+    http,
+    location::Location,
+    process::{be_frugal, stop_signal},
+};
+
+/// With this much, the allocator's few hundred idle megabytes fit in the quarter that we allow it.
+const SMALL_MEMORY: u64 = 2 << 30;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -69,6 +76,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    if args.memory < SMALL_MEMORY {
+        be_frugal();
+    }
     let mut stop = std::pin::pin!(stop_signal()?);
     let monitored = http::Slot::default();
     if let Some(address) = &args.http_listen {
@@ -114,11 +124,6 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         args.peer_listen
     );
 
-    // They save a few percent of CPU, and keep a few hundred megabytes resident that nothing uses.
-    #[cfg(target_os = "linux")]
-    if args.memory < 2 << 30 {
-        let _ = rustix::thread::disable_transparent_huge_pages(true);
-    }
     let host = match args.clock_file {
         Some(file) => Host::new(Arc::new(FaultyClock::new(Arc::new(RealMachine::new()), file))),
         None => Host::real(),

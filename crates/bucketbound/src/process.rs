@@ -3,6 +3,8 @@
 use std::{
     io::{IsTerminal, stderr},
     num::NonZeroUsize,
+    os::unix::process::CommandExt,
+    process::Command,
 };
 
 use anyhow::Context;
@@ -73,6 +75,17 @@ impl Args {
             LogFormat::Json => logger.json().flatten_event(true).init(),
         }
         Ok(())
+    }
+}
+
+/// Has the allocator give freed memory back at once and do without huge pages, for some more CPU.
+/// It reads its settings only at the start, so this starts the process again, with the same id.
+pub fn be_frugal() {
+    const SETTINGS: [(&str, &str); 2] = [("MIMALLOC_PURGE_DELAY", "0"), ("MIMALLOC_ALLOW_THP", "0")];
+    let unset: Vec<_> = SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()).collect();
+    if let (false, Ok(program)) = (unset.is_empty(), std::env::current_exe()) {
+        let error = Command::new(program).args(std::env::args_os().skip(1)).envs(unset).exec();
+        tracing::warn!(%error, "cannot change the allocator's settings");
     }
 }
 
