@@ -19,8 +19,9 @@ what each step gave, and not what each cause cost.
 | 1 | Up to 512 blocking threads, each leaving a set of SQL caches behind | 64 threads, which borrow idle caches | |
 | 1 | Huge pages | Off below 2 GiB | Serving: 610 to 677 MiB. Updates: 1,126 MiB |
 | 2 | The page store kept all 64 threads in use, each with its own half-used heap | 8 read the disk, 2 write it, 6 compress | Serving: 536 and 624 MiB |
-| 3 | Too little was set aside for code, connections and plans | 160 MiB, from 96 | See `docs/scale.md` |
-| 4 | 32 long statements at once, each with its syntax trees and plans. 40,000 small databases on two nodes of 512 MiB reached 1,358 MiB | One for each 128 MiB, from 4 to 32 | See `docs/scale.md` |
+| 3 | Too little was set aside for code, connections and plans | 160 MiB, from 96 | Loading: 1,429 MiB |
+| 4 | 32 long statements at once, each with its syntax trees and plans. 40,000 small databases on two nodes of 512 MiB reached 1,358 MiB | One for each 128 MiB, from 4 to 32 | That case: at least 734 MiB |
+| 5 | The allocator keeps freed memory for a second, and a bulk load frees a great deal | Below 2 GiB, none is kept | Serving: 495 MiB. That case: 730 MiB, still over |
 
 `node/src/budget.rs` now has all the shares in one place.
 
@@ -35,8 +36,10 @@ what each step gave, and not what each cause cost.
 | `MIMALLOC_ALLOW_THP=0` | 1,153 MB | 238 µs |
 | Both | 1,027 MB | 249 µs |
 
-Huge pages cost a few hundred megabytes and save about 3% of CPU, so only large nodes use them. Setting the purge
-delay from inside takes `unsafe`, so we left it.
+Huge pages cost a few hundred megabytes and save about 3% of CPU, so only large nodes use them. We first left the purge
+delay alone, and that was the largest cause under bulk loads: `scale takeover --large 1500MB --kills 1 --duration 1s
+--rate 50 --node-flags "--memory 500MB"` peaked at 792 MiB, and at 431 MiB with a delay of 0, loading 6% slower. Setting it
+from inside takes `unsafe`, so a small node starts itself again with the two variables set.
 
 ## Not done
 

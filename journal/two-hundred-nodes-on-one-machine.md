@@ -8,9 +8,9 @@
 | 2 | The same, more slowly | Those were only aggravations. A profile showed the kernel searching for ports: we bound before dialing, which takes a port for one call alone, and 39,800 calls do not fit in 28,000 | Do not bind where it changes nothing |
 | 3 | Loaded in 79 s. Not all had answered 40 s after the restart | Other work had most of the machine | None |
 | 4 | All answered in 55.8 s, with the bucket serving only 10,000 requests a second | Its 8 threads took turns with the nodes' 400 | With more nodes than cores, local nodes run at a lower priority. S3 would have processors of its own |
-| 5 | 19.3 s | | |
+| 5 | 19.3 s, and 14.6 s later on a quieter machine | | |
 
-The machine was also a little less busy in the fifth try than in the fourth.
+Other work on the machine also differed between the fourth try and the fifth.
 
 Each node reads each dead node's last floor for itself, which is three requests, and at this size nearly every takeover
 is the node's first from that estate. That is about 80,000 requests, and makes a takeover twice as long, so a node may now
