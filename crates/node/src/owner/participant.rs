@@ -11,6 +11,7 @@ use host::{Instant, Map, broken};
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::{Durability, Incarnation, Outcome, Tip, TxnId, Verdict};
+use values::SqlState;
 
 use super::{
     Shard,
@@ -26,6 +27,8 @@ use crate::{
 
 /// A lock lapses when its coordinator has been quiet this long.
 const LOCK_TERM: Duration = Duration::from_millis(600);
+/// A larger one cannot be durable by the vote deadline, and its client would be told to retry for ever.
+const LARGEST_PREPARE: usize = 64 << 20;
 
 /// A lock held for a coordinator, and what its statements did.
 pub struct Hold {
@@ -86,6 +89,13 @@ impl Life {
         // A coordinator that has gone quiet may have left a queue of requests, each good for a whole term.
         if self.owner.holds.lapsed_at.lock().get(&coordinator).is_some_and(|&at| at > asked_at) {
             return Err(Cause::LockBusy.into());
+        }
+        let written =
+            ran.image.as_ref().map_or(0, |it| it.dirty_bytes().saturating_sub(tip.state.dirty_bytes()));
+        if goal == Goal::Commit && written > LARGEST_PREPARE {
+            let message =
+                format!("a transaction across databases may write {} MiB to each", LARGEST_PREPARE >> 20);
+            return Err(Refusal::failed(SqlState::LIMIT_EXCEEDED, message));
         }
         let told = std::mem::take(&mut ran.told);
         let (shard, renewed_at) = (shard.clone(), self.host.now());

@@ -1,0 +1,26 @@
+# Whole transactions wait up to 3 ms to share a write to a peer
+
+## The problem
+
+On a quiet machine a transaction cost 280-291 µs of node CPU at 60,000 tx/s and 200 µs at 120,000
+(measured: see [first-version.md](first-version.md)). Work that gets cheaper under load is waking
+threads. The profile was otherwise flat: 24% kernel, 12% SQLite, 11% the allocator waiting for cold
+memory, 6% the page store, 4% the scanner, 1% encryption. Seven transactions in eight are forwarded.
+
+## Options
+
+1. **Forward whole connections** to their database's owner, and save the hop. A pooled connection reaches
+   another database with every transaction, so there is no owner to send it to. Not built.
+2. **Run a call in the task that read it**, and save a wake-up. With two nodes there is one link, and
+   so one thread for all forwarded work. Not built.
+3. **Gather frames.** A whole transaction is about to wait for a 10 ms batch window anyway. On a link
+   that was written to within the present 3 ms beat, it waits for the next. Locks, votes, verdicts and
+   interactive steps go at once, and take the others along. Chosen.
+
+## Measured
+
+`perf stat -e syscalls:sys_enter_writev` on the nodes of
+`bucketbound bench --nodes 4 --merchants 10000 --rate 20000`, two runs each: 1.45 and 1.54 writes to
+peers per transaction before, 0.56 and 0.44 after. That machine was too busy to show a change in CPU
+(149 and 179 µs before, 158 and 153 after), and the change was never timed by itself on a quiet one.
+[docs/performance.md](../docs/performance.md) compares the whole of this version with the first.
