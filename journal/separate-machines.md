@@ -1,0 +1,55 @@
+# What changed when the nodes left one machine
+
+All figures are measured. [docs/fleet.md](../docs/fleet.md) has the machines, the commands and every run.
+
+## Measuring needed three things
+
+**A bucket on several machines.** 200 nodes send about 11,000 PUTs a second. We considered redirects, which double the
+requests, and a proxy beside each node, which takes its CPU, and built neither. Instead the client picks a server by a key's
+first segment (`bucket::Striped`), as S3 does behind its name. A key still has one server, so create-if-absent has one referee.
+
+**Reports that add up.** Each generator's JSON carries its histograms, and `bench --merge` adds them. In one run the four
+generators' payment p99s were 639, 813, 888 and 1,307 ms. Their mean is 912 ms, and the true figure 1,225 ms.
+
+**A recorder that starts nothing.** `chaos --addresses` runs the checked workload beside the month-end load. Probing 800
+databases through each of 200 nodes would take 160,000 connections, so each database is probed through four, chosen at random.
+
+## The bill at 300 transactions a node
+
+A large cluster is a lightly loaded one. The pacer let a thin batch wait 2.5 windows, which is 40 log writes a second and
+about half as many records. One machine shows the trade (`bench --nodes 8 --merchants 1600 --rate 2400 --duration 50s`, with
+`--node-flags "--batch-window 14ms"` for the second row):
+
+| Longest gap | Where | PUTs per 1,000 | Payment p99 |
+|---|---|---:|---:|
+| 25 ms | 8 nodes, one machine | 209 | 183 ms |
+| 35 ms | 8 nodes, one machine | 172 | 195 ms |
+| 35 ms | 200 nodes, 30 s, before snapshots fall due | 169 | 251 ms |
+| 30 ms | 200 nodes, 170 s | 188 | 256 ms |
+| 30 ms | 200 nodes, 60 s, the bucket on the steadiest machines | 186 | 244 ms |
+
+We kept 30 ms, which leaves a margin under 200 PUTs. We expected it to take 5 ms off the p99 as well, and that did not show:
+from second to second the p99 moves between 217 and 470 ms, on hosts that withhold processor time.
+
+## A node that only refuses must hang up
+
+The first run of the faults **broke promise 5**. The network was split for 35 s into halves of 100 nodes. The losing half
+gave up its databases, and the other had claimed nearly all within 24 s. Yet seven of the 800 recorded databases
+committed nothing for 31 to 36 s.
+
+We first looked for slow takeovers, and the logs showed none. The history of one of those databases showed refusals that took
+under 50 ms, on all four of its probes, until the split healed. A node that was cut off stayed up and answered 40001 to everything,
+and no pool drops a connection that answers. For one database in 16, chance puts all four connections on the losing side.
+`chaos` had never seen it, because it probes through every node. `/ready` did say 503, but that does not move an open connection.
+
+Now a node that gives up for being cut off closes its sessions with 57P01, and refuses logins with 57P03 until it reaches its
+peers again. With the same seed, load and schedule, the longest outage fell from 36.1 to 17.7 s, and the month-end transactions that
+were given up from 320,272 to 1,533. The price is that a false alarm costs clients their connections, and that SQL cannot be used
+to look at such a node.
+
+## Left as found
+
+- A split costs 13 s before anyone gives up, of which 8 s is the patience that keeps a slow cluster from restarting itself.
+- After a full restart, databases were claimed at 4,000 a second at best. The backlog took 41 s to clear.
+- The default pool, of 0.15 s of the rate, is nearly full at these latencies, so one stall of a bucket server
+  became seconds of queue. Later runs used 0.3 s or more.
