@@ -152,11 +152,11 @@ impl Life {
         pin: bool,
     ) -> Result<Vec<Outcome>, Cause> {
         let txn = outcome.txn();
-        let vote = async |locked: &Locked| -> Result<Option<TxnId>, Cause> {
+        let vote = async |locked: &Locked| -> Result<Option<(TxnId, Incarnation)>, Cause> {
             let response =
                 self.call(locked.node, Request::Prepare { hold: locked.hold, txn, keep, pin }).await;
             match response.map_err(|_| Cause::Unreachable)?.result {
-                Ok(Reply::Vote(follows)) => Ok(follows),
+                Ok(Reply::Vote(follows)) => Ok(follows.map(|earlier| (earlier, locked.node))),
                 Err(Refusal::Retry(cause)) => Err(cause),
                 _ => Err(Cause::Unreachable),
             }
@@ -168,7 +168,7 @@ impl Life {
             votes = self.host.timeout(self.verdicts.vote_deadline(), votes) => votes.ok_or(Cause::BucketSlow)??,
             _ = outcome.wait() => return Err(Cause::Rewound),
         };
-        Ok(follows.into_iter().flatten().map(|earlier| self.inquire(earlier)).collect())
+        Ok(follows.into_iter().flatten().map(|(earlier, voter)| self.inquire(earlier, Some(voter))).collect())
     }
 }
 

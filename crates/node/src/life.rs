@@ -144,19 +144,33 @@ impl Life {
         }
     }
 
-    /// A transaction's verdict, asked of its coordinator unless we expect to be told.
-    pub fn inquire(self: &Arc<Self>, txn: TxnId) -> Outcome {
+    /// A transaction's verdict, asked of its coordinator unless we expect to be told. If that is
+    /// slow we also ask the `witness`, a participant: it has waited longer than we have, and so
+    /// will have forced the verdict before we would.
+    pub fn inquire(self: &Arc<Self>, txn: TxnId, witness: Option<Incarnation>) -> Outcome {
         let (outcome, is_news) = self.verdicts.watch(txn);
         if is_news && txn.record.coordinator != self.me {
-            let life = self.clone();
+            let (life, outcome) = (self.clone(), outcome.clone());
             self.host.duty(async move {
-                let response = life.call_peer(txn.record.coordinator, Request::Verdict(txn)).await;
-                if let Ok(Response { result: Ok(Reply::Verdict(verdict)), .. }) = response {
-                    life.verdicts.learn(txn, verdict);
-                }
+                let ask_witness = async {
+                    let patience = life.verdicts.vote_deadline() / 2;
+                    if let (None, Some(witness)) =
+                        (life.host.timeout(patience, outcome.wait()).await, witness)
+                    {
+                        life.ask_verdict(witness, txn).await;
+                    }
+                };
+                tokio::join!(biased; life.ask_verdict(txn.record.coordinator, txn), ask_witness);
             });
         }
         outcome
+    }
+
+    async fn ask_verdict(self: &Arc<Self>, node: Incarnation, txn: TxnId) {
+        let response = self.call_peer(node, Request::Verdict(txn)).await;
+        if let Ok(Response { result: Ok(Reply::Verdict(verdict)), .. }) = response {
+            self.verdicts.learn(txn, verdict);
+        }
     }
 
     /// Waits for the bucket's word, but not for ever and not beyond this life.
