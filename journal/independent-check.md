@@ -31,6 +31,14 @@ It found three bugs. None lost or doubled a commit. Every figure here is measure
 Promised but not checked here: wrong clocks (promise 4), damaged objects in the bucket, speed and cost, the breadth of SQL,
 `export`, TLS, limits, and a revoke's 4 s. The load is a few hundred transactions a second, not month-end's.
 
+A second reading of the documents found more that the table leaves out, and the audit does not enforce:
+
+- While a database has no owner, requests are *refused*. The audit forbids a stale answer, but lets a request wait.
+- The tighter times in `docs/guarantees.md`: 5 s after a kill, 20 s otherwise, and no other database stalled for 2 s.
+- A third node serves both of two nodes that cannot reach each other, and no transaction stays in doubt.
+- What no client can see: a lease is claimed with create-if-absent, one write of a record decides a payment, and a node probes
+  create-if-absent when it starts.
+
 ## Method
 
 84 clients use libpq against four nodes and 20 skewed databases: query strings, pipelines, prepared statements and interactive
@@ -75,6 +83,40 @@ run had an unknown outcome, and a little under half of those had committed. Afte
 
 [bugs-found.md](bugs-found.md) has their causes. The two that need no fault were in sequences, where an interactive transaction
 runs a second, hidden one. `crates/bucketbound/tests/sequences.rs` now makes both happen every time.
+
+## Again, after the last fixes
+
+Someone who wrote neither the database nor the audit ran it on 18b4383: three fresh seeds at the same time, once each.
+
+| Seed | Sent | Committed | Slowest recovery | After a kill | Load | Result |
+|---|---|---|---|---|---|---|
+| 8101 | 83,718 | 24,700 | 19.1 s | 1.7 s | 71 | Holds |
+| 8102, eager | 63,478 | 30,711 | 16.7 s | 1.4 s | 71 | Holds |
+| 8103, eager | 61,839 | 29,151 | 17.5 s | 1.5 s | 71 | Holds |
+
+In `audit/isolation.py`, none of the 115 routes told the two cases apart. `--doctor` was not repeated.
+
+They also read each correction that an author had made to a test.
+
+| Correction | As strict? |
+|---|---|
+| `busiest_owner` asks again for 2 s | Yes for every promise: faults, workload and checks are the same. Its set-up no longer demands an owner at one instant, which was never promised |
+| The chores turn `statement_timeout` off | Yes. 57014 still fails them, so a stuck statement cannot hide behind it. No storm now tries a timeout, which the audit does |
+| A story no longer drops a transaction in flight | Yes, judged by the present stories, which wait for theirs. The old form was never committed, so it could not be compared |
+| `one-floor-first`, rewired | Yes. It reads the previous holder's floor, lists, and never checks again, as before. Its story is unchanged |
+| The audit's `look` | Yes. It needs exactly the right rows, and gives up only an order that is not promised |
+| The audit's `outcome` | Nearly. It also excuses an error before a ROLLBACK TO that was sent but skipped, in one string or pipeline, if the connection is then lost. The three records above have no such case |
+| The fuzzers' set-up uses IF NOT EXISTS | Yes for panics and hangs, which they are for. It would now miss a CREATE that committed after 40001; accepting "already exists" only after an unknown outcome would not |
+| The wiretap's reserved port | Yes. No assertion changed |
+
+And three changes to the protocol, by reading alone. None was found unsafe.
+
+- **Recovering while the claim is made.** The claim still follows the seal. A snapshot chosen before some floor was read is kept
+  only if a listing begun after all the floors shows the same snapshots, so it is the one that the rule would have chosen.
+- **Late heartbeats.** They decide only when to take over. The sizes wrap, so a heartbeat over 80 s late still counts as news, and a
+  node that writes but cannot list for over five minutes could give up a living peer. Either costs only time.
+- **Chains of payments.** A listing is announced only from the record that the bucket holds, and a commit is concluded only when all
+  that it follows have committed. By induction the bucket implies each one. Losing a listing, or a circle, concludes nothing.
 
 ## Where the audit was wrong
 
