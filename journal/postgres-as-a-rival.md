@@ -40,5 +40,5 @@ merchants, invoices had a p99 of over 5 s at 1,000 tx/s, with 2.7 retries per tr
 the last page of the invoices' index, predicate locks on indexes cover whole pages, and so a busy merchant's
 concurrent invoices all conflict.
 
-So the suite gives it the same 400,000 customers in 200 schemas at REPEATABLE READ and in 10,000 at SERIALIZABLE,
+So the suite gives it the same 400,000 customers in 20 schemas at REPEATABLE READ and in 10,000 at SERIALIZABLE,
 and prints the flags. Neither number was searched for finely. Bucketbound always gets all 40,000 databases.

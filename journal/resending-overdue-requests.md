@@ -8,6 +8,8 @@ make things worse.
 
 - A request is overdue at 1.18 times the 90th percentile of the last 128 small requests, plus 20 ms a megabyte. We use
   the 90th because the 99th lies inside the tail that we want to cut.
+- The first copy of a small request goes with a twin: see [window-depth-and-resends.md](window-depth-and-resends.md).
+  The figures below are from before that.
 - Each answer earns a fifth of a copy, and 32 copies can be saved up. Without credit, or within a second of a 503, a
   silent request is repeated only once a second. An outage brings no answers, so the rule needs no outage detector.
 - At most four attempts are in flight. A fifth replaces the *second* oldest: hanging attempts cannot block new ones, and

@@ -30,7 +30,7 @@ const fn rival(name: &'static str, title: &'static str, flags: &'static str) -> 
 #[rustfmt::skip]
 pub const CASES: &[Case] = &[
     case("month-end", "Month-end, literals inline", "60,000 tx/s; p50 90 / 90 / 160 ms; 250 µs; 40 PUTs",
-        "--nodes 8 --rate 60000 --duration 120s"),
+        "--nodes 8 --rate 60000 --duration 205s"),
     case("pipeline", "Unnamed statements in a pipeline", "60,000 tx/s",
         "--nodes 8 --rate 60000 --style pipeline"),
     case("prepared", "Prepared statements", "60,000 tx/s",
@@ -57,8 +57,11 @@ pub const CASES: &[Case] = &[
         "--nodes 8 --rate 30000 --connections 16000 --fault pause@10s+25s --timeout 2s --tick 500ms"),
     case("restarts", "Every node restarted in turn", "Nothing fails; no pause over 2 s",
         "--nodes 4 --rate 20000 --fault restart@5s,restart@20s,restart@35s,restart@50s --duration 65s --tick 500ms"),
-    case("overload", "Overload: 200,000 tx/s offered", "80% of the ceiling commits; prompt refusals; bounded memory",
-        "--nodes 8 --rate 200000 --retries 0 --patience 1s --duration 30s"),
+    case("overload", "Overload: 240,000 tx/s offered", "80% of the ceiling commits; prompt refusals; bounded memory",
+        "--nodes 8 --rate 240000 --retries 0 --patience 1s --duration 30s"),
+    case("overload-small", "Overload of 2 nodes with 2 threads each", "The same",
+        "--nodes 2 --node-flags=--threads=2 --merchants 5000 --rate 20000,25000,50000 --connections 16000 \
+         --retries 0 --patience 1s --duration 30s"),
     case("runaway", "One merchant's runaway query", "The others hold; it can be cancelled",
         "--nodes 8 --rate 60000 --runaway"),
     case("flood", "One merchant floods its node", "The others hold",
@@ -73,10 +76,10 @@ pub const CASES: &[Case] = &[
         "--postgres --isolation serializable --merchants 10000 --customers 400000 \
          --rate 250,500,1000,1500,2000,3000,4000 --duration 30s --patience 5s"),
     rival("postgres-repeatable-read", "PostgreSQL, REPEATABLE READ",
-        "--postgres --isolation repeatable-read --merchants 200 --customers 400000 \
+        "--postgres --isolation repeatable-read --merchants 20 --customers 400000 \
          --rate 2000,6000,10000,14000,18000,22000,26000 --duration 30s --patience 5s"),
     rival("postgres-fee-row", "PostgreSQL, REPEATABLE READ, with the fee row",
-        "--postgres --isolation repeatable-read --merchants 200 --customers 400000 --fee \
+        "--postgres --isolation repeatable-read --merchants 20 --customers 400000 --fee \
          --rate 10,20,50,100,200 --duration 30s --patience 5s"),
 ];
 

@@ -31,6 +31,7 @@ pub fn write(document: &Path, directory: &Path, kept: &[Kept]) -> Result<()> {
     let mut page = Page { text: String::new(), directory };
     page.situations(&situations)?;
     page.rivals(&rivals)?;
+    page.ladders(kept)?;
     page.commands(kept)?;
     let old = fs::read_to_string(document).unwrap_or_else(|_| "# Performance\n\n".into());
     Ok(fs::write(document, splice(&old, &page.text))?)
@@ -111,6 +112,26 @@ impl Page<'_> {
             marks: Vec::new(),
         };
         self.plot("latency-against-load.svg", &figure)
+    }
+
+    fn ladders(&mut self, kept: &[Kept]) -> Result<()> {
+        writeln!(
+            self.text,
+            "\n## Every rate\n\nOffered → committed tx/s, with the worst kind's p99 in ms.\n"
+        )?;
+        writeln!(self.text, "| Case | Run | Rates |\n|---|---:|---|")?;
+        let rung = |stage: &StageReport| {
+            let (offered, committed) = (stage.offered_per_second.unwrap_or(0), stage.committed_per_second);
+            let bold = if stage.holds() { "" } else { "**" };
+            format!("{offered} → {committed:.0} ({bold}{:.0}{bold})", stage.worst_p99_ms())
+        };
+        for (case, results) in kept {
+            for (index, report) in results.reports().enumerate().filter(|(_, run)| run.stages.len() > 1) {
+                let rungs: Vec<_> = report.stages.iter().map(rung).collect();
+                writeln!(self.text, "| {} | {} | {} |", case.title, index + 1, rungs.join(", "))?;
+            }
+        }
+        Ok(())
     }
 
     fn commands(&mut self, kept: &[Kept]) -> Result<()> {
