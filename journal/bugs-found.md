@@ -16,6 +16,8 @@ What each was, what found it, and the fix.
 | A node whose clock had stopped still answered pings, so calls to it hung even after it had been given up and replaced. Soon every client was waiting on it, and a database committed nothing for 31 s | `chaos --seed 44 --together 1`: promise 5. Now the test `an_owner_whose_clock_stops_...`, which fails without the fix | Hang up on a peer that has been given up. Until its heartbeat expires, such calls still wait |
 | **Half of a split cluster kept its clients and refused them everything,** so databases whose clients were all there committed nothing for up to 36 s | `chaos --addresses` on 200 nodes: promise 5. See [separate-machines.md](separate-machines.md) | A node that is cut off closes its sessions and refuses logins |
 | A healthy database stalled for 2.1 s when another node was cut off one way. A payment that followed one of that node's began its own one-second wait for the verdict, though its participant had been waiting since the cut | `chaos --seed 102 --duration 370s` at `18dc56d`: the bar for stalls. The cause is from the logs, which show two waves of forced verdicts, and from reading the code | A coordinator that gets no verdict in 300 ms also asks the participant that named the transaction |
+| A healthy node handed two databases to one that was cut off from the bucket, and they were out for 3 and 15 s. The cut-off node still answered pings, and had no load | `chaos --seed 108 --duration 370s` at `18b4383`: the bar for stalls | Before a handover, the taker confirms through its own log |
+| With that participant asked too, a one-way cut still stalled a healthy database for 2.1 s, and four others for 1.7-1.9 s: a second's wait, several round trips to force, and a commit, with cores short | `chaos --seed 109 --duration 370s` at `18b4383`: the bar for stalls | Verdicts are forced after 840 ms, which still leaves 240 ms for the record after the vote deadline. The margin stays thin |
 
 ## Found by the simulation
 

@@ -123,6 +123,10 @@ impl Life {
                 let (outcome, _) = self.verdicts.watch(txn);
                 plain(self.within_deadline(outcome.wait()).await.map(Reply::Verdict).map_err(Refusal::Retry))
             }),
+            Request::Confirm => Box::pin(async move {
+                let ticket = Ticket { gate: self.log.confirm(), follows: None };
+                plain(self.settle(ticket, false).await.map(|()| Reply::Done))
+            }),
             Request::WindUp(dead) => Box::pin(async move { plain(self.wind_up_for_peer(dead).await) }),
             Request::Status { shards } => {
                 Box::pin(async move { plain(Ok(Reply::Status(Box::new(self.status(shards))))) })

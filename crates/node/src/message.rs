@@ -172,6 +172,8 @@ pub enum Request {
     Status {
         shards: usize,
     },
+    /// Show that you reach the bucket.
+    Confirm,
 }
 
 /// A message without a reply. Losing one costs only time.

@@ -94,6 +94,8 @@ impl Life {
         to: Incarnation,
         for_load: bool,
     ) -> Result<(), Refusal> {
+        // A node that is cut off from the bucket still answers pings, and looks invitingly idle.
+        self.call_peer(to, Request::Confirm).await.map_err(|_| Cause::Unreachable)?.result?;
         // Most of a large upload can be done while we still serve.
         if shard.state.lock().dirty_bytes > 1 << 20 {
             self.snapshot(shard, false).await?;

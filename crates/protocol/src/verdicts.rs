@@ -143,7 +143,7 @@ impl Verdicts {
     /// Longer than the vote deadline plus a PUT, or we would abort healthy records. No longer than
     /// it must be, as every busy shard soon follows a stalled transaction.
     fn force_after(&self) -> Duration {
-        self.vote_deadline() * 5 / 3
+        self.vote_deadline() * 7 / 5
     }
 
     /// From now on, this transaction gets a verdict even if nobody tells us one. Also says whether
