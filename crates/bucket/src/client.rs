@@ -21,6 +21,9 @@ use crate::{
 
 /// Attempts at one request that may be in flight together.
 const MOST_ATTEMPTS: usize = 4;
+/// Each key counts against its prefix's 3,500 writes a second, which commits need too. A hundred
+/// per round trip is about 2,000 a second.
+const KEYS_PER_DELETE: usize = 100;
 /// What listing or deleting one key is taken to cost, as bytes transferred.
 const BYTES_PER_KEY: usize = 2 << 10;
 /// Bounds the time allowed for a range such as `0..u64::MAX`.
@@ -90,9 +93,9 @@ impl Bucket {
         Created::Ours
     }
 
-    /// Deletes in no particular order within a thousand keys, and one thousand after another.
+    /// Deletes in no particular order within a hundred keys, and one hundred after another.
     pub async fn delete(&self, keys: Vec<String>) {
-        for batch in keys.chunks(KEYS_PER_REQUEST) {
+        for batch in keys.chunks(KEYS_PER_DELETE) {
             let send = || self.store.delete(batch.to_vec());
             self.insist(&batch[0], batch.len() * BYTES_PER_KEY, |counts| &mut counts.delete, send).await;
         }
