@@ -127,7 +127,7 @@ def note_answer(step, result):
         step.update(rows=rows, tag=result.command_status.decode(), answered=time.monotonic())
 
 
-def outcome(steps, lost):
+def outcome(steps, style, lost):
     """What the README's table lets a client conclude."""
     errors, saved = [], 0
     for step in steps:
@@ -135,9 +135,8 @@ def outcome(steps, lost):
             errors.append(step["error"])
         elif step["op"] == "savepoint":
             saved = len(errors)
-        elif (
-            step["op"] == "undo" and "sent" in step
-        ):  # ROLLBACK TO takes back an error too, unless it ended the session.
+        elif step["op"] == "undo" and "sent" in step and style in ("synced", "interactive"):
+            # ROLLBACK TO takes back an error too, unless it ended the session. In other styles an error skips it.
             errors[saved:] = [code for code in errors[saved:] if code == "57P01"]
     last = steps[-1]
     if last.get("tag") == "COMMIT":
@@ -190,7 +189,7 @@ class Client:
                     await session.pipeline(steps, prepare=style == "prepared", sync_each=style == "synced")
         except LOST:
             lost = True
-        entry.update(end=time.monotonic(), outcome=outcome(steps, lost), lost=lost, steps=steps)
+        entry.update(end=time.monotonic(), outcome=outcome(steps, style, lost), lost=lost, steps=steps)
         self.record.write(json.dumps(entry) + "\n")
         if cancel:
             await cancel

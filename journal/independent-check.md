@@ -118,6 +118,21 @@ And three changes to the protocol, by reading alone. None was found unsafe.
 - **Chains of payments.** A listing is announced only from the record that the bucket holds, and a commit is concluded only when all
   that it follows have committed. By induction the bucket implies each one. Losing a listing, or a circle, concludes nothing.
 
+## Once more, on the final code
+
+Two fresh seeds on 591d9b6, at the same time, once each. `isolation.py` and `--doctor` were not repeated.
+
+| Seed | Sent | Committed | Slowest recovery | After a kill | Load | Result |
+|---|---|---|---|---|---|---|
+| 73019 | 86,526 | 33,887 | 17.5 s | 1.4 s | 64 | Holds |
+| 48527, eager | 77,352 | 29,385 | 17.5 s | 1.4 s | 64 | Holds |
+
+The changes since 18b4383 were read, and none was found unsafe: smaller batches of deletes, a check that a node reaches the
+bucket before it is handed a shard, and verdicts forced sooner, which create-if-absent still decides.
+
+`outcome` now lets ROLLBACK TO take back an error only in the `synced` and `interactive` styles, which closes the gap above.
+Both runs were recorded with the old rule. Applying the new one to every recorded transaction changed no outcome.
+
 ## Where the audit was wrong
 
 Both corrections were tried on the records that had failed, without running again.
