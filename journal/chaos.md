@@ -43,8 +43,11 @@ and 3 to 5 nodes each. `bugs-found.md` has the failures.
 | e2e7da7 | 31-34 | 28 | Promises kept, and bars in the episodes that could be timed |
 | c0243a7 | 41-44 | 32 | Seed 44 broke promise 5 |
 | With its fix, which became 0265c1c | 44, 51-53 | 29 | Promises and bars kept. Seed 53 ran on versitygw |
+| 18dc56d | 101-110 | 63 | Promises kept. Seed 102 missed the bar for stalls, with 2.1 s |
+| 18b4383 | 101-110 | 63 | Promises kept. Seeds 108 and 109 missed the bar for stalls, with 14.8 and 2.1 s |
+| 34d919e | 101-110 | 63 | Promises and bars kept. These three rows are ten clusters at once, each with `--duration 370s --threads 2` |
 
-The worst times for lone faults since the first fixes, at 20-80 ms: a killed owner's databases were back in 1.6 s, and a paused or
+The worst times for lone faults from the first fixes to 0265c1c, at 20-80 ms: a killed owner's databases were back in 1.6 s, and a paused or
 cut-off owner's in 17.4 s. Other databases stalled for just under 2 s once, and otherwise 1.5 s at most. The slowest answer took 3.4 s.
 
 ## What it catches, and what it misses

@@ -58,3 +58,8 @@ Each is `cargo run -p sim -- --story STORY --seeds SEEDS --threads 12`. Earlier,
   chores took 57014 for a wrong answer, when a clock had jumped past the default statement timeout; they now turn that timeout
   off, and 57014 still fails them.
 - The executor deadlocked when a client connected to a node that had panicked. Only a deliberate mistake ever made one panic.
+
+## Later sweeps
+
+`cargo run -p sim -- --seeds 0..100000` at `18dc56d`: 352 simulated hours, no failure. A second sweep, at `18b4383`, was stopped
+unfinished when the code changed.

@@ -192,13 +192,18 @@ impl Running {
     /// Retries until the answer is final. Fails if it never is.
     pub async fn insist(&self, statements: &[String]) -> Result<Result<(), Failure>, String> {
         let (began, mut last) = (self.host.now(), "no answer".into());
+        let mut may_have_committed = false;
         while self.host.now() - began < PATIENCE {
             match self.attempt(Style::Text, statements).await {
                 Some(Err(failure)) if matches!(failure.code(), None | Some("40001")) => {
+                    may_have_committed |= failure.code().is_none();
                     last = failure.to_string()
                 }
+                Some(Err(failure)) if may_have_committed && failure.code() == Some("42P04") => {
+                    return Ok(Ok(()));
+                }
                 Some(answer) => return Ok(answer),
-                None => {}
+                None => may_have_committed = true,
             }
             sleep(SECOND / 2).await;
         }
@@ -207,8 +212,8 @@ impl Running {
 
     pub async fn create(&self, name: &str) -> Result<(), String> {
         let schema = [
-            format!("CREATE DATABASE IF NOT EXISTS {name}"),
-            format!("CREATE TABLE IF NOT EXISTS {name}.t (id SERIAL PRIMARY KEY, cents NUMERIC, note TEXT)"),
+            format!("CREATE DATABASE {name}"),
+            format!("CREATE TABLE {name}.t (id SERIAL PRIMARY KEY, cents NUMERIC, note TEXT)"),
             format!("CREATE INDEX ON {name}.t (note)"),
             format!(
                 "INSERT INTO {name}.t (cents, note) SELECT n, repeat(md5(n::text), 4) FROM generate_series(1, 100) n"
