@@ -133,9 +133,9 @@ def outcome(steps, style, lost):
     for step in steps:
         if "error" in step:
             errors.append(step["error"])
-        elif step["op"] == "savepoint":
-            saved = len(errors)
-        elif step["op"] == "undo" and "sent" in step and style in ("synced", "interactive"):
+        if step["op"] == "savepoint":
+            saved = len(errors)  # If it failed itself, there is nothing to go back to.
+        elif step["op"] == "undo" and "sent" in step and "error" not in step and style in ("synced", "interactive"):
             # ROLLBACK TO takes back an error too, unless it ended the session. In other styles an error skips it.
             errors[saved:] = [code for code in errors[saved:] if code == "57P01"]
     last = steps[-1]

@@ -46,3 +46,16 @@ Often a second rule covers for the first, so the switch drops both, or the neare
 | `vote-skips-aborted` | A rewind tells the coordinators of the prepares that it drops | Drops that message too |
 | `prepare-without-lock` | An append checks that its base is still the tip | Drops that check too |
 | `no-lock-order` | Every wait for a lock is bounded, so disorder costs only retries | Also waits for an hour |
+
+## Two corrected tests, reviewed again
+
+[The independent check](independent-check.md) found two corrected tests weaker than they had been, and both were tightened. Someone who
+wrote neither then read the tightenings. Each still excused one case that the test had first refused, and rightly refused.
+
+| Test | What it must excuse | What it also excused | Now |
+|---|---|---|---|
+| `outcome` in `audit/client.py` | An error that ROLLBACK TO may have undone, before a COMMIT whose answer was lost | An error from *before* the savepoint, if SAVEPOINT had failed with 25P02 and the connection was lost before ROLLBACK TO was answered. Such a transaction must be absent, and was called unknown | A failed SAVEPOINT protects the errors before it, as one that works does |
+| `insist` in `crates/node/tests/fuzz/world.rs` | "That database exists", after a CREATE whose outcome was unknown | The same after a login that failed, when nothing had been sent | Only an unknown outcome counts |
+
+For `outcome` we listed the 112 records that a faithful server can leave of one transaction with a savepoint: two styles, an error or none
+at each of three statements, and the connection lost at each of seven places. The rule as it stood was too kind to 8, and is now right on all.

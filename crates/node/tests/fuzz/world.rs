@@ -189,14 +189,15 @@ impl Running {
         Some(timeout(PATIENCE, run).await.ok()?.map(drop))
     }
 
-    /// Retries until the answer is final. Fails if it never is.
+    /// Retries until the answer is final. Fails if it never is. "That database exists" is a success
+    /// only after an attempt with an unknown outcome.
     pub async fn insist(&self, statements: &[String]) -> Result<Result<(), Failure>, String> {
         let (began, mut last) = (self.host.now(), "no answer".into());
         let mut may_have_committed = false;
         while self.host.now() - began < PATIENCE {
             match self.attempt(Style::Text, statements).await {
                 Some(Err(failure)) if matches!(failure.code(), None | Some("40001")) => {
-                    may_have_committed |= failure.code().is_none();
+                    may_have_committed |= matches!(failure, Failure::Unknown(_));
                     last = failure.to_string()
                 }
                 Some(Err(failure)) if may_have_committed && failure.code() == Some("42P04") => {
