@@ -1,0 +1,70 @@
+# Journal
+
+One entry for each decision: the problem, what we tried and measured, and what we got wrong.
+
+## Committing
+
+- [An answer waits for two things, and shards keep no lists of waiters](tickets.md)
+- [Releasing a lock at the prepare, not at the verdict](early-release.md)
+- [Deciding a chain of payments at once](chains-of-verdicts.md)
+- [The owner says how busy a shard is, and everyone locks in that order](lock-order.md)
+- [Transactions that fight over a row take turns](turns.md)
+
+## Taking over
+
+- [One node winds a dead log up for everyone](winding-up-a-log.md)
+- [Recovering while the claim is made](cold-takeovers.md)
+
+## The bucket
+
+- [When to send a request again](resending-overdue-requests.md)
+- [The batch window, log depth and resends, against the bill](window-depth-and-resends.md)
+- [Why deletes go a hundred keys at a time](deleting-in-small-batches.md)
+
+## Pages
+
+- [Images, and SQLite connections that belong to no database](images-and-shared-connections.md)
+- [The layout of a snapshot](snapshot-layout.md)
+- [Collecting pages, and testing that it is safe](page-garbage.md)
+
+## SQL and sessions
+
+- [The client's node scans, and only the owner parses](scanning-without-parsing.md)
+- [Plans and connections belong to a schema](plans-by-schema.md)
+- [SQLite scans, joins, sorts and compares, and everything else calls back](what-sqlite-is-trusted-with.md)
+- [SQLite finds the rows, and we change them](writes-one-row-at-a-time.md)
+- [How a value is held in SQLite](storage-cells.md)
+- [Sessions run ahead, and go back on an error](sessions-run-ahead.md)
+- [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md)
+
+## Speed and scale
+
+- [The first whole version, and where its time went](first-version.md)
+- [Transactions wait a little to share a write to a peer](gathering-peer-writes.md)
+- [New work waits at the door, and not in the scheduler](overload.md)
+- [Counting memory where it really goes](memory-budget.md)
+- [200 nodes on one machine](two-hundred-nodes-on-one-machine.md)
+- [What changed when the nodes left one machine](separate-machines.md)
+
+## Security and operations
+
+- [Roles are rows, cached under one generation](roles-in-a-database.md)
+- [TLS between nodes, with one raw key in the bucket](tls-between-nodes.md)
+- [Watching a cluster, and restarting it in turn](watching-and-restarting.md)
+- [`verify` and `export` write nothing to the bucket](verify-and-export.md)
+
+## Testing
+
+- [Every bug that the fault tests found](bugs-found.md)
+- [A checker that knows only what clients saw](history-checker.md)
+- [Simulating the real node](simulation.md)
+- [Deliberate mistakes, and corrected tests reviewed](testing-the-tests.md)
+- [Faults on real processes](chaos.md)
+- [Fuzzing peers and objects through real nodes](fuzzing-peers-and-objects.md)
+- [A check of every promise, written from the documents alone](independent-check.md)
+
+## Measuring
+
+- [The local bucket, and local clusters](local-bucket.md)
+- [A load generator that is cheap, honest, and checks every answer](load-generator.md)
+- [Setting PostgreSQL up as a fair rival](postgres-as-a-rival.md)
