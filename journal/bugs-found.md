@@ -39,6 +39,7 @@ which we ran with the fix taken out to see it fail.
 | A floor's key could be freed between our LIST and our GET, and taken by a stale sealer's last floor with a void seal. We would then have claimed shards from a log that was still being written | List again after reading a last floor | The variant `no-second-listing`, caught by `a_void_floor_takes_a_freed_key` |
 | Two threads can announce two log positions as durable out of order. A handover that heard of the later one could snapshot without an entry in the earlier, whose client was about to be told that it had committed | The same check on a handover's snapshot | None: the simulation has one thread |
 | An interactive transaction's pin outlived its epoch. If the shard was handed away and back meanwhile, the pin's pages could be gone, and its client would hear that the database was corrupt | A pin ends with its epoch, and the client retries | None: no simulated client thinks for that long |
+| A transaction could see a database both created and absent. "It does not exist" comes from a listing if the name has never had a lease, and nothing tied that to the moment of the other answers: those before it in a whole transaction, or those after a ROLLBACK TO | The whole transaction lists again after its answers, and starts over if a lease has appeared. Under a savepoint the name is claimed, so that the error is replayed like any other | Both stories in `births.rs`. Without the fix they fail under 39 and 60 of 60 seeds |
 
 ## Tests that were wrong
 

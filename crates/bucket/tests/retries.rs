@@ -13,7 +13,7 @@ use std::{
 use bucket::{Bucket, Created, Fault, Latency, Listed, MemoryStore, Store};
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
-use host::{Host, Instant, Machine};
+use host::Host;
 use xxhash_rust::xxh3::xxh3_64;
 
 type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
@@ -22,32 +22,6 @@ const BODY: Bytes = Bytes::from_static(b"ours");
 
 fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
-}
-
-struct Paused {
-    started: tokio::time::Instant,
-    draws: AtomicU64,
-}
-
-impl Machine for Paused {
-    fn now(&self) -> Instant {
-        Instant(self.started.elapsed())
-    }
-    fn wall_micros(&self) -> i64 {
-        0
-    }
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        Box::pin(tokio::time::sleep(duration))
-    }
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
-    }
-    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        work();
-    }
-    fn random(&self) -> u64 {
-        xxh3_64(&self.draws.fetch_add(1, Relaxed).to_le_bytes())
-    }
 }
 
 enum Cue {
@@ -116,7 +90,8 @@ impl Store for Scripted {
 
 /// A bucket at 20-80 ms. The script is given each request's number.
 fn scripted(script: impl Fn(u64, &Host) -> Cue + Send + Sync + 'static) -> (Host, Bucket, MemoryStore) {
-    let host = Host::new(Arc::new(Paused { started: tokio::time::Instant::now(), draws: 0.into() }));
+    let mut draws = (0u64..).map(|draw| xxh3_64(&draw.to_le_bytes()));
+    let host = Host::paused(move || draws.next().unwrap());
     let store = MemoryStore::new(host.clone(), Latency::S3);
     let scripted =
         Scripted { host: host.clone(), store: store.clone(), sent: 0.into(), script: Box::new(script) };

@@ -6,6 +6,7 @@
 
 mod broken;
 mod network;
+mod paused;
 mod real;
 mod time;
 

@@ -6,7 +6,7 @@
 
 use std::{env, thread, time::Instant};
 
-use pages::{Image, OnMiss};
+use pages::Image;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sql::{
     Engine, RunOptions, Statement,
@@ -73,7 +73,7 @@ fn scan(text: &str) -> Vec<Statement> {
 
 /// Returns the seconds spent in the engine.
 fn commit(engine: &Engine, image: &mut Image, statements: &[Statement]) -> f64 {
-    let options = RunOptions { database: "m", last: true, budget: None, on_miss: OnMiss::Stop, cancel: None };
+    let options = RunOptions::new("m");
     let statements: Vec<_> = statements.iter().collect();
     let start = Instant::now();
     let run = engine.run(image, &statements, &options).unwrap();

@@ -34,6 +34,13 @@ pub struct RunOptions<'a> {
     pub cancel: Option<Arc<AtomicBool>>,
 }
 
+impl<'a> RunOptions<'a> {
+    /// For statements that end their transaction, and stop only at a missing page.
+    pub fn new(database: &'a str) -> Self {
+        Self { database, last: true, budget: None, on_miss: OnMiss::Stop, cancel: None }
+    }
+}
+
 /// What running statements on an image gave.
 pub struct Run {
     /// One for each statement before the first that failed.

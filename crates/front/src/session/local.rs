@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use pages::{Image, OnMiss};
+use pages::Image;
 use sql::{Description, Run, RunOptions, Statement, Stop};
 use values::{Result, SqlError, SqlState};
 
@@ -20,7 +20,7 @@ use crate::{Backend, roles::ALWAYS_THERE};
 const INLINE_BUDGET: u64 = 10_000;
 
 fn options(budget: Option<u64>, cancel: Option<Arc<AtomicBool>>) -> RunOptions<'static> {
-    RunOptions { database: ALWAYS_THERE, last: true, budget, on_miss: OnMiss::Stop, cancel }
+    RunOptions { budget, cancel, ..RunOptions::new(ALWAYS_THERE) }
 }
 
 fn stopped(stop: &Stop) -> SqlError {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use front::{Backend, Cancel, Ending, Outcome, Routed, Transaction};
-use pages::{Image, OnMiss};
+use pages::Image;
 use parking_lot::Mutex;
 use sql::{Description, Engine, RunOptions};
 use values::{SqlError, SqlState};
@@ -34,7 +34,7 @@ struct Shared {
 pub struct Databases(Arc<Shared>);
 
 fn options(database: &str) -> RunOptions<'_> {
-    RunOptions { database, last: true, budget: Some(10_000_000), on_miss: OnMiss::Stop, cancel: None }
+    RunOptions { budget: Some(10_000_000), ..RunOptions::new(database) }
 }
 
 fn stopped(stop: sql::Stop) -> SqlError {

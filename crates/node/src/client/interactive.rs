@@ -88,8 +88,11 @@ impl Interactive {
                 }
                 Err(Refusal::NoSuchShard(absent)) if absent == shard && !self.touched[index].creates => {
                     match self.client.refusal_of_absent(&self.part(index, Vec::new(), &statements)) {
-                        Some(error) => return Err(Refusal::Failed(Box::new(error))),
-                        None => self.touched[index].creates = true,
+                        Some(error) if self.savepoints.is_empty() => {
+                            return Err(Refusal::Failed(Box::new(error)));
+                        }
+                        // After ROLLBACK TO the error must stay true, so it has to come from an owner.
+                        _ => self.touched[index].creates = true,
                     }
                 }
                 Err(refusal) => return Err(self.fail(index, refusal)),

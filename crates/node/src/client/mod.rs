@@ -9,7 +9,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use front::{Backend, Cancel, Ending, Outcome, Routed};
 use interactive::Interactive;
-use pages::{Image, OnMiss};
+use pages::Image;
 use parking_lot::Mutex;
 use protocol::ShardId;
 use sql::{Answer, Description, RunOptions};
@@ -155,38 +155,54 @@ impl Client {
     async fn finish(&self, plan: Arc<Plan>, cancel: &Cancel) -> Result<Told, Refusal> {
         let Shared { host, metrics, .. } = &*self.node.shared;
         let began = host.now();
-        let result = self.see_through(plan.clone(), cancel).await;
+        let result = self.see_through(&plan, cancel).await;
         metrics.time(&plan, &result, host.now() - began);
         result
     }
 
-    async fn see_through(&self, mut plan: Arc<Plan>, cancel: &Cancel) -> Result<Told, Refusal> {
-        let mut missing = None;
+    async fn see_through(&self, whole: &Arc<Plan>, cancel: &Cancel) -> Result<Told, Refusal> {
+        let (mut plan, mut missing) = (whole.clone(), None);
         loop {
             match self.submit(&plan, cancel).await {
-                Ok(Reply::Told(told)) => return Ok(Told { error: told.error.or(missing), ..told }),
+                Ok(Reply::Told(told)) => {
+                    let Some((shard, error)) = missing.take().filter(|_| told.error.is_none()) else {
+                        return Ok(told);
+                    };
+                    // The answers are newer than the error, which must be true of their moment too.
+                    if told.answers.is_empty() || Box::pin(self.has_no_lease(&shard)).await? {
+                        return Ok(Told { error: Some(error), ..told });
+                    }
+                    plan = whole.clone();
+                }
                 Ok(reply) => return Err(Refusal::unexpected(reply)),
                 Err(Refusal::NoSuchShard(shard)) => {
                     let error;
-                    (plan, error) = self.without(&plan, shard)?;
-                    missing = error.or(missing);
+                    (plan, error) = self.without(&plan, &shard)?;
+                    missing = error.map(|error| (shard, error)).or(missing);
                 }
                 Err(refusal) => return Err(refusal),
             }
         }
     }
 
+    async fn has_no_lease(&self, shard: &ShardId) -> Result<bool, Refusal> {
+        match self.ask(shard, Task::Exists, false).await {
+            Err(Refusal::NoSuchShard(_)) => Ok(true),
+            reply => reply.map(|_| false),
+        }
+    }
+
     /// What is left to do when a shard has never existed: the statements before its first, which
     /// fails. A mistyped name must not leave a lease behind for ever. If that statement does not
     /// mind (DROP DATABASE IF EXISTS), the shard is claimed after all.
-    fn without(&self, plan: &Plan, shard: ShardId) -> Result<(Arc<Plan>, Option<SqlError>), Refusal> {
+    fn without(&self, plan: &Plan, shard: &ShardId) -> Result<(Arc<Plan>, Option<SqlError>), Refusal> {
         let mut draft = Draft {
             parts: plan.parts.iter().map(|part| Part::clone(part)).collect(),
             order: plan.order.clone(),
             token: Token(0),
         };
         let index =
-            draft.parts.iter().position(|part| part.shard == shard && !part.creates).ok_or(Cause::Moving)?;
+            draft.parts.iter().position(|part| part.shard == *shard && !part.creates).ok_or(Cause::Moving)?;
         let Some(error) = self.refusal_of_absent(&draft.parts[index]) else {
             draft.parts[index].creates = true;
             return Ok((draft.plan(plan.goal), None));
@@ -202,13 +218,7 @@ impl Client {
 
     /// The error that a part's first statement gets from a database that does not exist.
     fn refusal_of_absent(&self, part: &Part) -> Option<SqlError> {
-        let options = RunOptions {
-            database: &part.shard.0,
-            last: false,
-            budget: None,
-            on_miss: OnMiss::Stop,
-            cancel: None,
-        };
+        let options = RunOptions { last: false, ..RunOptions::new(&part.shard.0) };
         let first: Vec<_> = part.statements.iter().take(1).collect();
         self.node.shared.engine.run(&Image::empty(), &first, &options).ok()?.result.err()
     }
@@ -220,13 +230,7 @@ impl Client {
             Ok(Reply::Described(described)) => described,
             Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
             Err(Refusal::NoSuchShard(shard)) => {
-                let options = RunOptions {
-                    database: &shard.0,
-                    last: false,
-                    budget: None,
-                    on_miss: OnMiss::Stop,
-                    cancel: None,
-                };
+                let options = RunOptions { last: false, ..RunOptions::new(&shard.0) };
                 let described = self.node.shared.engine.describe(&Image::empty(), &statement, &options);
                 described.unwrap_or_else(|_| Err(Refusal::NoSuchShard(shard.clone()).into_error()))
             }

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use pages::{Image, OnMiss};
+use pages::Image;
 use sql::{Arguments, Effect, Engine, Format, Run, RunOptions, Statement};
 use values::{SqlError, SqlState};
 
@@ -87,7 +87,7 @@ impl Life {
 }
 
 fn options() -> RunOptions<'static> {
-    RunOptions { database: DATABASE, last: true, budget: Some(BUDGET), on_miss: OnMiss::Stop, cancel: None }
+    RunOptions { budget: Some(BUDGET), ..RunOptions::new(DATABASE) }
 }
 
 fn too_long() -> Refusal {

@@ -233,13 +233,8 @@ impl Life {
         let run = move || {
             // A large write keeps its lock while it waits here, or it might never finish.
             let on_miss = if shared.config.tuning.threads_may_block { OnMiss::Wait } else { OnMiss::Stop };
-            let options = RunOptions {
-                database: &part.shard.0,
-                last: goal == Goal::Commit,
-                budget: None,
-                on_miss,
-                cancel,
-            };
+            let options =
+                RunOptions { last: goal == Goal::Commit, on_miss, cancel, ..RunOptions::new(&part.shard.0) };
             perform(&shared.engine, &image, &part, options)
         };
         self.host.offload(run).await
@@ -247,14 +242,7 @@ impl Life {
 }
 
 pub(super) fn inline(shard: &Shard, goal: Goal) -> RunOptions<'_> {
-    let last = goal == Goal::Commit;
-    RunOptions {
-        database: &shard.id.0,
-        last,
-        budget: Some(INLINE_STEPS),
-        on_miss: OnMiss::Stop,
-        cancel: None,
-    }
+    RunOptions { last: goal == Goal::Commit, budget: Some(INLINE_STEPS), ..RunOptions::new(&shard.id.0) }
 }
 
 /// Replays the part's earlier steps, those that were undone too, and then runs its statements.

@@ -5,41 +5,15 @@ use std::{ops::Deref, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Counts, MemoryStore};
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use host::{Host, Instant, Machine};
+use host::Host;
 use pages::{
     Archive, CacheConfig, Connection, Held, Image, OnMiss, PageError, PageStore, ReadFailure, SnapshotName,
     Tuning,
 };
-use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 pub const PREFIX: &str = "7f/shard/m17/";
 pub const ROUND_TRIP: Duration = Duration::from_millis(50);
-
-/// Tokio's clock, which a test pauses, with seeded randomness and no other threads.
-struct Paused(tokio::time::Instant, Mutex<StdRng>);
-
-impl Machine for Paused {
-    fn now(&self) -> Instant {
-        Instant(self.0.elapsed())
-    }
-    fn wall_micros(&self) -> i64 {
-        0
-    }
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        Box::pin(tokio::time::sleep(duration))
-    }
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
-    }
-    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        tokio::spawn(async { work() });
-    }
-    fn random(&self) -> u64 {
-        self.1.lock().random()
-    }
-}
 
 pub struct World {
     pub host: Host,
@@ -51,8 +25,8 @@ pub struct World {
 impl World {
     /// Every request takes exactly [`ROUND_TRIP`].
     pub fn new(seed: u64, tuning: Tuning) -> Self {
-        let machine = Paused(tokio::time::Instant::now(), Mutex::new(StdRng::seed_from_u64(seed)));
-        Self::on(Host::new(Arc::new(machine)), ROUND_TRIP, tuning)
+        let mut random = StdRng::seed_from_u64(seed);
+        Self::on(Host::paused(move || random.random()), ROUND_TRIP, tuning)
     }
 
     pub fn on(host: Host, latency: Duration, tuning: Tuning) -> Self {

@@ -4,6 +4,7 @@
 //! changes to the code that a failing seed would not. Under some seeds it goes astray, and the run
 //! is judged all the same. That it does reach its race is shown by the [variants](crate::VARIANTS).
 
+mod births;
 mod collection;
 mod failover;
 mod handovers;
@@ -60,6 +61,8 @@ pub const STORIES: &[Story] = &stories![
     payments::an_audit_sees_half_a_prepare in trio,
     payments::a_coordinator_sleeps_on_its_lock in trio,
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
+    births::a_database_is_created_behind_a_listing in trio,
+    births::a_database_is_created_behind_a_savepoint in trio,
 ];
 
 /// Three nodes that collect eagerly, in fair weather.

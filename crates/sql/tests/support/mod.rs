@@ -1,6 +1,6 @@
 //! A database without a cluster: text goes through the scanner to an engine and an image.
 
-use pages::{Image, OnMiss};
+use pages::Image;
 use sql::{
     Answer, Engine, Run, RunOptions, Statement,
     scan::{Scanned, Scanner},
@@ -11,7 +11,7 @@ use values::SqlError;
 const NOW: i64 = 1_801_396_800_000_000;
 
 pub fn options(last: bool) -> RunOptions<'static> {
-    RunOptions { database: "shop", last, budget: None, on_miss: OnMiss::Stop, cancel: None }
+    RunOptions { last, ..RunOptions::new("shop") }
 }
 
 /// The statements of one transaction. Each `moment` has its own time and seeds.
