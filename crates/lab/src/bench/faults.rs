@@ -105,7 +105,7 @@ impl Outages {
         let watches = self.0.read();
         let Some(watch) = watches.last() else { return };
         let waited = (life.end - life.start.max(watch.since)).as_micros() as u64;
-        if job.touches(|merchant| watch.owned[merchant]) {
+        if job.merchants().any(|merchant| watch.owned[merchant]) {
             watch.outage_micros.fetch_max(waited, Relaxed);
         } else if !through_victim {
             watch.stall_micros.fetch_max(waited, Relaxed);

@@ -112,6 +112,7 @@ impl Lane {
         let clients = &self.stage.options.clients;
         let give_up = due + clients.patience;
         let (mut retries, mut through_victim) = (0, false);
+        order.job.merchants().for_each(|merchant| self.stage.service.want(merchant, due));
         let ending = loop {
             let taken = timeout_at(give_up, self.pool.take(order.last_node.get())).await;
             let Ok(mut pooled) = taken else { break Ending::Failed };
@@ -137,8 +138,11 @@ impl Lane {
             }
             sleep(backoff(retries)).await;
         };
-        let now = Instant::now();
-        self.meter.lock().ended(order.kind, ending, retries, due, now);
+        let (now, mut meter) = (Instant::now(), self.meter.lock());
+        meter.ended(order.kind, ending, retries, due, now);
+        for merchant in order.job.merchants() {
+            meter.outage(self.stage.service.end(merchant, ending != Ending::Failed, now), now);
+        }
         self.stage.outages.note(&order.job, due..now, through_victim);
         ending
     }

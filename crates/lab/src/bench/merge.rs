@@ -53,6 +53,7 @@ fn merge_stage(parts: &[&StageReport]) -> Result<StageReport> {
         latency: total.latency_by_kind(),
         refusals: total.refusals.percentiles(),
         waits: total.waits.percentiles(),
+        longest_outage_seconds: total.longest_outage.as_secs_f64(),
         bucket: merge_bucket_use(parts, &total),
         machine: MachineUse { generator_cpu_us: parts.iter().map(generator_cpu).sum(), ..parts[0].machine },
         timeline: (0..steps).map(|step| merge_tick(parts.iter().map(|part| part.timeline[step]))).collect(),
@@ -92,6 +93,7 @@ fn merge_tick(ticks: impl Iterator<Item = Tick>) -> Tick {
         retries_per_second: sum.retries_per_second + tick.retries_per_second,
         p50_ms: sum.p50_ms.max(tick.p50_ms),
         worst_p99_ms: sum.worst_p99_ms.max(tick.worst_p99_ms),
+        longest_outage_seconds: sum.longest_outage_seconds.max(tick.longest_outage_seconds),
         dollars_per_million: None,
     })
 }

@@ -85,6 +85,7 @@ pub struct Tally {
     pub refusals: Durations,
     /// From the intended start to the first write: the generator's own share of the latency.
     pub waits: Durations,
+    pub longest_outage: Duration,
 }
 
 impl Tally {
@@ -97,6 +98,7 @@ impl Tally {
         self.latency.iter_mut().zip(&other.latency).for_each(|(ours, theirs)| ours.add(theirs));
         self.refusals.add(&other.refusals);
         self.waits.add(&other.waits);
+        self.longest_outage = self.longest_outage.max(other.longest_outage);
     }
 
     /// Of the kinds that occurred.
@@ -139,6 +141,14 @@ impl Meter {
     pub fn refused(&mut self, sent: Instant, now: Instant) {
         if self.measured.contains(&sent) {
             self.total.refusals.record(now - sent);
+        }
+    }
+
+    /// One of a transaction's databases had been out for this long when it ended.
+    pub fn outage(&mut self, outage: Duration, now: Instant) {
+        self.recent.longest_outage = self.recent.longest_outage.max(outage);
+        if now >= self.measured.start {
+            self.total.longest_outage = self.total.longest_outage.max(outage);
         }
     }
 

@@ -19,6 +19,7 @@ pub(crate) mod pool;
 mod read;
 pub mod report;
 mod rival;
+mod service;
 mod stage;
 mod target;
 mod workload;

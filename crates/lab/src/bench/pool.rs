@@ -157,7 +157,7 @@ impl Pool {
                 return Ok(Vec::new());
             }
             if !is_transient(&failure) || Instant::now() > deadline {
-                bail!("{failure}, in: {:.300}", sql.trim());
+                bail!("{failure}, after {tries} retries, in: {:.300}", sql.trim());
             }
             in_doubt |= matches!(failure, Failure::Unknown(_));
             tries += 1;

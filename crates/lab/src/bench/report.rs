@@ -51,6 +51,9 @@ pub struct StageReport {
     pub refusals: Percentiles,
     /// The part of the latency that was spent before sending, in the generator or its pool.
     pub waits: Percentiles,
+    /// The longest that any database was wanted and gave no answer.
+    #[serde(default)]
+    pub longest_outage_seconds: f64,
     pub bucket: Option<BucketUse>,
     pub machine: MachineUse,
     pub faults: Vec<FaultReport>,
@@ -160,6 +163,8 @@ pub struct Tick {
     pub p50_ms: f64,
     /// Of the kind for which it is highest.
     pub worst_p99_ms: f64,
+    #[serde(default)]
+    pub longest_outage_seconds: f64,
     pub dollars_per_million: Option<f64>,
 }
 
@@ -299,6 +304,7 @@ impl fmt::Display for StageReport {
             out,
             "  {failed} failed, {retries} retries, {repeated} second deliveries, {declined} overdrafts declined"
         )?;
+        writeln!(out, "  no database went unanswered for more than {:.1} s", self.longest_outage_seconds)?;
         if let Some(bucket) = self.bucket {
             writeln!(
                 out,

@@ -31,6 +31,7 @@ use super::{
     options::Options,
     pool::Pool,
     report::{Share, StageReport, Tick},
+    service::Service,
     target::Gauge,
     workload::Workload,
 };
@@ -49,6 +50,7 @@ pub struct Stage {
     pub start: Instant,
     pub measured: Range<Instant>,
     pub outages: Outages,
+    pub service: Service,
     /// How many commits each contender got.
     pub contenders: Mutex<Vec<u64>>,
     stopped: Arc<AtomicBool>,
@@ -115,6 +117,7 @@ pub async fn run(bench: &Bench, rate: Option<u32>, observe: &mut impl FnMut(&Tic
         start,
         measured: warm..warm + options.traffic.duration,
         outages: Outages::default(),
+        service: Service::new(bench.ledger.merchants.len()),
         contenders: Mutex::default(),
         stopped: bench.stopped.clone(),
     });
@@ -152,6 +155,7 @@ pub async fn run(bench: &Bench, rate: Option<u32>, observe: &mut impl FnMut(&Tic
         latency: total.latency_by_kind(),
         refusals: total.refusals.percentiles(),
         waits: total.waits.percentiles(),
+        longest_outage_seconds: total.longest_outage.as_secs_f64(),
         bucket: gauge.bucket_use(total.counts.committed),
         machine: gauge.machine_use(total.counts.committed),
         faults: stage.outages.reports(&stage, &timeline),
@@ -231,6 +235,7 @@ async fn keep_timeline(
             retries_per_second: per_second(recent.counts.retries),
             p50_ms: all.percentiles().p50_ms,
             worst_p99_ms: p99s.fold(0.0, f64::max),
+            longest_outage_seconds: recent.longest_outage.as_secs_f64(),
             dollars_per_million: dollars.map(|dollars| dollars * 1e6 / recent.counts.committed.max(1) as f64),
         };
         observe(&tick);

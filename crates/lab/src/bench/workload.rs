@@ -49,11 +49,12 @@ impl Job {
         }
     }
 
-    pub fn touches(&self, merchant: impl Fn(usize) -> bool) -> bool {
-        match self {
-            Self::Read(read) => merchant(read.account.merchant),
-            Self::Write(write) => write.touches(merchant),
-        }
+    pub fn merchants(&self) -> impl Iterator<Item = usize> {
+        let (only, legs) = match self {
+            Self::Read(read) => (Some(read.account), &[][..]),
+            Self::Write(write) => write.accounts(),
+        };
+        only.into_iter().chain(legs.iter().map(|&(account, _)| account)).map(|account| account.merchant)
     }
 }
 
@@ -181,7 +182,7 @@ mod tests {
         for _ in 0..200_000 {
             let (kind, job) = workload.draw();
             kinds[kind as usize] += 1;
-            busiest += i32::from(job.touches(|merchant| merchant == 0));
+            busiest += i32::from(job.merchants().any(|merchant| merchant == 0));
             twice += i32::from(workload.redelivery().is_some());
             time += workload.gap(50_000.0);
         }

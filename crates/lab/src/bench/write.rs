@@ -39,10 +39,11 @@ impl Write {
         Self { id, body, committed: false.into(), acknowledged: false.into(), in_doubt: false.into() }
     }
 
-    pub fn touches(&self, merchant: impl Fn(usize) -> bool) -> bool {
+    /// An invoice's account, or a payment's legs.
+    pub fn accounts(&self) -> (Option<AccountId>, &[(AccountId, Leg)]) {
         match &self.body {
-            Body::Invoice(account) => merchant(account.merchant),
-            Body::Payment { legs, .. } => legs.iter().any(|(account, _)| merchant(account.merchant)),
+            Body::Invoice(account) => (Some(*account), &[]),
+            Body::Payment { legs, .. } => (None, legs),
         }
     }
 
