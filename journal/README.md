@@ -9,11 +9,13 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [Deciding a chain of payments at once](chains-of-verdicts.md)
 - [The owner says how busy a shard is, and everyone locks in that order](lock-order.md)
 - [Transactions that fight over a row take turns](turns.md)
+- [A transaction across databases that was refused for 60 s](cold-parts.md)
 
 ## Taking over
 
 - [One node winds a dead log up for everyone](winding-up-a-log.md)
 - [Recovering while the claim is made](cold-takeovers.md)
+- [Two nodes that are cut from each other talk through a third](detours.md)
 
 ## The bucket
 

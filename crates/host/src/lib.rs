@@ -38,6 +38,10 @@ pub trait Machine: Send + Sync + 'static {
     fn backlog(&self) -> usize {
         0
     }
+    /// How long the average thread has had tasks to run, since the start.
+    fn busy_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// A handle on the machine. Tasks spawned through it end when it is [stopped](Host::stop).
@@ -89,6 +93,10 @@ impl Host {
 
     pub fn backlog(&self) -> usize {
         self.machine.backlog()
+    }
+
+    pub fn busy_time(&self) -> Duration {
+        self.machine.busy_time()
     }
 
     /// A duration between half and one and a half times `mean`, so that nodes do not act in step.

@@ -47,4 +47,10 @@ impl Machine for RealMachine {
         let metrics = self.runtime.metrics();
         metrics.global_queue_depth() / metrics.num_workers()
     }
+
+    fn busy_time(&self) -> Duration {
+        let (metrics, workers) = (self.runtime.metrics(), self.runtime.metrics().num_workers());
+        (0..workers).map(|worker| metrics.worker_total_busy_duration(worker)).sum::<Duration>()
+            / workers as u32
+    }
 }

@@ -18,7 +18,7 @@ use crate::{
 const RENEW_EVERY: Duration = Duration::from_millis(150);
 /// Each attempt may find another shard or page cold, or another shard out of order.
 const ATTEMPTS: usize = 8;
-/// No attempt begins after this, so that a refusal is prompt.
+/// No attempt begins after this, so that a refusal is prompt. Warming the parts starts it again, once.
 const LOCKING_LIMIT: Duration = Duration::from_millis(1500);
 
 struct Locked {
@@ -81,13 +81,13 @@ impl Life {
     }
 
     async fn lock_all<'a>(self: &'a Arc<Self>, plan: &Plan) -> Result<Locks<'a>, Refusal> {
-        let deadline = self.host.now() + LOCKING_LIMIT;
-        for _ in (0..ATTEMPTS).take_while(|_| self.host.now() < deadline) {
+        let (mut deadline, mut warmed) = (self.host.now() + LOCKING_LIMIT, false);
+        for _ in 0..ATTEMPTS {
             let mut order: Vec<usize> = (0..plan.parts.len()).collect();
             order.sort_by_cached_key(|&index| {
                 (broken("no-lock-order").then(|| self.token().0), self.rank(&plan.parts[index].shard))
             });
-            match self.lock_in_order(plan, &order).await {
+            match self.lock_in_order(plan, &order, warmed).await {
                 // Each reply has told us its shard's heat, so the next order is a better one.
                 Err(Refusal::Retry(Cause::LockBusy)) => {}
                 Err(Refusal::Cold) => {
@@ -95,9 +95,15 @@ impl Life {
                         .parts
                         .iter()
                         .map(|part| self.ask_owner(&part.shard, Task::Warm(part.clone()), part.creates));
-                    join_all(warm).await.into_iter().try_for_each(|warmed| warmed.map(drop))?;
+                    join_all(warm).await.into_iter().try_for_each(|reply| reply.map(drop))?;
+                    if !warmed {
+                        (deadline, warmed) = (self.host.now() + LOCKING_LIMIT, true);
+                    }
                 }
                 result => return result,
+            }
+            if self.host.now() >= deadline {
+                break;
             }
         }
         Err(Cause::LockBusy.into())
@@ -112,6 +118,7 @@ impl Life {
         self: &'a Arc<Self>,
         plan: &Plan,
         order: &[usize],
+        warmed: bool,
     ) -> Result<Locks<'a>, Refusal> {
         let unreachable = |index: &usize| self.is_silent(self.route(&plan.parts[*index].shard).node);
         if order.iter().any(unreachable) {
@@ -122,8 +129,9 @@ impl Life {
         for index in order {
             let (part, hold) = (&plan.parts[*index], self.token());
             let highest = locks.held.iter().map(|locked| self.rank(&plan.parts[locked.part].shard)).max();
-            let patience = highest.map_or(Patience::Free, |(Heat(heat), name)| {
-                Patience::Holding(Heat(heat.saturating_add(u8::from(part.shard < *name))))
+            let patience = highest.map_or(Patience::Free, |(Heat(heat), name)| Patience::Holding {
+                least: Heat(heat.saturating_add(u8::from(part.shard < *name))),
+                warmed,
             });
             let task =
                 Task::Lock { part: part.clone(), goal: plan.goal, hold, patience, coordinator: self.me };

@@ -127,6 +127,10 @@ impl Life {
                 let ticket = Ticket { gate: self.log.confirm(), follows: None };
                 plain(self.settle(ticket, false).await.map(|()| Reply::Done))
             }),
+            Request::Holding(holder, shards) => {
+                shards.iter().for_each(|shard| self.routes.set_holder(shard, Some(holder)));
+                Box::pin(std::future::ready(plain(Ok(Reply::Done))))
+            }
             Request::WindUp(dead) => Box::pin(async move { plain(self.wind_up_for_peer(dead).await) }),
             Request::Status { shards } => {
                 Box::pin(async move { plain(Ok(Reply::Status(Box::new(self.status(shards))))) })

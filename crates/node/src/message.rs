@@ -78,7 +78,12 @@ pub enum Patience {
     Free,
     /// It holds locks, so it waits briefly, and only if the shard is at least this busy. For a
     /// quieter one it has taken its locks out of order, and waiting could be a deadlock.
-    Holding(Heat),
+    Holding {
+        least: Heat,
+        /// Its pages have been fetched once already. If that was not enough, no number of times would
+        /// be, so this time it waits for them.
+        warmed: bool,
+    },
 }
 
 /// When a step's answers may be given.
@@ -174,6 +179,8 @@ pub enum Request {
     },
     /// Show that you reach the bucket.
     Confirm,
+    /// These shards hash to you, and this node holds them. Not a notice, as a new link would drop that.
+    Holding(Incarnation, Vec<ShardId>),
 }
 
 /// A message without a reply. Losing one costs only time.

@@ -1,11 +1,11 @@
 //! Moving shards between living nodes: home when a node joins, away from one that is overloaded,
 //! and all of them when it leaves.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use host::broken;
-use protocol::{Incarnation, Lease, Roster};
+use protocol::{Incarnation, Lease, Roster, ShardId};
 
 use crate::{
     life::Life,
@@ -19,7 +19,10 @@ const CALM: Duration = Duration::from_secs(3);
 const MOVES_PER_ROUND: usize = 32;
 /// A shard unused for this long is not worth a handover. Whoever next needs it claims it.
 const IDLE: Duration = Duration::from_secs(10);
-/// Below this many transactions a second, an uneven load harms nobody.
+/// Moving a busy shard makes its clients a second late. Until our threads are busy for this share of
+/// the time, an uneven load does less harm than that.
+const STRAINED: f32 = 0.8;
+/// With fewer transactions a second, the strain is not of their making.
 const BUSY: f32 = 1000.0;
 const UNEVEN: f32 = 1.35;
 /// A shard is not moved for load again so soon after it arrived, or after we last moved one.
@@ -31,8 +34,10 @@ impl Life {
     pub async fn balance(self: Arc<Self>) {
         let mut shed_at = self.host.now();
         loop {
+            let (began, busy_before) = (self.host.now(), self.host.busy_time());
             self.host.sleep(Duration::from_secs(1)).await;
             let (now, roster) = (self.host.now(), self.members.roster());
+            let is_strained = self.host.busy_time() - busy_before > (now - began).mul_f32(STRAINED);
             let rate = |shard: Arc<Shard>| {
                 let rate = Some(&shard.state.lock().traffic)
                     .filter(|it| it.idle_for(now) < IDLE)
@@ -53,6 +58,7 @@ impl Life {
             };
             let mut moves: Vec<_> = active.iter().filter_map(homeward).take(MOVES_PER_ROUND).collect();
             if moves.is_empty()
+                && is_strained
                 && now - shed_at > RESIDENCE / 6
                 && let Some((shard, to)) = self.excess(&roster, &active)
             {
@@ -60,6 +66,24 @@ impl Life {
                 shed_at = now;
             }
             join_all(moves.iter().map(|(shard, to, for_load)| self.hand_over(shard, *to, *for_load))).await;
+        }
+    }
+
+    /// Tells each shard's new home that we hold it. Requests go there first from now on, and it would
+    /// otherwise ask the bucket for each shard, at two round trips.
+    pub fn tell_new_homes(self: &Arc<Self>, before: &Roster, after: &Roster) {
+        let mut strays: BTreeMap<Incarnation, Vec<ShardId>> = BTreeMap::new();
+        for shard in self.owner.shards.all() {
+            let [old, new] = [before, after].map(|roster| roster.home(&shard.id, |_| true));
+            if let Some(home) = new.filter(|&home| new != old && home != self.me) {
+                strays.entry(home).or_default().push(shard.id.clone());
+            }
+        }
+        for (home, shards) in strays {
+            let life = self.clone();
+            self.host.duty(async move {
+                let _ = life.call_peer(home, Request::Holding(life.me, shards)).await;
+            });
         }
     }
 

@@ -49,9 +49,14 @@ impl Life {
     /// Dials each new node, and starts on the estate of each dead one that hashes to us.
     pub async fn follow_roster(self: Arc<Self>) {
         let executing = Arc::new(Mutex::new(Set::default()));
+        let mut before = self.members.roster();
         loop {
             let roster = self.members.roster();
             roster.live.keys().for_each(|&node| self.dial(node));
+            if roster.changed_at != before.changed_at {
+                self.tell_new_homes(&before, &roster);
+                before = roster.clone();
+            }
             for &dead in roster.gone.iter().filter(|&&dead| roster.executor(dead) == Some(self.me)) {
                 if executing.lock().insert(dead) {
                     let (life, executing) = (self.clone(), executing.clone());

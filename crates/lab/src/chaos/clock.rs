@@ -126,6 +126,10 @@ impl Machine for FaultyClock {
         self.dial.real.offload(work);
     }
 
+    fn busy_time(&self) -> Duration {
+        self.dial.real.busy_time()
+    }
+
     fn random(&self) -> u64 {
         self.dial.real.random()
     }

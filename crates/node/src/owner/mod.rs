@@ -71,7 +71,7 @@ impl Life {
         creates: bool,
         insist: bool,
     ) -> Response {
-        let may_wait = !matches!(task, Task::Lock { patience: Patience::Holding(_), .. });
+        let may_wait = !matches!(task, Task::Lock { patience: Patience::Holding { .. }, .. });
         let admitted = async {
             let shard = self.open(&shard, creates, insist, may_wait).await?;
             if task.begins_transaction() {

@@ -111,8 +111,8 @@ impl Life {
         let wait = match patience {
             _ if broken("no-lock-order") => Duration::from_secs(3600),
             Patience::Free => QUEUE_PATIENCE,
-            Patience::Holding(least) if shard.heat() >= least => HOLDER_PATIENCE,
-            Patience::Holding(_) => Duration::ZERO,
+            Patience::Holding { least, .. } if shard.heat() >= least => HOLDER_PATIENCE,
+            Patience::Holding { .. } => Duration::ZERO,
         };
         if patience == Patience::Free && self.is_short_of_memory() {
             Box::pin(self.host.timeout(QUEUE_PATIENCE, self.await_memory()))
@@ -126,7 +126,9 @@ impl Life {
             let tip = shard.tip(self.host.now())?;
             match self.attempt(shard, &tip.state, part, goal, &mut effort).await? {
                 Ok(ran) => return Ok((lock, tip, ran)),
-                Err(_) if patience != Patience::Free => return Err(Refusal::Cold),
+                Err(_) if matches!(patience, Patience::Holding { warmed: false, .. }) => {
+                    return Err(Refusal::Cold);
+                }
                 Err(miss) => {
                     drop(lock);
                     Box::pin(self.fetch(shard, &tip.state, miss, &mut effort)).await?;

@@ -3,6 +3,7 @@
 //! A paused or cut-off node keeps its sockets open, so a call can hang with no error. We ping a
 //! peer that goes quiet while we wait for it. Soon after, new calls are refused, so that its
 //! trouble does not spread through the locks that their callers hold; later, the rest are failed.
+//! For as long as it cannot be dialed, we try to reach it by a [detour](super::detour).
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -28,7 +29,17 @@ const REDIAL_EVERY: Duration = Duration::from_millis(250);
 struct Connection {
     outbox: Arc<Outbox>,
     calls: Map<u64, oneshot::Sender<Response>>,
+    path: Path,
 }
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Path {
+    Direct,
+    Detour,
+}
+
+/// Why a peer is not worth dialing again.
+type Gone = &'static str;
 
 struct State {
     connection: Option<Connection>,
@@ -62,6 +73,10 @@ impl Link {
 
     pub fn is_connected(&self) -> bool {
         self.state.lock().connection.is_some()
+    }
+
+    pub fn is_direct(&self) -> bool {
+        self.state.lock().connection.as_ref().is_some_and(|connection| connection.path == Path::Direct)
     }
 
     pub fn send(&self, frame: &Frame) {
@@ -126,28 +141,59 @@ impl Link {
         let _closing = Closing(self, life, true);
         while life.members.roster().live.contains_key(&peer) {
             let dialed_at = life.host.now();
-            let ended = match life.host.timeout(HANG_UP_AFTER, life.shared.network.connect(address)).await {
-                Some(Ok(stream)) => self.converse(life, peer, stream).await,
-                Some(Err(ConnectError::Refused)) => {
-                    return life.members.declare_gone(peer, "its port refuses");
-                }
-                Some(Err(ConnectError::Unreachable)) | None => Err(io::ErrorKind::HostUnreachable.into()),
-            };
-            match ended {
-                Ok(()) => {
-                    return life.members.declare_gone(peer, "another incarnation answers at its address");
-                }
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    tracing::warn!(address, %error, "refusing a peer")
-                }
-                Err(error) => tracing::debug!(address, %error, "lost a peer connection"),
+            if let Err(cause) = self.connect(life, peer, address).await {
+                return life.members.declare_gone(peer, cause);
             }
             life.host.sleep_until(dialed_at + REDIAL_EVERY).await;
         }
     }
 
+    /// Returns when a direct connection has ended, or the peer has been given up. A detour is dropped,
+    /// with the calls on it, as soon as there is a direct way.
+    async fn connect(&self, life: &Life, peer: Incarnation, address: &str) -> Result<(), Gone> {
+        let detours = async {
+            loop {
+                life.host.sleep(HANG_UP_AFTER).await;
+                if let Some(stream) = life.host.timeout(HANG_UP_AFTER, life.detour(peer)).await.flatten() {
+                    self.hold(life, peer, address, stream, Path::Detour).await?;
+                }
+            }
+        };
+        let stream = tokio::select! {
+            biased;
+            dialed = dial(life, peer, address) => dialed?,
+            gone = detours => return gone,
+        };
+        let Some(stream) = stream else { return Ok(()) };
+        self.hold(life, peer, address, stream, Path::Direct).await
+    }
+
+    async fn hold(
+        &self,
+        life: &Life,
+        peer: Incarnation,
+        address: &str,
+        stream: Box<dyn Stream>,
+        path: Path,
+    ) -> Result<(), Gone> {
+        match self.converse(life, peer, stream, path).await {
+            Ok(()) => return Err("another incarnation answers at its address"),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(address, %error, "refusing a peer")
+            }
+            Err(error) => tracing::debug!(address, %error, "lost a peer connection"),
+        }
+        Ok(())
+    }
+
     /// `Ok` if someone else answers.
-    async fn converse(&self, life: &Life, peer: Incarnation, stream: Box<dyn Stream>) -> io::Result<()> {
+    async fn converse(
+        &self,
+        life: &Life,
+        peer: Incarnation,
+        stream: Box<dyn Stream>,
+        path: Path,
+    ) -> io::Result<()> {
         let (reader, writer) = tokio::io::split(stream);
         let (mut inbox, outbox) = (Inbox::new(reader), Arc::new(Outbox::new()));
         outbox.send(&Frame::Hello(life.card(), peer));
@@ -163,7 +209,11 @@ impl Link {
                 Frame::Here(..) => return Ok(()),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             }
-            self.state.lock().connection = Some(Connection { outbox: outbox.clone(), calls: Map::default() });
+            if path == Path::Detour {
+                tracing::warn!(%peer, "reaching a peer through a third node");
+            }
+            self.state.lock().connection =
+                Some(Connection { outbox: outbox.clone(), calls: Map::default(), path });
             self.heard(life.host.now());
             self.connected.notify_waiters();
             loop {
@@ -194,6 +244,21 @@ impl Link {
         let _ = caller.ok_or(io::ErrorKind::InvalidData)?.send(response);
         Ok(())
     }
+}
+
+/// Tries until it succeeds. `None` if the peer is given up first.
+async fn dial(life: &Life, peer: Incarnation, address: &str) -> Result<Option<Box<dyn Stream>>, Gone> {
+    while life.members.roster().live.contains_key(&peer) {
+        let dialed_at = life.host.now();
+        match life.host.timeout(HANG_UP_AFTER, life.shared.network.connect(address)).await {
+            Some(Ok(stream)) => return Ok(Some(stream)),
+            Some(Err(ConnectError::Refused)) => return Err("its port refuses"),
+            Some(Err(ConnectError::Unreachable)) | None => {
+                life.host.sleep_until(dialed_at + REDIAL_EVERY).await
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Fails a link's calls however its task ends. If the flag is set, it will not be dialed again.

@@ -1,6 +1,7 @@
 //! Calls between nodes. Each node dials every other, so all notice at once when a process dies.
 
 pub mod channel;
+mod detour;
 mod link;
 pub mod secure;
 
@@ -11,6 +12,7 @@ use host::{Instant, Stream};
 use link::Link;
 use parking_lot::RwLock;
 use protocol::Incarnation;
+use tokio::io::AsyncReadExt;
 
 use crate::{
     life::Life,
@@ -164,11 +166,15 @@ impl Life {
     }
 
     async fn answer(self: &Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
-        let (reader, writer) = tokio::io::split(stream);
-        let (mut inbox, outbox) = (Inbox::new(reader), Arc::new(Outbox::new()));
+        let ((mut reader, mut writer), outbox) = (tokio::io::split(stream), Arc::new(Outbox::new()));
         let here = || outbox.send(&Frame::Here(self.me, self.owner.load()));
         here();
         let listen = async {
+            let opening = reader.read_u64().await?.to_be_bytes();
+            if opening == detour::OPENING {
+                return Ok(());
+            }
+            let mut inbox = Inbox::new(opening.chain(&mut reader));
             loop {
                 match inbox.next(|| {}).await? {
                     Frame::Call(id, request) => {
@@ -192,8 +198,9 @@ impl Life {
         };
         tokio::select! {
             biased;
-            ended = outbox.pump(writer, &self.host, self.beat()) => ended,
+            ended = outbox.pump(&mut writer, &self.host, self.beat()) => ended,
             ended = listen => ended,
-        }
+        }?;
+        self.relay(reader.unsplit(writer)).await
     }
 }

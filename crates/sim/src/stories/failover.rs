@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use lab::history::outages;
+use lab::history::{Action, Outcome, outages};
 
 use super::Step;
-use crate::{Cluster, Halt, secs};
+use crate::{Cluster, Halt, cluster::list, secs};
 
 const AFTER_A_CRASH: Duration = secs(5);
 const AFTER_SILENCE: Duration = secs(20);
@@ -27,6 +27,30 @@ pub async fn an_owner_is_cut_from_its_peers(cluster: &Cluster) -> Step {
 
 pub async fn an_owner_is_cut_from_the_bucket(cluster: &Cluster) -> Step {
     recovers_within(cluster, AFTER_SILENCE, |owner| cluster.bucket.set_reachable(owner, false)).await
+}
+
+/// Both still reach the third node, so neither is replaced. Once the cut has healed, the third is not needed.
+pub async fn two_nodes_are_cut_from_each_other(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let ([one, other, third], lives) =
+        (cluster.cast()?, || [0, 1, 2].map(|node| cluster.incarnation(node).ok()));
+    let (before, payment) = (lives(), Vec::from_iter(cluster.databases().map(list).map(Action::Append)));
+    let set_cut =
+        |is_cut| [(one, other), (other, one)].map(|(from, to)| cluster.wires.set_cut(from, to, is_cut));
+    set_cut(true);
+    let pays_through = async |node| cluster.run(node, &payment).await == Outcome::Committed;
+    let all_serve =
+        async || cluster.serves(other, 0).await && pays_through(one).await && pays_through(other).await;
+    if !cluster.until(AFTER_SILENCE, all_serve).await || lives() != before {
+        return Err(Halt::Wrong("a cut between two nodes was not bypassed".into()));
+    }
+    set_cut(false);
+    cluster.sleep(secs(4)).await;
+    cluster.pause(third);
+    match cluster.until(LONGEST_STALL, async || cluster.serves(other, 0).await).await {
+        true => Ok(()),
+        false => Err(Halt::Wrong("a detour outlived its cut".into())),
+    }
 }
 
 async fn recovers_within(cluster: &Cluster, bar: Duration, harm: impl FnOnce(usize)) -> Step {

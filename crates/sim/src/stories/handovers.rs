@@ -4,7 +4,7 @@ use futures::join;
 use lab::history::Action;
 
 use super::Step;
-use crate::{Cluster, Halt, Point, Verb, cluster::list, run::tidy, secs};
+use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, run::tidy, secs};
 
 /// A node joins and is given its share. The giver cannot know when the next lease will land, and
 /// lives on with its log unsealed.
@@ -22,6 +22,21 @@ pub async fn a_handover_is_slow_to_land(cluster: &Cluster) -> Step {
         true => Ok(()),
         false => Err(Halt::Wrong("a healthy node was fenced by its own handover".into())),
     }
+}
+
+/// Requests go to a node as soon as it joins, seconds before any shard does. It sends them on without
+/// asking the bucket.
+pub async fn a_newcomer_is_told_who_holds_its_shards(cluster: &Cluster) -> Step {
+    let newcomer = 1;
+    let _listings = cluster.traps.stall(Point::before(Verb::List, "/db/").by(newcomer));
+    cluster.join(newcomer).await;
+    cluster.sleep(millis(100)).await;
+    for database in cluster.databases() {
+        if !cluster.serves(newcomer, database).await {
+            return Err(Halt::Wrong(format!("a newcomer could not find database {database}")));
+        }
+    }
+    Ok(())
 }
 
 /// The giver hears that a payment has committed, but not yet that the one before it has. Its

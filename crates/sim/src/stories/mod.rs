@@ -37,6 +37,7 @@ pub const STORIES: &[Story] = &stories![
     failover::an_owner_is_paused in watched_trio,
     failover::an_owner_is_cut_from_its_peers in watched_trio,
     failover::an_owner_is_cut_from_the_bucket in watched_trio,
+    failover::two_nodes_are_cut_from_each_other in watched_trio,
     sealing::the_owner_dies_with_a_gap_in_its_log in trio,
     sealing::a_deposed_owner_goes_on_serving in trio,
     sealing::an_old_write_is_answered_after_the_seal in trio,
@@ -52,6 +53,7 @@ pub const STORIES: &[Story] = &stories![
     collection::a_deposed_owner_publishes_a_snapshot in trio,
     collection::a_deposed_owner_collects_under_its_successor in trio,
     handovers::a_handover_is_slow_to_land in loner_and_spare,
+    handovers::a_newcomer_is_told_who_holds_its_shards in loner_and_spare,
     handovers::verdicts_arrive_out_of_order_at_a_handover in trio,
     handovers::a_mark_lands_after_it_was_taken_back in trio,
     payments::a_record_comes_too_late in trio,
@@ -61,6 +63,7 @@ pub const STORIES: &[Story] = &stories![
     payments::an_audit_sees_half_a_prepare in trio,
     payments::a_coordinator_sleeps_on_its_lock in trio,
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
+    payments::each_part_is_larger_than_the_cache in trio,
     births::a_database_is_created_behind_a_listing in trio,
     births::a_database_is_created_behind_a_savepoint in trio,
 ];

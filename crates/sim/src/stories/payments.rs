@@ -1,7 +1,7 @@
 //! Cross-shard transactions whose coordinator, record or messages are late.
 
 use futures::join;
-use lab::history::{Action, Outcome, Row, Table};
+use lab::history::{Action, Outcome, Row, Table, database_name};
 
 use super::Step;
 use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
@@ -173,4 +173,28 @@ pub async fn a_savepoint_comes_between_a_count_and_an_error(cluster: &Cluster) -
         cluster.expect(async || cluster.serves(participant, near).await).await
     };
     join!(cluster.serves(coordinator, near), meanwhile).1
+}
+
+/// A participant does not wait for pages while its coordinator holds a lock, but has them fetched and
+/// tries again. If they were gone again by then, it was refused for ever.
+pub async fn each_part_is_larger_than_the_cache(cluster: &Cluster) -> Step {
+    let Payment { near, far, coordinator, .. } = Payment::cast(cluster)?;
+    let mut connection = cluster.log_in(coordinator).await.map_err(|_| Halt::Astray)?;
+    let (mut both, page) = (String::new(), "x".repeat(3000));
+    for database in [near, far].map(database_name) {
+        let rows: Vec<_> = (0..40).map(|id| format!("({id}, '{page}')")).collect();
+        let table = format!("{database}.pages");
+        let fill = format!(
+            "CREATE TABLE {table} (id BIGINT, body TEXT); INSERT INTO {table} VALUES {}",
+            rows.join(",")
+        );
+        connection.query(&fill).await.map_err(|_| Halt::Astray)?;
+        both += &format!("UPDATE {table} SET id = -1 WHERE body = '';");
+    }
+    // Until a snapshot holds them, the pages stay in memory.
+    cluster.sleep(secs(3)).await;
+    match cluster.until(secs(30), async || connection.query(&both).await.is_ok()).await {
+        true => Ok(()),
+        false => Err(Halt::Wrong("a transaction across two databases is refused again and again".into())),
+    }
 }
