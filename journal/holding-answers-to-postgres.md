@@ -8,7 +8,7 @@ and much of what we believed was wrong. So neither of these suites has any: each
 | Suite | Asks | Command |
 |---|---|---|
 | Values | Every overload in *PostgreSQL's* catalog that we know, every cast, input with typing mistakes, binary formats, aggregates over moving frames, and which overload is picked for each pair of types | `SEED=3 SCALE=15 cargo test -p values --test postgres` |
-| Written cases | About 660 requests over the wire, to two nodes | `cargo test -p bucketbound --test answers written` |
+| Written cases | About 730 requests over the wire, to two nodes | `cargo test -p bucketbound --test answers written` |
 | Generated | Random schemas, indexes, foreign keys, queries, writes and savepoints; a fifth with parameters and binary results | `ROUNDS=420 cargo test -p bucketbound --test answers generated -- --nocapture` |
 
 The reference sorts by bytes (collation C) and changes case by `C.UTF-8`. With plain C, `upper('é')` is `é`.
@@ -69,6 +69,37 @@ Those seeds were the ones we fixed against, so we also ran new ones. `SEED=1000 
 differences, of which we read two: the `nullif` above, and the type of a parameter before IN. With those fixed,
 `SEED=1800 ROUNDS=800` (199,441 requests, half of them new) showed one, and it was the generator's: an order that left
 2.5 and 2.50 tied. The values suite agrees at `SEED=3 SCALE=15` and at `SEED=7 SCALE=10`.
+
+## Questions that we did not write
+
+Our generator spells everything one way, with spaces round each operator, and our written cases hold what we thought of. So we
+also put the statements of PostgreSQL 15's own regression suite (`src/test/regress/sql` in its source) to both servers, one at
+a time, leaving out transaction control, roles, catalogs and the clock. The script was not kept: most of what it prints needs
+a person to judge. Then we tried every pair of 36 operators without brackets, and every keyword of either parser as a name.
+
+| Found | Now |
+|---|---|
+| **`WHERE x>-1` was error 42883,** as were `>=-`, `<>-` and `->-`. The parser took each for one operator | fixed |
+| **`SELECT nextval('n') ... ORDER BY name` numbered rows as they were found,** and not in their sorted order | fixed, or refused if the same output reads the row |
+| **`ALTER a TYPE ... USING b, ALTER b TYPE ... USING a` stored wrong values.** The second read what the first had written | reordered, or refused |
+| `COPY t TO` included generated columns, so `COPY t FROM` could not read it | fixed |
+| `COPY (DELETE ...) TO` without RETURNING ran | refused |
+| Wrong rows from `DISTINCT ON` beside a set-returning function, `ARRAY[array]::text[]` and `a ~ b \|\| c` | refused |
+| A column named `interval` or `trim`, a table named `lock`, `DROP INDEX CONCURRENTLY` | fixed |
+| Valid statements called syntax errors; PostgreSQL's own settings called unknown | refused |
+
+| Of 34,272 statements | Before | After |
+|---|---|---|
+| Refused. The suite is mostly about what we lack | 13,716 | 14,666 |
+| Another answer or SQLSTATE | 1,915 | 1,038 |
+| Among those, 42601 for a statement that PostgreSQL ran | 193 | 8 |
+
+Over half of the 1,038 are three things: 3D000 for a missing schema, `VACUUM` or `ANALYZE` of a table whose creation was refused, and
+`LOCK TABLE` outside a transaction. Of the 24 with other rows or tags, most leave the order open. Two are a variance near 1e-1000
+whose last digit differs, and one is a foreign key that cascades `-0`. The cases are in `crates/bucketbound/tests/answers/cases/corners.sql`.
+
+`currval` and `lastval` stay refused. They are a session's state, which an error does not undo, and a whole transaction's parts run
+on several owners in any order. Carrying each draw back to the session would cost every insert, for what RETURNING gives already.
 
 ## Differences that remain
 

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use sql::scan::{Modes, identifier_list};
-use values::{Result, SqlError, SqlState, Zone, fail};
+use values::{Result, SqlError, SqlState, Zone, fail, quote_identifier};
 
 use crate::{roles::ADMINISTRATOR, wire::Replies};
 
@@ -80,6 +80,8 @@ const KNOWN: &[(&str, &str, Kind)] = &[
 const REPORTED: usize = 13;
 /// How the names of PostgreSQL's other planner, logging and socket settings begin.
 const TUNING: [&str; 7] = ["cpu_", "deadlock_", "enable_", "log_", "max_parallel_", "random_page_", "tcp_"];
+/// All the names in its `pg_settings`. One that we lack is refused, and any other name is a mistake.
+const POSTGRES_SETTINGS: &str = include_str!("settings.txt");
 
 fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
     KNOWN.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name))
@@ -124,7 +126,7 @@ impl Settings {
 
     pub fn get(&self, name: &str) -> Result<String> {
         if let Some(path) = self.search_path.as_ref().filter(|_| name == "search_path") {
-            return Ok(path.iter().map(|name| quoted(name)).collect::<Vec<_>>().join(", "));
+            return Ok(path.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", "));
         }
         let value = self.values.get(name).map(String::as_str).or(known(name).map(|(_, default, _)| *default));
         value.map(String::from).ok_or_else(|| unrecognized(name))
@@ -294,16 +296,16 @@ fn milliseconds(text: &str) -> Option<u64> {
     (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then_some(milliseconds as u64)
 }
 
-fn quoted(name: &str) -> String {
-    let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
-        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
-    if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
-}
-
 fn invalid(name: &str, value: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_PARAMETER, format!("invalid value for parameter \"{name}\": \"{value}\""))
 }
 
 fn unrecognized(name: &str) -> SqlError {
+    if POSTGRES_SETTINGS.split_whitespace().any(|setting| setting == name) {
+        return SqlError::unsupported(
+            format_args!("the setting {name}"),
+            "Leave it out: it has no meaning here.",
+        );
+    }
     SqlError::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
 }

@@ -1,33 +1,49 @@
 //! Where the parser's grammar is not PostgreSQL's.
 //!
 //! It fails on some of what PostgreSQL takes, which must be a refusal and not a syntax error. Worse, it
-//! reads a few things as something else: `x ISNULL` as a column with an alias, `~1 + 3` as `(~1) + 3`.
+//! reads a few things as something else: `x ISNULL` as a column with an alias, `~1 + 3` as `(~1) + 3`,
+//! and the `>-` of `x>-1` as one operator.
 
 use sqlparser::{
     ast::{BinaryOperator, Expr, UnaryOperator},
+    dialect::PostgreSqlDialect,
     keywords::Keyword,
-    tokenizer::{Token, TokenWithSpan},
+    tokenizer::{Token, TokenWithSpan, Tokenizer},
 };
 use values::{Result, SqlError, fail};
 
 use crate::syntax::refuse;
 
 /// Phrases, and what the parser is given in their place. Locks mean nothing here, so one is as good as another.
-const SYNONYMS: [(&str, &str); 5] = [
+const SYNONYMS: [(&str, &str); 7] = [
     ("ISNULL", "IS NULL"),
     ("BETWEEN ASYMMETRIC", "BETWEEN"),
     ("FOR NO KEY UPDATE", "FOR UPDATE"),
     ("FOR KEY SHARE", "FOR SHARE"),
+    ("GROUP BY ALL", "GROUP BY"),
     ("GROUP BY DISTINCT", "GROUP BY"),
+    ("DROP INDEX CONCURRENTLY", "DROP INDEX"),
 ];
 
-/// Phrases that the parser cannot read, between commas. `_` is any one token.
-const UNREADABLE: &str = "EXCLUDE CURRENT, EXCLUDE GROUP, EXCLUDE TIES, EXCLUDE NO, BETWEEN SYMMETRIC, COLLATION FOR, \
-    ROWS FROM, FETCH FIRST (, FETCH NEXT (, VARIADIC, UESCAPE, U &, NATIONAL, SEARCH DEPTH, SEARCH BREADTH, ) CYCLE, \
-    SUBSTRING ( _ SIMILAR, FOR _ FROM, CURRENT OF, SET _ [, CONFLICT ( (, CONFLICT ( _ (, XMLELEMENT, XMLPARSE, \
-    LIKE _ INCLUDING, LIKE _ EXCLUDING, TABLESPACE, ) WITH (, COMPRESSION, SET NULL (, SET DEFAULT (, NO DATA, \
-    SEQUENCE NAME, ON ONLY, CHECK OPTION, TABLE _ ( _ ) AS, RECURSIVE VIEW, PROCEDURE, AGGREGATE, STATISTICS, \
-    SECURITY LABEL, REASSIGN OWNED";
+/// Phrases that the parser cannot read, between commas. `_` is any one token, and `'` any string.
+const UNREADABLE: &str = "\
+    EXCLUDE CURRENT, EXCLUDE GROUP, EXCLUDE TIES, EXCLUDE NO, BETWEEN SYMMETRIC, COLLATION FOR, ROWS FROM, \
+    FETCH FIRST (, FETCH NEXT (, VARIADIC, UESCAPE, U &, NATIONAL, SEARCH DEPTH, SEARCH BREADTH, ) CYCLE, \
+    SUBSTRING ( _ SIMILAR, FOR _ FROM, CURRENT OF, SET _ [, CONFLICT ( (, CONFLICT ( _ (, \
+    CONFLICT ( _ _ _ (, XMLELEMENT, XMLPARSE, XMLTABLE, XMLFOREST, XMLPI, XMLROOT, XMLEXISTS, XMLSERIALIZE, \
+    DOCUMENT, LIKE _ INCLUDING, LIKE _ EXCLUDING, ( LIKE, TABLESPACE, ) WITH (, COMPRESSION, SET NULL (, \
+    SET DEFAULT (, NO DATA, SEQUENCE NAME, ON ONLY, CHECK OPTION, TABLE _ ( _ ) AS, ) AS SELECT, \
+    ) AS VALUES, AS EXECUTE, TABLE _ OF, WITHOUT OIDS, NO INHERIT, PARTITION BY _ ( _ _ ), GROUPING SETS, \
+    TABLESAMPLE, ANY ( VALUES, ALL ( VALUES, ( ( SELECT _ ) UNION, ) . *, * ::, ) AS ( _ _, INTO _ ( _ [, \
+    ' '";
+
+/// Statements of which the parser lacks so much that its complaint need not mean that the client is wrong.
+const PATCHY_VERBS: &str = "ALTER CALL CHECKPOINT CLUSTER COMMENT DECLARE DO EXPLAIN FETCH IMPORT MERGE MOVE REASSIGN REFRESH REINDEX SECURITY";
+/// The same for CREATE and DROP, by the word that follows.
+const PATCHY_OBJECTS: &str = "\
+    ACCESS AGGREGATE CAST COLLATION CONSTRAINT CONVERSION DEFAULT DOMAIN EVENT EXTENSION FOREIGN FUNCTION GLOBAL \
+    LANGUAGE MATERIALIZED OPERATOR OWNED POLICY PROCEDURAL PROCEDURE PUBLICATION RECURSIVE ROUTINE RULE SERVER \
+    STATISTICS SUBSCRIPTION TEMP TEMPORARY TEXT TRANSFORM TRIGGER TRUSTED TYPE UNLOGGED";
 
 fn starts_with(tokens: &[TokenWithSpan], phrase: &str) -> bool {
     phrase.split(' ').enumerate().all(|(at, wanted)| match tokens.get(at).map(|token| &token.token) {
@@ -39,6 +55,9 @@ fn starts_with(tokens: &[TokenWithSpan], phrase: &str) -> bool {
         Some(Token::LBracket) if wanted == "[" => true,
         Some(Token::SingleQuotedString(_)) if wanted == "'" => true,
         Some(Token::Ampersand) if wanted == "&" => true,
+        Some(Token::Period) if wanted == "." => true,
+        Some(Token::Mul) if wanted == "*" => true,
+        Some(Token::DoubleColon) if wanted == "::" => true,
         found => found.is_some() && wanted == "_",
     })
 }
@@ -47,9 +66,12 @@ fn starts_with(tokens: &[TokenWithSpan], phrase: &str) -> bool {
 pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let mut edits = Vec::new();
     for at in 0..tokens.len() {
+        if let Token::CustomBinaryOperator(operator) = &tokens[at].token {
+            edits.extend(part_signs(operator).map(|parted| (at..at + 1, parted)));
+        }
+        let is_name = is_only_a_name(&tokens[at..]);
         let Token::Word(word) = &mut tokens[at].token else { continue };
-        // Another dialect's keyword, and a plausible alias.
-        if word.keyword == Keyword::TOP {
+        if is_name {
             word.keyword = Keyword::NoKeyword;
         }
         if starts_with(&tokens[at..], "INTERVAL ( _ ) '") {
@@ -58,7 +80,7 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         let is_label =
             at > 0 && (tokens[at - 1].token == Token::Period || starts_with(&tokens[at - 1..], "AS"));
         let synonym = SYNONYMS.iter().find(|(phrase, _)| !is_label && starts_with(&tokens[at..], phrase));
-        edits.extend(synonym.map(|(phrase, other)| (at..at + phrase.split(' ').count(), other)));
+        edits.extend(synonym.map(|(phrase, other)| (at..at + phrase.split(' ').count(), other.to_string())));
     }
     if edits.is_empty() {
         return Ok(tokens);
@@ -66,11 +88,53 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let (mut respelt, mut copied) = (Vec::new(), 0);
     for (replaced, other) in edits {
         respelt.extend_from_slice(&tokens[copied..replaced.start]);
-        respelt.extend(other.split(' ').map(|word| TokenWithSpan::wrap(Token::make_keyword(word))));
+        for piece in other.split(' ') {
+            let read = Tokenizer::new(&PostgreSqlDialect {}, piece).tokenize_with_location();
+            respelt.extend(read.or_else(|_| refuse(format_args!("the operator {piece}")))?);
+        }
         copied = replaced.end;
     }
     respelt.extend_from_slice(&tokens[copied..]);
     Ok(respelt)
+}
+
+/// Whether the first token is a plausible name that the parser would take for its keyword.
+fn is_only_a_name(tokens: &[TokenWithSpan]) -> bool {
+    use Keyword::*;
+    let Token::Word(word) = &tokens[0].token else { return false };
+    match (word.keyword, tokens.get(1).map(|next| &next.token)) {
+        (TOP | GLOBAL, _) => true,
+        (_, Some(Token::LParen)) => false,
+        (TRIM | CUBE | ROLLUP, _) => true,
+        (INTERVAL, Some(Token::Word(next))) => {
+            !matches!(next.keyword, YEAR | MONTH | DAY | HOUR | MINUTE | SECOND)
+        }
+        (INTERVAL, Some(Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_))) => false,
+        (INTERVAL, Some(Token::DollarQuotedString(_) | Token::UnicodeStringLiteral(_))) => false,
+        (keyword, _) => keyword == INTERVAL,
+    }
+}
+
+/// An operator made only of SQL's own signs cannot end in `+` or `-`, so those belong to what follows.
+fn part_signs(operator: &str) -> Option<String> {
+    let head = operator.trim_end_matches(['+', '-']);
+    let signs = &operator[head.len()..];
+    let must_part = !signs.is_empty() && head.chars().all(|sign| "+-*/<>=".contains(sign));
+    must_part.then(|| head.to_owned() + &signs.replace('+', " +").replace('-', " -"))
+}
+
+/// What kind of statement this is, if the parser's word on that kind is not to be trusted.
+pub fn patchy(text: &str) -> Option<String> {
+    let is_in = |list: &str, word: &str| list.split(' ').any(|listed| listed == word);
+    let words = text.split(|letter: char| !letter.is_ascii_alphabetic()).filter(|word| !word.is_empty());
+    let mut words = words.map(str::to_ascii_uppercase).filter(|word| word != "OR" && word != "REPLACE");
+    match words.next()? {
+        verb if verb == "CREATE" || verb == "DROP" => words
+            .next()
+            .filter(|object| is_in(PATCHY_OBJECTS, object))
+            .map(|object| format!("{verb} {object}")),
+        verb => is_in(PATCHY_VERBS, &verb).then_some(verb),
+    }
 }
 
 /// A phrase that may be why the parser failed.
@@ -82,8 +146,10 @@ pub fn unreadable(tokens: &[TokenWithSpan]) -> Option<&'static str> {
 pub fn check_precedence(expr: &Expr) -> Result<()> {
     use BinaryOperator::*;
     let needs_brackets = || {
-        let hint = "Add brackets to say what the prefix operator applies to.";
-        Err(SqlError::unsupported("this mixture of operators", hint))
+        Err(SqlError::unsupported(
+            "this mixture of operators",
+            "Add brackets to say what each one applies to.",
+        ))
     };
     let compares = |operator: &BinaryOperator| matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq);
     match expr {
@@ -94,6 +160,14 @@ pub fn check_precedence(expr: &Expr) -> Result<()> {
             needs_brackets()
         }
         Expr::BinaryOp { left, op: Plus | Minus, .. } if ends_with_loose_prefix(left) => needs_brackets(),
+        // The parser ranks these with `=` or BETWEEN, and PostgreSQL with `||`.
+        Expr::BinaryOp { left, op, right }
+            if is_pattern_match(op)
+                && (matches!(&**left, Expr::BinaryOp { op, .. } if compares(op))
+                    || is_looser_than_a_sum(right)) =>
+        {
+            needs_brackets()
+        }
         Expr::BinaryOp { left, op, .. }
             if compares(op) && matches!(&**left, Expr::BinaryOp { op, .. } if compares(op)) =>
         {
@@ -101,6 +175,23 @@ pub fn check_precedence(expr: &Expr) -> Result<()> {
         }
         Expr::BinaryOp { op: Overlaps, .. } => refuse("OVERLAPS"),
         _ => Ok(()),
+    }
+}
+
+/// Or any operator written as `OPERATOR(...)`.
+fn is_pattern_match(operator: &BinaryOperator) -> bool {
+    use BinaryOperator::*;
+    matches!(operator, PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch)
+        || matches!(operator, PGLikeMatch | PGILikeMatch | PGNotLikeMatch | PGNotILikeMatch)
+        || matches!(operator, PGCustomBinaryOperator(_))
+}
+
+fn is_looser_than_a_sum(expr: &Expr) -> bool {
+    use BinaryOperator::*;
+    match expr {
+        Expr::BinaryOp { op, .. } => !matches!(op, Plus | Minus | Multiply | Divide | Modulo | PGExp),
+        Expr::Like { .. } | Expr::ILike { .. } | Expr::SimilarTo { .. } => true,
+        other => matches!(other, Expr::Between { .. } | Expr::In { .. }),
     }
 }
 

@@ -5,7 +5,7 @@ use sqlparser::{
     dialect::PostgreSqlDialect,
     keywords::Keyword,
     parser::{Parser, ParserError},
-    tokenizer::{Token, TokenWithSpan, Tokenizer},
+    tokenizer::{Span, Token, TokenWithSpan, Tokenizer},
 };
 use values::{Result, SqlError, SqlState, Type, Typmod, fail};
 
@@ -73,19 +73,12 @@ pub fn statement(text: &str) -> Result<Tree> {
         };
         Ok(Tree::Parsed(Box::new(statement)))
     });
-    // The parser lacks much of these, so its complaint need not mean that the client is wrong.
-    let patchy =
-        ["alter", "call", "checkpoint", "cluster", "comment", "do", "explain", "merge", "reindex", "refresh"];
-    let verb = text.split(|letter: char| !letter.is_ascii_alphabetic()).next().unwrap_or_default();
-    match tree {
-        Err(error)
-            if error.state == SqlState::SYNTAX_ERROR && patchy.contains(&&*verb.to_ascii_lowercase()) =>
-        {
-            Err(refusal(format_args!("this form of {}", verb.to_ascii_uppercase()))
-                .with_detail(error.message))
+    tree.map_err(|error| match grammar::patchy(text) {
+        Some(kind) if error.state == SqlState::SYNTAX_ERROR => {
+            refusal(format_args!("this form of {kind}")).with_detail(error.message)
         }
-        tree => tree,
-    }
+        _ => error,
+    })
 }
 
 fn alter_sequence(parser: &mut Parser) -> Result<AlterSequence, ParserError> {
@@ -295,11 +288,14 @@ pub fn local(object: &ObjectName) -> Result<String> {
     }
 }
 
-/// As an identifier must be written for PostgreSQL to read it back.
-pub fn quote(name: &str) -> String {
-    let plain =
-        is_plain(name) && !["user", "order", "group", "table", "select", "end", "to", "from"].contains(&name);
-    if plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+/// Every word in a piece of a tree, which includes the columns that it names.
+pub fn words(tree: impl ToString) -> Vec<String> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, &tree.to_string()).tokenize().unwrap_or_default();
+    let word = |token| match token {
+        Token::Word(word) => Some(name(&word.into_ident(Span::empty()))),
+        _ => None,
+    };
+    tokens.into_iter().filter_map(word).collect()
 }
 
 pub fn is_plain(name: &str) -> bool {

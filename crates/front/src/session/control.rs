@@ -225,7 +225,10 @@ impl<B: Backend> Session<'_, B> {
             (SessionFunction::CurrentSetting, [_, missing_ok])
                 if settings::boolean("missing_ok", missing_ok)? =>
             {
-                return Ok(self.show(&name).ok().map(String::into_bytes));
+                match self.show(&name) {
+                    Err(error) if error.state == SqlState::UNDEFINED_OBJECT => return Ok(None),
+                    shown => shown?,
+                }
             }
             (SessionFunction::SetConfig | SessionFunction::CurrentSetting, _) => self.show(&name)?,
             (SessionFunction::CurrentDatabase, _) => self.own.to_string(),

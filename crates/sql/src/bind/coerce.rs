@@ -211,8 +211,11 @@ impl Binder<'_> {
         if let Expr::Array(array) = expr
             && let (ty @ Type::Array(element), typmod) = syntax::data_type(data_type)?
         {
-            let elements = self.expressions(&array.elem)?.into_iter();
-            let elements = elements.map(|value| self.coerce(value, *element, Coercion::Explicit));
+            let elements = self.expressions(&array.elem)?;
+            if elements.iter().any(|value| value.ty.element().is_some()) {
+                return refuse("an array of arrays");
+            }
+            let elements = elements.into_iter().map(|value| self.coerce(value, *element, Coercion::Explicit));
             let array = match elements.collect::<Result<Vec<_>>>()? {
                 none if none.is_empty() => Typed::constant(Value::Array(Vec::new()), ty),
                 elements => self.function("array", elements)?,

@@ -188,12 +188,11 @@ impl Binder<'_> {
             Expr::Subquery(query) if is_membership => {
                 return Ok(negate(self.in_subquery(operand, query)?, !any));
             }
+            _ if operand.len() > 1 => return refuse("ANY or ALL on a row"),
             Expr::Subquery(query) => self.array_of(query)?,
             array => self.expression(array)?,
         };
-        let (Some(operand), None) = (operand.pop(), operand.pop()) else {
-            return refuse("ANY or ALL on a row");
-        };
+        let Some(operand) = operand.pop() else { return refuse("an empty row") };
         let element = match array.ty {
             Type::Unknown => Type::Unknown,
             Type::Array(element) => *element,

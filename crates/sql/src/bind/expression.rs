@@ -84,10 +84,6 @@ impl Binder<'_> {
             Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
                 self.connective(op, expr)
             }
-            // PostgreSQL would apply the prefix operator to the whole sum.
-            Expr::BinaryOp { left, op: BinaryOperator::Plus | BinaryOperator::Minus, .. } if matches!(**left, Expr::UnaryOp { op, .. } if op != UnaryOperator::Minus && op != UnaryOperator::Plus) => {
-                refuse("a prefix operator before a sum, without brackets,")
-            }
             Expr::BinaryOp { left, op, right } => self.infix(left, &operator_name(op), right),
             Expr::IsNull(operand) => self.null_test(operand, "IS"),
             Expr::IsNotNull(operand) => self.null_test(operand, "IS NOT"),

@@ -81,6 +81,13 @@ pub fn nothing_to_lock() -> SqlError {
     )
 }
 
+fn draws_out_of_order() -> SqlError {
+    SqlError::unsupported(
+        "this use of a sequence in a query that sorts",
+        "Sort in a subquery, and draw outside it.",
+    )
+}
+
 /// An entry of a select list once stars are spelt out.
 #[derive(Clone)]
 enum Item<'e> {
@@ -171,10 +178,10 @@ impl Binder<'_> {
             );
         }
         if let Some((source, calls)) = &scope.generators {
-            refuse_any(&[(
-                grouped || scope.windowed,
-                "a set-returning function beside an aggregate or window",
-            )])?;
+            refuse_any(&[
+                (grouped || scope.windowed, "a set-returning function beside an aggregate or window"),
+                (!distinct_on.is_empty(), "a set-returning function beside DISTINCT ON"),
+            ])?;
             from.push(format!("json_each({}({})) {source}", names::GENERATE, calls.join(", ")));
         }
         let at_most_one_row = from.is_empty() || (grouped && group_by.is_empty());
@@ -186,6 +193,15 @@ impl Binder<'_> {
             let mut single = self.wrap(query);
             single.outputs.pop();
             return Ok(single);
+        }
+        let draws = |at: &usize| query.outputs[*at].value.sql.contains(names::BUILTIN_VOLATILE);
+        let is_key =
+            |at: &usize| distinct || order.iter().chain(&distinct_on).any(|key| key.output == Some(*at));
+        let late_draws: Vec<_> = (0..query.outputs.len()).filter(|at| draws(at) && !is_key(at)).collect();
+        if !late_draws.is_empty() && !distinct_on.is_empty() {
+            return Err(draws_out_of_order());
+        } else if !late_draws.is_empty() && !order.is_empty() {
+            return self.draw_after_sorting(query, &order, &late_draws);
         }
         if !distinct_on.is_empty() {
             return self.first_of_each(query, distinct_on, order);
@@ -202,6 +218,23 @@ impl Binder<'_> {
         }
         query.rest += &order_clause(&order);
         Ok(Query { distinct, closed: distinct || !order.is_empty(), ..query })
+    }
+
+    /// PostgreSQL numbers rows in their sorted order, and SQLite would as it finds them.
+    fn draw_after_sorting(&mut self, mut query: Query, order: &[SortKey], draws: &[usize]) -> Result<Query> {
+        let values = query.values();
+        for &at in draws {
+            // Only what reads nothing of the row can be moved out of its query.
+            if values[at].direct.is_none() {
+                return Err(draws_out_of_order());
+            }
+            query.outputs[at].value.sql = "NULL".into();
+        }
+        // Without a limit, SQLite feels free to drop a subquery's order.
+        query.rest += &format!("{} LIMIT -1", order_clause(order));
+        let mut sorted = self.wrap(query);
+        draws.iter().for_each(|&at| sorted.outputs[at].value = values[at].clone());
+        Ok(Query { closed: true, ..sorted })
     }
 
     pub(super) fn where_clause(&mut self, condition: Option<&Expr>) -> Result<String> {

@@ -45,6 +45,11 @@ impl<'a> Binder<'a> {
         schema: &Schema,
         statement: &Statement,
     ) -> Result<(Command, Work, Option<Vec<Field>>)> {
+        if let Statement::Copy { source: ast::CopySource::Table { table_name, columns }, to: true, .. } =
+            statement
+        {
+            return self.statement(schema, &Statement::Query(self.copied(table_name, columns)?));
+        }
         let mut members = Vec::new();
         let (command, step, fields) = match statement {
             Statement::Query(query) => {
@@ -248,6 +253,19 @@ impl<'a> Binder<'a> {
         Ok(source)
     }
 
+    /// The query behind COPY TO. It leaves generated columns out, so that COPY FROM can read its rows.
+    fn copied(&self, name: &ObjectName, columns: &[ast::Ident]) -> Result<Box<ast::Query>> {
+        let list = match syntax::local(name).and_then(|name| self.catalog.table_named(&name)) {
+            _ if !columns.is_empty() => join(columns.iter().map(ToString::to_string), ", "),
+            Ok(table) => {
+                let stored = table.columns.iter().filter(|column| !matches!(column.fill, Fill::Generated(_)));
+                join(stored.map(|column| format!("\"{}\"", column.name.replace('"', "\"\""))), ", ")
+            }
+            Err(_) => "*".into(),
+        };
+        syntax::query(&format!("SELECT {list} FROM {name}"))
+    }
+
     fn copy(&mut self, table: &Table, columns: &[ast::Ident]) -> Result<Source> {
         let mut targets = targets(table, &columns.iter().map(syntax::name).collect::<Vec<_>>())?;
         targets.retain(|&at| !columns.is_empty() || !matches!(table.columns[at].fill, Fill::Generated(_)));
@@ -345,7 +363,11 @@ impl<'a> Binder<'a> {
                         arbiters.push(at);
                     }
                 }
-                if arbiters.is_empty() {
+                let has_partial = uniques.iter().any(|index| index.makes_unique(&columns));
+                if arbiters.is_empty() && has_partial && predicate.is_some() {
+                    // It may imply the index's condition, which PostgreSQL would prove.
+                    return refuse("an ON CONFLICT condition that is not the index's own");
+                } else if arbiters.is_empty() {
                     fail!(
                         INVALID_COLUMN_REFERENCE,
                         "there is no unique or exclusion constraint matching the ON CONFLICT specification"

@@ -19,14 +19,41 @@ use crate::{
     catalog::{Column, Expression, Fill, Id, IndexKind, Part, Relation, Table, Term},
     run::Inputs,
     sqlite::layout,
-    syntax::{self, refuse},
+    syntax::{self, refuse, refuse_any},
 };
 
 const OLD_TABLE: &str = "\"bucketbound old\"";
 
+/// PostgreSQL works out every new type's values from the rows as they were, and we take operations
+/// in turn. So a change of type that reads a column goes before the operation that changes that one.
+fn in_order(operations: &[AlterTableOperation]) -> Result<Vec<&AlterTableOperation>> {
+    use AlterTableOperation::{AlterColumn, DropColumn};
+    let (mut early, mut rest, mut changed) = (Vec::new(), Vec::new(), Vec::new());
+    for operation in operations {
+        let mut reads_a_change = false;
+        match operation {
+            DropColumn { column_names, .. } => changed.extend(column_names.iter().map(syntax::name)),
+            AlterColumn { column_name, op: AlterColumnOperation::SetDataType { using, .. } } => {
+                let name = syntax::name(column_name);
+                reads_a_change = using.iter().flat_map(syntax::words).any(|word| changed.contains(&word));
+                let naming_it = || operations.iter().filter(|any| syntax::words(any).contains(&name)).count();
+                if changed.contains(&name) || (reads_a_change && naming_it() > 1) {
+                    let hint = "Use one ALTER TABLE for each.";
+                    return Err(SqlError::unsupported("changes of type that depend on each other", hint));
+                }
+                changed.push(name);
+            }
+            _ => {}
+        }
+        if reads_a_change { early.push(operation) } else { rest.push(operation) }
+    }
+    Ok([early, rest].concat())
+}
+
 impl Definer<'_> {
     pub(super) fn alter_table(&mut self, alter: &ast::AlterTable) -> Result<()> {
         let name = syntax::local(&alter.name)?;
+        refuse_any(&[(alter.table_type.is_some(), "altering this kind of table")])?;
         if alter.if_exists && self.catalog.find(&name).is_none() {
             return Ok(());
         }
@@ -35,8 +62,10 @@ impl Definer<'_> {
         {
             return self.rename(self.catalog.relation(&name)?.id(), to);
         }
-        let id = self.catalog.table_named(&name)?.id;
-        alter.operations.iter().try_for_each(|operation| self.alter(id, operation))?;
+        let Relation::Table(&Table { id, .. }) = self.catalog.relation(&name)? else {
+            return refuse("ALTER TABLE on anything but a table");
+        };
+        in_order(&alter.operations)?.into_iter().try_for_each(|operation| self.alter(id, operation))?;
         self.check_fills(id)
     }
 

@@ -18,11 +18,16 @@ use crate::{
 
 impl Definer<'_> {
     pub(super) fn create_table(&mut self, create: &ast::CreateTable) -> Result<Option<Answer>> {
+        // Beside other columns, the parser takes LIKE for a name.
+        let is_like = |column: &ColumnDef| column.name.to_string().eq_ignore_ascii_case("like");
         refuse_any(&[
             (create.temporary || create.on_commit.is_some(), "a temporary table"),
             (create.partition_by.is_some() || create.partition_of.is_some(), "partitioning"),
             (create.inherits.is_some(), "INHERITS"),
-            (create.like.is_some() || create.clone.is_some(), "CREATE TABLE ... LIKE"),
+            (
+                create.like.is_some() || create.clone.is_some() || create.columns.iter().any(is_like),
+                "CREATE TABLE ... LIKE",
+            ),
             (create.or_replace, "CREATE OR REPLACE TABLE"),
             (create.columns.is_empty() && create.query.is_none(), "a table without columns"),
             (!create.columns.is_empty() && create.query.is_some(), "CREATE TABLE AS with a list of columns"),

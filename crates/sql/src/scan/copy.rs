@@ -14,7 +14,7 @@ use crate::Effect;
 #[derive(Clone, Debug)]
 pub struct Copy {
     pub direction: Direction,
-    /// `COPY t (a, b) FROM STDIN` on the way in, a query on the way out.
+    /// `COPY t (a, b) FROM STDIN` on the way in. On the way out, `COPY t TO STDOUT` or a query.
     pub query: Query,
     pub options: CopyOptions,
 }
@@ -67,6 +67,12 @@ pub fn parse(mut cursor: Cursor, mut scan: impl FnMut(&[Token]) -> Result<Query>
     };
     let query = match (&target[1..], direction) {
         ([open, inner @ .., _], Direction::Out) if open.kind == Kind::Open && !inner.is_empty() => {
+            let writes =
+                matches!(inner[0].kind, Kind::Word(Keyword::Insert | Keyword::Update | Keyword::Delete));
+            if writes && !inner.iter().any(|token| token.text(cursor.text).eq_ignore_ascii_case("returning"))
+            {
+                return Err(SqlError::unsupported("COPY of a statement without rows", "Add RETURNING."));
+            }
             scan(inner)?
         }
         (_, Direction::In) => {
@@ -77,27 +83,16 @@ pub fn parse(mut cursor: Cursor, mut scan: impl FnMut(&[Token]) -> Result<Query>
                 ..table
             }
         }
-        (_, Direction::Out) => select_from(scan(target)?, target)?,
+        (_, Direction::Out) => {
+            let table = scan(target)?;
+            let template = format!("{} TO STDOUT", table.template).into();
+            Query { template, effect: Effect::Read, may_change_schema: false, ..table }
+        }
     };
     if query.parameters > 0 || query.may_change_schema {
         fail!(SYNTAX_ERROR, "COPY takes a table, or a query without parameters");
     }
     Ok(Copy { direction, query, options: options(&mut cursor)? })
-}
-
-/// Turns `COPY t (a, b)` into `SELECT a, b FROM t`.
-fn select_from(copy: Query, target: &[Token]) -> Result<Query> {
-    let mut tokens = Vec::new();
-    super::lexer::Lexer::new(&copy.template).next_statement(&mut tokens)?;
-    let text = &*copy.template;
-    let (table, columns) = match tokens.iter().find(|token| token.kind == Kind::Open) {
-        Some(open) if target[target.len() - 1].kind == Kind::Close => {
-            (&text[tokens[0].end..open.start], &text[open.end..text.len() - 1])
-        }
-        _ => (&text[tokens[0].end..], "*"),
-    };
-    let template = format!("SELECT {columns} FROM {}", table.trim()).into();
-    Ok(Query { template, effect: Effect::Read, may_change_schema: false, ..copy })
 }
 
 /// Both spellings: `WITH (FORMAT csv, HEADER)` and the older `WITH CSV HEADER`.

@@ -319,7 +319,10 @@ impl Walk {
             Keyword::Like if before == Some(Kind::Open) => self.wanted = Wanted::Table,
             Keyword::Copy if index == 0 => self.wanted = Wanted::Table,
             Keyword::OverTables if index == 0 => self.list_tables(Wanted::Table),
-            Keyword::OverTables | Keyword::BeforeTable if self.wanted != Wanted::Nothing => {}
+            // As in VACUUM ANALYZE. Anywhere else, `lock` may well be a table.
+            Keyword::OverTables
+                if self.wanted != Wanted::Nothing && tokens[0].kind == Kind::Word(keyword) => {}
+            Keyword::BeforeTable if self.wanted != Wanted::Nothing => {}
             Keyword::With if defines_common_table(text, &tokens[index + 1..]) => {
                 self.frame.lists_tables = false;
                 self.frame.lists_common_tables = true;

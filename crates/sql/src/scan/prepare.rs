@@ -63,7 +63,7 @@ pub fn prepare(cursor: &mut Cursor) -> Result<Control> {
     }
     let types = types.iter().map(|written| Ok(syntax::data_type(written)?.0.oid())).collect::<Result<_>>()?;
     let start = *cursor;
-    cursor.expect(&["select", "insert", "update", "delete", "with", "values", "table", "("])?;
+    cursor.expect(&["select", "insert", "update", "delete", "merge", "with", "values", "table", "("])?;
     cursor.rest = &[];
     let text = text[start.rest[0].start..start.rest[start.rest.len() - 1].end].into();
     Ok(Control::Prepare { name, types, text })

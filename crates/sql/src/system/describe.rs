@@ -1,10 +1,9 @@
 //! Definitions written back as SQL, for `pg_get_indexdef` and its kin. Expressions come back as the
 //! client wrote them, not in PostgreSQL's spelling.
 
-use crate::{
-    catalog::{Action, Catalog, Column, Fill, ForeignKey, Id, Index, IndexKind, Key, Table, Term},
-    syntax::quote,
-};
+use values::quote_identifier as quote;
+
+use crate::catalog::{Action, Catalog, Column, Fill, ForeignKey, Id, Index, IndexKind, Key, Table, Term};
 
 fn list(table: &Table, columns: &[usize]) -> String {
     table.names(columns).into_iter().map(quote).collect::<Vec<_>>().join(", ")

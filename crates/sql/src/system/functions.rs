@@ -3,7 +3,7 @@
 use values::{
     Result, SqlError,
     Type::{self, Bool, Int4, Int8, Name, Oid, Text},
-    Typmod, Value, fail,
+    Typmod, Value, fail, quote_identifier as quote,
 };
 
 use super::{ADMINISTRATOR, Datum, OWN_NAMESPACE, SYSTEM_NAMESPACE, describe, pg_catalog};
@@ -11,7 +11,7 @@ use crate::{
     catalog::{Id, Part, Relation, no_relation},
     sequence,
     sqlite::context::Context,
-    syntax::{self, quote},
+    syntax,
 };
 
 /// A type of the catalogs that is held as another, and written in a way of its own.
