@@ -95,8 +95,8 @@ a person to judge. Then we tried every pair of 36 operators without brackets, an
 | Among those, 42601 for a statement that PostgreSQL ran | 193 | 8 |
 
 Over half of the 1,038 are three things: 3D000 for a missing schema, `VACUUM` or `ANALYZE` of a table whose creation was refused, and
-`LOCK TABLE` outside a transaction. Of the 24 with other rows or tags, most leave the order open. Two are a variance near 1e-1000
-whose last digit differs, and one is a foreign key that cascades `-0`. The cases are in `crates/bucketbound/tests/answers/cases/corners.sql`.
+`LOCK TABLE` outside a transaction. Of the 24 with other rows or tags, 12 show our isolation level and 7 leave the order open. Two are a variance near
+1e-1000 whose last digit differs, two the tag of a CREATE that did nothing, and one a foreign key that cascades `-0`. The cases are in `crates/bucketbound/tests/answers/cases/corners.sql`.
 
 `currval` and `lastval` stay refused. They are a session's state, which an error does not undo, and a whole transaction's parts run
 on several owners in any order. Carrying each draw back to the session would cost every insert, for what RETURNING gives already.

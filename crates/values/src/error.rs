@@ -20,19 +20,16 @@ impl SqlState {
 
     pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
     pub const CARDINALITY_VIOLATION: Self = Self(*b"21000");
-    pub const DATA_EXCEPTION: Self = Self(*b"22000");
     pub const STRING_TOO_LONG: Self = Self(*b"22001");
     pub const OUT_OF_RANGE: Self = Self(*b"22003");
     pub const NULL_NOT_ALLOWED: Self = Self(*b"22004");
     pub const INVALID_DATETIME: Self = Self(*b"22007");
     pub const DATETIME_OVERFLOW: Self = Self(*b"22008");
     pub const INVALID_ZONE_OFFSET: Self = Self(*b"22009");
-    pub const INVALID_ESCAPE_USE: Self = Self(*b"2200C");
     pub const SEQUENCE_EXHAUSTED: Self = Self(*b"2200H");
     pub const SUBSTRING_ERROR: Self = Self(*b"22011");
     pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
     pub const INTERVAL_FIELD_OVERFLOW: Self = Self(*b"22015");
-    pub const INVALID_REGEX: Self = Self(*b"2201B");
     pub const INVALID_LOGARITHM: Self = Self(*b"2201E");
     pub const INVALID_POWER: Self = Self(*b"2201F");
     pub const INVALID_LIMIT: Self = Self(*b"2201W");
@@ -125,8 +122,6 @@ pub struct Details {
     pub constraint: Option<String>,
     pub table: Option<String>,
     pub column: Option<String>,
-    /// In characters of the query text, counted from 1.
-    pub position: Option<u32>,
 }
 
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
@@ -165,11 +160,6 @@ impl SqlError {
 
     pub fn with_column(mut self, column: impl Into<String>) -> Self {
         self.details.get_or_insert_default().column = Some(column.into());
-        self
-    }
-
-    pub fn with_position(mut self, position: u32) -> Self {
-        self.details.get_or_insert_default().position = Some(position);
         self
     }
 

@@ -1,3 +1,5 @@
+//! What the tests of the operator's commands share.
+
 use std::{path::Path, process::Output, time::Duration};
 
 use anyhow::{Result, ensure};

@@ -173,7 +173,7 @@ impl Replies {
             Severity::Error => (b'E', "ERROR"),
             Severity::Fatal => (b'E', "FATAL"),
         };
-        // The position is left out: it counts in the template, not in the client's text.
+        // There is no position: it would count in the template, not in the client's text.
         let details = error.details.as_deref();
         let fields = [
             (b'S', Some(severity)),

@@ -10,8 +10,8 @@ use super::{
     Binder, Typed,
     coerce::{call_arguments, types},
     function::plain_arguments,
+    order::{SortKey, comparable_key, order_clause},
     scope::Clause,
-    select::{SortKey, comparable_key, order_clause},
 };
 use crate::{
     sqlite::names,

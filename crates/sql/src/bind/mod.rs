@@ -11,6 +11,8 @@ mod compare;
 mod expression;
 mod from;
 mod function;
+mod insert;
+mod order;
 mod query;
 mod scope;
 mod select;

@@ -7,8 +7,9 @@ use super::{
     Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed,
     aggregate::Window,
     join,
+    order::{comparable_key, order_clause},
     scope::{Clause, Namespace, Scope, rename},
-    select::{comparable_key, nothing_to_lock, order_clause},
+    select::nothing_to_lock,
 };
 use crate::{
     plan::Direct,

@@ -1,11 +1,11 @@
-//! Whole statements, and above all INSERT, UPDATE, DELETE and COPY.
+//! Whole statements, and above all those that write.
 //!
 //! None of these becomes its SQLite namesake. Each becomes a query for the rows concerned, which the
 //! runner then changes one at a time, keeping constraints in PostgreSQL's way and order.
 
 use sqlparser::ast::{
-    self, AssignmentTarget, ConflictTarget, Expr, FromTable, InsertOverriding, ObjectName, OnConflictAction,
-    OnInsert, SelectItem, SetExpr, Statement, TableFactor, TableWithJoins, UpdateTableFromKind,
+    self, AssignmentTarget, Expr, FromTable, ObjectName, SelectItem, SetExpr, Statement, TableFactor,
+    TableWithJoins, UpdateTableFromKind,
 };
 use values::{Result, Type, fail};
 
@@ -19,7 +19,7 @@ use super::{
 use crate::{
     Command,
     catalog::{Fill, Relation, Table},
-    plan::{Member, OnConflict, Scalar, Slot, Source, Sql, Step, Upsert, Work, Write, WriteKind},
+    plan::{Member, Slot, Sql, Step, Work, Write, WriteKind},
     schema::Schema,
     sqlite::layout,
     syntax::{self, refuse, refuse_any},
@@ -175,82 +175,13 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn returning(&mut self, list: Option<&[SelectItem]>, names: Namespace) -> Result<Option<Vec<Field>>> {
+    pub(super) fn returning(
+        &mut self,
+        list: Option<&[SelectItem]>,
+        names: Namespace,
+    ) -> Result<Option<Vec<Field>>> {
         let Some(list) = list else { return Ok(None) };
         Ok(Some(self.within(Scope::new(names, Clause::Plain("RETURNING")), |binder| binder.outputs(list))?.0))
-    }
-
-    fn insert(
-        &mut self,
-        table: &Table,
-        name: String,
-        insert: &ast::Insert,
-    ) -> Result<(WriteKind, Option<Vec<Field>>)> {
-        let source = self.new_rows(table, insert)?;
-        let earlier_reads = self.reads.len();
-        let on_conflict = match &insert.on {
-            None => None,
-            Some(OnInsert::OnConflict(clause)) => Some(self.on_conflict(table, &name, clause)?),
-            Some(_) => fail!(SYNTAX_ERROR, "syntax error in INSERT"),
-        };
-        let names = Namespace::of_table(name, table, Place::Input(0));
-        let returning = self.returning(insert.returning.as_deref(), names)?;
-        // Conflicts are settled row by row, so a subquery would see the rows before, as it must not.
-        let is_one_row = matches!(&source, Source::Values(rows) if rows.len() == 1);
-        if on_conflict.is_some() && !is_one_row && self.reads[earlier_reads..].contains(&table.id) {
-            return refuse(
-                "reading a table in ON CONFLICT or RETURNING while upserting several rows into it",
-            );
-        }
-        Ok((WriteKind::Insert(source, on_conflict), returning))
-    }
-
-    fn new_rows(&mut self, table: &Table, insert: &ast::Insert) -> Result<Source> {
-        if insert.or.is_some()
-            || insert.ignore
-            || insert.replace_into
-            || insert.overwrite
-            || !insert.assignments.is_empty()
-        {
-            fail!(SYNTAX_ERROR, "syntax error in INSERT");
-        }
-        let named = insert.columns.iter().map(syntax::local).collect::<Result<Vec<_>>>()?;
-        let (targets, fills) = (targets(table, &named)?, self.fills(table)?);
-        let row = |binder: &mut Self, values: Vec<Option<Typed>>| {
-            if values.len() > targets.len() {
-                fail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
-            } else if values.len() < named.len() {
-                fail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
-            }
-            binder.new_row(table, &fills, targets.iter().copied().zip(values), insert.overriding.as_ref())
-        };
-        let source = match insert.source.as_deref() {
-            None => Source::Values(vec![row(self, Vec::new())?]),
-            Some(ast::Query {
-                body, with: None, order_by: None, limit_clause: None, fetch: None, ..
-            }) if let SetExpr::Values(values) = &**body => {
-                Source::Values(self.value_rows(values, |binder, exprs| {
-                    let values =
-                        exprs.iter().map(|expr| binder.unless_default(expr)).collect::<Result<_>>()?;
-                    row(binder, values)
-                })?)
-            }
-            Some(query) => {
-                let query = self.query(query)?;
-                let input = |(at, value): (usize, Typed)| match value.ty {
-                    Type::Unknown => Some(value),
-                    ty => Some(Typed {
-                        typmod: value.typmod,
-                        alias: value.alias,
-                        ..Typed::slot(Slot::Input(at, ty), ty)
-                    }),
-                };
-                let row = row(self, query.values().into_iter().enumerate().map(input).collect())?;
-                let types = query.outputs.iter().map(|field| field.value.ty).collect();
-                Source::Query(finish(&query.sql()), types, row)
-            }
-        };
-        Ok(source)
     }
 
     /// The query behind COPY TO. It leaves generated columns out, so that COPY FROM can read its rows.
@@ -266,141 +197,11 @@ impl<'a> Binder<'a> {
         syntax::query(&format!("SELECT {list} FROM {name}"))
     }
 
-    fn copy(&mut self, table: &Table, columns: &[ast::Ident]) -> Result<Source> {
-        let mut targets = targets(table, &columns.iter().map(syntax::name).collect::<Vec<_>>())?;
-        targets.retain(|&at| !columns.is_empty() || !matches!(table.columns[at].fill, Fill::Generated(_)));
-        self.parameters = targets.iter().map(|&at| table.columns[at].ty).collect();
-        let fields = targets.iter().enumerate().map(|(at, &target)| {
-            let ty = table.columns[target].ty;
-            (target, Some(Typed::slot(Slot::Input(at, ty), ty)))
-        });
-        let fills = self.fills(table)?;
-        Ok(Source::Copy(self.new_row(table, &fills, fields, Some(&InsertOverriding::System))?))
-    }
-
-    fn unless_default(&mut self, expr: &Expr) -> Result<Option<Typed>> {
-        match expr {
-            Expr::Identifier(word)
-                if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default") =>
-            {
-                Ok(None)
-            }
-            _ => self.expression(expr).map(Some),
-        }
-    }
-
-    fn fills(&mut self, table: &Table) -> Result<Vec<Typed>> {
-        table.columns.iter().map(|column| self.fill(column)).collect()
-    }
-
-    /// A whole row: the values given for some positions, and `fills` for the rest.
-    fn new_row(
+    pub(super) fn assignments(
         &mut self,
         table: &Table,
-        fills: &[Typed],
-        given: impl Iterator<Item = (usize, Option<Typed>)>,
-        overriding: Option<&InsertOverriding>,
-    ) -> Result<Vec<Scalar>> {
-        let mut row = vec![None; fills.len()];
-        for (position, value) in given.filter_map(|(position, value)| Some((position, value?))) {
-            let column = &table.columns[position];
-            let value = self.assign(value, column)?;
-            match (&column.fill, overriding) {
-                (Fill::Identity { .. }, Some(InsertOverriding::User)) => {}
-                (Fill::Identity { always: true, .. }, None) | (Fill::Generated(_), _) => {
-                    fail!(
-                        GENERATED_ALWAYS,
-                        "cannot insert a non-DEFAULT value into column \"{}\"",
-                        column.name
-                    )
-                }
-                _ => row[position] = Some(value),
-            }
-        }
-        Ok(row
-            .into_iter()
-            .zip(fills)
-            .map(|(value, fill)| value.unwrap_or_else(|| fill.clone()).into_scalar())
-            .collect())
-    }
-
-    fn on_conflict(&mut self, table: &Table, name: &str, clause: &ast::OnConflict) -> Result<OnConflict> {
-        let uniques: Vec<_> = table.indexes.iter().filter(|index| index.is_unique()).collect();
-        let mut arbiters: Vec<_> = (0..uniques.len()).collect();
-        match (&clause.conflict_target, &clause.action) {
-            (None, OnConflictAction::DoNothing) => {}
-            (None, _) => fail!(
-                SYNTAX_ERROR,
-                "ON CONFLICT DO UPDATE requires inference specification or constraint name"
-            ),
-            (Some(ConflictTarget::OnConstraint(constraint)), _) => {
-                let constraint = syntax::local(constraint)?;
-                arbiters.retain(|&at| uniques[at].name == constraint && uniques[at].is_constraint());
-                if arbiters.is_empty() {
-                    fail!(
-                        UNDEFINED_OBJECT,
-                        "constraint \"{constraint}\" for table \"{}\" does not exist",
-                        table.name
-                    );
-                }
-            }
-            (Some(ConflictTarget::Columns { columns, predicate }), _) => {
-                let columns = columns
-                    .iter()
-                    .map(|column| table.position(&syntax::name(column)))
-                    .collect::<Result<Vec<_>>>()?;
-                let scope =
-                    Scope::new(Namespace::of_table(name.into(), table, Place::Bare), Clause::Plain("WHERE"));
-                let given = |binder: &mut Self| {
-                    binder.inlining(true, |binder| binder.where_clause(predicate.as_ref()))
-                };
-                let (given, _) = self.within(scope, given)?;
-                arbiters.clear();
-                for (at, index) in
-                    uniques.iter().enumerate().filter(|(_, index)| index.makes_unique(&columns))
-                {
-                    if index.predicate.is_none() || self.index_filter(table, index, Place::Bare)? == given {
-                        arbiters.push(at);
-                    }
-                }
-                let has_partial = uniques.iter().any(|index| index.makes_unique(&columns));
-                if arbiters.is_empty() && has_partial && predicate.is_some() {
-                    // It may imply the index's condition, which PostgreSQL would prove.
-                    return refuse("an ON CONFLICT condition that is not the index's own");
-                } else if arbiters.is_empty() {
-                    fail!(
-                        INVALID_COLUMN_REFERENCE,
-                        "there is no unique or exclusion constraint matching the ON CONFLICT specification"
-                    );
-                }
-            }
-        }
-        let OnConflictAction::DoUpdate(update) = &clause.action else {
-            return Ok(OnConflict { arbiters, update: None });
-        };
-        let mut names = Namespace::of_table(name.into(), table, Place::Input(0));
-        names.extend(Namespace::of_table(
-            "excluded".into(),
-            table,
-            Place::Input(layout::row_types(table).len()),
-        ))?;
-        let (update, _) = self.within(Scope::new(names, Clause::Plain("UPDATE")), |binder| {
-            let (columns, values) = binder.assignments(table, &update.assignments)?;
-            let condition = update
-                .selection
-                .as_ref()
-                .map(|condition| binder.condition(condition, "WHERE"))
-                .transpose()?;
-            Ok(Upsert {
-                condition: condition.map(Typed::into_scalar),
-                values: values.into_iter().map(Typed::into_scalar).collect(),
-                assignment: assignment(table, columns),
-            })
-        })?;
-        Ok(OnConflict { arbiters, update: Some(update) })
-    }
-
-    fn assignments(&mut self, table: &Table, list: &[ast::Assignment]) -> Result<(Vec<usize>, Vec<Typed>)> {
+        list: &[ast::Assignment],
+    ) -> Result<(Vec<usize>, Vec<Typed>)> {
         let (mut positions, mut values) = (Vec::new(), Vec::new());
         for ast::Assignment { target, value } in list {
             let pairs: Vec<_> = match (target, value) {
@@ -499,7 +300,7 @@ struct Matching<'a> {
 }
 
 /// The positions of the columns named, or of all if none is.
-fn targets(table: &Table, names: &[String]) -> Result<Vec<usize>> {
+pub fn targets(table: &Table, names: &[String]) -> Result<Vec<usize>> {
     if names.is_empty() {
         return Ok(table.live_columns().map(|(position, _)| position).collect());
     }

@@ -1,0 +1,222 @@
+//! Keys to sort and group by, ORDER BY and DISTINCT.
+
+use sqlparser::ast::{Expr, OrderByExpr, OrderBySort};
+use values::{Result, SqlError, fail};
+
+use super::{Binder, Field, Typed, aggregate::Window, join, query::Query};
+use crate::{
+    plan::Direct,
+    sqlite::names,
+    syntax::{self, refuse},
+};
+
+#[derive(Clone)]
+pub struct SortKey {
+    pub value: Typed,
+    /// The output that it is, so that SQLite works it out once.
+    output: Option<usize>,
+    descending: bool,
+    nulls_first: bool,
+}
+
+impl SortKey {
+    pub fn ascending(value: Typed) -> Result<Self> {
+        comparable_key(&value)?;
+        Ok(Self { value, output: None, descending: false, nulls_first: false })
+    }
+
+    fn directed(mut self, written: &OrderByExpr) -> Result<Self> {
+        self.descending = match written.options.sort {
+            Some(OrderBySort::Using(_)) => return refuse("ORDER BY ... USING"),
+            ref sort => *sort == Some(OrderBySort::Desc),
+        };
+        self.nulls_first = written.options.nulls_first.unwrap_or(self.descending);
+        Ok(self)
+    }
+
+    fn sql(&self) -> String {
+        let key = self.output.map_or_else(|| key_sql(&self.value), |output| (output + 1).to_string());
+        let nulls = match (self.value.nullable, self.nulls_first) {
+            (false, _) => "",
+            (true, true) => " NULLS FIRST",
+            (true, false) => " NULLS LAST",
+        };
+        format!("{key}{}{nulls}", if self.descending { " DESC" } else { "" })
+    }
+}
+
+/// SQLite would take a constant integer for the position of an output.
+fn key_sql(value: &Typed) -> String {
+    if matches!(value.direct, Some(Direct::Constant(_))) { "NULL".into() } else { value.collated() }
+}
+
+/// For sorting or grouping by.
+pub fn comparable_key(value: &Typed) -> Result<String> {
+    if !value.ty.is_ordered() {
+        fail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {}", value.ty);
+    }
+    Ok(key_sql(value))
+}
+
+pub fn order_clause(keys: &[SortKey]) -> String {
+    if keys.is_empty() {
+        String::new()
+    } else {
+        format!(" ORDER BY {}", join(keys.iter().map(SortKey::sql), ", "))
+    }
+}
+
+fn draws_out_of_order() -> SqlError {
+    SqlError::unsupported(
+        "this use of a sequence in a query that sorts",
+        "Sort in a subquery, and draw outside it.",
+    )
+}
+
+impl Binder<'_> {
+    /// Applies a SELECT's DISTINCT, DISTINCT ON and ORDER BY.
+    pub(super) fn arrange(
+        &mut self,
+        mut query: Query,
+        distinct_on: Vec<SortKey>,
+        order: Vec<SortKey>,
+    ) -> Result<Query> {
+        let is_key =
+            |at: usize| query.distinct || order.iter().chain(&distinct_on).any(|key| key.output == Some(at));
+        let draws_late =
+            |at: &usize| query.outputs[*at].value.sql.contains(names::BUILTIN_VOLATILE) && !is_key(*at);
+        let draws: Vec<_> = (0..query.outputs.len()).filter(draws_late).collect();
+        if !distinct_on.is_empty() {
+            return if draws.is_empty() {
+                self.first_of_each(query, distinct_on, order)
+            } else {
+                Err(draws_out_of_order())
+            };
+        } else if !draws.is_empty() && !order.is_empty() {
+            return self.draw_after_sorting(query, &order, &draws);
+        }
+        if query.distinct {
+            if order.iter().any(|key| key.output.is_none()) {
+                fail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
+                );
+            }
+            query = self.resolve_outputs(query)?;
+            query.values().iter().try_for_each(|value| comparable_key(value).map(drop))?;
+        }
+        query.rest += &order_clause(&order);
+        Ok(Query { closed: query.distinct || !order.is_empty(), ..query })
+    }
+
+    /// PostgreSQL numbers rows in their sorted order, and SQLite would as it finds them.
+    fn draw_after_sorting(&mut self, mut query: Query, order: &[SortKey], draws: &[usize]) -> Result<Query> {
+        let values = query.values();
+        for &at in draws {
+            // Only what reads nothing of the row can be moved out of its query.
+            if values[at].direct.is_none() {
+                return Err(draws_out_of_order());
+            }
+            query.outputs[at].value.sql = "NULL".into();
+        }
+        // Without a limit, SQLite feels free to drop a subquery's order.
+        query.rest += &format!("{} LIMIT -1", order_clause(order));
+        let mut sorted = self.wrap(query);
+        draws.iter().for_each(|&at| sorted.outputs[at].value = values[at].clone());
+        Ok(Query { closed: true, ..sorted })
+    }
+
+    /// The output that a key names by its number.
+    pub(super) fn position(&mut self, key: &Expr, outputs: usize, clause: &str) -> Result<Option<usize>> {
+        if let Some(number) = self.written_integer(key)? {
+            if !(1..=outputs as i64).contains(&number) {
+                fail!(INVALID_COLUMN_REFERENCE, "{clause} position {number} is not in select list");
+            }
+            return Ok(Some(number as usize - 1));
+        }
+        if let Expr::Value(_) = key
+            && let Some(Direct::Constant(_)) = self.inlining(true, |binder| binder.expression(key))?.direct
+        {
+            fail!(SYNTAX_ERROR, "non-integer constant in {clause}");
+        }
+        Ok(None)
+    }
+
+    /// A key that may name an output, by its name or number or by repeating it.
+    pub(super) fn output_key(&mut self, key: &Expr, outputs: &mut [Field], clause: &str) -> Result<SortKey> {
+        let mut output = self.position(key, outputs.len(), clause)?;
+        if let Expr::Identifier(name) = syntax::unparenthesized(key) {
+            let name = syntax::name(name);
+            output = outputs.iter().position(|field| field.name == name);
+            if output.is_some_and(|at| {
+                outputs.iter().any(|f| f.name == name && f.value.sql != outputs[at].value.sql)
+            }) {
+                fail!(AMBIGUOUS_COLUMN, "{clause} \"{name}\" is ambiguous");
+            }
+        }
+        let value = output.map_or_else(|| self.expression(key), |at| Ok(outputs[at].value.clone()))?;
+        // A cast may leave the SQL as it was, and change only the type.
+        let repeats = |field: &Field| field.value.sql == value.sql && field.value.ty == value.ty;
+        let output = output.or_else(|| outputs.iter().position(repeats));
+        let value = self.resolved(value)?;
+        if let Some(at) = output.filter(|&at| outputs[at].value.ty == values::Type::Unknown) {
+            outputs[at].value = value.clone();
+        }
+        Ok(SortKey { output, ..SortKey::ascending(value)? })
+    }
+
+    pub(super) fn output_order(
+        &mut self,
+        order: &[OrderByExpr],
+        outputs: &mut [Field],
+    ) -> Result<Vec<SortKey>> {
+        order.iter().map(|key| self.output_key(&key.expr, outputs, "ORDER BY")?.directed(key)).collect()
+    }
+
+    /// Keys that cannot name outputs: those of an aggregate or a window.
+    pub(super) fn sort_keys(&mut self, order: &[OrderByExpr]) -> Result<Vec<SortKey>> {
+        let key = |key: &OrderByExpr| {
+            let value = self.expression(&key.expr)?;
+            SortKey::ascending(self.resolved(value)?)?.directed(key)
+        };
+        order.iter().map(key).collect()
+    }
+
+    /// DISTINCT ON: numbers the rows that share keys, and keeps the first of them.
+    fn first_of_each(&mut self, query: Query, on: Vec<SortKey>, mut order: Vec<SortKey>) -> Result<Query> {
+        let among = |keys: &[SortKey], key: &SortKey| keys.iter().any(|own| own.value.sql == key.value.sql);
+        let leading = order.iter().take_while(|key| among(&on, key)).count();
+        let missing: Vec<_> = on.iter().filter(|key| !among(&order[..leading], key)).cloned().collect();
+        if !missing.is_empty() && leading < order.len() {
+            fail!(
+                INVALID_COLUMN_REFERENCE,
+                "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
+            );
+        }
+        let partitions = leading + missing.len();
+        order.extend(missing);
+
+        let mut query = self.resolve_outputs(query)?;
+        let width = query.outputs.len();
+        query.outputs.extend(order.iter().map(|key| Field::new("", key.value.clone())));
+        let keys_of = |query: &Query| -> Vec<_> {
+            let moved = |(at, key): (usize, &SortKey)| {
+                let value = query.outputs[key.output.unwrap_or(width + at)].value.clone();
+                SortKey { value, output: None, ..*key }
+            };
+            order.iter().enumerate().map(moved).collect()
+        };
+        let mut numbered = self.wrap(query);
+        let keys = keys_of(&numbered);
+        let window =
+            Window::partitioned(keys[..partitions].iter().map(|key| key.value.collated()).collect(), keys);
+        let number = Typed::new(format!("row_number() {}", window.sql()), values::Type::Int8);
+        numbered.outputs.push(Field::new("", number));
+
+        let mut first = self.wrap(numbered);
+        let number = &first.outputs[width + order.len()].value.sql;
+        first.rest += &format!(" WHERE {number} = 1{}", order_clause(&keys_of(&first)));
+        first.outputs.truncate(width);
+        Ok(Query { closed: true, ..first })
+    }
+}
