@@ -22,12 +22,16 @@ seeds of 100. The price is that the quieter databases' locks are held across a b
 We considered keeping the warmed pages pinned until the lock is asked for. That needs a table of pins with a term, and does
 nothing for the second point.
 
-## A queue in the generator
+## A queue in the generator, which is the likelier cause
 
-`taskset -c 0,1 bucketbound scale serve --large 500MB --duration 60s` reproduced the 60 s before that fix, but for a read of one
-row, whose last refusal was "a node has more work than it can do". The load is an open loop, so when nodes fall behind, the
-queue for connections grows without bound, and each retry joins its end. A few refusals then add up to 60 s. Under load, transactions
-across databases have the most ways to be refused. The error now says how many retries there were, which tells the two causes apart.
+`taskset -c 0,1 bucketbound scale serve --large 500MB --duration 60s` gives the 60 s at will. Before that fix it ended on a read, refused
+for overload. After it, it ended as the early runs did, on an update of two databases. But the error now counts the retries, and **there
+were only three in those 60 s.**
+
+The load is an open loop. When the nodes fall behind, the queue for connections grows without bound, and each retry joins its end. So the
+transaction was not refused for 60 s: it was refused four times, and spent the rest in its own client. Transactions across databases are the
+first to meet this because they have the most ways to be refused, such as a lock that lapses while its coordinator waits for a core.
+We left the generator as it is, since a real pool does the same, and a run that is so far behind ought to fail.
 
 ## Ruled out, by reading
 

@@ -218,6 +218,9 @@ pub enum Reply {
     Described(Result<Description, SqlError>),
     Exists(bool),
     Snapshot(Epoch),
+    WoundUp {
+        floor: u64,
+    },
     Status(Box<NodeStatus>),
     Done,
 }

@@ -23,14 +23,16 @@ const PATIENCE_PER_NODE: Duration = Duration::from_millis(40);
 pub struct Neighbourhood<'a>(pub &'a Arc<Life>);
 
 impl Neighbours for Neighbourhood<'_> {
-    async fn delegate(&self, dead: Incarnation) {
+    async fn delegate(&self, dead: Incarnation) -> Option<u64> {
         let (life, roster) = (self.0, self.0.members.roster());
         // One that is no longer listed was wound up long ago.
-        if let Some(executor) =
-            roster.executor(dead).filter(|&node| node != life.me && roster.gone.contains(&dead))
-        {
-            life.host.timeout(Duration::from_secs(10), life.call_peer(executor, Request::WindUp(dead))).await;
-        }
+        let executor =
+            roster.executor(dead).filter(|&node| node != life.me && roster.gone.contains(&dead))?;
+        let response = life
+            .host
+            .timeout(Duration::from_secs(10), life.call_peer(executor, Request::WindUp(dead)))
+            .await?;
+        if let Ok(Reply::WoundUp { floor }) = response.ok()?.result { Some(floor) } else { None }
     }
 
     async fn consult(&self, txns: &[TxnId]) {
@@ -77,8 +79,8 @@ impl Life {
     pub async fn wind_up_for_peer(self: &Arc<Self>, dead: Incarnation) -> Result<Reply, Refusal> {
         self.members.declare_gone(dead, "a peer says so");
         // If it fails, the peer will find out why for itself.
-        let _ = self.within_deadline(self.estates.wind_up(dead, &Neighbourhood(self))).await;
-        Ok(Reply::Done)
+        let estate = self.within_deadline(self.estates.wind_up(dead, &Neighbourhood(self))).await?;
+        Ok(estate.map_or(Reply::Done, |estate| Reply::WoundUp { floor: estate.floor_number }))
     }
 
     async fn execute_estate(self: &Arc<Self>, dead: Incarnation) -> Result<(), bucket::envelope::Corrupt> {

@@ -39,7 +39,9 @@ const FORGET_AFTER: Duration = Duration::from_secs(120);
 /// A sealed log, as its last floor describes it.
 pub struct Estate {
     writer: Incarnation,
-    floor_number: u64,
+    /// That floor was once the newest, so it is not void, and it stays for ever. Whoever is told its
+    /// number need not list: a later floor can only hold less.
+    pub floor_number: u64,
     seal: Position,
     chunks: BTreeMap<ShardId, Vec<Chunk>>,
     /// When we read that floor, by [`Estates::moment`].
@@ -77,15 +79,18 @@ impl Estate {
 
 /// Who else can help to wind a log up. Both only save time, and may do nothing.
 pub trait Neighbours: Send + Sync {
-    /// Asks the node that `writer` hashes to, unless that is us, and waits a little for it.
-    fn delegate(&self, writer: Incarnation) -> impl Future<Output = ()> + Send;
+    /// Asks the node that `writer` hashes to, unless that is us, and waits a little for it. Gives the
+    /// [number](Estate::floor_number) of the estate's floor, if that node has it.
+    fn delegate(&self, writer: Incarnation) -> impl Future<Output = Option<u64>> + Send;
     /// Gives living coordinators time to decide these, so that we need not force their records.
     fn consult(&self, txns: &[TxnId]) -> impl Future<Output = ()> + Send;
 }
 
 /// Nobody to ask.
 impl Neighbours for () {
-    async fn delegate(&self, _: Incarnation) {}
+    async fn delegate(&self, _: Incarnation) -> Option<u64> {
+        None
+    }
     async fn consult(&self, _: &[TxnId]) {}
 }
 
@@ -127,8 +132,15 @@ impl Estates {
             slot.clone()
         };
         let wind_up = async || {
-            neighbours.delegate(writer).await;
-            let (mut floor, mut missing) = (floor::newest(&self.bucket, writer).await?, None);
+            let named = match neighbours.delegate(writer).await {
+                Some(number) => floor::read(&self.bucket, &keys::floor(writer, number)).await?,
+                None => None,
+            };
+            let mut floor = match named {
+                Some(floor) => floor,
+                None => floor::newest(&self.bucket, writer).await?,
+            };
+            let mut missing = None;
             loop {
                 if let Some(chunks) = floor.estate {
                     let (floor_number, seal, read_at) = (floor.number, floor.position, self.moment());

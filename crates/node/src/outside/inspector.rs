@@ -28,7 +28,9 @@ pub struct Inspector {
 struct Alone;
 
 impl Neighbours for Alone {
-    async fn delegate(&self, _: Incarnation) {}
+    async fn delegate(&self, _: Incarnation) -> Option<u64> {
+        None
+    }
     async fn consult(&self, _: &[TxnId]) {}
 }
 

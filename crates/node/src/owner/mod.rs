@@ -11,6 +11,7 @@ mod pins;
 mod run;
 mod shard;
 mod snapshots;
+mod throttle;
 mod turns;
 
 use std::{

@@ -10,10 +10,13 @@ use protocol::{
     Acquired, Epoch, History, NotAcquired, Opened, ShardId, SnapshotId, Snapshots, Takeover, Trouble,
     Version, keys,
 };
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::SetOnce;
 use values::SqlState;
 
-use super::Shard;
+use super::{
+    Shard,
+    throttle::{Throttle, is_prompt},
+};
 use crate::{
     life::Life,
     message::{Cause, Refusal},
@@ -25,12 +28,6 @@ const OPEN_PATIENCE: Duration = Duration::from_millis(1500);
 /// Finding that a shard cannot be read takes about as long, and a client that came back just too late
 /// each time would never be told.
 const REMEMBER_DAMAGE: Duration = Duration::from_secs(3);
-/// Takeovers in progress in the whole cluster, of which each node has an equal share. At five round
-/// trips each, that is 5,000 shards a second, and about 50,000 requests over 256 prefixes.
-const OPENS_AT_ONCE: usize = 1600;
-/// A node's share is never less. After a large cluster restarts, nearly every takeover is the node's
-/// first from that estate, which doubles its round trips.
-const LEAST_OPENS: usize = 16;
 /// A shard whose recovery crosses this many epochs gets a snapshot, so that the next does not. At
 /// twice as many it gets one at once, since its owners are evidently dying before one is due.
 const LONG_CHAIN: u64 = 3;
@@ -43,15 +40,10 @@ enum Slot {
     Opening(Opening),
 }
 
+#[derive(Default)]
 pub struct Shards {
     slots: RwLock<Map<ShardId, Slot>>,
-    opens: Semaphore,
-}
-
-impl Default for Shards {
-    fn default() -> Self {
-        Self { slots: RwLock::default(), opens: Semaphore::new(OPENS_AT_ONCE) }
-    }
+    throttle: Throttle,
 }
 
 impl Shards {
@@ -112,26 +104,8 @@ impl Life {
     }
 
     async fn take_over(self: Arc<Self>, id: ShardId, creates: bool, opening: Opening) {
-        let nodes = self.members.roster().live.len().clamp(8, OPENS_AT_ONCE / LEAST_OPENS);
-        let turn = self.owner.shards.opens.acquire_many(nodes as u32).await;
-        let takeover = Takeover {
-            bucket: &self.bucket,
-            estates: &self.estates,
-            snapshots: &Snapshotted(&self.shared.pages),
-            rights: &Neighbourhood(&self),
-            shard: &id,
-        };
-        let result = match takeover.acquire(self.me, creates).await {
-            Ok(acquired) => self.recover(&id, acquired).await,
-            Err(NotAcquired::NoSuchShard) => Err(Refusal::NoSuchShard(id.clone())),
-            Err(NotAcquired::Held(holder)) => {
-                self.routes.set_holder(&id, Some(holder));
-                Err(Refusal::Elsewhere(holder))
-            }
-            Err(NotAcquired::Contended) => Err(Cause::Moving.into()),
-            Err(NotAcquired::Unreadable(trouble)) => Err(unreadable(&id, trouble)),
-        };
-        drop(turn);
+        let (nodes, throttle) = (self.members.roster().live.len(), &self.owner.shards.throttle);
+        let result = throttle.run(nodes, || is_prompt(&self.bucket), self.acquire(&id, creates)).await;
         match &result {
             Err(Refusal::Failed(_)) => {
                 let _ = opening.set(result);
@@ -142,6 +116,26 @@ impl Life {
             Err(_) => self.owner.shards.remove(&id),
         }
         let _ = opening.set(result);
+    }
+
+    async fn acquire(self: &Arc<Self>, id: &ShardId, creates: bool) -> Result<Arc<Shard>, Refusal> {
+        let takeover = Takeover {
+            bucket: &self.bucket,
+            estates: &self.estates,
+            snapshots: &Snapshotted(&self.shared.pages),
+            rights: &Neighbourhood(self),
+            shard: id,
+        };
+        match takeover.acquire(self.me, creates).await {
+            Ok(acquired) => self.recover(id, acquired).await,
+            Err(NotAcquired::NoSuchShard) => Err(Refusal::NoSuchShard(id.clone())),
+            Err(NotAcquired::Held(holder)) => {
+                self.routes.set_holder(id, Some(holder));
+                Err(Refusal::Elsewhere(holder))
+            }
+            Err(NotAcquired::Contended) => Err(Cause::Moving.into()),
+            Err(NotAcquired::Unreadable(trouble)) => Err(unreadable(id, trouble)),
+        }
     }
 
     async fn recover(
