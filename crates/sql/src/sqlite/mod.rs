@@ -76,6 +76,8 @@ pub fn configure(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>
     ] {
         sqlite.set_db_config(option, false)?;
     }
+    // Or a statement such as `LIMIT ?` is parsed and planned again whenever its arguments are bound.
+    sqlite.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     rusqlite::vtab::series::load_module(sqlite)?;
     for collation in Collation::all() {
         sqlite.create_collation(&*collation.name(), move |left, right| collation.compare(left, right))?;
