@@ -1,7 +1,7 @@
 //! A session shares its thread and its node's memory with other merchants' sessions. However much
 //! a client sends at once, the session works in short turns, and its replies stay bounded.
 
-use std::{collections::BTreeSet, task::Poll};
+use std::{cell::RefCell, collections::BTreeSet, task::Poll};
 
 use sql::scan::{Scanned, Scanner};
 use values::{Result, fail};
@@ -17,6 +17,11 @@ const LONG_TEXT_BYTES: usize = 256 << 10;
 const LONG_TO_PARSE_BYTES: usize = 4 << 10;
 const BYTES_PARSED_PER_WORK: u32 = 4;
 const MAX_REPLY_BYTES: usize = 512 << 20;
+
+thread_local! {
+    /// A session's own buffers would have left the processor's cache since its last request.
+    static SCANNER: RefCell<Scanner> = RefCell::default();
+}
 
 impl<B: Backend> Session<'_, B> {
     /// Accounts for work that is about to be done, after giving way if the turn is over.
@@ -40,7 +45,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn scan(&mut self, text: &str, declared: usize) -> Result<Vec<Result<Scanned>>> {
         let mut scanned = std::mem::take(&mut self.scanned);
         if text.len() < LONG_TEXT_BYTES {
-            return self.scanner.scan(text, declared, &mut scanned).map(|()| scanned);
+            return SCANNER.with_borrow_mut(|scanner| scanner.scan(text, declared, &mut scanned)).map(|()| scanned);
         }
         let text = text.to_owned();
         let scan = move || Scanner::default().scan(&text, declared, &mut scanned).map(|()| scanned);

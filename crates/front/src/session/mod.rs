@@ -24,7 +24,7 @@ use std::{sync::Arc, time::Duration};
 
 use sql::{
     Arguments, Format, Formats, Statement,
-    scan::{Control, Query, Scanned, Scanner},
+    scan::{Control, Query, Scanned},
 };
 use values::{Result, SqlError, SqlState, fail};
 
@@ -100,7 +100,6 @@ struct Session<'a, B: Backend> {
     watch: Watch,
     /// Work done since other connections last had their turn.
     spent: u32,
-    scanner: Scanner,
     scanned: Vec<Result<Scanned>>,
 }
 
@@ -139,7 +138,6 @@ impl<'a, B: Backend> Session<'a, B> {
             cancel,
             watch: Watch::new(front.host.clone()),
             spent: 0,
-            scanner: Scanner::default(),
             scanned: Vec::new(),
         }
     }
