@@ -19,5 +19,7 @@ async fn a_write_too_large_to_prepare_is_refused_and_leaves_nothing() -> Result<
     let large = "INSERT INTO b.t SELECT n || repeat('x', 1000000) FROM generate_series(1, 40) n";
     assert_eq!(client.query(&format!("{small}; {large}")).await.unwrap_err().code(), Some("54000"));
     client.query(small).await?;
+    // A retry must hear that it is one, whatever else is wrong with it.
+    assert_eq!(client.query(&format!("{small}; {large}")).await.unwrap_err().code(), Some("23505"));
     Ok(())
 }

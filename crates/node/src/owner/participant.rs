@@ -11,7 +11,7 @@ use host::{Instant, Map, broken};
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::{Durability, Incarnation, Outcome, Tip, TxnId, Verdict};
-use values::SqlState;
+use values::{SqlError, SqlState};
 
 use super::{
     Shard,
@@ -95,7 +95,8 @@ impl Life {
         if goal == Goal::Commit && written > LARGEST_PREPARE {
             let message =
                 format!("a transaction across databases may write {} MiB to each", LARGEST_PREPARE >> 20);
-            return Err(Refusal::failed(SqlState::LIMIT_EXCEEDED, message));
+            // An error like any other: it comes after the part's answers, and waits for them to settle.
+            (ran.told.error, ran.image) = (Some(SqlError::new(SqlState::LIMIT_EXCEEDED, message)), None);
         }
         let told = std::mem::take(&mut ran.told);
         let (shard, renewed_at) = (shard.clone(), self.host.now());
