@@ -15,11 +15,8 @@ use tokio::net::{TcpListener, TcpSocket};
 use crate::{
     http,
     location::Location,
-    process::{be_frugal, stop_signal},
+    process::{stop_signal, tune_allocator},
 };
-
-/// With this much, the allocator's few hundred idle megabytes fit in the quarter that we allow it.
-const SMALL_MEMORY: u64 = 2 << 30;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -76,9 +73,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    if args.memory < SMALL_MEMORY {
-        be_frugal();
-    }
+    tune_allocator(args.memory);
     let mut stop = std::pin::pin!(stop_signal()?);
     let monitored = http::Slot::default();
     if let Some(address) = &args.http_listen {

@@ -45,7 +45,9 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn scan(&mut self, text: &str, declared: usize) -> Result<Vec<Result<Scanned>>> {
         let mut scanned = std::mem::take(&mut self.scanned);
         if text.len() < LONG_TEXT_BYTES {
-            return SCANNER.with_borrow_mut(|scanner| scanner.scan(text, declared, &mut scanned)).map(|()| scanned);
+            return SCANNER
+                .with_borrow_mut(|scanner| scanner.scan(text, declared, &mut scanned))
+                .map(|()| scanned);
         }
         let text = text.to_owned();
         let scan = move || Scanner::default().scan(&text, declared, &mut scanned).map(|()| scanned);

@@ -17,7 +17,7 @@ use tokio::{
     sync::Notify,
 };
 
-use crate::message::{Notice, Request, Response, Task};
+use crate::message::{Notice, Patience, Request, Response, Task};
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
 const PREAMBLE: [u8; 8] = *b"BKBPEER\x03";
@@ -48,7 +48,7 @@ pub enum Frame {
     Notice(Notice),
 }
 
-/// Whether a frame may wait a moment for company.
+/// Whether a frame may wait a moment for company. It may not while a lock or a thinking client waits for it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Haste {
     Urgent,
@@ -56,10 +56,22 @@ pub enum Haste {
 }
 
 impl Haste {
-    /// For a request and its response. Anything else may be keeping a lock or a client waiting.
-    pub fn of(request: &Request) -> Self {
+    pub fn of_call(request: &Request) -> Self {
         match request {
-            Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. } => Self::Patient,
+            Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. }
+            | Request::Owner { task: Task::Lock { patience: Patience::Free, .. }, .. }
+            | Request::Verdict(_) => Self::Patient,
+            _ => Self::Urgent,
+        }
+    }
+
+    /// `verdicts` is for one that carries a verdict.
+    pub fn of_return(request: &Request, verdicts: impl FnOnce() -> Self) -> Self {
+        match request {
+            Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. } | Request::Prepare { .. } => {
+                Self::Patient
+            }
+            Request::Verdict(_) => verdicts(),
             _ => Self::Urgent,
         }
     }

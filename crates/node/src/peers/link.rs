@@ -108,7 +108,7 @@ impl Link {
             };
             life.host.timeout(patience, connected).await;
         };
-        outbox.send_with(Haste::of(&request), &Frame::Call(id, request));
+        outbox.send_with(Haste::of_call(&request), &Frame::Call(id, request));
         response.await.map_err(|_| CallError::Lost)
     }
 

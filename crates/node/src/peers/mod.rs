@@ -11,7 +11,7 @@ use channel::{Card, Frame, Haste, Inbox, Outbox};
 use host::{Instant, Stream};
 use link::Link;
 use parking_lot::RwLock;
-use protocol::Incarnation;
+use protocol::{Incarnation, Verdict};
 use tokio::io::AsyncReadExt;
 
 use crate::{
@@ -39,7 +39,16 @@ pub struct Peers {
 
 impl Peers {
     pub fn tell(&self, node: Incarnation, notice: Notice) {
-        self.links.read().get(&node).inspect(|link| link.send(&Frame::Notice(notice)));
+        let haste = match notice {
+            Notice::Decided(_, Verdict::Commit) => self.haste_of_verdicts(),
+            _ => Haste::Urgent,
+        };
+        self.links.read().get(&node).inspect(|link| link.send_with(haste, &Frame::Notice(notice)));
+    }
+
+    /// Unless all hear what each record lists, a chain of verdicts advances one message at a time.
+    fn haste_of_verdicts(&self) -> Haste {
+        if self.links.read().len() <= LARGEST_AUDIENCE { Haste::Patient } else { Haste::Urgent }
     }
 
     /// Tells every peer, unless there are so many that it would cost more than it could save.
@@ -179,11 +188,9 @@ impl Life {
                 match inbox.next(|| {}).await? {
                     Frame::Call(id, request) => {
                         let (life, outbox) = (self.clone(), outbox.clone());
+                        let haste = Haste::of_return(&request, || self.peers.haste_of_verdicts());
                         self.host.spawn(async move {
-                            outbox.send_with(
-                                Haste::of(&request),
-                                &Frame::Return(id, life.handle(request).await),
-                            )
+                            outbox.send_with(haste, &Frame::Return(id, life.handle(request).await))
                         });
                     }
                     Frame::Notice(notice) => self.notice(notice),
