@@ -137,7 +137,8 @@ impl Bucket {
         self.seen.lock().counts
     }
 
-    pub(crate) fn last_fault(&self) -> Option<Fault> {
+    /// For telling a person why there is no answer.
+    pub fn last_fault(&self) -> Option<Fault> {
         self.seen.lock().last_fault.clone()
     }
 

@@ -34,9 +34,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         started = Cluster::start(args.options()?) => started?,
         () = &mut stop => return Ok(()),
     };
+    let (program, variables) = (std::env::args().next().unwrap_or_default(), write_variables(&cluster)?);
     cluster.manifest().write(cluster.dir())?;
     println!("{} nodes are running, over a local bucket at {}.", args.nodes, args.latency);
     println!("  connect   psql -h 127.0.0.1 -p {} -U postgres", args.port);
+    println!("  inspect   . {} && {program} status", variables.display());
     println!("  details   {}, and the logs beside it", Manifest::path(cluster.dir()).display());
     println!("  stop      Ctrl-C");
 
@@ -68,6 +70,16 @@ impl Args {
                 .collect(),
         })
     }
+}
+
+/// For a shell to read, so that `status`, `export` and `node` find this cluster.
+fn write_variables(cluster: &Cluster) -> anyhow::Result<PathBuf> {
+    let variables =
+        cluster.variables("operator").into_iter().chain([("BUCKETBOUND_BUCKET".into(), cluster.location())]);
+    let script: String = variables.map(|(name, value)| format!("export {name}={value}\n")).collect();
+    let path = cluster.dir().join("env.sh");
+    std::fs::write(&path, script).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(path)
 }
 
 /// Never returns: with every node dead, a script may still start others on the same bucket.

@@ -40,8 +40,10 @@ impl Location {
     /// For a tool, which needs a cluster to be there already.
     pub async fn open_cluster(&self, host: &Host) -> anyhow::Result<Bucket> {
         let bucket = self.open(host)?;
-        let format =
-            host.timeout(PATIENCE, bucket.check_format()).await.context("the bucket does not answer")?;
+        let format = host.timeout(PATIENCE, bucket.check_format()).await.with_context(|| {
+            let fault = bucket.last_fault().map_or("no answer".into(), |fault| fault.to_string());
+            format!("cannot read {}, so check the AWS_* variables: {fault}", self.bucket)
+        })?;
         format.map_err(|why| anyhow!("refusing {}: {why}", self.bucket))?;
         Ok(bucket)
     }

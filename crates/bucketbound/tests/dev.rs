@@ -53,6 +53,10 @@ async fn a_script_can_replace_a_node_and_stop_the_rest() {
     let second = dev(dir.path(), 1).output().await.unwrap();
     assert!(String::from_utf8_lossy(&second.stderr).contains("another cluster is running"));
 
+    let mut status = Command::new("sh");
+    status.args(["-c", ". ./env.sh && $0 status", env!("CARGO_BIN_EXE_bucketbound")]).current_dir(dir.path());
+    assert!(status.output().await.unwrap().status.success());
+
     let node = &nodes[0];
     assert!(!is_gone(node.pid));
     signal("KILL", node.pid).await;
