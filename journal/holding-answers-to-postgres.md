@@ -75,7 +75,8 @@ differences, of which we read two: the `nullif` above, and the type of a paramet
 Our generator spells everything one way, with spaces round each operator, and our written cases hold what we thought of. So we
 also put the statements of PostgreSQL 15's own regression suite (`src/test/regress/sql` in its source) to both servers, one at
 a time, leaving out transaction control, roles, catalogs and the clock. The script was not kept: most of what it prints needs
-a person to judge. Then we tried every pair of 36 operators without brackets, and every keyword of either parser as a name.
+a person to judge. Then we tried every pair of 36 operators without brackets, and every keyword of either parser as a name,
+and the suite again with every needless space taken out, and with comments in their place.
 
 | Found | Now |
 |---|---|
@@ -85,6 +86,7 @@ a person to judge. Then we tried every pair of 36 operators without brackets, an
 | `COPY t TO` included generated columns, so `COPY t FROM` could not read it | fixed |
 | `COPY (DELETE ...) TO` without RETURNING ran | refused |
 | Wrong rows from `DISTINCT ON` beside a set-returning function, `ARRAY[array]::text[]` and `a ~ b \|\| c` | refused |
+| `'a'AND`, where the literal's parameter grew into the word; `SELECT 1 ON CONFLICT` | fixed |
 | A column named `interval` or `trim`, a table named `lock`, `DROP INDEX CONCURRENTLY` | fixed |
 | Valid statements called syntax errors; PostgreSQL's own settings called unknown | refused |
 

@@ -34,7 +34,7 @@ const UNREADABLE: &str = "\
     DOCUMENT, LIKE _ INCLUDING, LIKE _ EXCLUDING, ( LIKE, TABLESPACE, ) WITH (, COMPRESSION, SET NULL (, \
     SET DEFAULT (, NO DATA, SEQUENCE NAME, ON ONLY, CHECK OPTION, TABLE _ ( _ ) AS, ) AS SELECT, \
     ) AS VALUES, AS EXECUTE, TABLE _ OF, WITHOUT OIDS, NO INHERIT, PARTITION BY _ ( _ _ ), GROUPING SETS, \
-    TABLESAMPLE, ANY ( VALUES, ALL ( VALUES, ( ( SELECT _ ) UNION, ) . *, * ::, ) AS ( _ _, INTO _ ( _ [, \
+    TABLESAMPLE, ANY ( VALUES, ALL ( VALUES, ) UNION, ) EXCEPT, ) INTERSECT, ) . *, * ::, ) AS ( _ _, INTO _ ( _ [, \
     ' '";
 
 /// Statements of which the parser lacks so much that its complaint need not mean that the client is wrong.
@@ -64,8 +64,9 @@ fn starts_with(tokens: &[TokenWithSpan], phrase: &str) -> bool {
 
 /// The same statement in words that the parser reads rightly.
 pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
-    let mut edits = Vec::new();
+    let (mut edits, mut select_lists) = (Vec::new(), SelectLists::default());
     for at in 0..tokens.len() {
+        select_lists.pass(&tokens[at].token);
         if let Token::CustomBinaryOperator(operator) = &tokens[at].token {
             edits.extend(part_signs(operator).map(|parted| (at..at + 1, parted)));
         }
@@ -76,6 +77,10 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         }
         if starts_with(&tokens[at..], "INTERVAL ( _ ) '") {
             return refuse("a precision on an interval literal");
+        }
+        if starts_with(&tokens[at..], "ON CONFLICT") && select_lists.is_open {
+            // Or ON would be taken for the last output's name.
+            edits.push((at..at, "WHERE true".into()));
         }
         let is_label =
             at > 0 && (tokens[at - 1].token == Token::Period || starts_with(&tokens[at - 1..], "AS"));
@@ -112,6 +117,28 @@ fn is_only_a_name(tokens: &[TokenWithSpan]) -> bool {
         (INTERVAL, Some(Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_))) => false,
         (INTERVAL, Some(Token::DollarQuotedString(_) | Token::UnicodeStringLiteral(_))) => false,
         (keyword, _) => keyword == INTERVAL,
+    }
+}
+
+/// Whether the tokens so far end in a select list, at each depth of brackets.
+#[derive(Default)]
+struct SelectLists {
+    is_open: bool,
+    outer: Vec<bool>,
+}
+
+impl SelectLists {
+    fn pass(&mut self, token: &Token) {
+        use Keyword::*;
+        match token {
+            Token::LParen => self.outer.push(std::mem::take(&mut self.is_open)),
+            Token::RParen => self.is_open = self.outer.pop().unwrap_or_default(),
+            Token::Word(word) if word.keyword == SELECT => self.is_open = true,
+            Token::Word(word) => {
+                self.is_open &= !matches!(word.keyword, FROM | WHERE | BY | HAVING | LIMIT | OFFSET | VALUES)
+            }
+            _ => {}
+        }
     }
 }
 

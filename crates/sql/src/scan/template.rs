@@ -6,7 +6,7 @@ use super::{
     Query, Subject,
     cursor::{self, Cursor},
     keyword::Keyword,
-    lexer::{Kind, Lexer, Token},
+    lexer::{Kind, Lexer, Token, continues_word},
     names::{Names, Walk},
 };
 use crate::{Arguments, Effect};
@@ -29,9 +29,7 @@ impl Writer<'_> {
         self.template.push_str(&self.text[self.copied_to..start]);
         self.copied_to = end;
         // Keep `FROM"m1".t` and `LIMIT'1'` from growing together.
-        if self.template.as_bytes().last().is_some_and(|&last| last.is_ascii_alphanumeric() || last >= 0x80)
-            && start != end
-        {
+        if self.template.as_bytes().last().is_some_and(|&last| continues_word(last)) && start != end {
             self.template.push(' ');
         }
         self.template
@@ -94,6 +92,10 @@ pub fn query(
                     let template = writer.skip(token.start, token.end);
                     template.push('$');
                     template.push_str(itoa::Buffer::new().format(arguments));
+                    // Keep `'a'AND` from growing together.
+                    if text.as_bytes().get(token.end).is_some_and(|&next| continues_word(next)) {
+                        template.push(' ');
+                    }
                 }
             }
             _ => {}

@@ -77,3 +77,10 @@ SELECT rollup, CAST('1 hour' AS interval), INTERVAL '2' DAY + '0', max(global.in
 UPDATE lock SET interval = interval || 'ly' RETURNING *
 CREATE VIEW intervals AS SELECT interval, length::interval(0) FROM lock WHERE interval <> 'day'
 SELECT * FROM intervals
+
+## words need no space between them and a quote
+CREATE TABLE t (key text PRIMARY KEY, n_ int)
+INSERT INTO t SELECT 'a', 1 ON CONFLICT DO NOTHING
+INSERT INTO t SELECT 'a', (SELECT 2 FROM t) ON CONFLICT (key) DO UPDATE SET n_ = excluded.n_
+UPDATE t SET key='b'WHERE key='a'AND'c'LIKE'c'RETURNING'd'x,CAST('1'AS int),position('a'in'ba'),n_
+? SELECT ((SELECT max(n_) FROM t) EXCEPT (SELECT 1))
