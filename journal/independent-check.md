@@ -133,6 +133,9 @@ bucket before it is handed a shard, and verdicts forced sooner, which create-if-
 `outcome` now lets ROLLBACK TO take back an error only in the `synced` and `interactive` styles, which closes the gap above.
 Both runs were recorded with the old rule. Applying the new one to every recorded transaction changed no outcome.
 
+The rule was [tightened once more](testing-the-tests.md#two-corrected-tests-reviewed-again), and then ran live for the first time, on
+64c12e3 with seed 70113 and ten cores: 86,203 transactions sent, 33,154 committed, the slowest recovery 15.5 s, and every check held.
+
 ## Where the audit was wrong
 
 Both corrections were tried on the records that had failed, without running again.

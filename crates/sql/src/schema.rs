@@ -25,13 +25,22 @@ pub struct Schema {
     pub catalog: Arc<Catalog>,
     pub digest: blake3::Hash,
     pub has_deferrable_keys: bool,
+    pub has_partial_indexes: bool,
     writers: Mutex<Map<Id, Arc<Writer>>>,
 }
 
 impl Schema {
     pub fn new(catalog: Catalog, digest: blake3::Hash) -> Self {
         let has_deferrable_keys = catalog.foreign_keys().any(|(_, key)| key.deferrable);
-        Self { catalog: Arc::new(catalog), digest, has_deferrable_keys, writers: Mutex::default() }
+        let has_partial_indexes =
+            catalog.tables.iter().flat_map(|table| &table.indexes).any(|index| index.predicate.is_some());
+        Self {
+            catalog: Arc::new(catalog),
+            digest,
+            has_deferrable_keys,
+            has_partial_indexes,
+            writers: Mutex::default(),
+        }
     }
 
     pub fn writer(&self, table: Id) -> Result<Arc<Writer>> {

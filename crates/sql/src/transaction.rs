@@ -47,6 +47,7 @@ impl<'a> Transaction<'a> {
 
     /// Runs the statements and commits them. Returns whether the database then holds anything.
     pub fn run(&mut self, statements: &[&Statement], last: bool, answers: &mut Vec<Answer>) -> Result<bool> {
+        self.connection.set_replanning(self.schema.has_partial_indexes)?;
         let one_read = matches!(statements, [only] if !only.may_write()) && !self.schema.has_deferrable_keys;
         if !one_read {
             self.connection.execute("BEGIN", ())?;
@@ -87,6 +88,7 @@ impl<'a> Transaction<'a> {
                 let mut definer = Definer::new(runner, (*self.schema.catalog).clone());
                 let answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));
                 self.schema = self.caches.schema(&definer.catalog.encode(), || Ok(definer.catalog))?;
+                self.connection.set_replanning(self.schema.has_partial_indexes)?;
                 answer
             }
             Work::SetConstraints(keys, deferred) => {

@@ -59,6 +59,15 @@ impl Connection {
         self.sqlite().execute_batch(sql).map_err(failure)
     }
 
+    /// Whether a statement is planned again when its arguments are bound. That is how SQLite sees that
+    /// `state = ?` fits a partial index, but it also parses every `LIMIT ?` again on every run.
+    pub fn set_replanning(&self, replans: bool) -> Result<()> {
+        self.sqlite()
+            .set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, !replans)
+            .map(drop)
+            .map_err(failure)
+    }
+
     /// Makes it as good as new, for a file of any schema.
     pub fn forget_schema(&self) -> Result<()> {
         self.sqlite().flush_prepared_statement_cache();
@@ -76,8 +85,6 @@ pub fn configure(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>
     ] {
         sqlite.set_db_config(option, false)?;
     }
-    // Or a statement such as `LIMIT ?` is parsed and planned again whenever its arguments are bound.
-    sqlite.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     rusqlite::vtab::series::load_module(sqlite)?;
     for collation in Collation::all() {
         sqlite.create_collation(&*collation.name(), move |left, right| collation.compare(left, right))?;
