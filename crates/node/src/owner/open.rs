@@ -71,8 +71,7 @@ impl Life {
             return Ok(shard.clone());
         }
         let node = self.route(id).node;
-        let leaving = || self.members.roster().live.get(&self.me).is_some_and(|me| me.aside);
-        if node != self.me && (!insist || leaving()) {
+        if node != self.me && !insist {
             return Err(Refusal::Elsewhere(node));
         } else if !may_wait {
             return Err(Refusal::Cold);

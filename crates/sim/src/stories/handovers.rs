@@ -39,6 +39,27 @@ pub async fn a_newcomer_is_told_who_holds_its_shards(cluster: &Cluster) -> Step 
     Ok(())
 }
 
+/// The taker begins to shut down while the lease that names it is on its way. It once refused to open
+/// the shard for its peers, and nobody else could claim it until it had gone.
+pub async fn a_shard_arrives_at_a_node_that_is_leaving(cluster: &Cluster) -> Step {
+    let (giver, taker) = (0, 1);
+    let handover = cluster.traps.stall(Point::before(Verb::Create, "/lease/").by(giver));
+    let leaving = cluster.traps.stall(Point::before(Verb::Put, "-aside").by(taker));
+    cluster.join(taker).await;
+    cluster.reach(&handover).await?;
+    let meanwhile = async move {
+        cluster.reach(&leaving).await?;
+        drop(handover);
+        for database in cluster.databases() {
+            if !cluster.until(secs(2), async || cluster.serves(giver, database).await).await {
+                return Err(Halt::Wrong(format!("database {database} waits for its taker to exit")));
+            }
+        }
+        Ok(())
+    };
+    join!(cluster.shut_down(taker), meanwhile).1
+}
+
 /// The giver hears that a payment has committed, but not yet that the one before it has. Its
 /// snapshot once stopped short of both, and lost them.
 pub async fn verdicts_arrive_out_of_order_at_a_handover(cluster: &Cluster) -> Step {

@@ -54,6 +54,7 @@ pub const STORIES: &[Story] = &stories![
     collection::a_deposed_owner_collects_under_its_successor in trio,
     handovers::a_handover_is_slow_to_land in loner_and_spare,
     handovers::a_newcomer_is_told_who_holds_its_shards in loner_and_spare,
+    handovers::a_shard_arrives_at_a_node_that_is_leaving in loner_and_spare,
     handovers::verdicts_arrive_out_of_order_at_a_handover in trio,
     handovers::a_mark_lands_after_it_was_taken_back in trio,
     payments::a_record_comes_too_late in trio,
