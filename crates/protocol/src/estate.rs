@@ -86,14 +86,6 @@ pub trait Neighbours: Send + Sync {
     fn consult(&self, txns: &[TxnId]) -> impl Future<Output = ()> + Send;
 }
 
-/// Nobody to ask.
-impl Neighbours for () {
-    async fn delegate(&self, _: Incarnation) -> Option<u64> {
-        None
-    }
-    async fn consult(&self, _: &[TxnId]) {}
-}
-
 type Slot = Arc<OnceCell<Arc<Estate>>>;
 
 pub struct Estates {

@@ -35,7 +35,7 @@ const UNREADABLE: &str = "\
     SET DEFAULT (, NO DATA, SEQUENCE NAME, ON ONLY, CHECK OPTION, TABLE _ ( _ ) AS, ) AS SELECT, \
     ) AS VALUES, AS EXECUTE, TABLE _ OF, WITHOUT OIDS, NO INHERIT, PARTITION BY _ ( _ _ ), GROUPING SETS, \
     TABLESAMPLE, ANY ( VALUES, ALL ( VALUES, ) UNION, ) EXCEPT, ) INTERSECT, ) . *, * ::, ) AS ( _ _, \
-    INTO _ ( _ [, ' '";
+    INTO _ ( _ [, NOT VALID, ' '";
 
 /// Statements of which the parser lacks so much that its complaint need not mean that the client is wrong.
 const PATCHY_VERBS: &str = "\

@@ -138,7 +138,7 @@ impl Link {
 
     /// Keeps the link up until the peer is gone.
     pub async fn maintain(&self, life: &Life, peer: Incarnation, address: &str) {
-        let _closing = Closing(self, life, true);
+        let _closing = Closing { link: self, life, for_good: true };
         while life.members.roster().live.contains_key(&peer) {
             let dialed_at = life.host.now();
             if let Err(cause) = self.connect(life, peer, address).await {
@@ -197,7 +197,7 @@ impl Link {
         let (reader, writer) = tokio::io::split(stream);
         let (mut inbox, outbox) = (Inbox::new(reader), Arc::new(Outbox::new()));
         outbox.send(&Frame::Hello(life.card(), peer));
-        let _closing = Closing(self, life, false);
+        let _closing = Closing { link: self, life, for_good: false };
         let listen = async {
             match life
                 .host
@@ -261,12 +261,17 @@ async fn dial(life: &Life, peer: Incarnation, address: &str) -> Result<Option<Bo
     Ok(None)
 }
 
-/// Fails a link's calls however its task ends. If the flag is set, it will not be dialed again.
-struct Closing<'a>(&'a Link, &'a Life, bool);
+/// Fails a link's calls however its task ends.
+struct Closing<'a> {
+    link: &'a Link,
+    life: &'a Life,
+    /// It will not be dialed again.
+    for_good: bool,
+}
 
 impl Drop for Closing<'_> {
     fn drop(&mut self) {
-        let Self(link, life, for_good) = *self;
+        let Self { link, life, for_good } = *self;
         let now = life.host.now();
         let mut state = link.state.lock();
         let connection = state.connection.take();
