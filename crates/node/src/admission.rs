@@ -20,9 +20,13 @@ use crate::{life::Life, message::Cause};
 const BEHIND: usize = 32;
 /// About a millisecond of work.
 const AT_ONCE: usize = 16;
-/// A refusal costs a third of what serving does, so it must not come so fast that a pool of
-/// connections can keep us busy refusing.
+/// A burst is waited out for this long.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// A queue that has not emptied in that time is no burst, and waiting in it helps nobody.
+const SHORT_WAIT: Duration = Duration::from_millis(20);
+/// A refusal costs a quarter of what serving does, and a client that retries at once could keep us
+/// busy refusing. So only this many are refused early for each batch let in, and the rest slow their clients down.
+const EARLY_REFUSALS: usize = AT_ONCE * 5 / 4;
 
 #[derive(Clone, Copy)]
 pub enum Door {
@@ -30,12 +34,36 @@ pub enum Door {
     Shards,
 }
 
-/// Dropping the sender refuses it.
-type Waiter = (Instant, oneshot::Sender<()>);
+#[derive(Default)]
+struct Queue {
+    /// Oldest first. Dropping a sender refuses it.
+    waiters: VecDeque<(Instant, oneshot::Sender<()>)>,
+    formed_at: Instant,
+}
+
+impl Queue {
+    fn refuse(&mut self, now: Instant, wait: Duration, at_most: usize) {
+        let overdue = self.waiters.iter().take(at_most).take_while(|(since, _)| now - *since > wait);
+        self.waiters.drain(..overdue.count());
+    }
+
+    /// Refuses the oldest if they are overdue, and lets in the next few. Returns whether any still wait.
+    fn serve(&mut self, is_behind: bool, now: Instant) -> bool {
+        self.refuse(now, LONGEST_WAIT, usize::MAX);
+        if !is_behind {
+            if now - self.formed_at > LONGEST_WAIT {
+                self.refuse(now, SHORT_WAIT, EARLY_REFUSALS);
+            }
+            let count = self.waiters.len().min(AT_ONCE);
+            self.waiters.drain(..count).for_each(|(_, admit)| _ = admit.send(()));
+        }
+        !self.waiters.is_empty()
+    }
+}
 
 #[derive(Default)]
 pub struct Admission {
-    queues: [Mutex<VecDeque<Waiter>>; 2],
+    queues: [Mutex<Queue>; 2],
     knocked: Notify,
 }
 
@@ -48,25 +76,19 @@ impl Admission {
         now: impl FnOnce() -> Instant,
     ) -> Option<oneshot::Receiver<()>> {
         let mut queue = self.queues[door as usize].lock();
-        (is_behind || !queue.is_empty()).then(|| {
-            let (admit, admitted) = oneshot::channel();
-            queue.push_back((now(), admit));
-            self.knocked.notify_one();
+        (is_behind || !queue.waiters.is_empty()).then(|| {
+            let (now, (admit, admitted)) = (now(), oneshot::channel());
+            if queue.waiters.is_empty() {
+                queue.formed_at = now;
+                self.knocked.notify_one();
+            }
+            queue.waiters.push_back((now, admit));
             admitted
         })
     }
 
-    /// Refuses the oldest if they are overdue, and lets in the next few. Returns whether any still wait.
     fn serve(&self, is_behind: bool, now: Instant) -> bool {
-        let serve = |queue: &Mutex<VecDeque<Waiter>>| {
-            let mut queue = queue.lock();
-            let overdue = queue.iter().take_while(|(since, _)| now - *since > LONGEST_WAIT).count();
-            queue.drain(..overdue);
-            let count = if is_behind { 0 } else { queue.len().min(AT_ONCE) };
-            queue.drain(..count).for_each(|(_, admit)| _ = admit.send(()));
-            !queue.is_empty()
-        };
-        self.queues.each_ref().map(serve).contains(&true)
+        self.queues.each_ref().map(|queue| queue.lock().serve(is_behind, now)).contains(&true)
     }
 }
 
