@@ -65,7 +65,10 @@ impl Command {
             Self::Demo(args) => demo::run(args).await,
             Self::Suite(args) => lab::suite::run(args).await,
             Self::Scale(args) => lab::scale::run(args).await,
-            Self::Bucket(args) => lab::bucket::run(args).await,
+            Self::Bucket(args) => {
+                process::tune_allocator(process::Prefer::Speed);
+                lab::bucket::run(args).await
+            }
             Self::Chaos(args) => lab::chaos::run(args).await,
         }
     }

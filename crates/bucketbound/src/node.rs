@@ -15,8 +15,11 @@ use tokio::net::{TcpListener, TcpSocket};
 use crate::{
     http,
     location::Location,
-    process::{stop_signal, tune_allocator},
+    process::{Prefer, stop_signal, tune_allocator},
 };
+
+/// With this much, the allocator's few hundred idle megabytes fit in the quarter that we allow it.
+const SMALL_MEMORY: u64 = 2 << 30;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -73,7 +76,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    tune_allocator(args.memory);
+    tune_allocator(if args.memory < SMALL_MEMORY { Prefer::Memory } else { Prefer::Speed });
     let mut stop = std::pin::pin!(stop_signal()?);
     let monitored = http::Slot::default();
     if let Some(address) = &args.http_listen {

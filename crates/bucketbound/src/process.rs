@@ -16,8 +16,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Each has a heap of its own. Up to 32 wait inside long statements, for work that the others do.
 const BLOCKING_THREADS: usize = 64;
-/// With this much, the allocator's few hundred idle megabytes fit in the quarter that we allow it.
-const SMALL_MEMORY: u64 = 2 << 30;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -80,16 +78,19 @@ impl Args {
     }
 }
 
+pub enum Prefer {
+    Memory,
+    Speed,
+}
+
 /// The allocator reads its settings only at the start, so this starts the process again, with the same id.
-pub fn tune_allocator(memory_bytes: u64) {
-    let settings: &[_] = match memory_bytes {
-        // Give freed memory back at once and do without huge pages, for some more CPU.
-        ..SMALL_MEMORY => &[("MIMALLOC_PURGE_DELAY", "0"), ("MIMALLOC_ALLOW_THP", "0")],
+pub fn tune_allocator(preference: Prefer) {
+    let settings = match preference {
+        Prefer::Memory => [("MIMALLOC_PURGE_DELAY", "0"), ("MIMALLOC_ALLOW_THP", "0")],
         // Memory that is given back is soon faulted in again. So wait a minute, and split no huge page.
-        _ => &[("MIMALLOC_PURGE_DELAY", "60000"), ("MIMALLOC_MINIMAL_PURGE_SIZE", "2048")],
+        Prefer::Speed => [("MIMALLOC_PURGE_DELAY", "60000"), ("MIMALLOC_MINIMAL_PURGE_SIZE", "2048")],
     };
-    let unset: Vec<_> =
-        settings.iter().copied().filter(|(name, _)| std::env::var_os(name).is_none()).collect();
+    let unset: Vec<_> = settings.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()).collect();
     if let (false, Ok(program)) = (unset.is_empty(), std::env::current_exe()) {
         let error = Command::new(program).args(std::env::args_os().skip(1)).envs(unset).exec();
         tracing::warn!(%error, "cannot change the allocator's settings");

@@ -68,7 +68,8 @@ impl Keeper {
                 () = self.log.grown() => {}
                 () = self.coverage_grew.notified() => {}
             }
-            self.host.timeout(every, self.log.grown_to(bytes)).await;
+            // Nodes that start together would otherwise make their large merges together.
+            self.host.timeout(every / 2 + self.host.jitter(every / 2), self.log.grown_to(bytes)).await;
             let (batches, aborted) = self.log.take_decided();
             let position = batches.last().map_or(floor.position, |last| last.position.next());
             let (id, covered) = (self.host.random(), self.covered.lock().clone());

@@ -1,8 +1,7 @@
 //! The local bucket's objects: bodies in segment files, and an ordered index in memory.
 //!
-//! Every change to a path happens under the lock of the lane that it hashes to, on disk first and
-//! then in the index. That makes create-if-absent atomic, and puts a path's newest record last in
-//! the order of segments, which is how a restart knows it.
+//! A body is first written where nobody can see it. Only making it live takes the lock of the lane
+//! that its path hashes to. That makes create-if-absent atomic, and no write waits for another's body.
 
 use std::{
     collections::BTreeMap,
@@ -14,22 +13,21 @@ use std::{
     time::SystemTime,
 };
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::segment::{Facts, Record, Segment};
 
-/// How many writes can be under way at once.
-const LANES: usize = 32;
+const LANES: usize = 256;
 const SEGMENT_BYTES: u64 = 32 << 20;
-
-/// The segment that a lane is filling.
-type Lane = Option<Arc<Segment>>;
+/// An object this large gets a segment to itself, so that it is never moved.
+const LARGE_BYTES: u64 = 8 << 20;
 
 pub struct Objects {
     dir: PathBuf,
     index: RwLock<Index>,
-    lanes: [Mutex<Lane>; LANES],
+    lanes: [Mutex<()>; LANES],
     shelf: Mutex<Shelf>,
     /// Locked, to keep a second server out.
     _lock: File,
@@ -43,6 +41,8 @@ struct Index {
 
 #[derive(Default)]
 struct Shelf {
+    /// With room left, and no writer at the moment.
+    open: Vec<Arc<Segment>>,
     full: Vec<Arc<Segment>>,
     next_number: u64,
 }
@@ -55,7 +55,7 @@ impl Objects {
         let objects = Self {
             dir: dir.to_owned(),
             index: RwLock::default(),
-            lanes: Default::default(),
+            lanes: [const { Mutex::new(()) }; LANES],
             shelf: Mutex::default(),
             _lock: lock,
         };
@@ -68,6 +68,7 @@ impl Objects {
         numbers.sort_unstable();
         for number in numbers {
             let segment = objects.segment(number)?;
+            // A path has two records only if an overwrite was cut off before anyone saw it. Either will do.
             for (path, record) in segment.scan()? {
                 objects.publish(&path, record)?;
             }
@@ -101,16 +102,15 @@ impl Objects {
         matching.take(limit).map(|(path, record)| (path.to_string(), record.facts)).collect()
     }
 
-    /// `None` if the path had to be free, and was not.
-    pub fn put(&self, path: &str, body: &[u8], only_if_absent: bool) -> io::Result<Option<Facts>> {
+    /// `None` if the path had to be free, and was not. The body is in the pieces that it arrived in.
+    pub fn put(&self, path: &str, body: &[Bytes], only_if_absent: bool) -> io::Result<Option<Facts>> {
         let modified = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
-        let facts = Facts { size: body.len() as u64, digest: xxh3_128(body), modified };
-        let mut lane = self.lane(path);
-        if only_if_absent && self.find(path).is_some() {
-            return Ok(None);
-        }
-        self.append(&mut lane, path, facts, body)?;
-        Ok(Some(facts))
+        let mut hasher = Xxh3Default::new();
+        body.iter().for_each(|piece| hasher.update(piece));
+        let size = body.iter().map(|piece| piece.len() as u64).sum();
+        let facts = Facts { size, digest: hasher.digest128(), modified };
+        let stored = self.store(path, facts, body, |current| !only_if_absent || current.is_none())?;
+        Ok(stored.then_some(facts))
     }
 
     pub fn delete(&self, path: &str) -> io::Result<()> {
@@ -131,10 +131,7 @@ impl Objects {
         for segment in sparse {
             for (path, record) in segment.scan()? {
                 let body = record.read(0..record.facts.size)?;
-                let mut lane = self.lane(&path);
-                if self.find(&path).is_some_and(|current| current.is(&record)) {
-                    self.append(&mut lane, &path, record.facts, &body)?;
-                }
+                self.store(&path, record.facts, &[body], |current| current.is_some_and(|it| it.is(&record)))?;
             }
             fs::remove_file(&segment.path)?;
             self.shelf.lock().full.retain(|full| !Arc::ptr_eq(full, &segment));
@@ -142,7 +139,7 @@ impl Objects {
         Ok(())
     }
 
-    fn lane(&self, path: &str) -> MutexGuard<'_, Lane> {
+    fn lane(&self, path: &str) -> MutexGuard<'_, ()> {
         self.lanes[xxh3_64(path.as_bytes()) as usize % LANES].lock()
     }
 
@@ -150,33 +147,54 @@ impl Objects {
         Segment::open(self.dir.join(format!("{number:08}.segment")))
     }
 
-    fn append(&self, lane: &mut Lane, path: &str, facts: Facts, body: &[u8]) -> io::Result<()> {
-        let segment = match lane.take() {
-            Some(segment) => segment,
-            None => {
-                let mut shelf = self.shelf.lock();
-                shelf.next_number += 1;
-                self.segment(shelf.next_number - 1)?
+    /// Returns whether it did, which depends on the path's object at the last moment.
+    fn store(
+        &self,
+        path: &str,
+        facts: Facts,
+        body: &[Bytes],
+        may_replace: impl FnOnce(Option<Record>) -> bool,
+    ) -> io::Result<bool> {
+        let is_large = facts.size >= LARGE_BYTES;
+        let segment = self.take_segment(is_large)?;
+        let stored = segment.append(path, facts, body).and_then(|record| {
+            let _lane = self.lane(path);
+            if !may_replace(self.find(path)) {
+                return Ok(false);
             }
-        };
-        let outcome = segment.append(path, facts, body).and_then(|record| self.publish(path, record));
-        if outcome.is_ok() && segment.length() < SEGMENT_BYTES {
-            *lane = Some(segment);
+            record.make_live()?;
+            self.publish(path, record).map(|()| true)
+        });
+        let has_room = stored.is_ok() && !is_large && segment.length() < SEGMENT_BYTES;
+        let mut shelf = self.shelf.lock();
+        if has_room {
+            shelf.open.push(segment)
         } else {
-            self.shelf.lock().full.push(segment);
+            shelf.full.push(segment)
         }
-        outcome
+        stored
     }
 
-    /// Makes `record` the path's object, and erases the one that was.
+    fn take_segment(&self, fresh: bool) -> io::Result<Arc<Segment>> {
+        let mut shelf = self.shelf.lock();
+        if let Some(segment) = shelf.open.pop_if(|_| !fresh) {
+            return Ok(segment);
+        }
+        let number = shelf.next_number;
+        shelf.next_number += 1;
+        drop(shelf);
+        self.segment(number)
+    }
+
+    /// Erases the path's object, and only then shows `record` in its place.
     fn publish(&self, path: &str, record: Record) -> io::Result<()> {
         record.keep();
+        let replaced = self.find(path);
+        replaced.iter().try_for_each(Record::erase)?;
         let mut index = self.index.write();
-        index.bytes += record.facts.size;
-        let Some(replaced) = index.records.insert(path.into(), record) else { return Ok(()) };
-        index.bytes -= replaced.facts.size;
-        drop(index);
-        replaced.erase()
+        index.bytes = index.bytes + record.facts.size - replaced.map_or(0, |replaced| replaced.facts.size);
+        index.records.insert(path.into(), record);
+        Ok(())
     }
 }
 
@@ -198,9 +216,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let file = dir.path().join("00000000.segment");
         let objects = Objects::open(dir.path()).unwrap();
-        objects.put("key", b"old", false).unwrap();
+        objects.put("key", &["old".into()], false).unwrap();
         let before = fs::read(&file).unwrap();
-        objects.put("key", b"newer", false).unwrap();
+        objects.put("key", &["new".into(), "er".into()], false).unwrap();
         let appended = fs::read(&file).unwrap().split_off(before.len());
         drop(objects);
 
@@ -216,11 +234,21 @@ mod tests {
     }
 
     #[test]
+    fn a_create_that_lost_stays_lost_after_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        let objects = Objects::open(dir.path()).unwrap();
+        assert!(objects.put("key", &["first".into()], true).unwrap().is_some());
+        assert!(objects.put("key", &["second".into()], true).unwrap().is_none());
+        drop(objects);
+        assert_eq!(contents(&Objects::open(dir.path()).unwrap()), [("key".to_owned(), b"first".to_vec())]);
+    }
+
+    #[test]
     fn reclaiming_frees_the_disk_and_keeps_what_is_live() {
         let dir = tempfile::tempdir().unwrap();
         let objects = Objects::open(dir.path()).unwrap();
         for number in 0..1000 {
-            objects.put(&number.to_string(), &[number as u8; 1000], true).unwrap();
+            objects.put(&number.to_string(), &[vec![number as u8; 1000].into()], true).unwrap();
         }
         (0..1000)
             .filter(|number| number % 10 != 0)

@@ -6,6 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use futures::TryStreamExt;
 use http_body_util::{BodyExt, Limited};
 use hyper::StatusCode;
 use s3s::{Body, S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, dto::*, s3_error};
@@ -102,11 +103,13 @@ impl S3 for Operations {
             (None, Some(ETagCondition::Any)) => Verb::Create,
             _ => return Err(s3_error!(NotImplemented, "the only condition served is If-None-Match: *")),
         };
-        let body = Limited::new(body.map_or_else(Body::empty, Body::from), MOST_OBJECT_BYTES).collect().await;
-        let body = body.map_err(|error| s3_error!(IncompleteBody, "{error}"))?.to_bytes();
+        // Left in pieces: joining those of a large body would hold up this thread's other requests.
+        let body = Limited::new(body.map_or_else(Body::empty, Body::from), MOST_OBJECT_BYTES);
+        let body = body.into_data_stream().try_collect::<Vec<_>>().await;
+        let body = body.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
 
         self.request(&request.extensions, verb, vec![path(&bucket, &key)], async move |state, paths| {
-            let bytes = body.len() as u64;
+            let bytes = body.iter().map(|piece| piece.len() as u64).sum();
             let stored = on_disk(bytes, move || state.objects.put(&paths[0], &body, verb == Verb::Create));
             let facts = stored.await?.ok_or_else(|| s3_error!(PreconditionFailed))?;
             Ok(PutObjectOutput { e_tag: etag(facts), ..Default::default() })

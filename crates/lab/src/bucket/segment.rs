@@ -1,9 +1,9 @@
 //! A file of objects, one after another.
 //!
-//! A segment has one writer, which only appends, and is never written to again after a failure or
+//! A segment has one writer at a time, which only appends, and is never written to again after a failure or
 //! a restart. So only its last record can be torn, and a torn record ends past the end of the file.
-//! A record is deleted by overwriting its first byte. Nothing is synced: the objects outlive the
-//! process, but not a power cut.
+//! A record's first byte is overwritten to make it live, and again to delete it. Nothing is synced:
+//! the objects outlive the process, but not a power cut.
 
 use std::{
     fs::File,
@@ -63,9 +63,10 @@ impl Segment {
         self.live_bytes.load(Relaxed) <= self.length() / 2
     }
 
-    pub fn append(self: &Arc<Self>, path: &str, facts: Facts, body: &[u8]) -> io::Result<Record> {
+    /// The record is dead until it is [made live](Record::make_live).
+    pub fn append(self: &Arc<Self>, path: &str, facts: Facts, body: &[Bytes]) -> io::Result<Record> {
         let mut head = Vec::with_capacity(HEADER + path.len());
-        head.put_u8(LIVE);
+        head.put_u8(DEAD);
         head.put_u16(path.len().try_into().map_err(|_| ErrorKind::InvalidInput)?);
         head.put_u64(facts.size);
         head.put_u128(facts.digest);
@@ -74,9 +75,12 @@ impl Segment {
 
         let start = self.length();
         let record = Record { segment: self.clone(), start, body_start: start + head.len() as u64, facts };
-        self.file.write_all_at(&head, start)?;
-        self.file.write_all_at(body, record.body_start)?;
-        self.length.store(record.end(), Relaxed);
+        let mut end = start;
+        for piece in [&head[..]].into_iter().chain(body.iter().map(|piece| &piece[..])) {
+            self.file.write_all_at(piece, end)?;
+            end += piece.len() as u64;
+        }
+        self.length.store(end, Relaxed);
         Ok(record)
     }
 
@@ -118,6 +122,10 @@ impl Record {
 
     pub fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.segment, &other.segment) && self.start == other.start
+    }
+
+    pub fn make_live(&self) -> io::Result<()> {
+        self.segment.file.write_all_at(&[LIVE], self.start)
     }
 
     /// Counts the record as in use, until it is [erased](Self::erase).
