@@ -103,6 +103,12 @@ impl Restart {
             Ok(())
         };
         let (stage, ()) = tokio::try_join!(load, restart)?;
+        findings.bar(
+            "longest that the load went unanswered by a database",
+            stage.longest_outage_seconds,
+            "s",
+            30.0,
+        );
         findings.note("month-end transactions given up", stage.counts.failed as f64, "");
         findings.bar("prepares in doubt once the load ends", site::in_doubt(cluster).await? as f64, "", 0.0);
         audit(&bench).await
