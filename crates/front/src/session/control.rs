@@ -65,8 +65,8 @@ impl<B: Backend> Session<'_, B> {
             }
             Control::Commit { chain } => self.end_block(Ending::Commit, *chain).await?,
             Control::Rollback { chain } => self.end_block(Ending::Rollback, *chain).await?,
-            Control::Savepoint(name) => self.savepoint(name).await.map(|()| "SAVEPOINT")?,
-            Control::Release(name) => self.release(name).await.map(|()| "RELEASE")?,
+            Control::Savepoint(name) => self.savepoint(name).map(|()| "SAVEPOINT")?,
+            Control::Release(name) => self.release(name).map(|()| "RELEASE")?,
             Control::RollbackTo(name) => self.roll_back_to(name).await.map(|()| "ROLLBACK")?,
             Control::Set { name, values, local } if values.is_empty() => {
                 self.reset(name, *local).map(|()| "SET")?

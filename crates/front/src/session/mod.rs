@@ -18,6 +18,7 @@ mod local;
 mod named;
 mod pending;
 mod prepared;
+mod savepoint;
 mod transaction;
 
 use std::{sync::Arc, time::Duration};

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use sql::{Answer, Formats, scan::CopyOptions};
 use values::{Result, SqlError, fail};
 
-use super::{Position, Session, prepared::Prepared, transaction::Status};
+use super::{Position, Session, prepared::Prepared, savepoint::Savepoint, transaction::Status};
 use crate::{Backend, Outcome, Routed, copy, roles, settings::Values};
 
 /// Each takes some 300 bytes here besides its text and arguments.
@@ -56,6 +56,7 @@ struct Gap {
 struct Mark {
     position: Position,
     explicit: bool,
+    savepoint: Option<Arc<Savepoint>>,
     changes_to_statements: usize,
     told: Option<Values>,
 }
@@ -74,6 +75,28 @@ pub struct Pending {
 impl Pending {
     pub fn is_empty(&self) -> bool {
         self.gaps.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.gaps.len()
+    }
+
+    /// The innermost savepoint that the statement at this index is under.
+    pub fn savepoint_of(&self, index: usize) -> Option<&Arc<Savepoint>> {
+        self.gaps.get(index)?.mark.savepoint.as_ref()
+    }
+
+    pub fn is_under_savepoint(&self) -> bool {
+        self.gaps.iter().any(|gap| gap.mark.savepoint.is_some())
+    }
+
+    /// What [`Pending::put_back`] needs to undo a `take`.
+    pub fn copy(&self) -> (Vec<Routed>, Option<Duration>) {
+        (self.statements.clone(), self.time_limit)
+    }
+
+    pub fn put_back(&mut self, copy: (Vec<Routed>, Option<Duration>)) {
+        (self.statements, self.time_limit) = copy;
     }
 
     /// The statements, to be answered by [`Session::fill_gaps`].
@@ -102,6 +125,7 @@ impl<B: Backend> Session<'_, B> {
         let mark = Mark {
             position: self.position,
             explicit: matches!(self.block.status, Status::Open),
+            savepoint: self.block.savepoint.clone(),
             changes_to_statements: self.statements.changes(),
             told: self.told.clone(),
         };
@@ -149,7 +173,7 @@ impl<B: Backend> Session<'_, B> {
         self.position = mark.position;
         self.block.status = if mark.explicit { Status::Open } else { Status::Idle };
         self.statements.undo_changes_after(mark.changes_to_statements);
-        self.told = mark.told;
+        (self.block.savepoint, self.told) = (mark.savepoint, mark.told);
     }
 
     pub(super) fn answer(&mut self, reply: Reply, mut answer: Answer) {

@@ -1,21 +1,19 @@
-//! Transaction blocks and savepoints, and the one backend call that each step of them takes.
+//! Transaction blocks, and the backend call that each step of them takes.
 //!
 //! | pending statements, and then      | nothing has run yet | something has run   |
 //! |-----------------------------------|---------------------|---------------------|
 //! | COMMIT, or Sync outside a block   | `whole`             | `commit`            |
 //! | ROLLBACK, or an error of ours     | `whole`, undone     | `run`, then dropped |
-//! | a savepoint, or no more input     | `begin` and `run`   | `run`               |
+//! | ROLLBACK TO, or no more input     | `begin` and `run`   | `run`               |
 
-use std::pin::pin;
+use std::{pin::pin, sync::Arc};
 
 use host::Host;
 use sql::scan::{Control, Modes, Scanned};
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Origin, Session};
-use crate::{Backend, Ending, Outcome, Transaction, settings::Scoped, wire::Severity};
-
-const MAX_SAVEPOINTS: usize = 10_000;
+use super::{Origin, Session, pending::Pending, savepoint::Savepoint};
+use crate::{Backend, Cancel, Ending, Outcome, Routed, Transaction, wire::Severity};
 
 #[derive(Default)]
 pub enum Status {
@@ -35,15 +33,9 @@ pub struct Block<T> {
     pub interactive: Option<T>,
     /// It has written to the roles, and may have made the first, which nobody else can see yet.
     pub changes_roles: bool,
+    /// The innermost.
+    pub savepoint: Option<Arc<Savepoint>>,
     started: Option<i64>,
-    savepoints: Vec<Savepoint>,
-}
-
-struct Savepoint {
-    name: String,
-    mark: usize,
-    settings: Scoped,
-    modes: Modes,
 }
 
 impl<T> Default for Block<T> {
@@ -53,8 +45,8 @@ impl<T> Default for Block<T> {
             modes: Modes::default(),
             interactive: None,
             changes_roles: false,
+            savepoint: None,
             started: None,
-            savepoints: Vec::new(),
         }
     }
 }
@@ -84,7 +76,7 @@ impl<B: Backend> Session<'_, B> {
 
     /// The same, when the client has sent more without waiting. Its transaction may have arrived
     /// whole, and then an error further on says that every count before it was true.
-    async fn run_pending_in_passing(&mut self) -> Result<()> {
+    pub(super) async fn run_pending_in_passing(&mut self) -> Result<()> {
         self.run_interactively(false).await
     }
 
@@ -94,7 +86,13 @@ impl<B: Backend> Session<'_, B> {
         }
         let (limit, statements) = (self.pending.time_limit, self.pending.take());
         let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
-        let mut run = Box::pin(transaction.run(statements, early_counts, &self.cancel));
+        let mut run = Box::pin(run_between_savepoints(
+            transaction,
+            statements,
+            &self.pending,
+            early_counts,
+            &self.cancel,
+        ));
         let outcome = self.watch.limit(limit, &self.cancel, run.as_mut()).await;
         drop(run);
         self.take_outcome(outcome)?.map_or(Ok(()), Err)
@@ -102,13 +100,15 @@ impl<B: Backend> Session<'_, B> {
 
     /// Gets true answers for the pending statements, which an error or ROLLBACK is about to undo.
     pub(super) async fn answer_without_keeping(&mut self) -> Result<()> {
-        match self.block.interactive {
-            None if !self.pending.is_empty() => self.run_whole(Ending::Rollback).await?.map_or(Ok(()), Err),
-            _ => self.run_pending_in_passing().await,
+        let may_go_on = self.block.savepoint.is_some() || self.pending.is_under_savepoint();
+        if self.block.interactive.is_some() || may_go_on || self.pending.is_empty() {
+            return self.run_pending_in_passing().await;
         }
+        let outcome = self.run_whole(Ending::Rollback).await;
+        self.take_outcome(outcome)?.map_or(Ok(()), Err)
     }
 
-    async fn run_whole(&mut self, ending: Ending) -> Result<Option<SqlError>> {
+    async fn run_whole(&mut self, ending: Ending) -> Outcome {
         let (limit, statements) = (self.pending.time_limit, self.pending.take());
         let count = statements.len();
         let mut outcome = {
@@ -119,17 +119,32 @@ impl<B: Backend> Session<'_, B> {
         if outcome.error.is_some() && self.position.origin == Origin::Query && !self.block.is_begun() {
             outcome.answers.truncate(count - 1);
         }
+        outcome
+    }
+
+    /// Assumes that the savepoints will not be needed. If a statement under one fails, nothing was
+    /// committed, and all run again interactively, so that the client can roll back to it and go on.
+    async fn commit_whole_with_savepoints(&mut self) -> Result<Option<SqlError>> {
+        let again = self.pending.copy();
+        let outcome = self.run_whole(Ending::Commit).await;
+        // These say nothing of the data, and come before any answer.
+        let no_answer = [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN, SqlState::CANCELED];
+        let failed = outcome.error.as_ref().is_some_and(|error| !no_answer.contains(&error.state));
+        if failed && self.pending.savepoint_of(outcome.answers.len()).is_some() {
+            self.pending.put_back(again);
+            self.run_pending_in_passing().await?;
+            return self.commit_interactive().await;
+        }
         self.take_outcome(outcome)
     }
 
     async fn commit_interactive(&mut self) -> Result<Option<SqlError>> {
         // If one of these fails, the client may yet roll back to a savepoint and go on.
-        if !self.block.savepoints.is_empty() {
+        if self.pending.is_under_savepoint() {
             self.run_pending_in_passing().await?;
         }
         let limit = if self.pending.is_empty() { self.time_limit() } else { self.pending.time_limit };
         let Some(transaction) = self.block.interactive.take() else { return Ok(None) };
-        self.block.savepoints.clear();
         let outcome = {
             let commit = pin!(transaction.commit(self.pending.take(), &self.cancel));
             self.watch.limit(limit, &self.cancel, commit).await
@@ -150,7 +165,13 @@ impl<B: Backend> Session<'_, B> {
             Ending::Rollback => Box::pin(self.answer_without_keeping()).await.map(|()| None)?,
             Ending::Commit if self.block.interactive.is_some() => Box::pin(self.commit_interactive()).await?,
             Ending::Commit if self.pending.is_empty() => None,
-            Ending::Commit => self.run_whole(ending).await?,
+            Ending::Commit if self.pending.is_under_savepoint() => {
+                Box::pin(self.commit_whole_with_savepoints()).await?
+            }
+            Ending::Commit => {
+                let outcome = self.run_whole(ending).await;
+                self.take_outcome(outcome)?
+            }
         };
         self.forget_transaction(ending == Ending::Commit && refused.is_none());
         refused.map_or(Ok(()), Err)
@@ -165,14 +186,15 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn abort(&mut self, error: SqlError) {
         match self.block.status {
             Status::Idle => return self.forget_transaction(false),
-            Status::Open => {
-                self.block.status =
-                    Status::Failed((error.state == SqlState::OUTCOME_UNKNOWN).then_some(error));
+            // It may have committed, which no ROLLBACK TO can undo.
+            Status::Open if error.state == SqlState::OUTCOME_UNKNOWN => {
+                (self.block.status, self.block.savepoint) = (Status::Failed(Some(error)), None);
             }
+            Status::Open => self.block.status = Status::Failed(None),
             Status::Failed(_) => {}
         }
         self.portals.drop_unfinished();
-        match self.block.savepoints.last() {
+        match &self.block.savepoint {
             Some(savepoint) => self.settings = savepoint.settings.clone(),
             None => {
                 self.block.interactive = None;
@@ -231,50 +253,26 @@ impl<B: Backend> Session<'_, B> {
     fn warn(&mut self, state: SqlState, message: &str) {
         self.replies.error(Severity::Warning, &SqlError::new(state, message));
     }
+}
 
-    async fn before_savepoint_command(&mut self, command: &str) -> Result<()> {
-        if matches!(self.block.status, Status::Idle) {
-            fail!(NO_ACTIVE_TRANSACTION, "{command} can only be used in transaction blocks");
-        }
-        self.run_pending_in_passing().await
+/// One call for each stretch of statements in which no new savepoint begins.
+async fn run_between_savepoints(
+    transaction: &mut impl Transaction,
+    statements: Vec<Routed>,
+    pending: &Pending,
+    early_counts: bool,
+    cancel: &Cancel,
+) -> Outcome {
+    let (mut statements, mut all) = (statements.into_iter(), Outcome::default());
+    while statements.len() > 0 && all.error.is_none() {
+        let first = pending.len() - statements.len();
+        pending.savepoint_of(first).inspect(|savepoint| savepoint.mark(transaction));
+        let is_marked = |&at: &usize| pending.savepoint_of(at).is_none_or(|savepoint| savepoint.is_marked());
+        let stretch =
+            statements.by_ref().take((first..pending.len()).take_while(is_marked).count()).collect();
+        let outcome = transaction.run(stretch, early_counts && statements.len() == 0, cancel).await;
+        all.answers.extend(outcome.answers);
+        all.error = outcome.error;
     }
-
-    fn find_savepoint(&self, name: &str) -> Result<usize> {
-        match self.block.savepoints.iter().rposition(|savepoint| savepoint.name == name) {
-            Some(index) => Ok(index),
-            None => fail!(UNKNOWN_SAVEPOINT, "savepoint \"{name}\" does not exist"),
-        }
-    }
-
-    pub(super) async fn savepoint(&mut self, name: &str) -> Result<()> {
-        self.before_savepoint_command("SAVEPOINT").await?;
-        if self.block.savepoints.len() == MAX_SAVEPOINTS {
-            fail!(LIMIT_EXCEEDED, "a transaction may hold at most {MAX_SAVEPOINTS} savepoints");
-        }
-        let mark = self.block.interactive.get_or_insert_with(|| self.backend.begin()).savepoint();
-        let (settings, modes) = (self.settings.clone(), self.block.modes);
-        self.block.savepoints.push(Savepoint { name: name.into(), mark, settings, modes });
-        Ok(())
-    }
-
-    pub(super) async fn release(&mut self, name: &str) -> Result<()> {
-        self.before_savepoint_command("RELEASE SAVEPOINT").await?;
-        self.block.savepoints.truncate(self.find_savepoint(name)?);
-        Ok(())
-    }
-
-    pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<()> {
-        self.before_savepoint_command("ROLLBACK TO SAVEPOINT").await?;
-        let index = self.find_savepoint(name)?;
-        self.block.savepoints.truncate(index + 1);
-        let savepoint = &self.block.savepoints[index];
-        self.block
-            .interactive
-            .as_mut()
-            .expect("a savepoint keeps its transaction")
-            .rollback_to(savepoint.mark);
-        (self.settings, self.block.modes) = (savepoint.settings.clone(), savepoint.modes);
-        self.block.status = Status::Open;
-        Ok(())
-    }
+    all
 }

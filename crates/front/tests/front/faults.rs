@@ -163,3 +163,12 @@ async fn a_long_query_lets_others_in_and_can_be_cancelled() {
     cancel(&server, &wire.cancel_key).await;
     assert!(wire.receive_until_ready(1).await.ends_with("E(57014) Z(I)"));
 }
+
+#[tokio::test]
+async fn a_savepoint_neither_repeats_nor_undoes_an_unknown_outcome() {
+    let (server, mut wire) = Server::with_table().await;
+    server.databases.fail_next(Fault::Refuse(SqlState::OUTCOME_UNKNOWN));
+    wire.check("Q BEGIN; SAVEPOINT s; DELETE FROM t; COMMIT", "C(BEGIN) C(SAVEPOINT) E(40003) Z(E)").await;
+    wire.check("Q ROLLBACK TO s | Q COMMIT", "E(3B001) Z(E) E(40003) Z(I)").await;
+    assert_eq!(server.databases.take_calls(), "whole(m1)");
+}

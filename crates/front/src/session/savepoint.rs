@@ -1,0 +1,104 @@
+//! Savepoints, which cost nothing unless a statement under one fails or is rolled back.
+//!
+//! The session runs ahead through SAVEPOINT and RELEASE as through anything else. The backend hears
+//! of a savepoint only just before it runs a statement under it, so a transaction that arrives whole
+//! and succeeds never mentions one.
+
+use std::sync::{Arc, OnceLock};
+
+use sql::scan::Modes;
+use values::{Result, fail};
+
+use super::{Session, transaction::Status};
+use crate::{Backend, Transaction, settings::Scoped};
+
+const MAX_SAVEPOINTS: usize = 10_000;
+
+/// With those around it. They are shared, so that each pending statement can keep the ones it is under.
+pub struct Savepoint {
+    name: String,
+    pub settings: Scoped,
+    modes: Modes,
+    /// The backend's, once a statement has run under it.
+    mark: OnceLock<usize>,
+    depth: usize,
+    outer: Option<Arc<Savepoint>>,
+}
+
+impl Savepoint {
+    fn outwards(self: &Arc<Self>) -> impl Iterator<Item = &Arc<Self>> {
+        std::iter::successors(Some(self), |savepoint| savepoint.outer.as_ref())
+    }
+
+    /// A statement is about to run under it.
+    pub fn mark(self: &Arc<Self>, transaction: &mut impl Transaction) {
+        let mut mark = None;
+        for savepoint in self.outwards().take_while(|savepoint| !savepoint.is_marked()) {
+            savepoint.mark.get_or_init(|| *mark.get_or_insert_with(|| transaction.savepoint()));
+        }
+    }
+
+    pub fn is_marked(&self) -> bool {
+        self.mark.get().is_some()
+    }
+}
+
+/// One at a time, since recursion could overflow the stack.
+impl Drop for Savepoint {
+    fn drop(&mut self) {
+        while let Some(mut outer) = self.outer.take().and_then(Arc::into_inner) {
+            self.outer = outer.outer.take();
+        }
+    }
+}
+
+impl<B: Backend> Session<'_, B> {
+    fn check_in_block(&self, command: &str) -> Result<()> {
+        if matches!(self.block.status, Status::Idle) {
+            fail!(NO_ACTIVE_TRANSACTION, "{command} can only be used in transaction blocks");
+        }
+        Ok(())
+    }
+
+    fn find_savepoint(&self, name: &str) -> Result<Arc<Savepoint>> {
+        match self.block.savepoint.iter().flat_map(Savepoint::outwards).find(|it| it.name == name) {
+            Some(savepoint) => Ok(savepoint.clone()),
+            None => fail!(UNKNOWN_SAVEPOINT, "savepoint \"{name}\" does not exist"),
+        }
+    }
+
+    pub(super) fn savepoint(&mut self, name: &str) -> Result<()> {
+        self.check_in_block("SAVEPOINT")?;
+        let depth = self.block.savepoint.as_ref().map_or(0, |outer| outer.depth + 1);
+        if depth == MAX_SAVEPOINTS {
+            fail!(LIMIT_EXCEEDED, "a transaction may hold at most {MAX_SAVEPOINTS} savepoints");
+        }
+        self.block.savepoint = Some(Arc::new(Savepoint {
+            name: name.into(),
+            settings: self.settings.clone(),
+            modes: self.block.modes,
+            mark: OnceLock::new(),
+            depth,
+            outer: self.block.savepoint.take(),
+        }));
+        Ok(())
+    }
+
+    pub(super) fn release(&mut self, name: &str) -> Result<()> {
+        self.check_in_block("RELEASE SAVEPOINT")?;
+        self.block.savepoint = self.find_savepoint(name)?.outer.clone();
+        Ok(())
+    }
+
+    pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        self.check_in_block("ROLLBACK TO SAVEPOINT")?;
+        self.run_pending_in_passing().await?;
+        let savepoint = self.find_savepoint(name)?;
+        if let Some(&mark) = savepoint.mark.get() {
+            self.block.interactive.as_mut().expect("a savepoint keeps its transaction").rollback_to(mark);
+        }
+        (self.settings, self.block.modes) = (savepoint.settings.clone(), savepoint.modes);
+        (self.block.status, self.block.savepoint) = (Status::Open, Some(savepoint));
+        Ok(())
+    }
+}
