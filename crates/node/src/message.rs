@@ -137,6 +137,8 @@ pub enum Task {
     Snapshot {
         fresh: bool,
     },
+    /// Commit a part that is this shortage's reservation.
+    Reserve(Arc<Part>, Box<Shortage>),
 }
 
 impl Task {

@@ -94,4 +94,11 @@ pub const VARIANTS: &[Variant] = &variants![
         participants_miss_their_verdicts;
     "delete-empty-record": "summarize and delete an empty record",
         a_record_lands_after_its_coordinator_is_collected;
+    // Sequences.
+    "grant-above-ceiling": "grant a sequence value at once though no settled ceiling is above it",
+        a_reservation_dies_with_its_owner;
+    "era-outlives-owner": "go on from a recovered counter without skipping to its ceiling",
+        a_reservation_dies_with_its_owner;
+    "era-outlives-rewind": "go on from a rewound counter without skipping to its ceiling",
+        a_reservation_is_rewound;
 ];

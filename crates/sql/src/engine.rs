@@ -27,6 +27,9 @@ pub struct RunOptions<'a> {
     pub database: &'a str,
     /// Whether these statements end their transaction, so that deferred constraints are due.
     pub last: bool,
+    /// Must be a new one whenever versions of the database may have been lost. Sequences then skip
+    /// the values that those versions may have granted.
+    pub era: u64,
     /// Stop with [`Stop::OverBudget`] after about this many SQLite VM steps (some 20 ns each).
     pub budget: Option<u64>,
     pub on_miss: OnMiss,
@@ -37,7 +40,7 @@ pub struct RunOptions<'a> {
 impl<'a> RunOptions<'a> {
     /// For statements that end their transaction, and stop only at a missing page.
     pub fn new(database: &'a str) -> Self {
-        Self { database, last: true, budget: None, on_miss: OnMiss::Stop, cancel: None }
+        Self { database, last: true, era: 0, budget: None, on_miss: OnMiss::Stop, cancel: None }
     }
 }
 

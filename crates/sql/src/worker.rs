@@ -66,6 +66,7 @@ impl Worker {
         connection.file.attach(image, options.on_miss);
         let mut context = connection.context();
         options.database.clone_into(&mut context.database);
+        context.counters.era = options.era;
         context.meter = Meter { budget: options.budget, cancel: options.cancel.clone(), stop: None };
         drop(context);
 

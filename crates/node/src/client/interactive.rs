@@ -84,7 +84,7 @@ impl Interactive {
             match self.answer(index, &statements, early_counts, cancel).await {
                 Ok(told) => break told,
                 Err(Refusal::Short(at, shortage)) if at < statements.len() => {
-                    self.reserve(&shard, &shortage, &mut statements[at], cancel).await?;
+                    self.reserve(index, &shortage, &mut statements[at], cancel).await?;
                 }
                 Err(Refusal::NoSuchShard(absent)) if absent == shard && !self.touched[index].creates => {
                     match self.client.refusal_of_absent(&self.part(index, Vec::new(), &statements)) {
@@ -223,29 +223,27 @@ impl Interactive {
         }
     }
 
-    /// Sequence values are taken in a transaction of their own, so they have settled before anyone
-    /// sees them, and a replay draws the same ones.
+    /// Sequence values are taken in a transaction of their own, so that nobody else ever gets them,
+    /// and a replay draws the same ones.
     async fn reserve(
         &self,
-        shard: &ShardId,
+        index: usize,
         shortage: &Shortage,
         statement: &mut Statement,
         cancel: &Cancel,
     ) -> Result<(), Refusal> {
-        let mut draft = Draft::new(&self.client.node.life());
-        draft.add([Routed { database: shard.0.clone(), statement: shortage.reservation() }]);
-        match self.client.finish(draft.plan(Goal::Commit), cancel).await {
-            Ok(Told { error: Some(error), .. }) if error.state == SqlState::SEQUENCE_EXHAUSTED => {
+        let part = Arc::new(self.part(index, Vec::new(), &[shortage.reservation()]));
+        let task = Task::Reserve(part.clone(), Box::new(shortage.clone()));
+        match self.client.ask_cancellably(&part, task, cancel).await? {
+            Reply::Told(Told { error: Some(error), .. }) if error.state == SqlState::SEQUENCE_EXHAUSTED => {
                 Err(Refusal::Failed(Box::new(error)))
             }
             // Any other error says that the sequence has gone, which is not true of our moment.
-            Ok(Told { answers, .. }) => Ok(answers
+            Reply::Told(Told { answers, .. }) => Ok(answers
                 .first()
                 .and_then(|reserved| statement.grant(shortage, reserved))
                 .ok_or(Cause::Conflict)?),
-            // At worst the sequence has a gap. Nothing of this transaction can have committed.
-            Err(Refusal::Unknown(cause)) => Err(cause.into()),
-            Err(refusal) => Err(refusal),
+            reply => Err(Refusal::unexpected(reply)),
         }
     }
 

@@ -8,6 +8,7 @@ mod lock;
 mod open;
 mod participant;
 mod pins;
+mod reserve;
 mod run;
 mod shard;
 mod snapshots;
@@ -95,6 +96,7 @@ impl Life {
             Task::Step { part, pin, footing, reveal } => {
                 Box::pin(self.step(&shard, &part, pin, footing, reveal)).await
             }
+            Task::Reserve(part, shortage) => Box::pin(self.reserve(&shard, &part, &shortage)).await,
             Task::Describe { statement, pin } => Box::pin(self.describe(&shard, &statement, pin)).await,
             Task::Exists => Box::pin(self.exists(&shard)).await,
             Task::Snapshot { fresh } => Box::pin(self.snapshot_on_request(&shard, fresh)).await,

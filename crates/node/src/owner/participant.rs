@@ -151,7 +151,7 @@ impl Life {
         }
         pin.inspect(|&pin| self.owner.pins.remove(pin));
         // The news must outrun the transactions that are still building on these, on other shards.
-        let doomed = shard.state.lock().history.rewind(&outcome);
+        let doomed = shard.rewind(&outcome);
         for txn in doomed.iter().map(Outcome::txn).filter(|_| !broken("vote-skips-aborted")) {
             self.verdicts.learn(txn, Verdict::Abort);
             self.tell(txn.record.coordinator, Notice::Decided(txn, Verdict::Abort));

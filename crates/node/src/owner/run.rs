@@ -232,11 +232,17 @@ impl Life {
         let turns = async { (shard.long_runs.acquire().await, long_runs.threads.acquire().await) };
         let _turns = self.host.timeout(QUEUE_PATIENCE * 5, turns).await.ok_or(Halt::Overloaded)?;
         let (shared, image, part) = (self.shared.clone(), image.clone(), part.clone());
+        let era = shard.era();
         let run = move || {
             // A large write keeps its lock while it waits here, or it might never finish.
             let on_miss = if shared.config.tuning.threads_may_block { OnMiss::Wait } else { OnMiss::Stop };
-            let options =
-                RunOptions { last: goal == Goal::Commit, on_miss, cancel, ..RunOptions::new(&part.shard.0) };
+            let options = RunOptions {
+                last: goal == Goal::Commit,
+                era,
+                on_miss,
+                cancel,
+                ..RunOptions::new(&part.shard.0)
+            };
             perform(&shared.engine, &image, &part, options)
         };
         self.host.offload(run).await
@@ -244,7 +250,12 @@ impl Life {
 }
 
 pub(super) fn inline(shard: &Shard, goal: Goal) -> RunOptions<'_> {
-    RunOptions { last: goal == Goal::Commit, budget: Some(INLINE_STEPS), ..RunOptions::new(&shard.id.0) }
+    RunOptions {
+        last: goal == Goal::Commit,
+        era: shard.era(),
+        budget: Some(INLINE_STEPS),
+        ..RunOptions::new(&shard.id.0)
+    }
 }
 
 /// Replays the part's earlier steps, those that were undone too, and then runs its statements.

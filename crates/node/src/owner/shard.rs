@@ -1,11 +1,17 @@
 //! One shard in its owner's memory. While idle it costs no timers and no requests.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
-use host::{Host, Instant};
+use host::{Host, Instant, broken};
 use pages::{Archive, Image};
 use parking_lot::Mutex;
-use protocol::{Epoch, History, ShardId, Tip, Version};
+use protocol::{Epoch, History, Outcome, ShardId, Tip, Version};
 use tokio::sync::Semaphore;
 
 use super::lock::{Guard, Lock, Queue};
@@ -39,6 +45,8 @@ pub struct Shard {
     pub archive: tokio::sync::Mutex<Archive>,
     pub long_runs: Arc<Semaphore>,
     lock: Arc<Lock>,
+    /// Changed only while `state` is locked.
+    rewinds: AtomicU64,
 }
 
 pub struct State {
@@ -80,6 +88,7 @@ impl Shard {
             archive: archive.into(),
             long_runs: Arc::new(Semaphore::new(LONG_RUNS)),
             lock: Arc::default(),
+            rewinds: AtomicU64::new(0),
         }
     }
 
@@ -101,6 +110,19 @@ impl Shard {
     pub fn advance(&self) {
         let released = self.state.lock().history.advance();
         drop(released);
+    }
+
+    /// Returns the later prepares that went with it.
+    pub fn rewind(&self, aborted: &Outcome) -> Vec<Outcome> {
+        let mut state = self.state.lock();
+        self.rewinds.fetch_add(u64::from(!broken("era-outlives-rewind")), Ordering::Relaxed);
+        state.history.rewind(aborted)
+    }
+
+    /// A stretch of this shard's history in which no version was lost. Ask after taking the tip.
+    pub fn era(&self) -> u64 {
+        let epoch = if broken("era-outlives-owner") { 0 } else { self.epoch.0 };
+        epoch.rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
     }
 
     pub fn heat(&self) -> Heat {

@@ -10,6 +10,7 @@ mod failover;
 mod handovers;
 mod payments;
 mod sealing;
+mod sequences;
 
 use std::time::Duration;
 
@@ -67,6 +68,8 @@ pub const STORIES: &[Story] = &stories![
     payments::each_part_is_larger_than_the_cache in trio,
     births::a_database_is_created_behind_a_listing in trio,
     births::a_database_is_created_behind_a_savepoint in trio,
+    sequences::a_reservation_dies_with_its_owner in trio,
+    sequences::a_reservation_is_rewound in trio,
 ];
 
 /// Three nodes that collect eagerly, in fair weather.

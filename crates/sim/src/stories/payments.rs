@@ -7,15 +7,15 @@ use super::Step;
 use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
 
 /// Two databases on different nodes. While neither is busy, the owner of the later name coordinates.
-struct Payment {
+pub(super) struct Payment {
     near: u32,
-    far: u32,
-    coordinator: usize,
-    participant: usize,
+    pub far: u32,
+    pub coordinator: usize,
+    pub participant: usize,
 }
 
 impl Payment {
-    fn cast(cluster: &Cluster) -> Step<Self> {
+    pub fn cast(cluster: &Cluster) -> Step<Self> {
         let near = cluster.databases().end - 1;
         let coordinator = cluster.owner(near).ok_or(Halt::Astray)?;
         let elsewhere = |far| Some((far, cluster.owner(far).filter(|&owner| owner != coordinator)?));
@@ -27,7 +27,7 @@ impl Payment {
         Row { database: self.far, table: Table::Payments, key: 1 }
     }
 
-    async fn send(&self, cluster: &Cluster) -> Outcome {
+    pub async fn send(&self, cluster: &Cluster) -> Outcome {
         let actions =
             [Action::Claim(self.key()), Action::Append(list(self.far)), Action::Append(list(self.near))];
         cluster.run(self.coordinator, &actions).await

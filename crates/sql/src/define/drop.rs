@@ -124,7 +124,7 @@ impl Definer<'_> {
             column.fill = Fill::Null;
         }
         self.catalog.sequences.retain(|sequence| sequence.id != id);
-        self.sqlite(&format!("DELETE FROM {} WHERE id = {id}", layout::SEQUENCES))
+        self.sqlite(&format!("DELETE FROM {} WHERE id IN ({id}, -{id})", layout::SEQUENCES))
     }
 
     pub(super) fn truncate(&mut self, truncate: &ast::Truncate) -> Result<()> {

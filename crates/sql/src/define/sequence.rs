@@ -123,6 +123,6 @@ impl Definer<'_> {
             );
         }
         let set_at = self.runner.connection.context().env.transaction_time;
-        Counter { sequence: sequence.id, last: next, called: false, set_at }.store(self.runner.connection)
+        Counter::set(sequence.id, next, false, set_at).store(self.runner.connection, None)
     }
 }

@@ -130,6 +130,7 @@ static BUILTINS: &[Builtin] = &[
     define("nextval", &[Oid], Int8, sequence::nextval).draws(),
     define("setval", &[Oid, Int8, Bool], Int8, sequence::setval).optional(1).draws(),
     define("bucketbound_reserve", &[Oid, Int8], Text, sequence::reserve).draws(),
+    define("bucketbound_covers", &[Oid, Int8, Int8], Bool, sequence::covers).draws(),
     define("version", &[], Text, |_, _| {
         Ok(concat!("PostgreSQL 15.0 (Bucketbound ", env!("CARGO_PKG_VERSION"), ")").into())
     }),

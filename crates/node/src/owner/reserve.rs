@@ -1,0 +1,45 @@
+//! Sequence values for an interactive transaction, usually without waiting for the bucket.
+//!
+//! A value must never be given out twice, so its reservation must outlive any crash or rewind. Either
+//! it has settled itself, or an earlier one has whose ceiling is above it: if ours is then lost, the
+//! era has changed, and the sequence skips to that ceiling.
+
+use std::sync::Arc;
+
+use host::broken;
+use sql::Shortage;
+
+use super::{Shard, run::inline};
+use crate::{
+    life::Life,
+    message::{Goal, Part, Patience, Refusal, Reply, Told},
+};
+
+impl Life {
+    pub(super) async fn reserve(
+        &self,
+        shard: &Arc<Shard>,
+        part: &Arc<Part>,
+        shortage: &Shortage,
+    ) -> Result<Reply, Refusal> {
+        let (lock, tip, ran) = self.run_locked(shard, part, Goal::Commit, Patience::Free).await?;
+        let ticket = match ran.change(&tip.state) {
+            Some((image, delta)) => self.append(shard, &tip, image, delta, None)?,
+            None => tip.read(&self.log),
+        };
+        drop(lock);
+        if !self.is_covered(shard, shortage, &ran.told) && !broken("grant-above-ceiling") {
+            // If it is in doubt, then at worst the sequence has a gap.
+            self.settle(ticket, false).await?;
+        }
+        Ok(Reply::Told(ran.told))
+    }
+
+    fn is_covered(&self, shard: &Shard, shortage: &Shortage, told: &Told) -> bool {
+        let Some(cover) = told.answers.first().and_then(|reserved| shortage.cover(reserved)) else {
+            return false;
+        };
+        let run = self.shared.engine.run(&shard.settled().state, &[&cover], &inline(shard, Goal::Rollback));
+        run.is_ok_and(|run| run.answers.first().is_some_and(|answer| answer.count == 1))
+    }
+}
