@@ -312,11 +312,13 @@ impl Table {
         self.indexes.iter().find(|index| index.kind == IndexKind::PrimaryKey)
     }
 
+    /// The texts of its indexes' expressions and predicates.
     pub fn indexed_expressions(&self) -> impl Iterator<Item = &str> {
-        self.indexes.iter().flat_map(|index| &index.keys).filter_map(|key| match &key.term {
-            Term::Expression(expression) => Some(&*expression.text),
+        let keys = self.indexes.iter().flat_map(|index| &index.keys).filter_map(|key| match &key.term {
+            Term::Expression(expression) => Some(expression),
             Term::Column(_) => None,
-        })
+        });
+        keys.chain(self.indexes.iter().flat_map(|index| &index.predicate)).map(|expression| &*expression.text)
     }
 
     pub fn constraint_names(&self) -> impl Iterator<Item = &str> {

@@ -41,6 +41,8 @@ pub fn make_portable(path: &Path) -> rusqlite::Result<usize> {
     let calls_us =
         |sql: &str| [names::CALL, names::BUILTIN, names::QUANTIFY].iter().any(|name| sql.contains(name));
 
+    // Our estimates are made up, and another program can gather true ones.
+    sqlite.execute_batch("DROP TABLE IF EXISTS sqlite_stat1; DROP TABLE IF EXISTS sqlite_stat4")?;
     let mut dropped = 0;
     for (table, definition) in objects(&sqlite, "type = 'table' AND name LIKE ?", "%")? {
         let (ours, kept): (Vec<_>, Vec<_>) = objects(&sqlite, "type = 'index' AND tbl_name = ?", &table)?

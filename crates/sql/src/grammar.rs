@@ -118,6 +118,7 @@ fn is_only_a_name(tokens: &[TokenWithSpan]) -> bool {
         }
         (INTERVAL, Some(Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_))) => false,
         (INTERVAL, Some(Token::DollarQuotedString(_) | Token::UnicodeStringLiteral(_))) => false,
+        (INTERVAL, Some(Token::Placeholder(_))) => false,
         (keyword, _) => keyword == INTERVAL,
     }
 }

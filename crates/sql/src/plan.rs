@@ -17,8 +17,8 @@ use crate::{
 pub struct Plan {
     /// The type of each argument.
     pub parameters: Vec<Type>,
-    /// The lifted literals whose values shaped the plan, which is good for those values only.
-    pub pinned: Vec<(usize, Box<[u8]>)>,
+    /// The arguments whose values shaped the plan, in order.
+    pub pinned: Vec<Pin>,
     pub command: Command,
     pub columns: Option<Arc<[Column]>>,
     /// The types of the result's columns.
@@ -30,6 +30,20 @@ pub struct Plan {
 impl Plan {
     pub fn holds_tree(&self) -> bool {
         matches!(self.work, Work::Define(_))
+    }
+}
+
+/// A plan is good only for arguments that have the same [key](Pin::key) as the one it was made for.
+pub struct Pin {
+    pub argument: usize,
+    /// The values that make a difference, if not all do.
+    pub among: Option<Arc<[Box<[u8]>]>>,
+    pub made_for: Option<Box<[u8]>>,
+}
+
+impl Pin {
+    pub fn key<'a>(&self, value: Option<&'a [u8]>) -> Option<&'a [u8]> {
+        value.filter(|value| self.among.as_ref().is_none_or(|among| among.iter().any(|it| **it == **value)))
     }
 }
 

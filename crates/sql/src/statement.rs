@@ -9,8 +9,8 @@
 //! - The database's name (or `public`) is gone wherever it qualified a name. `pg_catalog.` and
 //!   `information_schema.` stay. The name in CREATE or DROP DATABASE stays, and is ignored.
 //! - In SELECT, VALUES, INSERT, UPDATE and DELETE, a number or string may be lifted into an
-//!   argument wherever the grammar allows a parameter. That excludes `numeric(12, 2)`,
-//!   `DATE '...'`, `INTERVAL '...'` and `ESCAPE '!'`. Lifting never changes the meaning: where a
+//!   argument wherever the grammar allows a parameter. That excludes `numeric(12, 2)` and
+//!   `ESCAPE '!'`. Ours allows `DATE $1` and `INTERVAL $1`. Lifting never changes the meaning: where a
 //!   literal's value shapes the plan (`ORDER BY 1`, `nextval('s')`, a partial index), the planner
 //!   looks at it, and the plan is used for that value only.
 //!

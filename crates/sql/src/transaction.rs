@@ -12,7 +12,7 @@ use crate::{
     run::{self, Runner},
     schema::{self, Schema},
     sequence::Counters,
-    sqlite::{Connection, context::Shelf},
+    sqlite::{Connection, context::Shelf, estimates},
     worker::{Cached, Caches},
 };
 
@@ -87,6 +87,7 @@ impl<'a> Transaction<'a> {
                 *self.defined = true;
                 let mut definer = Definer::new(runner, (*self.schema.catalog).clone());
                 let answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));
+                estimates::revise(self.connection, &self.schema.catalog, &definer.catalog)?;
                 self.schema = self.caches.schema(&definer.catalog.encode(), || Ok(definer.catalog))?;
                 self.connection.set_replanning(self.schema.has_partial_indexes)?;
                 answer

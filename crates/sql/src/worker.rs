@@ -147,10 +147,10 @@ fn signature(statement: &Statement) -> impl Iterator<Item = (bool, u32)> {
     planned(statement).map(|argument| (argument.source == Source::Literal, argument.oid))
 }
 
-/// This statement's values for the literals that a plan has pinned.
-fn pinned<'s>(plan: &Plan, statement: &'s Statement) -> impl Iterator<Item = &'s [u8]> {
+/// This statement's keys for the arguments that a plan has pinned.
+fn pinned<'s>(plan: &Plan, statement: &'s Statement) -> impl Iterator<Item = Option<&'s [u8]>> {
     let mut arguments = statement.arguments.iter().enumerate();
-    plan.pinned.iter().filter_map(move |(index, _)| arguments.find(|(at, _)| at == index)?.1.bytes)
+    plan.pinned.iter().map(move |pin| pin.key(arguments.find(|(at, _)| *at == pin.argument)?.1.bytes))
 }
 
 impl Caches {
@@ -184,7 +184,7 @@ impl Caches {
                 && signature(statement).eq(cached.signature.iter().copied())
         };
         let fits = |cached: &Cached| {
-            pinned(&cached.plan, statement).eq(cached.plan.pinned.iter().map(|(_, value)| &**value))
+            pinned(&cached.plan, statement).eq(cached.plan.pinned.iter().map(|pin| pin.made_for.as_deref()))
         };
         match self.plans.get(&hasher.finish()).filter(is_ours) {
             Some(cached) if fits(&cached) => return Ok(cached),
@@ -201,7 +201,8 @@ impl Caches {
         let plan = bind::plan(schema, &self.tree(template)?, &planned(statement).collect::<Vec<_>>())?;
         let signature = signature(statement).collect();
         let bytes_per_byte = if plan.holds_tree() { BYTES_PER_TREE_BYTE } else { BYTES_PER_PLAN_BYTE };
-        let pinned_bytes: usize = plan.pinned.iter().map(|(_, value)| value.len()).sum();
+        let pinned_bytes: usize =
+            plan.pinned.iter().flat_map(|pin| &pin.made_for).map(|value| value.len()).sum();
         let cached = Arc::new(Cached { digest: schema.digest, template: template.clone(), signature, plan });
         self.plans.insert(key, cached.clone(), 1024 + (template.len() + pinned_bytes) * bytes_per_byte);
         Ok(cached)

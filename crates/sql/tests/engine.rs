@@ -375,6 +375,44 @@ fn what_an_index_could_answer_an_index_does() {
     assert!(slow.is_empty(), "{slow:#?}");
 }
 
+/// SQLite has no statistics, and is told which columns look like categories.
+#[test]
+fn an_index_on_a_status_is_the_last_resort() {
+    let mut database = Database::new();
+    let load = "CREATE TABLE bills (id int PRIMARY KEY, payer int, stage text CHECK (stage IN ('new', 'open', 'paid')),
+                             due int, owed numeric(9, 2), sent boolean);
+         CREATE INDEX ON bills (payer, due); CREATE INDEX ON bills (due) WHERE stage = 'open';
+         CREATE INDEX ON bills (owed); CREATE INDEX ON bills (id) WHERE owed > 0 AND due < 9;
+         CREATE INDEX ON bills (stage, id); CREATE INDEX ON bills (sent);
+         INSERT INTO bills SELECT n, n, CASE n % 2 WHEN 0 THEN 'open' ELSE 'paid' END, n, n, true FROM generate_series(1, 20000) n";
+    assert!(database.run(load).ends_with("INSERT 0 20000"));
+    let frugal = RunOptions { budget: Some(10_000), ..options(true) };
+    let is_quick = |statements: &[Statement]| {
+        attempt(&database.engine, &database.image, statements, &frugal).is_ok_and(|run| run.result.is_ok())
+    };
+    let slow = [
+        "SELECT * FROM bills WHERE stage = 'paid' AND payer = 7",
+        "SELECT * FROM bills WHERE sent = true AND payer = 7",
+        "SELECT * FROM bills WHERE stage = 'paid' AND owed BETWEEN 5 AND 9",
+        "SELECT * FROM bills WHERE stage = 'new' ORDER BY id LIMIT 10",
+        "SELECT * FROM bills WHERE stage = 'new' AND owed > 5",
+        // The plan for the first must not be taken for the second.
+        "SELECT * FROM bills WHERE stage = 'new' AND due < 500 ORDER BY due LIMIT 10",
+        "SELECT * FROM bills WHERE stage = 'open' AND due < 500 ORDER BY due LIMIT 10",
+        "SELECT min(due) FROM bills WHERE stage = 'open'",
+        "SELECT * FROM bills WHERE owed > 0 AND due < 9 ORDER BY id",
+        "SELECT max(owed) FROM bills",
+    ];
+    let slow: Vec<_> = slow.into_iter().filter(|text| !is_quick(&statements(text, 0).unwrap())).collect();
+    assert!(slow.is_empty(), "{slow:#?}");
+
+    for stage in [None, Some(&b"new"[..]), Some(b"open")] {
+        let mut prepared = statements("SELECT min(due) FROM bills WHERE stage = $1", 0).unwrap();
+        prepared[0].arguments.push_parameter(0, Format::Text, stage);
+        assert!(is_quick(&prepared), "{stage:?}");
+    }
+}
+
 /// Each shape at every size up to the largest that is taken, and then far beyond.
 #[test]
 fn no_nesting_overflows_a_small_stack() {

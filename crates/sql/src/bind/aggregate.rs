@@ -4,7 +4,7 @@ use sqlparser::ast::{
     self, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
     NamedWindowExpr, OrderByExpr, WindowFrameBound, WindowFrameUnits, WindowType,
 };
-use values::{Native, Result, Type, fail};
+use values::{Native, Result, Type, Typmod, fail};
 
 use super::{
     Binder, Typed,
@@ -143,7 +143,11 @@ impl Binder<'_> {
                     .collect::<Result<Vec<_>>>()?,
             );
         }
-        let mut sql = match (aggregate.native, &arguments[..]) {
+        // With a fixed scale, equal numbers are spelt alike, so SQLite may choose among them, and use an index.
+        let has_scale =
+            matches!(&arguments[..], [value] if value.ty == Type::Numeric && value.typmod != Typmod::NONE);
+        let native = (has_scale && ["min", "max"].contains(&name)).then_some(Native::Aggregate);
+        let mut sql = match (native.or(aggregate.native), &arguments[..]) {
             (Some(Native::Aggregate), []) => format!("{name}(*)"),
             (Some(Native::Aggregate), [value]) => {
                 format!("{name}({}{})", if inside.distinct { "DISTINCT " } else { "" }, value.collated())

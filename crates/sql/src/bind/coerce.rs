@@ -43,23 +43,7 @@ impl Binder<'_> {
         if self.parameters.len() <= index {
             self.parameters.resize(index + 1, Type::Unknown);
         }
-        match self.arguments.get(index) {
-            Some(literal)
-                if literal.source == Source::Literal
-                    && (self.inline_literals || self.is_indexed(literal)) =>
-            {
-                self.pinned.insert(index);
-                let ty = if literal.oid == 0 { Type::Unknown } else { self.parameters[index] };
-                Ok(Typed::constant(ty.read_text(literal.bytes.unwrap_or_default(), &Env::default())?, ty))
-            }
-            _ => Ok(Typed::slot(Slot::Argument(index), self.parameters[index])),
-        }
-    }
-
-    /// Whether this string is one that an index's expression has, such as the key in `data ->> 'key'`.
-    fn is_indexed(&self, literal: &Argument) -> bool {
-        let quoted = || format!("'{}'", String::from_utf8_lossy(literal.bytes.unwrap_or_default()));
-        literal.oid == 0 && self.indexed.iter().any(|expression| expression.contains(&quoted()))
+        self.argument(index)
     }
 
     /// The value of a whole number that was written as a literal, lifted or not.
@@ -79,7 +63,7 @@ impl Binder<'_> {
     /// Gives a literal or parameter of unknown type its type.
     fn decide(&mut self, unknown: Typed, ty: Type) -> Result<Typed> {
         match unknown.direct {
-            Some(Direct::Slot(slot @ Slot::Argument(index))) => {
+            Some(Direct::Slot(Slot::Argument(index))) => {
                 let decided = &mut self.parameters[index];
                 if *decided != Type::Unknown && *decided != ty {
                     let message = format!("inconsistent types deduced for parameter ${}", index + 1);
@@ -92,7 +76,7 @@ impl Binder<'_> {
                 {
                     ty.read_text(text, &Env::default())?;
                 }
-                Ok(Typed::slot(slot, ty))
+                self.argument(index)
             }
             Some(Direct::Constant(Value::Text(text))) => self.read_constant(&text, ty),
             _ => Ok(Typed::constant(Value::Null, ty)),

@@ -5,6 +5,7 @@ use values::{Category, Result, Type, Value, fail};
 
 use super::{Binder, MAX_SQL_BYTES, Typed, coerce::number, join, scope::Clause};
 use crate::{
+    plan::Direct,
     sqlite::names,
     syntax::{self, refuse},
 };
@@ -256,14 +257,16 @@ impl Binder<'_> {
         let Expr::Value(literal) = &*interval.value else {
             fail!(SYNTAX_ERROR, "syntax error after INTERVAL")
         };
-        let text = match (&interval.leading_field, &literal.value) {
-            (None, value) => self.literal(value)?,
-            (Some(unit), ast::Value::SingleQuotedString(count))
+        let has_unit = interval.leading_field.is_some();
+        let text = self.inlining(has_unit, |binder| binder.literal(&literal.value))?;
+        let text = match (&interval.leading_field, &text.direct) {
+            (None, _) => text,
+            (Some(unit), Some(Direct::Constant(Value::Text(count))))
                 if count.parse::<i64>().is_ok() && interval.last_field.is_none() =>
             {
                 Typed::constant(format!("{count} {unit}").into(), Type::Unknown)
             }
-            _ => return refuse(interval),
+            _ => return refuse("an interval with a unit and more than a whole number"),
         };
         self.coerce(text, Type::Interval, values::Coercion::Explicit)
     }

@@ -209,7 +209,7 @@ impl Binder<'_> {
         let mut source = match relation {
             Relation::Table(table) => {
                 self.reads.push(table.id);
-                self.indexed.extend(table.indexed_expressions());
+                self.note_indexes(table);
                 let source = self.new_source();
                 let fields = table_fields(table, Place::Source(&source));
                 Source { sql: format!("{} {source}", layout::table(table)), fields }

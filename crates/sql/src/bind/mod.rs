@@ -13,13 +13,14 @@ mod from;
 mod function;
 mod insert;
 mod order;
+mod pin;
 mod query;
 mod scope;
 mod select;
 mod write;
 mod writer;
 
-use std::{collections::BTreeSet, fmt::Write, sync::Arc};
+use std::{collections::BTreeMap, fmt::Write, sync::Arc};
 
 use host::Map;
 use sqlparser::ast;
@@ -32,7 +33,7 @@ pub use scope::{Field, Place};
 use crate::{
     Argument, Column, Command, Object, Source,
     catalog::{Catalog, Id, Part},
-    plan::{Direct, Plan, Scalar, Slot, Sql, Work},
+    plan::{Direct, Pin, Plan, Scalar, Slot, Sql, Work},
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, Tree, refuse},
@@ -150,11 +151,12 @@ pub struct Binder<'a> {
     parameters: Vec<Type>,
     /// A parameter that stood where any type would do, which PostgreSQL reports last.
     untyped: Option<usize>,
-    pinned: BTreeSet<usize>,
+    pinned: BTreeMap<usize, Pin>,
     /// Whether lifted literals are taken as the constants they were, because expressions will be matched.
     inline_literals: bool,
-    /// The expressions that the tables at hand have indexes on. SQLite knows one only by its constants.
-    indexed: Vec<&'a str>,
+    /// The constants in the indexes of the tables at hand. SQLite uses a partial index, or one on an
+    /// expression, only for a query that spells them out.
+    indexed: Arc<[Box<[u8]>]>,
     /// Set while binding text that the catalog keeps, or will keep: whether the session's zone is UTC.
     stored: Option<bool>,
     /// The innermost is last.
@@ -193,9 +195,9 @@ impl<'a> Binder<'a> {
             arguments: &[],
             parameters: Vec::new(),
             untyped: None,
-            pinned: BTreeSet::new(),
+            pinned: BTreeMap::new(),
             inline_literals: false,
-            indexed: Vec::new(),
+            indexed: Arc::default(),
             stored: Some(zone_is_utc),
             scopes: vec![Scope::empty(Clause::Plain("this place"))],
             common_tables: Vec::new(),
@@ -285,7 +287,7 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
     };
     Ok(Plan {
         parameters,
-        pinned: pinned.into_iter().map(|at| (at, arguments[at].bytes.unwrap_or_default().into())).collect(),
+        pinned: pinned.into_values().collect(),
         command,
         columns: fields.as_ref().map(|fields| fields.iter().map(column).collect()),
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),

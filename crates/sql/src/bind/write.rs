@@ -250,7 +250,7 @@ impl<'a> Binder<'a> {
         };
         let (table, name) = self.target(name)?;
         let name = alias.as_ref().map_or(name, |alias| syntax::name(&alias.name));
-        self.indexed.extend(table.indexed_expressions());
+        self.note_indexes(table);
         let source = self.new_source();
         let place = Place::Source(&source);
         let (mut from, mut names) = self.sources(others, Namespace::of_table(name, table, place))?;

@@ -123,3 +123,14 @@ impl Scanner {
         query(&self.tokens).map(Scanned::Query)
     }
 }
+
+/// The numbers and strings in an expression, as they would be if they were lifted.
+pub(crate) fn constants(text: &str) -> Vec<String> {
+    let mut tokens = Vec::new();
+    Lexer::new(text).next_statement(&mut tokens).ok();
+    let constant = |token: &Token| match token.kind {
+        Kind::Number => Some(token.text(text).into()),
+        _ => cursor::string(text, token).map(String::from),
+    };
+    tokens.iter().filter_map(constant).collect()
+}

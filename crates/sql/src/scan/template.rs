@@ -152,10 +152,10 @@ fn count_parameters(text: &str, tokens: &[Token]) -> Result<usize> {
     Ok(highest)
 }
 
-/// Whether a parameter could stand in this literal's place. After an unknown word it could not:
-/// that word may be a type, as in `DATE '2027-01-31'`.
+/// Whether the parser takes a parameter in this literal's place. It does after a type's name, as in
+/// `DATE '2027-01-31'`, which only a string may follow.
 fn stands_as_value(tokens: &[Token], index: usize) -> bool {
-    use Keyword::{BeforeValue, Clause, FrameBound, Like, Select};
+    use Keyword::{BeforeValue, Clause, EndOfType, FrameBound, Like, Select, Sized};
     let value_may_follow = index > 0
         && matches!(
             tokens[index - 1].kind,
@@ -174,7 +174,9 @@ fn stands_as_value(tokens: &[Token], index: usize) -> bool {
     let may_be_field = index > 0
         && tokens[index - 1].kind == Kind::Open
         && tokens.get(index + 1).is_some_and(|next| next.kind == Kind::Word(Keyword::From));
-    (value_may_follow || opens_array) && !continues && !may_be_field
+    let follows_type = tokens[index].kind == Kind::String
+        && matches!(&tokens[..index], [.., before] if matches!(before.kind, Kind::Word(Sized | EndOfType)));
+    (value_may_follow || opens_array || follows_type) && !continues && !may_be_field
 }
 
 /// Whether this string is a relation's name, as in `nextval('m1.ids')` or `'m1.t'::regclass`.

@@ -2,6 +2,7 @@
 
 mod callbacks;
 pub mod context;
+pub mod estimates;
 pub mod layout;
 
 use std::sync::Arc;

@@ -1,0 +1,91 @@
+//! What SQLite's planner is told in place of statistics.
+//!
+//! Plans are shared by all databases with one schema, so nothing may come from the data. Left alone,
+//! SQLite takes every equality to leave ten rows, and so is as glad of an index on a status as of one
+//! on a customer. We guess from the schema which columns have few values, and say so. A wrong guess
+//! costs little: such an index still beats a scan, and loses only to another that the query can use.
+
+use values::{Category, Result, Type};
+
+use super::{Connection, layout};
+use crate::catalog::{Catalog, Fill, Index, Table, Term};
+
+/// What SQLite assumes of every table.
+const ROWS: u32 = 1 << 20;
+/// For each value of a category. SQLite takes a range with one bound to leave a quarter of the rows, and
+/// one with two a sixty-fourth, and this lies between.
+const CATEGORY_ROWS: u32 = ROWS / 32;
+const CATEGORY_NAMES: [&str; 7] = ["status", "state", "kind", "type", "category", "currency", "direction"];
+
+fn is_category(table: &Table, position: usize) -> bool {
+    let column = &table.columns[position];
+    let is_text = column.ty.category() == Category::String;
+    let is_listed = table.checks.iter().map(|check| &check.condition).any(|condition| {
+        condition.columns == [position] && [" IN (", "= ANY"].iter().any(|it| condition.text.contains(it))
+    });
+    column.ty == Type::Bool
+        || is_listed
+        || (is_text
+            && matches!(&column.fill, Fill::Default(text) if text.starts_with('\'') && !text.starts_with("''")))
+        || column.name.rsplit('_').next().is_some_and(|noun| CATEGORY_NAMES.contains(&noun))
+}
+
+/// How many of its first keys are categories.
+fn leading_categories(table: &Table, index: &Index) -> usize {
+    let terms = index.keys.iter().map(|key| &key.term);
+    terms.take_while(|term| matches!(term, Term::Column(position) if is_category(table, *position))).count()
+}
+
+/// The rows in the index, and then those that have one value of its first key, of its first two, and
+/// so on. `None` if SQLite's own guess will do.
+fn estimate(table: &Table, index: &Index) -> Option<String> {
+    // A partial index on one value of a category is no worse than an index that begins with the category.
+    let is_rival = |other: &Index| {
+        let columns = index.predicate.as_ref().map_or(&[][..], |predicate| &predicate.columns);
+        leading_categories(table, other) > 0
+            && matches!(other.keys[0].term, Term::Column(first) if columns.contains(&first))
+    };
+    let (is_narrow, categories) = (table.indexes.iter().any(is_rival), leading_categories(table, index));
+    let mut rows = match &index.predicate {
+        Some(_) if is_narrow => CATEGORY_ROWS / 2,
+        _ if categories == 0 => return None,
+        Some(_) => ROWS / 2,
+        None => ROWS,
+    };
+    let mut text = rows.to_string();
+    for key in 0..index.keys.len() {
+        rows = match key {
+            _ if index.is_unique() && key + 1 == index.keys.len() => 1,
+            _ if key < categories => (rows / 2).clamp(10, CATEGORY_ROWS),
+            _ => (rows - 1).clamp(5, 9),
+        };
+        text += &format!(" {rows}");
+    }
+    // Skipping from value to value would be slow if we have guessed wrong.
+    Some(text + " noskipscan")
+}
+
+/// Rows of `sqlite_stat1`: a table, an index and its estimate.
+fn estimates(catalog: &Catalog) -> impl Iterator<Item = [String; 3]> {
+    catalog.tables.iter().flat_map(|table| {
+        table.indexes.iter().filter_map(move |index| {
+            let estimate = estimate(table, index)?;
+            let name = layout::table(table);
+            let is_table = table.primary_key().is_some_and(|key| key.id == index.id);
+            let index = if is_table { name.clone() } else { layout::index(index.id) };
+            Some([name.replace('"', ""), index.replace('"', ""), estimate])
+        })
+    })
+}
+
+/// Follows a change of the catalog. A database that never needs estimates has no table for them.
+pub fn revise(connection: &Connection, before: &Catalog, after: &Catalog) -> Result<()> {
+    if estimates(before).chain(estimates(after)).next().is_none() {
+        return Ok(());
+    }
+    // Analysing `sqlite_schema` reads no table. It creates `sqlite_stat1`, and loads what is in it.
+    connection.execute_once("ANALYZE sqlite_schema; DELETE FROM sqlite_stat1")?;
+    estimates(after)
+        .try_for_each(|row| connection.execute("INSERT INTO sqlite_stat1 VALUES (?, ?, ?)", row))?;
+    connection.execute_once("ANALYZE sqlite_schema")
+}
