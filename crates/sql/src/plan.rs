@@ -17,7 +17,7 @@ use crate::{
 pub struct Plan {
     /// The type of each argument.
     pub parameters: Vec<Type>,
-    /// The arguments whose values shaped the plan, in order.
+    /// What shaped the plan of the arguments' values, in their order.
     pub pinned: Vec<Pin>,
     pub command: Command,
     pub columns: Option<Arc<[Column]>>,
@@ -36,14 +36,27 @@ impl Plan {
 /// A plan is good only for arguments that have the same [key](Pin::key) as the one it was made for.
 pub struct Pin {
     pub argument: usize,
-    /// The values that make a difference, if not all do.
-    pub among: Option<Arc<[Box<[u8]>]>>,
+    pub interest: Interest,
     pub made_for: Option<Box<[u8]>>,
+}
+
+/// What it is about an argument that matters.
+pub enum Interest {
+    Value,
+    /// Which of these it is, if any.
+    Among(Arc<[Box<[u8]>]>),
+    /// Whether it is a pattern that begins with plain text.
+    Prefix,
 }
 
 impl Pin {
     pub fn key<'a>(&self, value: Option<&'a [u8]>) -> Option<&'a [u8]> {
-        value.filter(|value| self.among.as_ref().is_none_or(|among| among.iter().any(|it| **it == **value)))
+        match (&self.interest, value?) {
+            (Interest::Value, value) => Some(value),
+            (Interest::Among(values), value) => values.iter().any(|it| **it == *value).then_some(value),
+            (Interest::Prefix, [] | [b'%' | b'_', ..]) => None,
+            (Interest::Prefix, _) => Some(&[]),
+        }
     }
 }
 

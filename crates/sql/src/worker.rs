@@ -149,8 +149,11 @@ fn signature(statement: &Statement) -> impl Iterator<Item = (bool, u32)> {
 
 /// This statement's keys for the arguments that a plan has pinned.
 fn pinned<'s>(plan: &Plan, statement: &'s Statement) -> impl Iterator<Item = Option<&'s [u8]>> {
-    let mut arguments = statement.arguments.iter().enumerate();
-    plan.pinned.iter().map(move |pin| pin.key(arguments.find(|(at, _)| *at == pin.argument)?.1.bytes))
+    let mut arguments = statement.arguments.iter().enumerate().peekable();
+    plan.pinned.iter().map(move |pin| {
+        while arguments.next_if(|(at, _)| *at < pin.argument).is_some() {}
+        pin.key(arguments.peek()?.1.bytes)
+    })
 }
 
 impl Caches {

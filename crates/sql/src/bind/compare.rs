@@ -20,7 +20,15 @@ use crate::{
 impl Binder<'_> {
     pub(super) fn operator(&mut self, left: Typed, name: &str, right: Typed) -> Result<Typed> {
         let function = values::operator(name, Some(left.ty), right.ty)?;
-        self.invoke(function, vec![left, right])
+        let written = [left, right];
+        let cast = self.fit_arguments(written.to_vec(), &function)?;
+        let mut conditions = self.bounds(name, &written, &cast);
+        let value = self.apply(function, cast);
+        if conditions.is_empty() {
+            return Ok(value);
+        }
+        conditions.push(value);
+        Ok(connect(&conditions, "AND"))
     }
 
     pub(super) fn infix(&mut self, left: &Expr, name: &str, right: &Expr) -> Result<Typed> {

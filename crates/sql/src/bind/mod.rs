@@ -6,6 +6,7 @@
 //! uses names of our own making, and holds no text of the client's but string constants.
 
 mod aggregate;
+mod bounds;
 mod coerce;
 mod compare;
 mod expression;
@@ -20,7 +21,7 @@ mod select;
 mod write;
 mod writer;
 
-use std::{collections::BTreeMap, fmt::Write, sync::Arc};
+use std::{fmt::Write, sync::Arc};
 
 use host::Map;
 use sqlparser::ast;
@@ -151,7 +152,7 @@ pub struct Binder<'a> {
     parameters: Vec<Type>,
     /// A parameter that stood where any type would do, which PostgreSQL reports last.
     untyped: Option<usize>,
-    pinned: BTreeMap<usize, Pin>,
+    pinned: Vec<Pin>,
     /// Whether lifted literals are taken as the constants they were, because expressions will be matched.
     inline_literals: bool,
     /// The constants in the indexes of the tables at hand. SQLite uses a partial index, or one on an
@@ -195,7 +196,7 @@ impl<'a> Binder<'a> {
             arguments: &[],
             parameters: Vec::new(),
             untyped: None,
-            pinned: BTreeMap::new(),
+            pinned: Vec::new(),
             inline_literals: false,
             indexed: Arc::default(),
             stored: Some(zone_is_utc),
@@ -270,7 +271,8 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
         Tree::Parsed(statement) => binder.statement(schema, statement)?,
     };
 
-    let Binder { mut parameters, untyped, pinned, writes, .. } = binder;
+    let Binder { mut parameters, untyped, mut pinned, writes, .. } = binder;
+    pinned.sort_by_key(|pin| pin.argument);
     if let Some(index) = untyped {
         parameters[index] = Type::Unknown;
     }
@@ -287,7 +289,7 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
     };
     Ok(Plan {
         parameters,
-        pinned: pinned.into_values().collect(),
+        pinned,
         command,
         columns: fields.as_ref().map(|fields| fields.iter().map(column).collect()),
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),

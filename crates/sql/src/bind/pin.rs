@@ -6,11 +6,11 @@ use super::{Binder, Typed, scope::Clause};
 use crate::{
     Source,
     catalog::Table,
-    plan::{Pin, Slot},
+    plan::{Interest, Pin, Slot},
     scan,
 };
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
     pub(super) fn note_indexes(&mut self, table: &Table) {
         let mut indexed = self.indexed.to_vec();
         indexed.extend(table.indexed_expressions().flat_map(scan::constants).map(|it| it.as_bytes().into()));
@@ -29,20 +29,24 @@ impl Binder<'_> {
         let is_written = matches!(self.scope().clause, Clause::Plain("VALUES" | "UPDATE"));
         // A client's parameter may come in either format, and only text is the same in both.
         let is_spelt_out = is_literal || matches!(ty, Type::Text | Type::Varchar);
-        let among = match self.inline_literals {
-            true if is_literal => None,
-            false if is_spelt_out && !is_written && !self.indexed.is_empty() => Some(self.indexed.clone()),
+        let interest = match self.inline_literals {
+            true if is_literal => Interest::Value,
+            false if is_spelt_out && !is_written && !self.indexed.is_empty() => {
+                Interest::Among(self.indexed.clone())
+            }
             _ => return slot,
         };
-        let mut pin = Pin { argument: index, among, made_for: None };
-        let key = pin.key(argument.bytes);
-        pin.made_for = key.map(Into::into);
-        // The constants only grow, so a later pin tells apart all that an earlier one did.
-        if self.pinned.get(&index).is_none_or(|earlier| earlier.among.is_some()) {
-            self.pinned.insert(index, pin);
-        }
-        let Some(value) = key else { return slot };
+        let Some(value) = self.pin(index, interest) else { return slot };
         let ty = if is_literal && argument.oid == 0 { Type::Unknown } else { ty };
         Ok(Typed::constant(ty.read_text(value, &Env::default())?, ty))
+    }
+
+    /// Returns the argument's key.
+    pub(super) fn pin(&mut self, argument: usize, interest: Interest) -> Option<&'a [u8]> {
+        let mut pin = Pin { argument, interest, made_for: None };
+        let key = pin.key(self.arguments.get(argument)?.bytes);
+        pin.made_for = key.map(Into::into);
+        self.pinned.push(pin);
+        key
     }
 }

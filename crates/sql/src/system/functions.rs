@@ -6,7 +6,7 @@ use values::{
     Typmod, Value, fail, quote_identifier as quote,
 };
 
-use super::{ADMINISTRATOR, Datum, OWN_NAMESPACE, SYSTEM_NAMESPACE, describe, pg_catalog};
+use super::{ADMINISTRATOR, Datum, OWN_NAMESPACE, SYSTEM_NAMESPACE, bounds, describe, pg_catalog};
 use crate::{
     catalog::{Id, Part, Relation, no_relation},
     sequence,
@@ -127,6 +127,8 @@ static BUILTINS: &[Builtin] = &[
             "Give generate_series a step of 1.",
         )),
     }),
+    define("pg_moment_bound", &[Int8, Bool, Bool, Bool], Int8, bounds::moment),
+    define("pg_prefix_bound", &[Text, Bool], Text, bounds::prefix),
     define("nextval", &[Oid], Int8, sequence::nextval).draws(),
     define("setval", &[Oid, Int8, Bool], Int8, sequence::setval).optional(1).draws(),
     define("bucketbound_reserve", &[Oid, Int8], Text, sequence::reserve).draws(),

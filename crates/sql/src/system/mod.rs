@@ -2,6 +2,7 @@
 //! functions that go with them. All of it is made from the catalog when it is read, and shows that
 //! one database only, as a schema of the same name.
 
+mod bounds;
 mod describe;
 mod functions;
 mod information_schema;

@@ -104,3 +104,13 @@ COMMIT
 SELECT (SELECT id FROM t)
 SELECT id, count(*) FROM t
 SELECT count(DISTINCT gen_random_uuid()), count(DISTINCT random()) FROM generate_series(1, 50)
+
+## Local days and times against instants, through their indexes
+CREATE TABLE t (day date, at timestamp); CREATE INDEX ON t (day); CREATE INDEX ON t (at)
+INSERT INTO t SELECT at, at FROM generate_series(TIMESTAMP '2026-10-30', '2026-11-04', '30 minutes') at
+SET TimeZone = 'America/New_York'
+SELECT min(at), max(at) FROM t WHERE at BETWEEN TIMESTAMPTZ '2026-11-01 05:30+00' AND TIMESTAMPTZ '2026-11-01 08:00+00'
+SELECT count(*) FROM t WHERE day < TIMESTAMPTZ '2026-11-02 04:30+00' AND TIMESTAMPTZ '2026-10-31 04:00+00' <= day
+SET TimeZone = 'Pacific/Kiritimati'
+SELECT count(*) FROM t WHERE day = TIMESTAMPTZ '2026-11-01 10:00+00' OR at = TIMESTAMPTZ '2026-10-30 10:00+00'
+SELECT min(at) FROM t WHERE at > TIMESTAMP '2026-11-01' AT TIME ZONE 'Asia/Tokyo' + INTERVAL '2' hour
