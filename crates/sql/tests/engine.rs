@@ -222,6 +222,28 @@ fn a_grant_is_void_once_its_sequence_has_restarted() {
 }
 
 #[test]
+fn a_sequence_has_no_gaps_within_an_era_and_skips_to_its_ceiling_after() {
+    let Database { engine, image, .. } = billing(1);
+    let insert = "INSERT INTO invoices (cents) VALUES (1) RETURNING id";
+    let mut step = statements(insert, 2000).unwrap();
+    step[0].draw_only_grants();
+    let Err(Stop::Short(0, shortage)) = attempt(&engine, &image, &step, &options(false)) else {
+        panic!("it has no grant")
+    };
+    let reserve = |image| attempt(&engine, image, &[shortage.reservation()], &options(true)).unwrap();
+    let settled = reserve(&image).result.unwrap();
+    let cover = [shortage.cover(&reserve(&settled).answers[0]).unwrap()];
+    let covers = |image| attempt(&engine, image, &cover, &options(true)).unwrap().answers[0].count == 1;
+    assert_eq!([covers(&image), covers(&settled)], [false, true]);
+
+    for (era, id) in [(0, 3), (1, 259)] {
+        let drawn =
+            attempt(&engine, &settled, &statements(insert, 0).unwrap(), &RunOptions { era, ..options(true) });
+        assert_eq!(show(&drawn.unwrap()), format!("id\n{id}\nINSERT 0 1"));
+    }
+}
+
+#[test]
 fn a_transaction_needs_no_grant_for_a_sequence_that_it_made() {
     let Database { engine, mut image, .. } = Database::new();
     for mut statement in statements("CREATE TABLE t (id serial); INSERT INTO t DEFAULT VALUES", 7).unwrap() {
@@ -400,6 +422,8 @@ fn an_index_on_a_status_is_the_last_resort() {
         "SELECT * FROM bills WHERE stage = 'paid' AND owed BETWEEN 5 AND 9",
         "SELECT * FROM bills WHERE stage = 'new' ORDER BY id LIMIT 10",
         "SELECT * FROM bills WHERE stage = 'new' AND owed > 5",
+        "SELECT * FROM bills WHERE stage = ANY ('{new}') AND owed > 5 ORDER BY id",
+        "SELECT * FROM bills WHERE stage = ANY ('{open,paid}') AND payer = 7",
         // The plan for the first must not be taken for the second.
         "SELECT * FROM bills WHERE stage = 'new' AND due < 500 ORDER BY due LIMIT 10",
         "SELECT * FROM bills WHERE stage = 'open' AND due < 500 ORDER BY due LIMIT 10",

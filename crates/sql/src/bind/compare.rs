@@ -13,7 +13,8 @@ use super::{
     join, string,
 };
 use crate::{
-    sqlite::names,
+    catalog::{Part, Relation},
+    sqlite::{estimates, names},
     syntax::{self, refuse},
 };
 
@@ -190,7 +191,9 @@ impl Binder<'_> {
     /// `operand name ANY (set)`, or ALL.
     pub(super) fn quantified(&mut self, operand: &Expr, name: &str, set: &Expr, any: bool) -> Result<Typed> {
         let is_membership = name == if any { "=" } else { "<>" };
-        let mut operand = self.row(operand)?;
+        let is_name = matches!(operand, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        let (used, mut operand) = (self.used.len(), self.row(operand)?);
+        let is_category = is_name && self.used.get(used).is_some_and(|&part| self.is_category(part));
         let references = self.references();
         let array = match set {
             Expr::Subquery(query) if is_membership => {
@@ -222,7 +225,11 @@ impl Binder<'_> {
             let unnest = call_arguments(&values::set_function("unnest", &[array_type])?.symbol(), &[array]);
             let elements =
                 format!("SELECT {}(value, 0) FROM json_each({}({unnest}))", names::CELL, names::GENERATE);
-            return Ok(negate(boolean(format!("({} IN ({elements}))", operand.collated())), !any));
+            let test = format!("({} IN ({elements}))", operand.collated());
+            return Ok(negate(
+                boolean(if is_category { estimates::as_one_category(&test) } else { test }),
+                !any,
+            ));
         }
         let (symbol, oid, decisive) = (string(&function.symbol()), array_type.oid(), u8::from(any));
         Ok(boolean(format!(
@@ -231,6 +238,11 @@ impl Binder<'_> {
             operand.sql,
             array.sql
         )))
+    }
+
+    fn is_category(&self, part: Part) -> bool {
+        matches!((self.catalog.find_id(part.relation), part.column),
+            (Some(Relation::Table(table)), Some(column)) if estimates::is_category(table, column))
     }
 
     /// LIKE and ILIKE, under their operators' names.

@@ -41,8 +41,6 @@ pub enum Keyword {
     BeforeValue,
     /// The numbers in parentheses after it are no values.
     Sized,
-    /// Another word that may end the name of a type.
-    EndOfType,
     /// PRECEDING or FOLLOWING.
     FrameBound,
     /// A function that changes the sequence named by its first argument.
@@ -97,7 +95,6 @@ impl Keyword {
             | b"bpchar" | b"nchar" | b"timestamp" | b"timestamptz" | b"time" | b"timetz" | b"interval"
             | b"second" | b"float" | b"bit" | b"varbit" | b"current_timestamp" | b"current_time"
             | b"localtimestamp" | b"localtime" => Self::Sized,
-            b"date" | b"uuid" | b"json" | b"jsonb" | b"zone" => Self::EndOfType,
             b"preceding" | b"following" => Self::FrameBound,
             b"nextval" | b"setval" => Self::WritesNamed,
             b"currval" | b"to_regclass" | b"pg_get_serial_sequence" => Self::ReadsNamed,

@@ -15,6 +15,9 @@ use crate::{Arguments, Effect};
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 /// Literals beyond this many stay in the text, because SQLite takes 32,766 variables at most.
 const MAX_ARGUMENTS: usize = 30_000;
+/// The last words of the types whose literals are lifted.
+const TYPE_WORDS: [&str; 9] =
+    ["date", "time", "timestamp", "timestamptz", "zone", "interval", "numeric", "uuid", "jsonb"];
 
 /// Copies the text in runs, between the places where it changes.
 struct Writer<'a> {
@@ -82,7 +85,7 @@ pub fn query(
                 if is_data
                     && arguments < MAX_ARGUMENTS
                     && walk.allows_values()
-                    && stands_as_value(tokens, index) =>
+                    && stands_as_value(text, tokens, index) =>
             {
                 if arguments == parameters {
                     literals = Arguments::with_capacity(128);
@@ -152,10 +155,10 @@ fn count_parameters(text: &str, tokens: &[Token]) -> Result<usize> {
     Ok(highest)
 }
 
-/// Whether the parser takes a parameter in this literal's place. It does after a type's name, as in
-/// `DATE '2027-01-31'`, which only a string may follow.
-fn stands_as_value(tokens: &[Token], index: usize) -> bool {
-    use Keyword::{BeforeValue, Clause, EndOfType, FrameBound, Like, Select, Sized};
+/// Whether the parser takes a parameter in this literal's place. After an unknown word it may not: that
+/// word may be a type, and not one of the usual ones as in `DATE '2027-01-31'`.
+fn stands_as_value(text: &str, tokens: &[Token], index: usize) -> bool {
+    use Keyword::{BeforeValue, Clause, FrameBound, Like, Select};
     let value_may_follow = index > 0
         && matches!(
             tokens[index - 1].kind,
@@ -174,9 +177,12 @@ fn stands_as_value(tokens: &[Token], index: usize) -> bool {
     let may_be_field = index > 0
         && tokens[index - 1].kind == Kind::Open
         && tokens.get(index + 1).is_some_and(|next| next.kind == Kind::Word(Keyword::From));
-    let follows_type = tokens[index].kind == Kind::String
-        && matches!(&tokens[..index], [.., before] if matches!(before.kind, Kind::Word(Sized | EndOfType)));
-    (value_may_follow || opens_array || follows_type) && !continues && !may_be_field
+    let follows_type = || {
+        matches!(&tokens[..index], [.., before, word] if before.kind != Kind::Dot
+            && tokens[index].kind == Kind::String
+            && TYPE_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word.text(text))))
+    };
+    (value_may_follow || opens_array || follows_type()) && !continues && !may_be_field
 }
 
 /// Whether this string is a relation's name, as in `nextval('m1.ids')` or `'m1.t'::regclass`.

@@ -14,10 +14,11 @@ use crate::catalog::{Catalog, Fill, Index, Table, Term};
 const ROWS: u32 = 1 << 20;
 /// For each value of a category. SQLite takes a range with one bound to leave a quarter of the rows, and
 /// one with two a sixty-fourth, and this lies between.
-const CATEGORY_ROWS: u32 = ROWS / 32;
+const CATEGORY_ROWS: u32 = ROWS / CATEGORIES;
+const CATEGORIES: u32 = 32;
 const CATEGORY_NAMES: [&str; 7] = ["status", "state", "kind", "type", "category", "currency", "direction"];
 
-fn is_category(table: &Table, position: usize) -> bool {
+pub fn is_category(table: &Table, position: usize) -> bool {
     let column = &table.columns[position];
     let is_text = column.ty.category() == Category::String;
     let is_listed = table.checks.iter().map(|check| &check.condition).any(|condition| {
@@ -28,6 +29,11 @@ fn is_category(table: &Table, position: usize) -> bool {
         || (is_text
             && matches!(&column.fill, Fill::Default(text) if text.starts_with('\'') && !text.starts_with("''")))
         || column.name.rsplit('_').next().is_some_and(|noun| CATEGORY_NAMES.contains(&noun))
+}
+
+/// For a test of a category against an array. SQLite would take that to hold 25 values, and scan.
+pub fn as_one_category(condition: &str) -> String {
+    format!("likelihood({condition}, {})", 1.0 / f64::from(CATEGORIES))
 }
 
 /// How many of its first keys are categories.
