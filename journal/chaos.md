@@ -70,5 +70,5 @@ So an hour of `chaos` says little about rare interleavings, and is no substitute
 ## Seen, and not fixed
 
 - While two nodes are cut only from each other, each refuses requests for the other's databases. No third node relayed them, until [detours](detours.md).
-- A transaction sent whole but with a savepoint takes the interactive path. On this workload's hot rows about 60% of those got 40001,
-  against under 1% of the other whole ones.
+- A transaction sent whole but with a savepoint took the interactive path. On this workload's hot rows about 60% of those got 40001,
+  against under 1% of the other whole ones. It is [now sent whole](needless-round-trips.md).

@@ -32,7 +32,8 @@ out any one of the last three things above, when going back, fails it within a s
 - **Changed result types are checked by the owner.** When the session sees an answer's columns, the statement has committed, and
   "cached plan must not change result type" would be a lie about an INSERT ... RETURNING. So the statement carries a fingerprint of the
   columns that its client was told.
-- **With a savepoint open, statements do not travel with COMMIT.** If one fails, the client may roll back to the savepoint and go on.
+- **Statements under a savepoint do not travel with an interactive COMMIT.** If one fails, the client may roll back to the savepoint and go on.
+  A transaction that arrives whole [is tried whole first](needless-round-trips.md).
 
 ## Measured
 

@@ -12,8 +12,8 @@ that is compared. Answers were right, and `id = 7 OR code = 'c9'` scanned the ta
 it sees a collation. Now a string gets one only if there is another inside it.
 
 That was found by a test without a clock. It runs some thirty statements on 20,000 rows with a budget of 10,000 steps, which a scan
-cannot meet (`what_an_index_could_answer_an_index_does`). It also showed three scans that remain: an OR that compares a numeric,
-`max` of a numeric, and a `date` column compared with a timestamp.
+cannot meet (`what_an_index_could_answer_an_index_does`). It also showed three scans: an OR that compares a numeric,
+`max` of a numeric, and a `date` column compared with a timestamp. The last two have been [dealt with](planning-without-statistics.md).
 
 ## Rows that are not in a table
 
