@@ -58,7 +58,6 @@ pub struct State {
     pub logged_bytes: usize,
     /// What this shard has added to the node's total.
     pub dirty_bytes: usize,
-    pub dirty_since: Instant,
     pub snapshot_due: Option<Instant>,
 }
 
@@ -78,7 +77,6 @@ impl Shard {
             covered: None,
             logged_bytes: 0,
             dirty_bytes: 0,
-            dirty_since: now,
             snapshot_due: None,
         };
         Self {

@@ -4,7 +4,6 @@
 //! been waiting for minutes, or the node needs the memory.
 
 use std::{
-    cmp::Reverse,
     collections::BTreeMap,
     sync::{
         Arc,
@@ -32,8 +31,6 @@ use crate::{
 
 /// At two or three round trips each, at most some 200 snapshots a second.
 const SNAPSHOTS_AT_ONCE: usize = 32;
-/// When memory is short, one waiting shard in this many is made due at a time.
-const HASTENED_SHARE: usize = 32;
 /// When to look again at garbage that a reader had pinned, or at a snapshot that failed.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
 
@@ -56,23 +53,6 @@ impl Backlog {
             state.snapshot_due.replace(at).and_then(|old| due.remove(&(old, shard.id.clone())));
             due.insert((at, shard.id.clone()), shard.clone());
             self.changed.notify_one();
-        }
-    }
-
-    /// Makes a few shards due now. Going by size times age frees the most memory for each PUT: a shard
-    /// with four times the writes then gets twice the snapshots.
-    fn hasten(&self, now: Instant) {
-        let waiting: Vec<_> = self.due.lock().values().cloned().collect();
-        let burden = |shard: Arc<Shard>| {
-            let state = shard.state.lock();
-            let burden = state.dirty_bytes as u128 * (1 + (now - state.dirty_since).as_millis());
-            drop(state);
-            (Reverse(burden), shard)
-        };
-        let mut burdens: Vec<_> = waiting.into_iter().map(burden).collect();
-        burdens.sort_by_key(|(burden, _)| *burden);
-        for (_, shard) in &burdens[..burdens.len().div_ceil(HASTENED_SHARE)] {
-            self.schedule(shard, &mut shard.state.lock(), now);
         }
     }
 
@@ -108,9 +88,6 @@ impl Life {
         let (backlog, tuning) = (&self.owner.backlog, &self.shared.config.tuning);
         backlog.account(state, state.history.tip_state().dirty_bytes());
         state.logged_bytes += logged_bytes;
-        if state.snapshot_due.is_none() {
-            state.dirty_since = self.host.now();
-        }
         if state.logged_bytes >= tuning.snapshot_bytes || state.dirty_bytes >= tuning.snapshot_bytes * 4 {
             backlog.schedule(shard, state, self.host.now());
         } else if state.snapshot_due.is_none() {
@@ -137,17 +114,12 @@ impl Life {
         loop {
             let turn = turns.clone().acquire_owned().await;
             let shard = loop {
-                let now = self.host.now();
+                let (now, pressed) = (self.host.now(), backlog.dirty_bytes() > self.shared.budget.dirty);
                 let wait = match backlog.due.lock().first_entry() {
-                    Some(first) if first.key().0 <= now => break first.remove(),
-                    Some(_) if backlog.dirty_bytes() > self.shared.budget.dirty => None,
+                    Some(first) if first.key().0 <= now || pressed => break first.remove(),
                     // Memory can fill up without the backlog changing.
-                    Some(first) => Some((first.key().0 - now).min(Duration::from_millis(250))),
-                    None => Some(Duration::from_secs(3600)),
-                };
-                let Some(wait) = wait else {
-                    backlog.hasten(now);
-                    continue;
+                    Some(first) => (first.key().0 - now).min(Duration::from_millis(250)),
+                    None => Duration::from_secs(3600),
                 };
                 self.host.timeout(wait, backlog.changed.notified()).await;
             };
