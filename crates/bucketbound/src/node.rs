@@ -18,8 +18,8 @@ use crate::{
     process::{Prefer, stop_signal, tune_allocator},
 };
 
-/// With this much, the allocator's few hundred idle megabytes fit in the quarter that we allow it.
-const SMALL_MEMORY: u64 = 2 << 30;
+/// A node with less cannot spare the gigabyte that the allocator leaves idle when tuned for speed.
+const AMPLE_MEMORY: u64 = 4 << 30;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -76,7 +76,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    tune_allocator(if args.memory < SMALL_MEMORY { Prefer::Memory } else { Prefer::Speed });
+    tune_allocator(if args.memory < AMPLE_MEMORY { Prefer::Memory } else { Prefer::Speed });
     let mut stop = std::pin::pin!(stop_signal()?);
     let monitored = http::Slot::default();
     if let Some(address) = &args.http_listen {

@@ -2,8 +2,9 @@
 //!
 //! Past its limit, a node's work queues up inside the scheduler, where lock holders, votes and
 //! heartbeats wait behind new arrivals, and throughput falls. So while there is a backlog, new
-//! transactions wait here instead, and are let in a few at a time as it clears. Those that have
-//! waited too long are refused. Nothing estimates a rate, so nothing is held back from an idle thread.
+//! transactions wait here instead, and are let in a few at a time as it clears. A burst is waited
+//! out, and under lasting overload the excess is refused promptly. Nothing estimates a rate, so
+//! nothing is held back from an idle thread.
 //!
 //! There are two doors, served in turn. A node that is swamped by one of its shards must still
 //! forward its own clients' work, and one that is swamped by clients must still serve its shards.
@@ -144,5 +145,25 @@ mod tests {
 
         assert!(!admission.serve(false, start + 2 * LONGEST_WAIT));
         assert_eq!(crowd[AT_ONCE].try_recv(), Err(TryRecvError::Closed));
+    }
+
+    #[test]
+    fn only_a_queue_that_stands_refuses_early_and_then_only_a_few_for_each_batch() {
+        let (admission, start) = (Admission::default(), Instant::default());
+        let crowd = |at| Vec::from_iter((0..100).filter_map(|_| admission.enter(Door::Clients, true, || at)));
+        let refused = |crowd: &mut [oneshot::Receiver<()>]| {
+            crowd
+                .iter_mut()
+                .filter_map(|it| it.try_recv().err())
+                .filter(|it| *it == TryRecvError::Closed)
+                .count()
+        };
+        let mut burst = crowd(start);
+        admission.serve(false, start + LONGEST_WAIT / 2);
+        assert_eq!(refused(&mut burst), 0);
+
+        let mut excess = crowd(start + LONGEST_WAIT);
+        admission.serve(false, start + LONGEST_WAIT + 2 * SHORT_WAIT);
+        assert_eq!(refused(&mut excess), EARLY_REFUSALS);
     }
 }
