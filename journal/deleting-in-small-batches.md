@@ -27,5 +27,5 @@ and every copy counts again.
 | After, on another, quiet machine | 0 | 232 ms |
 
 One run each, on different machines. The throttling is gone, but this does not show that it was what
-caused the 1.1 s. Most seconds of the second run had a p99 near 177 ms, and we have not found what
-causes its few worse ones.
+caused the 1.1 s. Most seconds of the second run had a p99 near 177 ms, and its few worse ones
+were probably the [stalls](stalls.md) that we found later.

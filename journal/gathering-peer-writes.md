@@ -14,8 +14,8 @@ memory, 6% the page store, 4% the scanner, 1% encryption. Seven transactions in 
 2. **Run a call in the task that read it**, and save a wake-up. With two nodes there is one link, and
    so one thread for all forwarded work. Not built.
 3. **Gather frames.** A whole transaction is about to wait for a 10 ms batch window anyway. On a link
-   that was written to within the present 3 ms beat, it waits for the next. Locks, votes, verdicts and
-   interactive steps go at once, and take the others along. Chosen.
+   that was written to within the present 3 ms beat, it waits for the next. Whatever a held lock or a thinking
+   client waits for goes at once, and takes the others along. Chosen.
 
 ## Measured
 
@@ -24,3 +24,10 @@ memory, 6% the page store, 4% the scanner, 1% encryption. Seven transactions in 
 peers per transaction before, 0.56 and 0.44 after. That machine was too busy to show a change in CPU
 (149 and 179 µs before, 158 and 153 after), and the change was never timed by itself on a quiet one.
 [docs/performance.md](../docs/performance.md) compares the whole of this version with the first.
+
+## Payments too
+
+At first all of a payment's messages were urgent, and a payment cost 480 µs against a write's 198. But no lock is held while its first lock is asked for,
+or while its votes travel. Its verdict can wait too, in a cluster small enough that [all hear what each record lists](chains-of-verdicts.md). That
+leaves two urgent messages of six. It saved about 2% of all CPU, which is near [our noise](cpu-per-transaction.md), for 3-5 ms of p99.
+We kept it because near the ceiling CPU is scarce and the p99 has 60 ms to spare. A quiet link adds no delay.

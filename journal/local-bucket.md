@@ -10,6 +10,8 @@ tombstones to carry along, and a segment that is half dead has its survivors mov
 obvious alternative, a file per object: it needs a create, a rename and an unlink for each short-lived log object, and a
 walk over millions of files at each start.
 
+A write used to hold one of a few "lanes" while it wrote its body. That [stalled the benchmark](stalls.md), and now it holds a lock only to make the body live.
+
 Nothing is synced. The process may die, but the machine may not: this is a stand-in for S3, not a place for real data.
 
 ## Measured

@@ -41,6 +41,11 @@ delay alone, and that was the largest cause under bulk loads: `scale takeover --
 --rate 50 --node-flags "--memory 500MB"` peaked at 792 MiB, and at 431 MiB with a delay of 0, loading 6% slower. Setting it
 from inside takes `unsafe`, so a small node starts itself again with the two variables set.
 
+Later, a purge delay of a minute [saved 4% of CPU](cpu-per-transaction.md), and we tried it under the load of
+[snapshots-under-pressure.md](snapshots-under-pressure.md). With `--memory 2GiB` and huge pages the peak was 3,729 MiB, and 3,180 MiB even with the
+default delay. Both are far over the quarter that we had allowed the allocator. So only nodes of 4 GiB or more are now tuned for speed. One of 4 GiB
+peaked at 4,439 MiB, under a lighter load for its size. We have not found where the rest of the excess lies.
+
 ## Not done
 
 - Pages could take exactly 4,096 bytes if their counts were allocated apart. That is a second allocation on the hottest

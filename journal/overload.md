@@ -40,9 +40,19 @@ or that command with slightly different rates and times. Each pair ran at once, 
 
 We expected a refusal to be nearly free. It takes about 45 µs (a read, a scan, a write), against 130 µs
 to serve. If every excess request reached a node at twice its limit, only half the limit would commit
-(modelled), and with refusals after 200 ms we measured worse than that on a busy machine. So a refusal comes after
-500 ms, which slows a pool of connections down. The price is that most of a large excess waits in the
-client's pool and never hears 40001.
+(modelled), and with refusals after 200 ms we measured worse than that on a busy machine. So at first a refusal came after
+500 ms, which slows a pool of connections down. But most of a large excess then waited in the client's
+pool and never heard 40001, and everyone who was served had waited too.
+
+We had taken it for a choice between two waits. It is really a budget. A queue that has not emptied for
+500 ms now refuses after 20 ms, but only five for every four that it lets in, which keeps refusals to
+about a quarter of the CPU (modelled). Anything beyond that waits as before. Side by side, with
+`--rate 24000,50000 --patience 1s --duration 6s` in the command above, at 50,000:
+
+| | Committed | Refused | After (p50, p99) | Never got a connection |
+|---|---:|---:|---|---:|
+| After 500 ms | 35,432 | 3,220 | 615, 700 ms | 84,366 |
+| **After 20 ms, within a budget** | 36,243 | 80,526 | 46, 155 ms | 0 |
 
 ## The lock is unfair, too
 

@@ -31,7 +31,8 @@ readers, who must not be made to go one at a time, so it is left to chance for a
 
 ## What can still starve
 
-- A transaction whose contended read is not its first statement on its first database: its version is
-  already pinned by then.
+- A transaction whose contended read is not its first read: its version is already pinned by then.
+  Writes before it, such as inserting an idempotency key, do no harm. They have given only counts, so
+  the first read pins the newest version afresh and runs them again.
 - One that competes with a steady stream of *whole* transactions on the same row. Only a real lock
   would help, and then a slow client would block everyone. Such a transaction should be sent whole too.

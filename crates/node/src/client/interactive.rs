@@ -152,14 +152,19 @@ impl Interactive {
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         let touched = &self.touched[index];
-        let earlier = match touched.footing {
+        // Until its first read the client has had only counts, so that read may as well be of the
+        // newest version. It is then less likely to conflict, and can wait its turn.
+        let is_first_read =
+            !touched.revealed && reveal.when_settled && !statements.iter().all(Statement::may_write);
+        let footing = if is_first_read { Footing::Tip } else { touched.footing };
+        let earlier = match footing {
             Footing::Overlay => Vec::new(),
             Footing::Tip | Footing::Pinned => {
                 touched.standing.iter().map(|&step| touched.steps[step].clone()).collect()
             }
         };
         let part = Arc::new(self.part(index, earlier, statements));
-        let task = Task::Step { part: part.clone(), pin: touched.pin, footing: touched.footing, reveal };
+        let task = Task::Step { part: part.clone(), pin: touched.pin, footing, reveal };
         self.client.ask_cancellably(&part, task, cancel).await
     }
 

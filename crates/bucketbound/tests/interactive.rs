@@ -1,4 +1,4 @@
-//! A sequence that is restarted or dropped under an interactive transaction.
+//! What others do under an interactive transaction.
 
 use anyhow::Result;
 use lab::{
@@ -26,5 +26,25 @@ async fn a_transaction_whose_sequence_restarts_or_goes_is_told_to_retry() -> Res
         assert_eq!(slow.query(then).await.unwrap_err().code(), Some("40001"), "after {meanwhile}");
         slow.query("ROLLBACK").await?;
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_read_after_a_write_is_of_the_newest_version_that_bears_its_count_out() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir.path(), 1)).await?;
+    let (address, login) = (cluster.node(0).sql.to_string(), Login::default());
+    let mut slow = Connection::connect(&address, &login).await?;
+    let mut other = Connection::connect(&address, &login).await?;
+    other.query("CREATE DATABASE shop; CREATE TABLE shop.keys (key int PRIMARY KEY)").await?;
+
+    slow.query("BEGIN; INSERT INTO shop.keys VALUES (1)").await?;
+    other.query("INSERT INTO shop.keys VALUES (2)").await?;
+    assert_eq!(slow.query("TABLE shop.keys").await?[0].rows.len(), 2);
+    slow.query("COMMIT").await?;
+
+    slow.query("BEGIN; INSERT INTO shop.keys VALUES (3)").await?;
+    other.query("INSERT INTO shop.keys VALUES (3)").await?;
+    assert_eq!(slow.query("TABLE shop.keys").await.unwrap_err().code(), Some("40001"));
     Ok(())
 }
