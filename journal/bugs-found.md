@@ -40,6 +40,8 @@ which we ran with the fix taken out to see it fail.
 | Two threads can announce two log positions as durable out of order. A handover that heard of the later one could snapshot without an entry in the earlier, whose client was about to be told that it had committed | The same check on a handover's snapshot | None: the simulation has one thread |
 | An interactive transaction's pin outlived its epoch. If the shard was handed away and back meanwhile, the pin's pages could be gone, and its client would hear that the database was corrupt | A pin ends with its epoch, and the client retries | None: no simulated client thinks for that long |
 | A transaction could see a database both created and absent. "It does not exist" comes from a listing if the name has never had a lease, and nothing tied that to the moment of the other answers: those before it in a whole transaction, or those after a ROLLBACK TO | The whole transaction lists again after its answers, and starts over if a lease has appeared. Under a savepoint the name is claimed, so that the error is replayed like any other | Both stories in `births.rs`. Without the fix they fail under 39 and 60 of 60 seeds |
+| **Wrong answers from a quoted literal that a partial index also has.** With an index `WHERE n > 5`, `'5' = (SELECT n ...)` was false for 5, and a UNION repeated a row. The literal was bound before the index was met and given its type after, and so became a constant that was still text | Such a constant is read as the type that its place wants | The end of `answers/queries.txt`, recorded from PostgreSQL |
+| A sequence value could be granted twice. The owner looked for a settled ceiling after it had let go of the lock. Had that thread stalled for a bucket round trip, its reservation could have been rewound, and the ceiling found been that of a later reservation of the same value | The settled version is noted under the lock | None: the simulation has one thread |
 
 ## Tests that were wrong
 

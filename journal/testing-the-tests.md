@@ -59,3 +59,15 @@ wrote neither then read the tightenings. Each still excused one case that the te
 
 For `outcome` we listed the 112 records that a faithful server can leave of one transaction with a savepoint: two styles, an error or none
 at each of three statements, and the connection lost at each of seven places. The rule as it stood was too kind to 8, and is now right on all.
+
+A third reader, who wrote none of this, then compared both with the tests as they were before any correction. **Each is as strict,
+but for the one case that it must excuse.**
+
+- `outcome`: we gave the first rule and the present one every combination of seven fates for each of six steps, in four styles, with
+  the connection lost or not. Of those 941,192 records, most of them impossible, the rules differ on 3,204. In every one the savepoint
+  and all before it had no error, a statement under it failed, and a ROLLBACK TO that does run was sent and not refused.
+- `insist`, by reading: the set-up is a plain CREATE again, and 42P04 passes only after 40003 or a connection lost with the request
+  sent. An attempt that times out sets the same flag, but has used up all the patience, so it still fails as a hang.
+
+No other fault test, checker or limit was loosened between `b3149c8` and `e3f9674`. One story covers less without having changed:
+`a_savepoint_comes_between_a_count_and_an_error` now runs whole, so it checks that path, and no longer the counts of an interactive run.

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use host::broken;
+use pages::Image;
 use sql::Shortage;
 
 use super::{Shard, run::inline};
@@ -27,19 +28,21 @@ impl Life {
             Some((image, delta)) => self.append(shard, &tip, image, delta, None)?,
             None => tip.read(&self.log),
         };
+        // Under the lock. Later we might find a ceiling that was raised after ours was rewound.
+        let settled = shard.settled().state;
         drop(lock);
-        if !self.is_covered(shard, shortage, &ran.told) && !broken("grant-above-ceiling") {
+        if !self.is_covered(shard, &settled, shortage, &ran.told) && !broken("grant-above-ceiling") {
             // If it is in doubt, then at worst the sequence has a gap.
             self.settle(ticket, false).await?;
         }
         Ok(Reply::Told(ran.told))
     }
 
-    fn is_covered(&self, shard: &Shard, shortage: &Shortage, told: &Told) -> bool {
+    fn is_covered(&self, shard: &Shard, settled: &Image, shortage: &Shortage, told: &Told) -> bool {
         let Some(cover) = told.answers.first().and_then(|reserved| shortage.cover(reserved)) else {
             return false;
         };
-        let run = self.shared.engine.run(&shard.settled().state, &[&cover], &inline(shard, Goal::Rollback));
+        let run = self.shared.engine.run(settled, &[&cover], &inline(shard, Goal::Rollback));
         run.is_ok_and(|run| run.answers.first().is_some_and(|answer| answer.count == 1))
     }
 }

@@ -76,7 +76,9 @@ impl Binder<'_> {
                 {
                     ty.read_text(text, &Env::default())?;
                 }
-                self.argument(index)
+                // An index met since it was bound may make a constant of it, which has no type yet.
+                let again = self.argument(index)?;
+                self.coerce(again, ty, Coercion::Implicit)
             }
             Some(Direct::Constant(Value::Text(text))) => self.read_constant(&text, ty),
             _ => Ok(Typed::constant(Value::Null, ty)),
