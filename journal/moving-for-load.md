@@ -1,0 +1,15 @@
+# A busy database moves only if its node is strained
+
+## The problem
+
+Runs on 8 and 40 machines had spikes in which a second's p99 was 500 to 1,900 ms. We laid the nodes' logs beside the timelines.
+The large spikes coincide with "handed over to even out load". On 8 nodes at 36,000 tx/s, the only one came when the busiest database
+moved. On 40 nodes there were bursts of moves in the first ten seconds of each new rate, and so were the spikes.
+
+A move pauses a database for about eight round trips, and it then starts with a cold cache. It was made whenever a node had over 1,000 tx/s
+and 1.35 times the mean. But these nodes could do 7,500, so most moves cost a second and bought nothing.
+
+## The choice
+
+A higher threshold would be wrong for other machines and other transactions. So a node also asks how busy its threads were in the last
+second, and sheds a database only above 80%. We did not try to make a move cheaper, by warming the taker's cache first.
