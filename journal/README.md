@@ -15,6 +15,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 
 - [One node winds a dead log up for everyone](winding-up-a-log.md)
 - [Recovering while the claim is made](cold-takeovers.md)
+- [How many takeovers at once](many-takeovers-at-once.md)
 - [Two nodes that are cut from each other talk through a third](detours.md)
 
 ## The bucket
@@ -52,6 +53,8 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [Counting memory where it really goes](memory-budget.md)
 - [200 nodes on one machine](two-hundred-nodes-on-one-machine.md)
 - [What changed when the nodes left one machine](separate-machines.md)
+- [Pacing cannot buy 200 nodes a margin](pacing-thin-logs.md)
+- [A busy database moves only if its node is strained](moving-for-load.md)
 
 ## Security and operations
 

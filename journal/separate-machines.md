@@ -49,7 +49,7 @@ to look at such a node.
 
 ## Left as found
 
-- A split costs 13 s before anyone gives up, of which 8 s is the patience that keeps a slow cluster from restarting itself.
-- After a full restart, databases were claimed at 4,000 a second at best. The backlog took 41 s to clear.
+- A split costs 13 s before anyone gives up, and after a full restart databases were claimed at 4,000 a second at best.
+  [A later entry](many-takeovers-at-once.md) takes both up.
 - The default pool, of 0.15 s of the rate, is nearly full at these latencies, so one stall of a bucket server
   became seconds of queue. Later runs used 0.3 s or more.

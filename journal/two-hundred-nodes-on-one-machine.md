@@ -14,6 +14,6 @@ Other work on the machine also differed between the fourth try and the fifth.
 
 Each node reads each dead node's last floor for itself, which is three requests, and at this size nearly every takeover
 is the node's first from that estate. That is about 80,000 requests, and makes a takeover twice as long, so a node may now
-have 16 under way, not 8. The executor could send the floor along with its answer. We have not built that.
+have 16 under way, not 8. [Both have since been improved](many-takeovers-at-once.md).
 
 One local bucket process was enough, so we did not spread it over several.

@@ -43,9 +43,9 @@ We repeated that command, with its default pool, on ten cores that other work al
 
 | Build | The ten cores | Longest wait for the restarted node's databases | For any database |
 |---|---|---|---:|
-| `59bc118` | Saturated by builds | 1.9, 1.0, 1.9, 1.4, **2.7, 4.2, 5.5, 8.2 s** | **17.7 s** |
+| Just before `59bc118` | Saturated by builds | 1.9, 1.0, 1.9, 1.4, **2.7, 4.2, 5.5, 8.2 s** | **17.7 s** |
 | `36f9c46` | Saturated | 1.2, 1.1, **2.1**, 1.6, 1.5, 1.3, 1.8, **2.2 s** | **7.8 s** |
-| `755f053` | 30% to 100% busy | 1.1, 1.6, 1.2, 1.0, 1.0, 1.0, 1.2, 0.9 s | 1.6 s |
+| `86b2708` | 30% to 100% busy | 1.1, 1.6, 1.2, 1.0, 1.0, 1.0, 1.2, 0.9 s | 1.6 s |
 
 The last column is new, and **it found a bug.** In the second run one read waited 7.8 s while nothing else was slow, and was answered just after
 a node had exited. A node that was shutting down refused to open a database for its peers, even one whose lease named it. So a database
