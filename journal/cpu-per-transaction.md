@@ -34,8 +34,8 @@ The cost also falls as a thread gets busier: 314 µs at 1,750 transactions a sec
 | **Do not plan `LIMIT ?` again on every run** | 217 | 213 | SQLite did, unasked. It was 1.8% of the profile |
 | **Scan with the thread's buffers**, not the session's | 221 | 216 | |
 | **That, and let first locks, votes and verdicts share a write** | 220 | 211 | Adds 3-5 ms to the p99. See [gathering](gathering-peer-writes.md) |
-| **Give freed memory back after a minute**, not a second | 223 | 214 | Measured as "never". It [costs memory](memory-budget.md) |
-| **All four** | 175, 177 | 156, 159 | |
+| Give freed memory back after a minute, not a second | 157, 175 | 151, 163 | Nodes then [exceed their memory](memory-budget.md). Dropped |
+| The last four together | 175, 177 | 156, 159 | So the three that we kept save about 6% |
 
 The first fix broke partial indexes, which SQLite matches by looking at bound values. A test caught it, and
 [the planner](planning-without-statistics.md) now deals with those.

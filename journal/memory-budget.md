@@ -41,10 +41,20 @@ delay alone, and that was the largest cause under bulk loads: `scale takeover --
 --rate 50 --node-flags "--memory 500MB"` peaked at 792 MiB, and at 431 MiB with a delay of 0, loading 6% slower. Setting it
 from inside takes `unsafe`, so a small node starts itself again with the two variables set.
 
-Later, a purge delay of a minute [saved 4% of CPU](cpu-per-transaction.md), and we tried it under the load of
-[snapshots-under-pressure.md](snapshots-under-pressure.md). With `--memory 2GiB` and huge pages the peak was 3,729 MiB, and 3,180 MiB even with the
-default delay. Both are far over the quarter that we had allowed the allocator. So only nodes of 4 GiB or more are now tuned for speed. One of 4 GiB
-peaked at 4,439 MiB, under a lighter load for its size. We have not found where the rest of the excess lies.
+Later, a purge delay of a minute [saved 4-7% of CPU](cpu-per-transaction.md), and `c4507b8` has it. Then we tried it with the large databases of
+[snapshots-under-pressure.md](snapshots-under-pressure.md), on one node at 8,000-13,000 tx/s. Peak resident MiB, one run each:
+
+| Setting | `--memory 2GiB`, aim 2,560 | `--memory 4GiB`, aim 5,120 |
+|---|---:|---:|
+| A delay of a minute | 3,729 | 5,677 |
+| The same, with 512 MiB less cache | | 5,316 |
+| A delay of 10 s | | 5,633 |
+| The defaults | 3,180 | **4,971** |
+| No huge pages | 2,844 | |
+| No huge pages and no delay | **2,167** | |
+
+The CPU was bought with memory that the operator had not given us, so we gave it back. The table also shows that 2 GiB was too little for the
+defaults, and nodes under 4 GiB are now frugal. Under this load that costs them about a quarter more CPU.
 
 ## Not done
 

@@ -18,7 +18,7 @@ use crate::{
     process::{Prefer, stop_signal, tune_allocator},
 };
 
-/// A node with less cannot spare the gigabyte that the allocator leaves idle when tuned for speed.
+/// With this much, what the allocator leaves idle fits in the quarter that we allow it.
 const AMPLE_MEMORY: u64 = 4 << 30;
 
 #[derive(clap::Args)]
@@ -76,7 +76,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    tune_allocator(if args.memory < AMPLE_MEMORY { Prefer::Memory } else { Prefer::Speed });
+    if args.memory < AMPLE_MEMORY {
+        tune_allocator(Prefer::Memory);
+    }
     let mut stop = std::pin::pin!(stop_signal()?);
     let monitored = http::Slot::default();
     if let Some(address) = &args.http_listen {

@@ -68,9 +68,9 @@ pub const CASES: &[Case] = &[
         "--nodes 8 --rate 60000 --flood 1000"),
 
     rival("ceiling", "Bucketbound",
-        "--nodes 8 --rate 10000,20000,40000,60000,80000,100000,120000 --duration 30s --patience 5s"),
+        "--nodes 8 --rate 20000,60000,100000,120000,140000 --duration 30s --patience 5s"),
     Case { group: Group::Baseline, ..rival("baseline", "Bucketbound, first version",
-        "--nodes 8 --rate 5000,10000,20000,40000,60000,80000,100000 --duration 30s --patience 5s") },
+        "--nodes 8 --rate 20000,60000,100000,120000,140000 --duration 30s --patience 5s") },
     // The same customers in fewer schemas, as suits each level: see journal/postgres-as-a-rival.md.
     rival("postgres-serializable", "PostgreSQL, SERIALIZABLE",
         "--postgres --isolation serializable --merchants 10000 --customers 400000 \
