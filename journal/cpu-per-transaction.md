@@ -29,16 +29,20 @@ The cost also falls as a thread gets busier: 314 µs at 1,750 transactions a sec
 | glibc's allocator; the same with huge pages | 219 | 266; 253 | We hoped that reusing the newest free block would keep it warm |
 | jemalloc; the same with huge pages | 214 | 223; 210 | |
 | Fat LTO, one codegen unit | 223 | 210 | Builds in 8 minutes, not 3 |
-| Thin LTO, one unit for the hot crates | 159 | 154 | A minute more. Both baselines had frame pointers, which flatters LTO. Dropped |
+| **Thin LTO, one unit for the hot crates** | 159 | 154 | A minute more. Both baselines had frame pointers, which flatters LTO |
 | Sleep 1 ms before parking a thread, to gather work | 222 | 200 | Adds 12 ms to the p99, and a thread at the ceiling never parks. It would meet the bar and help nobody |
 | **Do not plan `LIMIT ?` again on every run** | 217 | 213 | SQLite did, unasked. It was 1.8% of the profile |
 | **Scan with the thread's buffers**, not the session's | 221 | 216 | |
 | **That, and let first locks, votes and verdicts share a write** | 220 | 211 | Adds 3-5 ms to the p99. See [gathering](gathering-peer-writes.md) |
 | Give freed memory back after a minute, not a second | 157, 175 | 151, 163 | Nodes then [exceed their memory](memory-budget.md). Dropped |
-| The last four together | 175, 177 | 156, 159 | So the three that we kept save about 6% |
+| The last four together | 175, 177 | 156, 159 | So the three of them that we kept save about 6% |
 
 The first fix broke partial indexes, which SQLite matches by looking at bound values. A test caught it, and
 [the planner](planning-without-statistics.md) now deals with those.
+
+On a quiet 32-core EPYC, alternately, `bench --nodes 8 --rate 60000,100000,120000,140000 --duration 25s --warm-up 3s --patience 2s` cost
+269, 262 and 260 µs at 60,000 for `b3149c8`, and 241, 236 and 241 for `c4507b8`, which has those four and no LTO. Dropping the fourth left no margin, so
+we took thin LTO after all. [docs/performance.md](../docs/performance.md) has the result.
 
 ## What is left
 

@@ -46,6 +46,16 @@ The three went in together, and we did not measure them apart.
 | After (`e75ed4d`) | 80,000 | 90 s | 184 ms | 197 ms |
 | After, with `--connections 16000` | 92,000 | 130 s | 189 ms | 209 ms |
 
+On a quiet 32-core EPYC the stalls were rarer, and the gain smaller. Payments' p99 in ms, in three alternate runs of
+`bench --nodes 8 --rate 60000,100000,120000,140000 --duration 25s --warm-up 3s --patience 2s`. The new build has the savings of CPU as well:
+
+| | 60,000 | 100,000 | 120,000 | 140,000 |
+|---|---|---|---|---|
+| Before (`b3149c8`) | 323, 177, 177 | 194, 183, 185 | 262, 201, 200 | 2,345, 1,347, 1,276 |
+| After (`c4507b8`) | 180, 179, 179 | 186, 185, 185 | 194, 193, 195 | 607, 235, 357 |
+
+So the regression that we had suspected in `b3149c8` was not one.
+
 ## What it means
 
 This made the stand-in for S3 more like S3, where one key's upload does not hold up another's. It did not make a node faster, and says
