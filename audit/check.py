@@ -17,8 +17,13 @@ from workload import CELLS, DATABASES, GUARD, OPENING_CENTS, TENANTS, pad
 
 CHECKS = [
     "lost", "resurrected", "torn", "invented", "answer", "refusal", "stale", "order",
-    "error", "conflict", "recovery", "processes", "coverage",
+    "sequence", "error", "conflict", "recovery", "overload", "processes", "coverage",
 ]  # fmt: skip
+CASES = [
+    "committed", "absent", "unknown, present", "unknown, not present", "answers", "refusals",
+    "values kept without a commit", "shed",
+]  # fmt: skip
+PROMPT = 5  # Seconds. The documents give no figure for a refusal under overload.
 NO_TENANT, TENANT_EXISTS = ("42P01", "3F000", "3D000"), ("42P04", "42P06")
 MISTAKES = {
     "append": ["23514"], "claim": ["23505"], "mistake": ["22012"],
@@ -44,13 +49,13 @@ def target(step):
 
 def with_own_writes(transaction):
     """Each step with the writes that stand before it, and last of all None with those that a commit would keep."""
-    writes, saved = [], 0
+    writes, saved = [], {}
     for step in transaction["steps"]:
         yield step, writes
         if step["op"] == "savepoint":
-            saved = len(writes)
+            saved[step.get("name")] = len(writes)
         elif step["op"] == "undo":
-            writes = writes[:saved]
+            writes = writes[: saved[step.get("name")]]
         elif target(step):
             writes = [*writes, step]
     yield None, writes
@@ -64,7 +69,8 @@ class Checker:
         self.history = collections.defaultdict(list)  # thing -> its tokens, oldest first
         self.states, self.receipts, self.place = {}, {}, {}
         self.before, self.spans = collections.defaultdict(set), {}
-        self.counts, self.recoveries = collections.Counter(), []
+        self.counts, self.recoveries, self.slowest_refusal = collections.Counter(), [], 0
+        self.effective = set()
 
     def fail(self, check, text):
         self.found[check].append(text)
@@ -75,9 +81,11 @@ class Checker:
             self.check_answers(transaction, self.check_outcome(transaction))
             self.check_errors(transaction)
         self.check_order()
+        self.check_sequences()
         self.check_recovery()
+        self.check_overload()
         self.found["processes"] += self.record["troubles"]
-        for needed in ["committed", "absent", "unknown, present", "unknown, not present", "answers", "refusals"]:
+        for needed in CASES:
             if not self.counts[needed]:
                 self.fail("coverage", f"the run has no case of: {needed}")
         return self
@@ -154,6 +162,7 @@ class Checker:
             self.fail("torn", f"{name} left {present} but not {kept - present}")
         self.counts[told if told != "unknown" or not kept else f"unknown, {'' if present else 'not '}present"] += 1
         if present or told == "committed":
+            self.effective.add(name)
             self.spans[name] = (transaction["start"], transaction["end"] if told == "committed" else math.inf)
         return name in self.spans
 
@@ -189,9 +198,21 @@ class Checker:
                 known = 0 <= version <= len(self.history[thing])
                 true = known and self.state(thing, version, mine) == [trail, int(n), int(cents), digest]
                 yield thing, version if true else None
+        elif op == "claim" and step.get("blind"):
+            if took_effect:  # Only a commit vouches for a count.
+                yield target(step), 0 if step["tag"] == "INSERT 0 1" else None
         elif op == "claim":
-            true = not took_effect or self.receipts.get((db, step["key"]), [None])[0] == rows[0][0]
+            kept = took_effect and not step.get("caught")
+            true = not kept or self.receipts.get((db, step["key"]), [None])[0] == rows[0][0]
             yield target(step), 0 if true else None
+        elif op == "lookup" and (mine := [write for write in own if target(write) == (db, "claim", step["key"])]):
+            true = [row[1:] for row in rows] == [[mine[0]["token"], pad_digest(mine[0]["token"], mine[0]["size"])]]
+            yield (
+                target(mine[0]),
+                0 if true and (not took_effect or rows == [self.receipts.get((db, step["key"]))]) else None,
+            )
+        elif op == "ticket" and len(rows) != step["count"]:
+            self.fail("answer", f"{where} heard {len(rows)} values")
         elif op == "lookup":
             yield (
                 (db, "claim", step["key"]),
@@ -248,6 +269,8 @@ class Checker:
                 calm = transaction["end"] < self.record["events"][1]["at"]
                 if code == "40001" and calm and is_whole(transaction):
                     self.fail("conflict", f"{transaction['id']} was sent whole before any fault: {step['message']}")
+                elif code == "40001" and is_whole(transaction) and "another transaction changed" in step["message"]:
+                    self.fail("conflict", f"{transaction['id']} was sent whole: {step['message']}")
                 failed = True
 
     def check_order(self):
@@ -263,14 +286,41 @@ class Checker:
         except graphlib.CycleError as error:
             self.fail("order", f"no order fits {[name for name in error.args[1] if isinstance(name, str)][:40]}")
 
+    def check_sequences(self):
+        """A value is spent for good if its transaction committed, or if it was drawn before the end was sent."""
+        holders = {(db, "claim", serial): token for (db, _), (serial, token, _) in self.receipts.items()}
+        for name, transaction in self.transactions.items():
+            if name not in self.effective and transaction["style"] != "interactive":
+                continue
+            for index, step in enumerate(transaction["steps"]):
+                for row, (value,) in enumerate(step.get("rows", []) if step["op"] in ("claim", "ticket") else []):
+                    holder = step.get("token", f"{name} step {index} row {row}")
+                    self.counts["values kept without a commit"] += name not in self.effective
+                    if (first := holders.setdefault((step["db"], step["op"], value), holder)) != holder:
+                        self.fail("sequence", f"{step['db']} gave {value} to both {first} and {holder} of {name}")
+
+    def check_overload(self):
+        """Only the flood's own transactions count: each is one query string, and no other fault is under way."""
+        for name, transaction in self.transactions.items():
+            if name.startswith("flood") and transaction["steps"][0].get("error") == "40001":
+                self.counts["shed"] += 1
+                wait = transaction["end"] - transaction["start"]
+                self.slowest_refusal = max(self.slowest_refusal, wait)
+                if wait > PROMPT:
+                    self.fail("overload", f"{name} waited {wait:.1f} s for {transaction['steps'][0]['message']}")
+            elif name.startswith("flood") and transaction["lost"]:
+                self.fail("overload", f"{name} was never answered")
+
     def check_recovery(self):
         served = collections.defaultdict(list)
         for transaction, step in self.writes.values():
             if transaction["outcome"] == "committed":
                 served[step["db"]].append((transaction["start"], transaction["end"]))
+                served[step["db"], transaction["node"]].append((transaction["start"], transaction["end"]))
         for previous, event in itertools.pairwise(self.record["events"]):
             if event["kind"] == "service due":
-                firsts = (min((e for s, e in served[db] if s > event["at"]), default=math.inf) for db in DATABASES)
+                due = [*DATABASES, *itertools.product(DATABASES, event.get("through", []))]
+                firsts = (min((e for s, e in served[route] if s > event["at"]), default=math.inf) for route in due)
                 wait = max(firsts) - event["at"]
                 self.recoveries.append((previous["kind"].replace("service due", "its end"), round(wait, 1)))
                 if wait > 30:
@@ -284,5 +334,9 @@ def appended(state, step):
 
 
 def is_whole(transaction):
-    """A pipeline may reach its node in pieces, so only a query string is certain to have arrived whole."""
-    return transaction["style"] == "string" and all(step["op"] != "savepoint" for step in transaction["steps"])
+    """A pipeline may reach its node in pieces, so only a query string is certain to have arrived whole.
+
+    One that rolls back a statement under a savepoint, with ROLLBACK TO or ROLLBACK, runs a step at a time.
+    """
+    ops = {step["op"] for step in transaction["steps"]}
+    return transaction["style"] == "string" and not ("savepoint" in ops and ops & {"undo", "rollback"})

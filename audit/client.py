@@ -14,7 +14,7 @@ import time
 import psycopg
 from psycopg.pq import DiagnosticField, ExecStatus, TransactionStatus
 
-from workload import Planner, plain, statement
+from workload import Planner, Specialist, plain, statement
 
 STYLES = {"string": 5, "pipeline": 3, "prepared": 3, "synced": 1, "interactive": 3}
 LOST = (psycopg.OperationalError, OSError, TimeoutError)
@@ -92,9 +92,9 @@ class Session:
     async def interactive(self, steps, draws):
         for step in steps:
             await draws.choice([self.string, self.pipeline])([step])
-            if "error" in step and not (step.get("caught") and step["error"] == "22012"):
+            if "error" in step and not (step.get("caught") and step["error"] in ("22012", "23505")):
                 return
-            await asyncio.sleep(draws.choice([0, 0, 0, 0.02, 0.1]))
+            await asyncio.sleep(draws.choice([0, 0, 0, 0.02, 0.1]) + step.get("think", 0))
 
     async def cancel_after(self, delay):
         await asyncio.sleep(delay)
@@ -129,14 +129,15 @@ def note_answer(step, result):
 
 def outcome(steps, style, lost):
     """What the README's table lets a client conclude."""
-    errors, saved = [], 0
+    errors, savepoints = [], {}
     for step in steps:
         if "error" in step:
             errors.append(step["error"])
         if step["op"] == "savepoint":
-            saved = len(errors)  # If it failed itself, there is nothing to go back to.
+            savepoints[step.get("name")] = len(errors)  # If it failed itself, there is nothing to go back to.
         elif step["op"] == "undo" and "sent" in step and "error" not in step and style in ("synced", "interactive"):
             # ROLLBACK TO takes back an error too, unless it ended the session. In other styles an error skips it.
+            saved = savepoints[step.get("name")]
             errors[saved:] = [code for code in errors[saved:] if code == "57P01"]
     last = steps[-1]
     if last.get("tag") == "COMMIT":
@@ -151,9 +152,9 @@ def outcome(steps, style, lost):
 class Client:
     """Runs transactions one after another, and appends each to the record."""
 
-    def __init__(self, name, seed, record):
+    def __init__(self, name, seed, record, planner=Planner):
         self.random, self.record = random.Random(f"{seed}/{name}"), record
-        self.name, self.planner, self.session, self.count = name, Planner(self.random, name), None, 0
+        self.name, self.planner, self.session, self.count = name, planner(self.random, name), None, 0
 
     async def connect(self, address, patience=2):
         self.hang_up()
@@ -202,7 +203,7 @@ class Client:
                 self.hang_up()
         return entry
 
-    async def work(self, addresses, stop):
+    async def work(self, addresses, stop, styles=STYLES):
         retry = None
         while not stop.is_set():
             await asyncio.sleep(self.random.uniform(0, 0.06))
@@ -213,7 +214,7 @@ class Client:
             steps = self.planner.payment(retry) if retry else self.planner.draw()
             entry = await self.run(
                 steps,
-                style=self.random.choices(list(STYLES), list(STYLES.values()))[0],
+                style=self.random.choices(list(styles), list(styles.values()))[0],
                 patience=self.random.choices([self.random.uniform(0.01, 0.2), 2, 8, 40], [3, 70, 25, 2])[0],
                 interrupt=self.random.choices([None, "cancel", "timeout"], [90, 5, 5])[0],
                 ending=self.random.choices([None, "commit", "rollback"], [60, 36, 4])[0],
@@ -228,6 +229,10 @@ def crowd(number, size, seed, addresses, path, stop):
     async def all_clients():
         with open(path, "w") as record:
             clients = [Client(f"c{number * size + index}", seed, record) for index in range(size)]
-            await asyncio.gather(*(client.work(addresses, stop) for client in clients))
+            specialists = [Client(f"s{number}x{index}", seed, record, Specialist) for index in range(size // 2)]
+            await asyncio.gather(
+                *(client.work(addresses, stop) for client in clients),
+                *(client.work(addresses, stop, STYLES | {"interactive": 12}) for client in specialists),
+            )
 
     asyncio.run(all_clients())

@@ -57,6 +57,11 @@ class Node:
             await asyncio.sleep(0.01)
         self.peers.refuse()
 
+    def confine(self, cores):
+        for thread in os.listdir(f"/proc/{self.process.pid}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), cores)
+
     def wipe(self):
         shutil.rmtree(self.cache, ignore_errors=True)
 
@@ -99,6 +104,15 @@ class Cluster:
 
     async def kill_nodes(self):
         await asyncio.gather(*(node.stop() for node in self.nodes))
+
+    @contextlib.contextmanager
+    def starved(self):
+        cores = sorted(os.sched_getaffinity(0))
+        for node in self.nodes:
+            node.confine([cores[node.number % len(cores)]])
+        yield
+        for node in self.nodes:
+            node.confine(cores)
 
     def caller(self, near, far):
         """Which node made the connection between these addresses."""

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from check import CHECKS, Checker, is_whole, target
+from check import CHECKS, PROMPT, Checker, is_whole, target
 from workload import GUARD
 
 
@@ -30,12 +30,15 @@ def forgeries(record, truth):
         trail, n, cents, digest = truth.state((step["db"], "append", step["cell"]), version, [])
         return forged(step, rows=[[step["cell"], n, trail, cents, digest]])
 
-    payment, claim = find("committed", lambda t, s: s["op"] == "claim")
+    payment, claim = find("committed", lambda t, s: s["op"] == "claim" and s["rows"] and not s.get("caught"))
     yield "lost", "an acknowledged receipt is missing", without(claim["token"])
     yield "resurrected", "a refused payment is there", forged(payment, outcome="absent")
     _, undo = find("committed", lambda t, s: s["op"] == "plain" and s["sql"] == "RELEASE s")
     yield "resurrected", "a write undone by a savepoint is there", forged(undo, op="undo")
-    _, part = find("unknown", lambda t, s: s["op"] == "claim" and s["token"] in truth.place)
+    _, part = find(
+        "unknown",
+        lambda t, s: s["op"] == "claim" and s["token"] in truth.place and any("cents" in o for o in t["steps"]),
+    )
     yield "torn", "half of an unknown payment is there", without(part["token"])
     yield "torn", "a dropped database's row is back", forged(record["guests"], d1=["ghost"])
     end = record["end"][claim["db"]]
@@ -74,6 +77,22 @@ def forgeries(record, truth):
     yield "conflict", "a whole transaction conflicts", forged(early, error="40001")
     due = next(event for event in record["events"] if event["kind"] == "service due")
     yield "recovery", "31 s without service", forged(due, at=min(t["start"] for t in transactions) - 31)
+    cut = [event for event in record["events"] if "through" in event][-1]
+    yield "recovery", "a node serves no database", forged(cut, through=["nowhere"])
+    _, ticket = find("absent", lambda t, s: t["style"] == "interactive" and s["op"] == "ticket" and s.get("rows"))
+    _, other = find("committed", lambda t, s: s["op"] == "ticket" and s["db"] == ticket["db"])
+    yield (
+        "sequence",
+        "a value comes again after a rollback",
+        forged(ticket, rows=other["rows"][:1] + ticket["rows"][1:]),
+    )
+    _, own = find(
+        "committed",
+        lambda t, s: s["op"] == "lookup" and any(o.get("key") == s["key"] and o.get("blind") for o in t["steps"]),
+    )
+    yield "answer", "a transaction misses its own key", forged(own, rows=[])
+    shed, _ = find("absent", lambda t, s: t["id"].startswith("flood") and s.get("error") == "40001")
+    yield "overload", "a refusal is slow", forged(shed, start=shed["end"] - PROMPT - 1)
     yield "processes", "a node crashed", forged(record, troubles=["node 0 exited by itself"])
     yield "coverage", "no fault ever hit a client", forged(record, transactions=[payment])
 

@@ -8,31 +8,36 @@ import signal
 import time
 
 from client import Client
-from workload import DATABASES, PROBE
+from workload import DATABASES, PROBE, plain
 
 PATIENCE = 35  # Longer than the 30 s promised, so that a late recovery is seen.
+FLOOD, FLOOD_SECONDS = 600, 10
 
 
 class Director:
     def __init__(self, cluster, seed, record):
         self.cluster, self.seed, self.record = cluster, seed, record
         self.random, self.events, self.clients = random.Random(seed), [], 0
+        self.thinkers = []
 
-    def client(self):
+    def client(self, kind="p"):
         self.clients += 1
-        return Client(f"p{self.clients}", self.seed, self.record)
+        return Client(f"{kind}{self.clients}", self.seed, self.record)
 
     def note(self, kind, **more):
         self.events.append({"kind": kind, "at": time.monotonic(), **more})
         print(f"  {self.events[-1]['at'] - self.events[0]['at']:6.1f} s  {kind} {more or ''}", flush=True)
 
-    async def await_service(self, without=None):
-        """From now the 30 s run: writes to every database, through the healthy nodes, until each has answered."""
-        self.note("service due")
+    async def await_service(self, without=None, through=()):
+        """From now the 30 s run: writes to every database, through the healthy nodes, until each has answered.
+
+        Each must also answer through every one of the nodes in `through`.
+        """
+        self.note("service due", **({"through": [node.sql for node in through]} if through else {}))
         addresses = [node.sql for node in self.cluster.nodes if node is not without]
         deadline = time.monotonic() + PATIENCE
 
-        async def probe(db):
+        async def probe(db, addresses):
             client = self.client()
             while time.monotonic() < deadline:
                 if await client.connect(client.random.choice(addresses)):
@@ -42,7 +47,15 @@ class Director:
                 await asyncio.sleep(0.2)
             client.hang_up()
 
-        await asyncio.gather(*map(probe, DATABASES))
+        routes = [addresses, *([node.sql] for node in through)]
+        await asyncio.gather(*(probe(db, route) for db in DATABASES for route in routes))
+
+    async def tickets_across(self, node, db, seconds):
+        """Draws a value as a fault begins, and another in the same transaction when the owner may have changed."""
+        client, ticket = self.client(), {"op": "ticket", "db": db, "count": 2}
+        if await client.connect(node.sql):
+            await client.run([ticket | {"think": seconds}, ticket], style="interactive", patience=seconds + 10)
+        client.hang_up()
 
     async def depose(self, node, fault):
         """Keeps up a fault until others have taken over, then asks the old owner about what they have written."""
@@ -127,6 +140,9 @@ class Director:
         for name in self.random.sample(list(faults), len(faults)):
             node = self.random.choice(self.cluster.nodes)
             self.note(name, node=node.number)
+            held = [(self.cluster.nodes[index % len(self.cluster.nodes)], db) for index, db in enumerate(DATABASES)]
+            self.thinkers += [asyncio.create_task(self.tickets_across(*one, wait)) for one in held for wait in (3, 20)]
+            await asyncio.sleep(0.5)
             await faults[name](node)
             await node.ready()
             await self.await_service()
@@ -196,6 +212,49 @@ class Director:
                 with self.paused(self.cluster.bucket):
                     await asyncio.sleep(seconds)
 
+    async def cut_a_pair(self):
+        pair = self.random.sample(self.cluster.nodes, 2)
+        self.note("two nodes cut from each other", nodes=[node.number for node in pair])
+        with contextlib.ExitStack() as holds:
+            for node, other in (pair, pair[::-1]):
+                for direction in ("in", "out"):
+                    holds.enter_context(node.peers.holding(direction, other.number))
+            past_the_lease = asyncio.create_task(asyncio.sleep(17))
+            await self.await_service(through=pair)
+            await past_the_lease
+            self.note("still cut, past the lease")
+            await self.await_service(through=pair)
+
+    async def restart_in_turn(self):
+        for node in self.cluster.nodes:
+            self.note("rolling restart", node=node.number)
+            await self.restart(node, signal.SIGTERM, "kept", asyncio.sleep(0))
+            await node.ready()
+            await self.await_service(through=[node])
+            await asyncio.sleep(4)  # Long enough for its databases to be handed back.
+
+    async def overload(self):
+        """Leaves each node one core, and offers far more costly payments than that can run."""
+
+        async def flood(client):
+            await asyncio.sleep(client.random.uniform(0, 2))
+            while time.monotonic() < until:
+                if client.session or await client.connect(client.random.choice(self.cluster.nodes).sql):
+                    steps = [client.planner.append(client.planner.database(), PROBE) for _ in range(2)]
+                    toil = plain(
+                        f"SELECT max(md5(id::text || i)) FROM {steps[0]['db']}.cells, generate_series(1, 1500) i"
+                    )
+                    await client.run([toil, *steps[: client.random.choice([1, 2])]], patience=PATIENCE)
+                await asyncio.sleep(client.random.uniform(0, 0.5))
+            client.hang_up()
+
+        self.note("overload")
+        until = time.monotonic() + FLOOD_SECONDS
+        with self.cluster.starved():
+            await asyncio.gather(*(flood(self.client("flood")) for _ in range(FLOOD)))
+        self.note("end of the overload")
+        await self.await_service()
+
     async def run(self, seconds):
         until = time.monotonic() + seconds
         self.note("calm")
@@ -205,3 +264,7 @@ class Director:
         await asyncio.gather(self.harass_bucket(until), *(self.harass_node(node, until) for node in self.cluster.nodes))
         self.note("end of the storm")
         await self.await_service()
+        await asyncio.gather(*self.thinkers, *(node.ready() for node in self.cluster.nodes))
+        await self.restart_in_turn()
+        await self.overload()
+        await self.cut_a_pair()

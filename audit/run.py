@@ -88,6 +88,7 @@ def report(record, checker):
     errors = collections.Counter(s["error"] for t in record["transactions"] for s in t["steps"] if "error" in s)
     print(f"{len(record['transactions'])} transactions: {dict(checker.counts)}\nerrors: {dict(errors.most_common())}")
     print(f"seconds until all databases took writes: {checker.recoveries}\nload average: {os.getloadavg()[1]:.0f}")
+    print(f"slowest refusal under overload: {checker.slowest_refusal:.1f} s")
     for name, violations in checker.found.items():
         print(f"{name:12} {f'FAILED {len(violations)} times' if violations else 'holds'}")
         for violation in violations[:5]:
@@ -99,7 +100,7 @@ def main():
     parser.add_argument("--binary", type=Path, default="target/release/bucketbound")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
-        "--seconds", type=int, default=210, help="how long the faults last; the first 100 or so are fixed"
+        "--seconds", type=int, default=215, help="when the storm of faults ends; the first 100 or so are fixed"
     )
     parser.add_argument(
         "--dir", type=Path, help="where the record and the logs go (default: a new temporary directory)"

@@ -33,6 +33,7 @@ def schema(db):
             cents bigint NOT NULL DEFAULT {OPENING_CENTS} CHECK (cents >= 0),
             trail text NOT NULL DEFAULT '', pad text NOT NULL DEFAULT '');
         CREATE TABLE {db}.receipts (id bigserial PRIMARY KEY, key text NOT NULL UNIQUE, token text NOT NULL, pad text);
+        CREATE SEQUENCE {db}.tickets;
         INSERT INTO {db}.cells (id) VALUES {rows}"""
 
 
@@ -55,10 +56,13 @@ def statement(step):
         case "scan":
             return f"SELECT {STATE} FROM {prefix}cells WHERE cents >= 0", []
         case "claim":
-            sql = f"INSERT INTO {prefix}receipts (key, token, pad) VALUES ($1, $2, $3) RETURNING id"
+            returning = "" if step.get("blind") else " RETURNING id"
+            sql = f"INSERT INTO {prefix}receipts (key, token, pad) VALUES ($1, $2, $3){returning}"
             return sql, [step["key"], step["token"], pad(step)]
         case "lookup":
             return f"SELECT id, token, md5(pad) FROM {prefix}receipts WHERE key = $1", [step["key"]]
+        case "ticket":
+            return f"SELECT nextval('{prefix}tickets') FROM generate_series(1, $1::integer)", [step["count"]]
         case "mark":
             return f"CREATE TABLE {prefix}{step['token']} (x integer)", []
         case "visit":
@@ -177,3 +181,46 @@ class Planner:
         if steps[0]["op"] in ("append", "read", "claim") and self.random.random() < 0.2:
             steps = [plain(f"SET search_path = {steps[0]['db']}"), {**steps[0], "unqualified": True}, *steps[1:]]
         return steps
+
+
+class Specialist(Planner):
+    """Draws the transactions that take unusual paths through a session."""
+
+    def claim(self, db, **more):
+        key = self.random.choice([self.key(), self.token()])
+        return {"op": "claim", "db": db, "key": key, "token": self.token(), "size": 0, **more}
+
+    def ticket(self, db):
+        """Some clients think for long enough that the database changes owner, and some outrun a reservation."""
+        think, count = self.random.choice([0, 0, 0, 0.3, 1.5]), self.random.choice([1, 1, 3, 40, 300])
+        return {"op": "ticket", "db": db, "count": count, "think": think}
+
+    def tickets(self):
+        db = self.database()
+        between = self.random.choice([[], [self.append(self.database(), blind=True)], [self.claim(db)]])
+        return [self.ticket(db), *between, self.ticket(self.random.choice([db, self.database()]))]
+
+    def key_first(self):
+        """Writes whose counts may be given early, and only then the first read."""
+        claim = self.claim(db := self.database(), blind=True)
+        write = self.append(self.random.choice([db, self.database()]), blind=True)
+        reads = [{"op": "lookup", "db": db, "key": claim["key"]}, {**self.read(write["db"]), "cell": write["cell"]}]
+        return [claim, write, *self.random.sample(reads, 2), self.append(self.database())]
+
+    def nested(self):
+        def savepoint(name):
+            inner = self.random.choice([self.append(db, 0), self.append(self.database()), self.ticket(db)])
+            return [plain(f"SAVEPOINT {name}", "savepoint", name=name), inner]
+
+        def leave(name):
+            return self.random.choice([plain(f"ROLLBACK TO {name}", "undo", name=name), plain(f"RELEASE {name}")])
+
+        db = self.database()
+        steps = [self.append(db, 0), *savepoint("a"), *savepoint("b")]
+        if self.random.random() < 0.3:
+            steps += [self.claim(db, caught=True), plain("ROLLBACK TO b", "undo", name="b")]
+        steps += self.random.choice([[], [leave("b"), self.append(db, 0)]])
+        return [*steps, leave("a"), {"op": "read", "db": db, "cell": 0}]
+
+    def draw(self):
+        return self.random.choice([self.tickets, self.key_first, self.nested])()
