@@ -23,10 +23,16 @@ It found three bugs. None lost or doubled a commit. Every figure here is measure
 | 13 | RETURNING gives what is stored, and sequence values are unique | `answer`, `error` |
 | 14 | A cancel request or `statement_timeout` never hides a commit; 57P01 comes between transactions | `resurrected` |
 | 15 | Any other error is PostgreSQL's code for a real mistake | `error`, `refusal` |
-| 16 | A transaction sent whole never conflicts | `conflict`, before the first fault |
+| 16 | A transaction sent whole never conflicts | `conflict` |
 | 17 | A database whose owner dies serves again within 30 s | `recovery` |
 | 18 | No node panics or exits unasked, and `verify` accepts the bucket | `processes` |
 | 19 | A merchant's role cannot read, write, lock, list or detect another database | `isolation.py` |
+| 20 | A sequence value is never given out again, if it was drawn before COMMIT was sent or its transaction committed | `sequence` |
+| 21 | Savepoints nest, and cause no conflict unless a statement under one fails or is rolled back | `resurrected`, `conflict` |
+| 22 | A transaction that writes before it reads sees its own writes, and COMMIT vouches for its early counts | `answer`, `order` |
+| 23 | Two nodes that are cut only from each other both serve every database | `recovery` |
+| 24 | Under overload the excess is refused promptly, and nothing refused commits | `overload`, `resurrected` |
+| 25 | Restarting the nodes in turn loses nothing | `lost`, `recovery` |
 
 Promised but not checked here: wrong clocks (promise 4), damaged objects in the bucket, speed and cost, the breadth of SQL,
 `export`, TLS, limits, and a revoke's 4 s. The load is a few hundred transactions a second, not month-end's.
@@ -35,7 +41,7 @@ A second reading of the documents found more that the table leaves out, and the 
 
 - While a database has no owner, requests are *refused*. The audit forbids a stale answer, but lets a request wait.
 - The tighter times in `docs/guarantees.md`: 5 s after a kill, 20 s otherwise, and no other database stalled for 2 s.
-- A third node serves both of two nodes that cannot reach each other, and no transaction stays in doubt.
+- Neither of two nodes that cannot reach each other is replaced, and no transaction stays in doubt.
 - What no client can see: a lease is claimed with create-if-absent, one write of a record decides a payment, and a node probes
   create-if-absent when it starts.
 
@@ -52,7 +58,7 @@ faults overlap: kills, SIGTERM, pauses, one-way cuts, resets, a live node whose 
 their sender's death, old, empty and corrupted caches, and a paused or killed bucket. Last, every node is killed under load and
 wiped, and fresh ones read everything back.
 
-`--doctor` forges a record in 18 ways, at least one for each check, and all 18 were caught. A run takes under four minutes:
+`--doctor` forges a record in 22 ways, at least one for each check. A run takes about five minutes:
 `audit/run.py --seed N`, and for an eager one, `-- --collect-eagerly`.
 
 ## Results
@@ -135,6 +141,45 @@ Both runs were recorded with the old rule. Applying the new one to every recorde
 
 The rule was [tightened once more](testing-the-tests.md#two-corrected-tests-reviewed-again), and then ran live for the first time, on
 64c12e3 with seed 70113 and ten cores: 86,203 transactions sent, 33,154 committed, the slowest recovery 15.5 s, and every check held.
+
+## Six more promises, on a4399f5
+
+Someone who wrote none of the database listed the promises afresh, and added 20 to 25. No earlier check was loosened.
+
+- 42 more clients draw from sequences and think in between, nest savepoints, and insert a key before their first read. Before each
+  single fault, 40 transactions draw values, wait 3 or 20 s, and draw again.
+- After the storm, each node is restarted with SIGTERM. Then each is left one core while 600 more clients send costly writes
+  for 10 s. Then two nodes are cut from each other for longer than a lease.
+- The documents give no figure for "promptly". The limit is 5 s, chosen before the first run.
+
+Two fresh seeds ran on a release build at the same time, once each, on eleven cores each of a shared machine.
+
+```sh
+audit/run.py --seed 36127
+audit/run.py --seed 53196 -- --collect-eagerly
+audit/isolation.py
+```
+
+| Seed | Sent | Committed | Slowest recovery | After a kill | Cut pair | Slowest refusal | Load | Result |
+|---|---|---|---|---|---|---|---|---|
+| 36127 | 151,984 | 57,538 | 17.3 s | 1.0 s | 3.9 s | 3.7 s | 18 | Holds |
+| 53196, eager | 149,512 | 53,566 | 16.6 s | 1.1 s | 3.2 s | 3.6 s | 18 | Holds |
+
+Each run showed over 200,000 sequence values to transactions that did not commit, and none came again. None of the 115 routes in
+`isolation.py` told the two cases apart. `--doctor` forged the first record in 22 ways, and all were caught.
+
+**Refusals under this overload are bounded, not quick.** The flood's median was 2.0 s, and every one was for a lock that was not to be had.
+So the run does not reach the queue at a node's door, which takes many cheap transactions and is left to `bench`. Only the flood's
+refusals are timed: among the other clients, the slowest 40001 took 5.2 s, a conflict in a transaction that rolled back under a savepoint.
+
+Two earlier runs, seeds 901 (with no storm to speak of) and 902 (eager), tried the new checks on a build from just before. The second
+held. The first failed twice, both times through the additions, which were corrected and tried on the same record:
+
+- `conflict` objected to two query strings that released a savepoint, ended in ROLLBACK, and got 40001. They roll back a statement under a
+  savepoint, which is the documented exception, though a reader may take it to mean only ROLLBACK TO. The check now excuses them, as
+  it used to excuse every savepoint. It also forbids a whole transaction's conflict during faults, where it used to look only before them.
+- The forgery of half a payment was missed, because it picked one of the new transactions with a single write, and so removed all of
+  it. It now picks a payment.
 
 ## Where the audit was wrong
 
