@@ -98,7 +98,7 @@ impl<B: Backend> Session<'_, B> {
         self.take_outcome(outcome)?.map_or(Ok(()), Err)
     }
 
-    /// Gets true answers for the pending statements, which an error or ROLLBACK is about to undo.
+    /// Gets true answers for the pending statements, which an error is about to undo.
     pub(super) async fn answer_without_keeping(&mut self) -> Result<()> {
         let may_go_on = self.block.savepoint.is_some() || self.pending.is_under_savepoint();
         if self.block.interactive.is_some() || may_go_on || self.pending.is_empty() {
@@ -124,16 +124,16 @@ impl<B: Backend> Session<'_, B> {
 
     /// Assumes that the savepoints will not be needed. If a statement under one fails, nothing was
     /// committed, and all run again interactively, so that the client can roll back to it and go on.
-    async fn commit_whole_with_savepoints(&mut self) -> Result<Option<SqlError>> {
+    async fn run_whole_with_savepoints(&mut self, ending: Ending) -> Result<Option<SqlError>> {
         let again = self.pending.copy();
-        let outcome = self.run_whole(Ending::Commit).await;
+        let outcome = self.run_whole(ending).await;
         // These say nothing of the data, and come before any answer.
         let no_answer = [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN, SqlState::CANCELED];
         let failed = outcome.error.as_ref().is_some_and(|error| !no_answer.contains(&error.state));
         if failed && self.pending.savepoint_of(outcome.answers.len()).is_some() {
             self.pending.put_back(again);
             self.run_pending_in_passing().await?;
-            return self.commit_interactive().await;
+            return if ending == Ending::Commit { self.commit_interactive().await } else { Ok(None) };
         }
         self.take_outcome(outcome)
     }
@@ -162,13 +162,15 @@ impl<B: Backend> Session<'_, B> {
     /// own error it is over.
     pub(super) async fn end_transaction(&mut self, ending: Ending) -> Result<()> {
         let refused = match ending {
-            Ending::Rollback => Box::pin(self.answer_without_keeping()).await.map(|()| None)?,
             Ending::Commit if self.block.interactive.is_some() => Box::pin(self.commit_interactive()).await?,
-            Ending::Commit if self.pending.is_empty() => None,
-            Ending::Commit if self.pending.is_under_savepoint() => {
-                Box::pin(self.commit_whole_with_savepoints()).await?
+            Ending::Rollback if self.block.interactive.is_some() => {
+                Box::pin(self.run_pending_in_passing()).await.map(|()| None)?
             }
-            Ending::Commit => {
+            _ if self.pending.is_empty() => None,
+            _ if self.pending.is_under_savepoint() => {
+                Box::pin(self.run_whole_with_savepoints(ending)).await?
+            }
+            _ => {
                 let outcome = self.run_whole(ending).await;
                 self.take_outcome(outcome)?
             }
