@@ -22,8 +22,11 @@ never deleted, so the others need only the GET. Sending the floor itself would s
 
 ## Measured
 
-On ten cores that other work also used, with `bucketbound scale restart`. **We could not get separate machines again, so the run that showed
-the problem has not been repeated.**
+**On separate machines, the full restart claimed no faster than before:** about 2,700 a second for 15 s, and 4,200 at best. Bucket requests were failing
+meanwhile, so we take the limit to have been the local bucket, which had 24 cores where it had had 32. Yet 60 transactions were given up, against 1,527, and
+the backlog took 35 s, against 41. After the split in the same run, claims reached 6,600 a second.
+
+The rest is from ten cores that other work also used, with `bucketbound scale restart`.
 
 A tenth of that run, with a build in which 20 nodes start from 16 takeovers each (`--nodes 20 --merchants 4000 --rate 6000 --askers 1000`), twice:
 
@@ -48,4 +51,5 @@ up to ten, and none for part of it. So those figures compare nothing.
 
 The smaller side waits for heartbeats to show that the others are alive (up to 7 s), and then 40 ms for each node (8 s). Overlapping the two
 would save about 5 s. But that patience is what keeps [a slow cluster](two-hundred-nodes-on-one-machine.md) from restarting itself, and a machine that
-vanishes costs 15 s in any case, so the worst outage would not improve.
+vanishes costs 15 s in any case, so we left it. In the last run on 200 nodes, though,
+the split's outage was the longest, at 25.2 s. It began during a jam.

@@ -36,4 +36,6 @@ In the same model, raising the mean delay of a network hop from 5 to 10 ms took 
 The same load for each node gives 191 ms on one machine. So some 55 ms are not the protocol's waits. We put them down to
 those machines: five nodes on four cores, more than half of whose time went on network tunnels, on hosts that withheld
 processor time. A payment has more hops than anything else, and on a busy database inherits the delays of those before it.
-**That is an inference, not a measurement.** The sure way to a margin is fewer nodes: eight gave 229 ms at 28 PUTs.
+
+Later runs agree. With the same pacing on 25 machines of 8 cores, the p99 was 227 and 232 ms. In the second, coordinators timed one payment in twenty. The slowest 1% spent
+on average 16 ms locking, 94 waiting for votes, 23 for the rest of their record, 77 writing it, and 14 for the payments before them. So two slow PUTs are most of it.

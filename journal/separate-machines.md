@@ -1,6 +1,6 @@
 # What changed when the nodes left one machine
 
-All figures are measured. [docs/fleet.md](../docs/fleet.md) has the machines, the commands and every run.
+All figures are measured. [docs/fleet.md](../docs/fleet.md) has the machines, the commands and the latest runs.
 
 ## Measuring needed three things
 
@@ -46,6 +46,22 @@ Now a node that gives up for being cut off closes its sessions with 57P01, and r
 peers again. With the same seed, load and schedule, the longest outage fell from 36.1 to 17.7 s, and the month-end transactions that
 were given up from 320,272 to 1,533. The price is that a false alarm costs clients their connections, and that SQL cannot be used
 to look at such a node.
+
+## The busiest databases jam
+
+**This is not fixed.** We repeated the faults at `a4399f5`, eight nodes to a machine. Seconds after eight nodes had rejoined and been handed their databases,
+writes and payments began to be refused by the thousand, and that went on for over half a minute. No recorded database stalled, few verdicts were forced, and reads
+suffered least. So it was particular databases, and not a node. 21,710 transactions were given up. We did not run it again.
+
+We then offered 207 nodes more and more load, and sent an UPDATE to the three busiest databases every four seconds. From 90,000 tx/s those were
+at times refused for a full queue on the lock, a lock not had in time, or an abort that they depended on. An older build's run at 150,000 had refusals as slow.
+
+Our explanation, from the code and **not confirmed**: heat goes in powers of four, so the five or so busiest databases share a class, and are locked by name.
+A payment between two of them may then hold the busiest across network round trips. That is rare enough while a round trip takes 2 ms. On a host that withholds
+half its time it is not, and payments that are refused come back, so the jam feeds itself. Heat also starts from nothing at a new owner. The rule that lets a
+[warmed part wait for pages](cold-parts.md) holds locks for longer just then, and is not ruled out as a cause.
+
+We would try finer classes of heat first, and then sending the heat along with a handover.
 
 ## Left as found
 

@@ -58,3 +58,6 @@ The longest pause is at the exit, for databases that were too idle to be handed 
 **Requests go to a database's new home before it does.** Each first request there listed the leases and read one, only to be redirected. Now
 a holder tells the new home what it holds, as soon as the members change (`a_newcomer_is_told_who_holds_its_shards`). We did not time that
 by itself. The p99 still stays near 350 ms during restarts at this rate, since most databases are idle, and are claimed when next used.
+
+On eight machines of their own, at 24,000 tx/s with the default pool and `abaf560`, we restarted a node every 25 s. Nothing failed, no database went unanswered for
+more than 1.1 s, and payments' p99 over the whole run was 226 ms. A node took 17 to 23 s to leave.
