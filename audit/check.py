@@ -336,7 +336,7 @@ def appended(state, step):
 def is_whole(transaction):
     """A pipeline may reach its node in pieces, so only a query string is certain to have arrived whole.
 
-    One that rolls back a statement under a savepoint, with ROLLBACK TO or ROLLBACK, runs a step at a time.
+    One that undoes a statement with ROLLBACK TO runs a step at a time. Ending in plain ROLLBACK is no excuse.
     """
     ops = {step["op"] for step in transaction["steps"]}
-    return transaction["style"] == "string" and not ("savepoint" in ops and ops & {"undo", "rollback"})
+    return transaction["style"] == "string" and "undo" not in ops

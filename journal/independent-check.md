@@ -2,7 +2,7 @@
 
 The fault tests and the database came from one design, so they could share a blind spot. `audit/` was written from the
 documents alone, without reading `lab`, `sim` or the protocol. The database's code was opened only to explain a finding.
-It found three bugs. None lost or doubled a commit. Every figure here is measured.
+It found four bugs. None lost or doubled a commit. Every figure here is measured.
 
 ## The promises
 
@@ -28,7 +28,7 @@ It found three bugs. None lost or doubled a commit. Every figure here is measure
 | 18 | No node panics or exits unasked, and `verify` accepts the bucket | `processes` |
 | 19 | A merchant's role cannot read, write, lock, list or detect another database | `isolation.py` |
 | 20 | A sequence value is never given out again, if it was drawn before COMMIT was sent or its transaction committed | `sequence` |
-| 21 | Savepoints nest, and cause no conflict unless a statement under one fails or is rolled back | `resurrected`, `conflict` |
+| 21 | Savepoints nest, and cause no conflict unless a statement under one fails or there is a ROLLBACK TO | `resurrected`, `conflict` |
 | 22 | A transaction that writes before it reads sees its own writes, and COMMIT vouches for its early counts | `answer`, `order` |
 | 23 | Two nodes that are cut only from each other both serve every database | `recovery` |
 | 24 | Under overload the excess is refused promptly, and nothing refused commits | `overload`, `resurrected` |
@@ -173,13 +173,46 @@ So the run does not reach the queue at a node's door, which takes many cheap tra
 refusals are timed: among the other clients, the slowest 40001 took 5.2 s, a conflict in a transaction that rolled back under a savepoint.
 
 Two earlier runs, seeds 901 (with no storm to speak of) and 902 (eager), tried the new checks on a build from just before. The second
-held. The first failed twice, both times through the additions, which were corrected and tried on the same record:
+held. The first failed twice, once through the database and once through the audit:
 
-- `conflict` objected to two query strings that released a savepoint, ended in ROLLBACK, and got 40001. They roll back a statement under a
-  savepoint, which is the documented exception, though a reader may take it to mean only ROLLBACK TO. The check now excuses them, as
-  it used to excuse every savepoint. It also forbids a whole transaction's conflict during faults, where it used to look only before them.
+- `conflict` objected to two query strings that released a savepoint, ended in ROLLBACK, and got 40001. **That was the database's
+  fourth bug:** it ran them a step at a time. It was first taken for the documented exception, and the check was wrongly narrowed to
+  excuse them, so the two runs above could not have seen it. A second reader caught the narrowing, and 564378d fixed the database.
+  The check also came to forbid a whole transaction's conflict during faults, where it used to look only before them. That stays.
 - The forgery of half a payment was missed, because it picked one of the new transactions with a single write, and so removed all of
   it. It now picks a payment.
+
+## After the last fix, on 564378d
+
+Someone who wrote neither the database nor that narrowing took it out: of query strings, `conflict` now excuses only those with a
+ROLLBACK TO. On the old record of seed 901 it fails 11 times, the first two among them, so it does see the bug.
+
+Then the seed that had failed, now with the whole storm, and two fresh ones ran on a release build of 564378d. They ran at the same
+time, once each, on ten or eleven cores each of a machine that was also running `./test`.
+
+```sh
+audit/run.py --seed 901
+audit/run.py --seed 40880
+audit/run.py --seed 68564 -- --collect-eagerly
+audit/isolation.py
+```
+
+| Seed | Sent | Committed | Slowest recovery | After a kill | Cut pair | Slowest refusal | Load | Result |
+|---|---|---|---|---|---|---|---|---|
+| 901 | 157,675 | 52,337 | 16.7 s | 0.9 s | 5.5 s | 3.3 s | 17 | Holds |
+| 40880 | 132,336 | 57,560 | 16.5 s | 0.9 s | 2.7 s | 3.5 s | 17 | Holds |
+| 68564, eager | 134,766 | 53,154 | 16.9 s | 1.0 s | 5.3 s | 3.5 s | 17 | Holds |
+
+They sent 135 query strings with a savepoint, a ROLLBACK and no ROLLBACK TO. None conflicted; 64 were refused with 40001 for a fault.
+None of the 115 routes in `isolation.py` told the two cases apart. `--doctor` was not repeated.
+
+The table of promises still agrees with the README, `docs/guarantees.md` and `docs/clients.md`. Besides the gaps listed under it:
+
+- Four nodes do not reach the [jam on 200](separate-machines.md#the-busiest-databases-jam), which misses promise 17 and is not fixed.
+- Promise 16 is checked only for query strings. The documents make it for pipelines too, but a client cannot know that one arrived whole.
+  During faults, a conflict is told from other refusals only by its message.
+- Not checked: 57P03 at login, that the rest of a block repeats 40003, which statement reports an error, round trips per
+  transaction, COPY, settings, and drivers other than libpq.
 
 ## Where the audit was wrong
 
