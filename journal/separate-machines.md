@@ -56,12 +56,59 @@ suffered least. So it was particular databases, and not a node. 21,710 transacti
 We then offered 207 nodes more and more load, and sent an UPDATE to the three busiest databases every four seconds. From 90,000 tx/s those were
 at times refused for a full queue on the lock, a lock not had in time, or an abort that they depended on. An older build's run at 150,000 had refusals as slow.
 
-Our explanation, from the code and **not confirmed**: heat goes in powers of four, so the five or so busiest databases share a class, and are locked by name.
-A payment between two of them may then hold the busiest across network round trips. That is rare enough while a round trip takes 2 ms. On a host that withholds
-half its time it is not, and payments that are refused come back, so the jam feeds itself. Heat also starts from nothing at a new owner. The rule that lets a
-[warmed part wait for pages](cold-parts.md) holds locks for longer just then, and is not ruled out as a cause.
+Our first explanation, from the code, was the order of locks. Heat goes in powers of four and starts from nothing at a new owner, so the busiest lock is
+sometimes held across round trips. That happens, but it is not what keeps a jam going, and neither cure that we proposed for it ended one.
 
-We would try finer classes of heat first, and then sending the heat along with a handover.
+### It is a wave of aborts that does not die out
+
+An abort rewinds its databases, which aborts every later prepare on them, which rewinds their other databases. We had assumed that the news outruns new work.
+But while it travels, new payments lock a doomed quiet database, and then prepare on a busy one. Each of those rewinds the busy one again. Those that
+were aborted come back within milliseconds, to the same databases, which is the fuel. That path is our reading of the code and of these counts.
+
+We added counters to `e4f2a35`, for each lock's holders and each abort's cause, and ran 198 nodes, eleven to an 8-core machine, with three bucket servers and three
+generators. The commands are those of [docs/fleet.md](../docs/fleet.md#running-it-yourself), with `--threads 2` for the nodes, and `--duration 50s --patience 10s`.
+Twice in each run, eight nodes were killed and started again. These are all the runs, in order. They are for diagnosis, and the miss stands.
+
+| Offered | Build | Committed | Worst p99 (ms) | Given up | Jam |
+|---:|---|---:|---:|---:|---|
+| 90,000 | Counters | 65,423 | 12,026 | 887,925 | From the start of the load, to the end |
+| 60,000 | Counters | 54,601 | 10,338 | 54,634 | From 4 s **before** the first kill, to the end |
+| 60,000 | As released | 60,012 | 583 | 0 | None |
+| 60,000 | With the rule below | 60,003 | 1,048 | 0 | None. One wave lasted about 3 s |
+| 90,000 | With the rule below | 90,064 | 601 | 0 | None. Three waves, of up to 4 s |
+| 90,000 | The same binary, with the rule off | 65,837 | 12,018 | 583,051 | From the first kill, to the end |
+
+In the jams, about nine in ten prepares on the busiest database were aborted. In the last run, some 5,900 payments a second were aborted for building on another
+abort, and about 30 for a late vote or a lock that had lapsed. The second run needed neither a fault nor a handover. It began with a few overdue records and lapsed
+locks, which we put down to a host that stalled. We did not have these counters in the run that missed the promise, so that it was the same jam is an inference.
+
+**The rule that we tried:** for 300 ms after a database was last rewound, it grants no payment its *first* lock, and checks again once the lock is had.
+Writes to it alone go on, and so do payments that lock it last. It is a few lines in `Life::lock`, and is **not in the product**. It has had one run at each rate,
+and no fault tests. A database that is rewound more often than that would starve the payments that lock it first, and the 300 ms should follow the round trip.
+
+### What it is not
+
+The simulator shows the same jam, with work that costs no time. We used a scratch program, not kept: 40 nodes, sent the writes and payments that touch the 40 busiest
+databases at 120,000 tx/s, and then the busiest's owner killed. Each cell is one seed, watched for 9 to 11 simulated seconds. With no change, every abort
+after the first second came of another abort.
+
+| Change | 10 ms round trips | 20 ms |
+|---|---|---|
+| None | Jams | Jams |
+| Heat survives a change of owner | Jams | Jams |
+| Heat goes in powers of two | Jams | |
+| One queue for the lock, with no urgent waiters | Jams, and was draining after 9 s | |
+| A payment that was rewound waits about 300 ms to retry | Clears in 4 s | Jams |
+| The rule, for 100 ms and without the second check | Clears in 4 s | Jams |
+| The rule | Clears in 4 s | Clears in 8 s |
+
+At 60,000 tx/s, 40 simulated nodes got over a kill at up to 20 ms, and 200 at 20 ms did not.
+
+- **Not processor time.** The simulator has no such limit. In the last run, the busiest's owner used about one core or less, of the two that its threads could. In the first two,
+  retries took it to 1.8, from 0.6 before the second's jam.
+- **Not the lock.** For most of the first run the busiest was held for no round trip and had a short queue or none, and its prepares were aborted all the same. In the
+  last it was held across round trips more than half the time, and urgent waiters starved plain writes. That makes a jam worse, and explains the refusals for a busy lock.
+- **Probably not [waiting for pages](cold-parts.md).** No busy database missed a page under its lock in the first four seconds of the second run's jam. We did not try without that rule.
 
 ## Left as found
 
