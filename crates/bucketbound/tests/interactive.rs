@@ -1,18 +1,23 @@
 //! What others do under an interactive transaction.
 
+use std::path::Path;
+
 use anyhow::Result;
 use lab::{
     client::{Connection, Login},
     cluster::{Cluster, Options},
 };
 
+async fn node_with_two_clients(dir: &Path) -> Result<(Cluster, Connection, Connection)> {
+    let cluster = Cluster::start(Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir, 1)).await?;
+    let (address, login) = (cluster.node(0).sql.to_string(), Login::default());
+    Ok((cluster, Connection::connect(&address, &login).await?, Connection::connect(&address, &login).await?))
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_whose_sequence_restarts_or_goes_is_told_to_retry() -> Result<()> {
     let dir = tempfile::tempdir()?;
-    let cluster = Cluster::start(Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir.path(), 1)).await?;
-    let (address, login) = (cluster.node(0).sql.to_string(), Login::default());
-    let mut slow = Connection::connect(&address, &login).await?;
-    let mut other = Connection::connect(&address, &login).await?;
+    let (_cluster, mut slow, mut other) = node_with_two_clients(dir.path()).await?;
     other.query("CREATE DATABASE shop; CREATE TABLE shop.t (id serial PRIMARY KEY)").await?;
 
     let insert = "INSERT INTO shop.t DEFAULT VALUES";
@@ -32,10 +37,7 @@ async fn a_transaction_whose_sequence_restarts_or_goes_is_told_to_retry() -> Res
 #[tokio::test(flavor = "multi_thread")]
 async fn a_first_read_after_a_write_is_of_the_newest_version_that_bears_its_count_out() -> Result<()> {
     let dir = tempfile::tempdir()?;
-    let cluster = Cluster::start(Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir.path(), 1)).await?;
-    let (address, login) = (cluster.node(0).sql.to_string(), Login::default());
-    let mut slow = Connection::connect(&address, &login).await?;
-    let mut other = Connection::connect(&address, &login).await?;
+    let (_cluster, mut slow, mut other) = node_with_two_clients(dir.path()).await?;
     other.query("CREATE DATABASE shop; CREATE TABLE shop.keys (key int PRIMARY KEY)").await?;
 
     slow.query("BEGIN; INSERT INTO shop.keys VALUES (1)").await?;
