@@ -54,7 +54,8 @@ Later, a purge delay of a minute [saved 4-7% of CPU](cpu-per-transaction.md), an
 | No huge pages and no delay | **2,167** | |
 
 The CPU was bought with memory that the operator had not given us, so we gave it back. The table also shows that 2 GiB was too little for the
-defaults, and nodes under 4 GiB are now frugal. Under this load that costs them about a quarter more CPU.
+defaults, and nodes under 4 GiB are now frugal. Under this load the last row cost 545 µs a transaction, and the row
+above it 424, in separate runs on a busy machine. The 3,729 and 3,180 are of a build that took 96 snapshots at once. With the usual 32, the first was 3,804.
 
 ## Not done
 

@@ -20,9 +20,9 @@ Most seconds were as good as an idle cluster's. About one in six had a stall of 
 
 ## Finding it
 
-An ordinary profile cannot show this: the cause was about 1% of all samples. We sampled every core with timestamps
+An ordinary profile cannot show this: the cause is a small share of all samples. We sampled every core with timestamps
 (`perf record -C 0-21 -g -F 499`), cut the samples into 25 ms windows, and listed each thread that spent most of a window in one function.
-The long ones were all zeroing fresh memory, which on this machine goes at about 250 MB a second. Those in the nodes were on threads
+The long ones were all zeroing fresh memory, which is slow on this machine. Those in the nodes were on threads
 that nobody waits for. Those in **the local bucket** were not:
 
 - It joined the pieces of a roll-up, up to 64 MB, on a thread that serves requests. That took up to 200 ms.
