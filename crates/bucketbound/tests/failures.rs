@@ -1,17 +1,22 @@
 //! Scripted failures of real processes. Each happens under the recorded workload, and ends with the
 //! whole history checked against every promise.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use bucket::Store;
+use bucket::{Bucket, Store, envelope};
+use futures::future::join_all;
+use host::Host;
 use lab::{
     bucket::{Faults, Outage},
     chaos::{self, Rig},
-    client::{Connection, Failure, Login},
+    client::{Connection, Failure, Login, Row},
     cluster::{Cache, Options},
-    history::{Action, History, Outcome, Transaction, check, outages},
+    history::{History, Outcome, Transaction, check, outages},
 };
+use node::Inspector;
+use protocol::{Entry, Incarnation, Member, Position, Roster, ShardId, Verdict};
+use serde::Deserialize;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -163,49 +168,154 @@ async fn an_owner_paused_20_seconds_past_its_lease_serves_nothing_of_its_own() -
     .await
 }
 
-/// Gives the busiest coordinator `faults` on its records, and kills it soon after. `expect` gets
-/// the payments between two nodes that were sent to it meanwhile and never answered, and whether each
-/// turned out to have committed.
-async fn kill_coordinator(faults: Faults, expect: impl FnOnce(&[bool])) -> Result<()> {
+/// The nodes as node 0 sees them, if all answer and the busiest database has reached its home among
+/// them. Until then it may move, and take the coordination of its payments along.
+async fn roster_at_rest(rig: &Rig) -> Result<Option<Roster>> {
+    let well = "SELECT incarnation, node FROM pg_cluster.nodes WHERE trouble IS NULL";
+    let member = |row: &Row| {
+        let member = Member { address: row.text(1)?.into(), aside: false, beat_at: Default::default() };
+        Some((Incarnation::parse(row.text(0)?)?, member))
+    };
+    let live = insist(&mut connect(rig, 0).await?, well).await?[0].rows.iter().filter_map(member).collect();
+    let roster = Roster { live, ..Roster::default() };
+    let is_complete = roster.live.len() == rig.nodes().len();
+    Ok((is_complete && rig.owners().await?[0] == Some(home(rig, &roster, "d0").0)).then_some(roster))
+}
+
+fn home(rig: &Rig, roster: &Roster, database: &str) -> (usize, Incarnation) {
+    let home = roster.home(&ShardId(database.into()), |_| true).expect("there are nodes");
+    let is_there = |node: &usize| rig.wires.proxy_address(*node).to_string() == *roster.live[&home].address;
+    (rig.nodes().find(is_there).expect("it is one of ours"), home)
+}
+
+/// Returns once the bucket holds a transaction of `coordinator`'s that is prepared both in its own
+/// log, on `d0`, and in another, on `payee`, and implies `verdict` for it.
+async fn bucket_implies(rig: &Rig, coordinator: Incarnation, payee: &str, verdict: Verdict) -> Result<()> {
+    /// How a log object begins, unless it is a seal.
+    #[derive(Deserialize)]
+    enum Logged {
+        Batch { writer: Incarnation, _position: Position, entries: Vec<Entry> },
+    }
+    let (host, store) = (Host::real(), Arc::new(rig.cluster.store()?));
+    let bucket = Bucket::new(host.clone(), store.clone());
+    let (mut read, mut paying, mut paid) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    loop {
+        let mut unread = bucket.list("", None).await;
+        unread.retain(|object| object.key.contains("/log/") && read.insert(object.key.clone()));
+        for object in join_all(unread.iter().map(|object| bucket.get(&object.key))).await.iter().flatten() {
+            let Ok(Logged::Batch { writer, entries, .. }) = envelope::unwrap("", object) else { continue };
+            let (database, prepared) =
+                if writer == coordinator { ("d0", &mut paying) } else { (payee, &mut paid) };
+            prepared.extend(entries.iter().filter(|it| *it.shard.0 == *database).filter_map(|it| it.prepare));
+        }
+        for &txn in paying.intersection(&paid).filter(|txn| txn.record.coordinator == coordinator) {
+            // An inspector forces records in its own memory only.
+            if Inspector::new(&host, store.clone()).verdicts.force(vec![txn]).await?[&txn] == verdict {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Sends a payment from the busiest database to another node's, through the former's owner, whose
+/// records suffer `faults`. Kills that node when the bucket shows the payment prepared on both sides and
+/// implies `verdict`. Gives the payee, and how the payment ended.
+async fn kill_in_mid_payment(rig: &Rig, faults: Faults, verdict: Verdict) -> Result<(String, Ending)> {
+    let deadline = rig.workload.now() + 30 * SECOND;
+    let roster = loop {
+        match roster_at_rest(rig).await? {
+            Some(roster) => break roster,
+            None => assert!(rig.workload.now() < deadline, "the busiest database never came to rest"),
+        }
+    };
+    let (coordinator, incarnation) = home(rig, &roster, "d0");
+    // Of two equally busy databases the later name coordinates, and that should be `d0`.
+    let mut names = (rig.workload.now().as_micros()..).map(|number| format!("acme{number}"));
+    let payee = names.find(|name| home(rig, &roster, name).0 != coordinator).expect("names never run out");
+    let mut client = connect(rig, coordinator).await?;
+    insist(&mut client, &format!("CREATE DATABASE {payee}; CREATE TABLE {payee}.received (cents INT)"))
+        .await?;
+
+    // The others still write their records but can read none, so nobody forces a verdict before the kill.
+    for node in rig.nodes() {
+        let faults = if node == coordinator { faults } else { never_answered() };
+        rig.cluster.set_faults_on(node, "/record/", faults).await?;
+    }
+    let payment = format!("INSERT INTO d0.paid VALUES ('{payee}'); INSERT INTO {payee}.received VALUES (1)");
+    let ending = tokio::select! {
+        biased;
+        answer = client.query(&payment) => Ending::Answered(answer.map(drop)),
+        seen = bucket_implies(rig, incarnation, &payee, verdict) => seen.map(|()| Ending::Caught(verdict))?,
+    };
+    rig.kill(coordinator).await;
+    println!("{payee}: {ending:?}");
+
+    // The dead node's faults stay until the others have decided, or a last request of its could land.
+    let survivors: Vec<_> = rig.nodes().filter(|&node| node != coordinator).collect();
+    for &node in &survivors {
+        rig.cluster.set_faults(Some(node), Faults::default()).await?;
+    }
+    check_payment(rig, survivors[0], &payee, &ending).await?;
+    rig.cluster.clear_faults().await?;
+    rig.revive(coordinator, Cache::Empty).await?;
+    rig.await_service().await;
+    Ok((payee, ending))
+}
+
+#[derive(Debug)]
+enum Ending {
+    /// Its coordinator died without answering, while the bucket implied this.
+    Caught(Verdict),
+    /// It was answered first, as when a vote comes late on a starved machine.
+    Answered(Result<(), Failure>),
+}
+
+async fn check_payment(rig: &Rig, node: usize, payee: &str, ending: &Ending) -> Result<()> {
+    let sides = format!("SELECT * FROM d0.paid WHERE payee = '{payee}'; SELECT * FROM {payee}.received");
+    let sides = insist(&mut connect(rig, node).await?, &sides).await?;
+    let [paid, received] = [&sides[0], &sides[1]].map(|side| side.rows.len());
+    let expected = match ending {
+        Ending::Caught(Verdict::Commit) | Ending::Answered(Ok(())) => 1,
+        Ending::Caught(Verdict::Abort) => 0,
+        Ending::Answered(Err(Failure::Unknown(_))) => paid.min(1),
+        Ending::Answered(Err(failure)) if failure.code() == Some("40001") => 0,
+        Ending::Answered(Err(failure)) => panic!("the payment to {payee} failed: {failure}"),
+    };
+    assert_eq!([paid, received], [expected; 2], "the two sides of the payment to {payee}, {ending:?}");
+    Ok(())
+}
+
+/// Catches three payments so, each among the workload's own. Every one must end as the bucket implied,
+/// after the takeover and again after the loss of every node.
+async fn kill_coordinators(faults: Faults, verdict: Verdict) -> Result<()> {
     let rig = cluster().await?;
-    let mut rounds = Vec::new();
-    for _ in 0..3 {
-        let (coordinator, databases) = busiest_owner(&rig).await?;
-        rig.cluster.set_faults_on(coordinator, "/record/", faults).await?;
-        let held_at = rig.workload.now();
-        // Long enough for the votes and the record, and too short for a participant to force a verdict.
-        sleep(SECOND * 7 / 10).await;
-        rig.kill(coordinator).await;
-        rounds.push((coordinator, databases, held_at..rig.workload.now()));
-        rig.cluster.clear_faults().await?;
-        rig.revive(coordinator, Cache::Empty).await?;
-        rig.await_service().await;
+    insist(&mut connect(&rig, 0).await?, "CREATE TABLE d0.paid (payee TEXT)").await?;
+    let mut payments = Vec::new();
+    while payments.iter().filter(|(_, ending)| matches!(ending, Ending::Caught(_))).count() < 3 {
+        assert!(payments.len() < 12, "the bucket hardly ever implied {verdict:?}: {payments:#?}");
+        payments.push(kill_in_mid_payment(&rig, faults, verdict).await?);
         sleep(3 * SECOND).await;
     }
-    conclude(rig, |history| {
-        let caught = history.transactions.iter().filter(|it| {
-            let pays = matches!(it.steps[..].first(), Some(step) if matches!(step.action, Action::Claim(_)));
-            let straddles =
-                |owned: &[u32]| it.databases()[0] == 0 && it.databases().iter().any(|db| !owned.contains(db));
-            let in_round =
-                rounds.iter().any(|(_, owned, held)| pays && held.contains(&it.start) && straddles(owned));
-            in_round && it.outcome == Outcome::Unknown
-        });
-        expect(&caught.map(|payment| left_a_trace(history, payment)).collect::<Vec<_>>());
-    })
-    .await
+    rig.replace_all(Duration::ZERO).await?;
+    for (payee, ending) in &payments {
+        check_payment(&rig, 0, payee, ending).await?;
+    }
+    conclude(rig, |_| {}).await
+}
+
+fn never_answered() -> Faults {
+    Faults { lost_reply: 1.0, ..Faults::default() }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_coordinator_killed_before_its_record_leaves_payments_absent() -> Result<()> {
     let never_arrives = Faults { outage: Some(Outage::Silent), ..Faults::default() };
-    kill_coordinator(never_arrives, |committed| assert!(committed.contains(&false))).await
+    kill_coordinators(never_arrives, Verdict::Abort).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_coordinator_killed_after_its_record_leaves_payments_whole() -> Result<()> {
-    let never_answered = Faults { lost_reply: 1.0, ..Faults::default() };
-    kill_coordinator(never_answered, |committed| assert!(committed.contains(&true))).await
+    kill_coordinators(never_answered(), Verdict::Commit).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -220,7 +330,7 @@ async fn a_corrupt_object_is_an_error_that_names_it_and_harms_nobody_else() -> R
         sleep(SECOND / 5).await;
     }
     let down_from = rig.workload.now();
-    futures::future::join_all(rig.nodes().map(|node| rig.kill(node))).await;
+    join_all(rig.nodes().map(|node| rig.kill(node))).await;
     // Writes that were on their way may still land.
     sleep(SECOND).await;
     for object in store.list(&folder, None, 1000).await? {
