@@ -87,7 +87,9 @@ impl Lane {
     }
 
     async fn run(self: Rc<Self>, kind: Kind, job: Job, due: Instant) -> Ending {
-        let redelivery = if let Job::Write(_) = job { self.workload.borrow_mut().redelivery() } else { None };
+        // A second delivery would be counted and timed as another first request.
+        let may_repeat = matches!(job, Job::Write(_)) && kind != Kind::First;
+        let redelivery = if may_repeat { self.workload.borrow_mut().redelivery() } else { None };
         let order = Order { kind, job, last_node: Cell::new(None) };
         let first = self.deliver(&order, due, Ending::Committed);
         let ending = match redelivery {
