@@ -7,15 +7,12 @@
 use std::{ops::Range, sync::Arc, task::Poll, time::Duration};
 
 use bytes::Bytes;
-use futures::{
-    FutureExt,
-    future::{BoxFuture, poll_fn},
-};
+use futures::{FutureExt, future::poll_fn};
 use host::{Host, Instant};
 use parking_lot::Mutex;
 
 use crate::{
-    Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Store,
+    Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Reply, Store,
     pace::{self, Pace},
 };
 
@@ -51,7 +48,7 @@ type Counter = fn(&mut Counts) -> &mut u64;
 
 struct Attempt<T> {
     sent_at: Instant,
-    reply: BoxFuture<'static, Result<T, Fault>>,
+    reply: Reply<T>,
 }
 
 impl Bucket {
@@ -143,13 +140,7 @@ impl Bucket {
     }
 
     /// Sends a request of about `bytes` until one attempt at it is answered.
-    async fn insist<T>(
-        &self,
-        key: &str,
-        bytes: usize,
-        counter: Counter,
-        send: impl Fn() -> BoxFuture<'static, Result<T, Fault>>,
-    ) -> T {
+    async fn insist<T>(&self, key: &str, bytes: usize, counter: Counter, send: impl Fn() -> Reply<T>) -> T {
         let mut attempts: Vec<Attempt<T>> = Vec::new();
         let mut failures = 0;
         loop {

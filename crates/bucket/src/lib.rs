@@ -58,22 +58,20 @@ pub struct Listed {
     pub etag: String,
 }
 
+/// What one request comes to.
+pub type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
+
 /// Single requests, never retried. Keys are relative to the cluster's prefix.
 pub trait Store: Send + Sync + 'static {
     /// A range that runs past the object's end is cut short, to nothing if it starts there.
-    fn get(&self, key: &str, range: Option<Range<u64>>) -> BoxFuture<'static, Result<Option<Bytes>, Fault>>;
-    fn put(&self, key: &str, body: Bytes) -> BoxFuture<'static, Result<(), Fault>>;
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Reply<Option<Bytes>>;
+    fn put(&self, key: &str, body: Bytes) -> Reply<()>;
     /// `true` if this request stored the object. `false` says neither who did, nor that anyone did.
-    fn create(&self, key: &str, body: Bytes) -> BoxFuture<'static, Result<bool, Fault>>;
+    fn create(&self, key: &str, body: Bytes) -> Reply<bool>;
     /// At most 1,000 keys. Those that do not exist are ignored.
-    fn delete(&self, keys: Vec<String>) -> BoxFuture<'static, Result<(), Fault>>;
+    fn delete(&self, keys: Vec<String>) -> Reply<()>;
     /// The first `limit` (at most 1,000) keys above `after` that start with `prefix`, in order.
-    fn list(
-        &self,
-        prefix: &str,
-        after: Option<&str>,
-        limit: usize,
-    ) -> BoxFuture<'static, Result<Vec<Listed>, Fault>>;
+    fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>>;
 }
 
 /// Who holds a key after [`Bucket::create`].

@@ -7,12 +7,9 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
 
-use crate::{Fault, Listed, Store};
-
-type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
+use crate::{Listed, Reply, Store};
 
 /// `S` must not start a request until its reply is polled.
 pub struct Limited<S> {

@@ -7,15 +7,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use host::Host;
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Fault, KEYS_PER_REQUEST, Latency, Listed, Store};
+use crate::{KEYS_PER_REQUEST, Latency, Listed, Reply, Store};
 
 type Objects = BTreeMap<String, Bytes>;
-type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
 
 /// Clones share their objects.
 #[derive(Clone)]

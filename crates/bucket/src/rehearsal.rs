@@ -6,12 +6,9 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use host::Host;
 
-use crate::{Fault, Latency, Listed, MemoryStore, Store};
-
-type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
+use crate::{Latency, Listed, MemoryStore, Reply, Store};
 
 #[derive(Clone)]
 pub struct Rehearsal {

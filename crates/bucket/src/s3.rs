@@ -6,7 +6,7 @@
 use std::{error::Error, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{
     ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfig, RetryError,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting},
@@ -14,9 +14,7 @@ use object_store::{
     path::Path,
 };
 
-use crate::{Fault, KEYS_PER_REQUEST, Listed, Store};
-
-type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
+use crate::{Fault, KEYS_PER_REQUEST, Listed, Reply, Store};
 
 /// Past the end of any object, yet a number that every server can parse.
 const FAR_END: u64 = 1 << 50;

@@ -7,12 +7,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Fault, KEYS_PER_REQUEST, Listed, Store};
-
-type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
+use crate::{KEYS_PER_REQUEST, Listed, Reply, Store};
 
 pub struct Striped<S>(Vec<S>);
 
