@@ -104,6 +104,10 @@ impl Objects {
 
     /// `None` if the path had to be free, and was not. The body is in the pieces that it arrived in.
     pub fn put(&self, path: &str, body: &[Bytes], only_if_absent: bool) -> io::Result<Option<Facts>> {
+        // A resend usually finds its own first copy, and need not be written to learn that.
+        if only_if_absent && self.find(path).is_some() {
+            return Ok(None);
+        }
         let modified = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
         let mut hasher = Xxh3Default::new();
         body.iter().for_each(|piece| hasher.update(piece));
@@ -237,8 +241,13 @@ mod tests {
     fn a_create_that_lost_stays_lost_after_a_restart() {
         let dir = tempfile::tempdir().unwrap();
         let objects = Objects::open(dir.path()).unwrap();
-        assert!(objects.put("key", &["first".into()], true).unwrap().is_some());
+        let facts = objects.put("key", &["first".into()], true).unwrap().unwrap();
+        let written = || fs::metadata(dir.path().join("00000000.segment")).unwrap().len();
+        let before = written();
         assert!(objects.put("key", &["second".into()], true).unwrap().is_none());
+        assert_eq!(written(), before, "it had lost before it began");
+        // One that found the key free, and lost while its body was being written.
+        assert!(!objects.store("key", facts, &["third".into()], |current| current.is_none()).unwrap());
         drop(objects);
         assert_eq!(contents(&Objects::open(dir.path()).unwrap()), [("key".to_owned(), b"first".to_vec())]);
     }
