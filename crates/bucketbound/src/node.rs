@@ -7,10 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use bucket::Bucket;
 use host::{Host, RealMachine, Tcp};
 use lab::{chaos::FaultyClock, units};
 use node::{ClusterKey, Config, Node, SecureNetwork, Tuning};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 
 use crate::{
     http,
@@ -103,6 +104,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
+    let tuning = args.tuning();
     let password = args.password.filter(|password| !password.is_empty());
     let tls = args.tls_cert.zip(args.tls_key).map(|(chain, key)| read_tls(&chain, &key)).transpose()?;
     let address = tokio::net::lookup_host(&args.listen).await.ok().and_then(|mut found| found.next());
@@ -112,9 +114,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         "set BUCKETBOUND_PASSWORD to listen on {address}: without one, a node listens on loopback only"
     );
     // Bound now, so that a taken port is an error before we join. It accepts once we are ready.
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    let socket = host::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     let peers = Tcp::listen(&args.peer_listen)
         .await
         .with_context(|| format!("cannot listen on {}", args.peer_listen))?;
@@ -129,15 +129,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         None => Host::real(),
     };
     let bucket = args.location.open(&host)?.with_resends(!args.no_resends);
-    bucket.probe().await.map_err(anyhow::Error::msg).context("refusing this bucket")?;
-    let (format, key) = tokio::join!(bucket.adopt_format(), ClusterKey::adopt(&bucket));
-    format.map_err(anyhow::Error::msg).context("refusing this bucket")?;
-    let key = key.context("refusing this bucket")?;
-    let mut tuning = if args.collect_eagerly { Tuning::eager() } else { Tuning::default() };
-    tuning.protocol.batch_window = args.batch_window;
-    if let Some(depth) = args.log_depth {
-        tuning.protocol.positions_in_flight = depth.get();
-    }
+    let key = adopt(&bucket).await.context("refusing this bucket")?;
     let config = Config {
         advertise: args.advertise.unwrap_or_else(|| peers.address().to_string()),
         memory_bytes: args.memory as usize,
@@ -150,6 +142,25 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     let clients = socket.listen(4096).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!(address = %clients.local_addr()?, "accepting clients");
     Ok((node, clients))
+}
+
+impl Args {
+    fn tuning(&self) -> Tuning {
+        let mut tuning = if self.collect_eagerly { Tuning::eager() } else { Tuning::default() };
+        tuning.protocol.batch_window = self.batch_window;
+        if let Some(depth) = self.log_depth {
+            tuning.protocol.positions_in_flight = depth.get();
+        }
+        tuning
+    }
+}
+
+/// Checks that the bucket can referee and is in our format, and gets the cluster's key from it.
+async fn adopt(bucket: &Bucket) -> anyhow::Result<ClusterKey> {
+    bucket.probe().await.map_err(anyhow::Error::msg)?;
+    let (format, key) = tokio::join!(bucket.adopt_format(), ClusterKey::adopt(bucket));
+    format.map_err(anyhow::Error::msg)?;
+    Ok(key?)
 }
 
 fn read_tls(chain: &Path, key: &Path) -> anyhow::Result<front::Tls> {

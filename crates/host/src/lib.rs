@@ -14,7 +14,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use broken::{broken, set_broken};
 use futures::future::BoxFuture;
-pub use network::{ConnectError, Network, Outgoing, Stream, Tcp};
+pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind};
 pub use real::RealMachine;
 pub use time::Instant;
 use tokio::sync::{SetOnce, oneshot};
@@ -33,8 +33,8 @@ pub trait Machine: Send + Sync + 'static {
     /// Runs work that blocks or computes for long, away from the threads that serve requests.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
     fn random(&self) -> u64;
-    /// Tasks per thread that are ready and have found no room in a thread's own queue. None, on a
-    /// machine where work takes no time.
+    /// Tasks per thread that are ready and have found no room in a thread's own queue. Always zero
+    /// on a machine where work takes no time.
     fn backlog(&self) -> usize {
         0
     }
@@ -44,7 +44,8 @@ pub trait Machine: Send + Sync + 'static {
     }
 }
 
-/// A handle on the machine. Tasks spawned through it end when it is [stopped](Host::stop).
+/// A handle on the machine. Its [duties](Host::duty) end when it is [stopped](Host::stop), and its
+/// other tasks do not.
 #[derive(Clone)]
 pub struct Host {
     machine: Arc<dyn Machine>,

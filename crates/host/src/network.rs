@@ -36,11 +36,8 @@ pub struct Tcp {
 impl Tcp {
     pub async fn listen(address: &str) -> io::Result<Self> {
         let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
-        let socket = socket_for(address)?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
         // Every other node dials at once. Those beyond the usual 128 would wait a second to try again.
-        let listener = socket.listen(4096)?;
+        let listener = bind(address)?.listen(4096)?;
         Ok(Self { address: listener.local_addr()?, listener })
     }
 
@@ -74,6 +71,14 @@ impl Network for Outgoing {
     fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
         Box::pin(std::future::pending())
     }
+}
+
+/// A socket that holds its port and does not listen yet. A restarted process gets the same port at once.
+pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = socket_for(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
 }
 
 fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {

@@ -49,8 +49,8 @@ impl Machine for RealMachine {
     }
 
     fn busy_time(&self) -> Duration {
-        let (metrics, workers) = (self.runtime.metrics(), self.runtime.metrics().num_workers());
-        (0..workers).map(|worker| metrics.worker_total_busy_duration(worker)).sum::<Duration>()
-            / workers as u32
+        let metrics = self.runtime.metrics();
+        let busy = (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker));
+        busy.sum::<Duration>() / metrics.num_workers() as u32
     }
 }

@@ -12,10 +12,7 @@ use s3s::{
     Body,
     service::{S3Service, S3ServiceBuilder},
 };
-use tokio::{
-    net::{TcpListener, TcpSocket},
-    task::JoinSet,
-};
+use tokio::{net::TcpListener, task::JoinSet};
 
 use super::{
     State,
@@ -28,10 +25,8 @@ const BACKLOG: u32 = 65_535;
 
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    socket.set_reuseaddr(true)?;
+    let socket = host::bind(address)?;
     socket.set_nodelay(true)?;
-    socket.bind(address)?;
     socket.listen(BACKLOG)
 }
 
