@@ -63,7 +63,7 @@ impl Figure {
         std::fs::write(path, self.to_svg()?).with_context(|| format!("writing {}", path.display()))
     }
 
-    pub fn to_svg(&self) -> Result<String> {
+    fn to_svg(&self) -> Result<String> {
         let mut svg = String::new();
         {
             let height = TITLE_HEIGHT + PANEL_HEIGHT * self.panels.len() as u32;

@@ -146,7 +146,7 @@ impl Installation {
 }
 
 /// The directory of PostgreSQL's programs: `PG_BIN`, the `PATH`, or where packages put them.
-pub fn binaries() -> Option<PathBuf> {
+fn binaries() -> Option<PathBuf> {
     let mut candidates: Vec<PathBuf> = std::env::var_os("PG_BIN").into_iter().map(Into::into).collect();
     candidates.extend(std::env::var_os("PATH").iter().flat_map(std::env::split_paths));
     for parent in ["/usr/lib/postgresql", "/opt/homebrew/opt", "/usr/local/opt", "/usr"] {

@@ -8,6 +8,7 @@
 
 mod audit;
 mod faults;
+mod gauge;
 mod lane;
 mod ledger;
 mod load;

@@ -24,6 +24,7 @@ use tokio::{
 use super::{
     Bench,
     faults::{self, Outages},
+    gauge::Gauge,
     lane::Lane,
     ledger::Ledger,
     meter::{Durations, Meter, Tally},
@@ -32,7 +33,6 @@ use super::{
     pool::Pool,
     report::{Share, StageReport, Tick},
     service::Service,
-    target::Gauge,
     workload::Workload,
 };
 
