@@ -134,8 +134,8 @@ async fn show_database(bucket: &Bucket, nodes: &Nodes, name: &str, json: bool) -
     let (epoch, holder) = (epoch.0, lease.holder.to_string());
     let owner = answering(nodes).find(|node| node.incarnation == holder);
     let open = owner.and_then(|node| node.busiest.iter().find(|it| it.database == name));
-    let (address, rate) =
-        (owner.map(|node| &node.address), open.map_or(0.0, |it| it.transactions_per_second));
+    let address = owner.map(|node| &node.address);
+    let rate = open.map_or(0.0, |it| it.transactions_per_second);
     if json {
         let said = json!({"database": name, "epoch": epoch, "holder": holder, "owner": address, "transactions_per_second": rate});
         println!("{said:#}");

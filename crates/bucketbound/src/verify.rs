@@ -89,11 +89,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let scratch = tempfile::tempdir_in(&args.scratch);
     let scratch = scratch.with_context(|| format!("cannot write in {}", args.scratch.display()))?;
 
-    let (mut report, listed) = (Report::default(), list_everything(&bucket).await);
-    let (audit, inspector) =
-        (check_objects(&bucket, listed, &mut report).await?, args.location.inspector(&host)?);
+    let mut report = Report::default();
+    let listed = list_everything(&bucket).await;
+    let audit = check_objects(bucket, listed, &mut report).await?;
+    let inspector = args.location.inspector(&host)?;
     decide_prepares(&audit, &inspector, &mut report).await;
-    check_databases(Arc::new((audit, inspector)), scratch.path(), &mut report).await?;
+    check_databases(audit, inspector, scratch.path(), &mut report).await?;
     report.problems.sort();
 
     match args.json {
@@ -127,8 +128,7 @@ async fn room(budget: &Semaphore, bytes: u64) -> tokio::sync::SemaphorePermit<'_
     budget.acquire_many(bytes.min(STREAMED_BYTES) as u32).await.expect("never closed")
 }
 
-async fn check_objects(bucket: &Bucket, listed: Vec<Listed>, report: &mut Report) -> anyhow::Result<Audit> {
-    (report.objects, report.bytes) = (listed.len(), listed.iter().map(|object| object.size).sum());
+fn newest_snapshots(listed: &[Listed]) -> Map<ShardId, SnapshotId> {
     let mut snapshots: Map<ShardId, SnapshotId> = Map::default();
     for Listed { key, .. } in listed.iter().filter(|object| kind(object) == "db") {
         if let Some((shard, SnapshotName { epoch, count })) =
@@ -138,35 +138,50 @@ async fn check_objects(bucket: &Bucket, listed: Vec<Listed>, report: &mut Report
             snapshots.entry(shard).and_modify(|newest| *newest = id.max(*newest)).or_insert(id);
         }
     }
-    let pages_of = |object: &Listed| keys::shard_of(object.key.split_once("/pages/")?.1);
-    let with_pages: BTreeSet<_> =
-        listed.iter().filter(|it| kind(it) == "pages").filter_map(pages_of).collect();
+    snapshots
+}
+
+fn shards_with_pages(listed: &[Listed]) -> BTreeSet<ShardId> {
+    let shard = |object: &Listed| keys::shard_of(object.key.split_once("/pages/")?.1);
+    listed.iter().filter(|object| kind(object) == "pages").filter_map(shard).collect()
+}
+
+struct ObjectChecker {
+    bucket: Bucket,
+    audit: Mutex<Audit>,
+    budget: Semaphore,
+}
+
+impl ObjectChecker {
+    /// Whether the object is one of ours.
+    async fn check(&self, Listed { key, size, .. }: &Listed) -> Result<bool, Corrupt> {
+        let _room = room(&self.budget, *size).await;
+        let body = self.bucket.get(key).await.ok_or_else(|| Corrupt::new(key, "it vanished while we ran"))?;
+        match key.as_str() {
+            FORMAT_KEY => Ok(true),
+            ClusterKey::OBJECT => ClusterKey::decode(&body).map(|_| true),
+            _ => Ok(pages::check_object(key, &body)? || self.audit.lock().show(key, &body)?),
+        }
+    }
+}
+
+async fn check_objects(bucket: Bucket, listed: Vec<Listed>, report: &mut Report) -> anyhow::Result<Audit> {
+    (report.objects, report.bytes) = (listed.len(), listed.iter().map(|object| object.size).sum());
+    let (snapshots, with_pages) = (newest_snapshots(&listed), shards_with_pages(&listed));
     if !listed.iter().any(|object| object.key == ClusterKey::OBJECT) {
         report.problems.push(Corrupt::new(ClusterKey::OBJECT, "it is missing").into());
     }
 
-    let shared = Arc::new((bucket.clone(), Mutex::new(Audit::default()), Semaphore::new(BYTES_AT_ONCE)));
-    let check = |Listed { key, size, .. }| {
-        let shared = shared.clone();
-        tokio::spawn(async move {
-            let (bucket, audit, budget) = &*shared;
-            let _room = room(budget, size).await;
-            let is_ours = match bucket.get(&key).await {
-                None => Err(Corrupt::new(&key, "it vanished while we ran")),
-                Some(_) if key == FORMAT_KEY => Ok(true),
-                Some(body) if key == ClusterKey::OBJECT => ClusterKey::decode(&body).map(|_| true),
-                Some(body) => match pages::check_object(&key, &body) {
-                    Ok(false) => audit.lock().show(&key, &body),
-                    checked => checked,
-                },
-            };
-            (key, size, is_ours)
-        })
+    let budget = Semaphore::new(BYTES_AT_ONCE);
+    let checker = Arc::new(ObjectChecker { bucket, audit: Mutex::default(), budget });
+    let check = |object: Listed| {
+        let checker = checker.clone();
+        tokio::spawn(async move { (checker.check(&object).await, object) })
     };
     let bar = progress::bar("Checking objects", "bytes", report.bytes);
     let mut checks = stream::iter(listed).map(check).buffer_unordered(AT_ONCE);
     while let Some(checked) = checks.next().await {
-        let (key, size, is_ours) = checked?;
+        let (is_ours, Listed { key, size, .. }) = checked?;
         bar.inc(size);
         match is_ours {
             Ok(true) => {}
@@ -174,7 +189,7 @@ async fn check_objects(bucket: &Bucket, listed: Vec<Listed>, report: &mut Report
             Err(corrupt) => report.problems.push(corrupt.into()),
         }
     }
-    let mut audit = std::mem::take(&mut *shared.1.lock());
+    let mut audit = std::mem::take(&mut *checker.audit.lock());
     with_pages.into_iter().for_each(|shard| audit.note_pages(shard));
     report.problems.extend(audit.gaps(&snapshots).into_iter().map(Problem::from));
     Ok(audit)
@@ -195,16 +210,17 @@ async fn decide_prepares(audit: &Audit, inspector: &Inspector, report: &mut Repo
 }
 
 async fn check_databases(
-    tools: Arc<(Audit, Inspector)>,
+    audit: Audit,
+    inspector: Inspector,
     scratch: &Path,
     report: &mut Report,
 ) -> anyhow::Result<()> {
-    let (shards, budget) =
-        (tools.0.shards().cloned().collect::<Vec<_>>(), Arc::new(Semaphore::new(BYTES_AT_ONCE)));
+    let shards: Vec<_> = audit.shards().cloned().collect();
+    let checker = Arc::new(DatabaseChecker { audit, inspector, budget: Semaphore::new(BYTES_AT_ONCE) });
     let bar = progress::bar("Checking databases", "pos", shards.len() as u64);
     let check = |(number, shard): (usize, ShardId)| {
-        let (tools, budget, file) = (tools.clone(), budget.clone(), scratch.join(number.to_string()));
-        tokio::spawn(async move { (check_database(&tools, &budget, &shard, file).await, shard) })
+        let (checker, file) = (checker.clone(), scratch.join(number.to_string()));
+        tokio::spawn(async move { (checker.check(&shard, file).await, shard) })
     };
     let mut checks = stream::iter(shards.into_iter().enumerate()).map(check).buffer_unordered(AT_ONCE);
     while let Some(checked) = checks.next().await {
@@ -220,29 +236,32 @@ async fn check_databases(
     Ok(())
 }
 
-/// Whether there is a database by this name.
-async fn check_database(
-    (audit, inspector): &(Audit, Inspector),
-    budget: &Semaphore,
-    shard: &ShardId,
-    file: PathBuf,
-) -> anyhow::Result<bool> {
-    let (image, version) = inspector.recover(shard).await.map_err(|trouble| match trouble {
-        Trouble::Missing(key) => PageError::Missing(key),
-        Trouble::Corrupt(corrupt) => PageError::Corrupt(corrupt),
-    })?;
-    audit.check_recovery(shard, version).map_err(PageError::Corrupt)?;
-    if image.is_empty() {
-        return Ok(false);
+struct DatabaseChecker {
+    audit: Audit,
+    inspector: Inspector,
+    budget: Semaphore,
+}
+
+impl DatabaseChecker {
+    /// Whether there is a database by this name.
+    async fn check(&self, shard: &ShardId, file: PathBuf) -> anyhow::Result<bool> {
+        let (image, version) = self.inspector.recover(shard).await.map_err(|trouble| match trouble {
+            Trouble::Missing(key) => PageError::Missing(key),
+            Trouble::Corrupt(corrupt) => PageError::Corrupt(corrupt),
+        })?;
+        self.audit.check_recovery(shard, version).map_err(PageError::Corrupt)?;
+        if image.is_empty() {
+            return Ok(false);
+        }
+        let _room = room(&self.budget, u64::from(image.page_count()) * PAGE_SIZE as u64).await;
+        image.audit().await?;
+        let file = tempfile::TempPath::try_from_path(file)?;
+        image.export(&mut tokio::fs::File::create(&file).await?).await.map_err(unwrap_page_error)?;
+        let findings = tokio::task::spawn_blocking(move || sql::file::check_integrity(&file)).await?;
+        let problem = format!("SQLite's integrity check fails: {}", findings.join("; "));
+        ensure!(findings.is_empty(), PageError::Corrupt(Corrupt::new(&keys::shard(shard), problem)));
+        Ok(true)
     }
-    let _room = room(budget, u64::from(image.page_count()) * PAGE_SIZE as u64).await;
-    image.audit().await?;
-    let file = tempfile::TempPath::try_from_path(file)?;
-    image.export(&mut tokio::fs::File::create(&file).await?).await.map_err(unwrap_page_error)?;
-    let findings = tokio::task::spawn_blocking(move || sql::file::check_integrity(&file)).await?;
-    let problem = format!("SQLite's integrity check fails: {}", findings.join("; "));
-    ensure!(findings.is_empty(), PageError::Corrupt(Corrupt::new(&keys::shard(shard), problem)));
-    Ok(true)
 }
 
 /// The object at fault, or the error itself if the fault is this machine's.
