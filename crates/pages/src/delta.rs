@@ -131,8 +131,8 @@ fn overwrite(target: &mut [u8], mut ranges: &[u8]) {
 impl<'a> Delta<'a> {
     pub fn parse(mut bytes: &'a [u8]) -> Option<Self> {
         let bytes = &mut bytes;
-        let (pages_before, pages_after) =
-            (u32::from_le_bytes(take(bytes)?), u32::from_le_bytes(take(bytes)?));
+        let pages_before = u32::from_le_bytes(take(bytes)?);
+        let pages_after = u32::from_le_bytes(take(bytes)?);
         let mut patches = Vec::new();
         while !bytes.is_empty() {
             let (number, checksum) = (u32::from_le_bytes(take(bytes)?), u32::from_le_bytes(take(bytes)?));

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Requests that one caller keeps in flight.
-pub const PARALLEL_READS: usize = 64;
+const PARALLEL_READS: usize = 64;
 /// Unwanted frames that one GET reads through rather than become two, and the most that it reads.
 const MAX_GAP_FRAMES: u16 = 4;
 const MAX_READ_FRAMES: u16 = 64;
@@ -78,7 +78,7 @@ impl Snapshot {
         Corrupt::new(&self.key(), problem).into()
     }
 
-    pub fn cache_key(&self, number: PageNumber, place: Place) -> Key {
+    fn cache_key(&self, number: PageNumber, place: Place) -> Key {
         match place {
             Place::Inline => Key(self.number, number),
             Place::Frame(object, _) => Key(object, number),

@@ -85,31 +85,11 @@ impl<'a> Uploader<'a> {
         if self.waiting.is_empty() {
             return;
         }
-        let (mut waiting, bytes) =
-            (std::mem::take(&mut self.waiting), std::mem::take(&mut self.waiting_bytes));
-        let (number, shelf, section_pages) =
-            (self.uploads.take_number(), self.shelf.clone(), self.section_pages);
-        let (nonce, pages) = (shelf.store.host.random(), waiting.len() as u32);
-        let pack = move || {
-            waiting.sort_unstable_by_key(|(packed, _)| packed.number);
-            let (packed, pages): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
-            let (body, frames) = frame::pack(nonce, &packed, shelf.store.tuning.frame_pages);
-            let mut extents: Vec<Extent> = Vec::new();
-            for ((Packed { number: first, .. }, page), frame) in packed.into_iter().zip(pages).zip(frames) {
-                match extents.last_mut() {
-                    Some(last)
-                        if (last.end(), last.frame) == (first, frame) && first % section_pages != 0 =>
-                    {
-                        last.count += 1;
-                    }
-                    _ => extents.push(Extent { first, count: 1, frame, object: number }),
-                }
-                if let Some(page) = page {
-                    shelf.insert(Key(number, first), Cached::Page(page));
-                }
-            }
-            (body, extents)
-        };
+        let waiting = std::mem::take(&mut self.waiting);
+        let bytes = std::mem::take(&mut self.waiting_bytes);
+        let (number, nonce) = (self.uploads.take_number(), self.shelf.store.host.random());
+        let (shelf, section_pages, pages) = (self.shelf.clone(), self.section_pages, waiting.len() as u32);
+        let pack = move || pack(&shelf, number, nonce, section_pages, waiting);
         let (body, extents) = self.shelf.store.compute(bytes, pack).await;
         let object = self.send(number, nonce, body).await;
         self.objects.push(Object { pages, live: pages, ..object });
@@ -156,4 +136,29 @@ impl<'a> Uploader<'a> {
             }
         }
     }
+}
+
+/// An object's body, and where each page is in it. Those that come with their content are cached.
+fn pack(
+    shelf: &Shelf,
+    object: ObjectNumber,
+    nonce: u64,
+    section_pages: u32,
+    mut pages: Vec<(Packed, Option<Page>)>,
+) -> (Bytes, Vec<Extent>) {
+    pages.sort_unstable_by_key(|(packed, _)| packed.number);
+    let (packed, contents): (Vec<_>, Vec<_>) = pages.into_iter().unzip();
+    let (body, frames) = frame::pack(nonce, &packed, shelf.store.tuning.frame_pages);
+    let mut extents: Vec<Extent> = Vec::new();
+    for ((Packed { number, .. }, content), frame) in packed.into_iter().zip(contents).zip(frames) {
+        let begins_section = number.is_multiple_of(section_pages);
+        match extents.last_mut() {
+            Some(last) if (last.end(), last.frame) == (number, frame) && !begins_section => last.count += 1,
+            _ => extents.push(Extent { first: number, count: 1, frame, object }),
+        }
+        if let Some(page) = content {
+            shelf.insert(Key(object, number), Cached::Page(page));
+        }
+    }
+    (body, extents)
 }
