@@ -199,8 +199,8 @@ impl Audit {
         while let Some((txn @ TxnId { record: RecordId { coordinator, number }, serial }, verdict)) =
             claims.pop()
         {
-            let (trace, commits) =
-                (self.traces.get(&coordinator).unwrap_or(&none), verdict == Verdict::Commit);
+            let trace = self.traces.get(&coordinator).unwrap_or(&none);
+            let commits = verdict == Verdict::Commit;
             let mut contradict =
                 |key| contradictions.insert(key, format!("a log gives transaction {serial} another verdict"));
             match (trace.summaries.range(number..).next(), trace.records.get(&number)) {

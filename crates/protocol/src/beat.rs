@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const SIZES: u64 = 100;
 /// One that is up to this many behind is late. Further behind than that, it is ahead.
-const LATEST: u64 = 20;
+const MOST_BEHIND: u64 = 20;
 /// From here on, the envelope adds the same to every size.
 const LEAST_BYTES: u64 = 16;
 
@@ -29,7 +29,7 @@ pub(crate) struct Beat {
 impl Beat {
     pub fn is_news_after(&self, last: &Beat) -> bool {
         let behind = (last.size % SIZES + SIZES - self.size % SIZES) % SIZES;
-        self.etag != last.etag && !(1..=LATEST).contains(&behind)
+        self.etag != last.etag && !(1..=MOST_BEHIND).contains(&behind)
     }
 }
 
@@ -40,9 +40,11 @@ mod tests {
     #[test]
     fn only_a_later_heartbeat_is_news() {
         let beat = |count: u64| Beat { etag: count.to_string(), size: body(count, count).len() as u64 };
-        for seen in LATEST..3 * SIZES {
-            assert!((seen - LATEST..=seen).all(|late| !beat(late).is_news_after(&beat(seen))));
-            assert!((seen + 1..seen + SIZES - LATEST).all(|later| beat(later).is_news_after(&beat(seen))));
+        for seen in MOST_BEHIND..3 * SIZES {
+            assert!((seen - MOST_BEHIND..=seen).all(|late| !beat(late).is_news_after(&beat(seen))));
+            assert!(
+                (seen + 1..seen + SIZES - MOST_BEHIND).all(|later| beat(later).is_news_after(&beat(seen)))
+            );
         }
     }
 }

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::{
-    Entry, Epoch, Incarnation, Position, RecordId, ShardId, TxnId, Verdict, Verdicts, Version,
+    Entry, Epoch, Incarnation, Position, RecordId, ShardId, Trouble, TxnId, Verdict, Verdicts, Version,
     entry::Batch,
     floor::{self, Floor},
     keys,
@@ -38,7 +38,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(120);
 
 /// A sealed log, as its last floor describes it.
 pub struct Estate {
-    writer: Incarnation,
+    pub(crate) writer: Incarnation,
     /// That floor was once the newest, so it is not void, and it stays for ever. Whoever is told its
     /// number need not list: a later floor can only hold less.
     pub floor_number: u64,
@@ -54,15 +54,14 @@ impl Estate {
         self.chunks.iter().filter_map(|(shard, chunks)| Some((shard, chunks.last()?.last.epoch)))
     }
 
-    /// A shard's entries in one epoch, but none that are surely at or before `after`. `Err` names
-    /// a roll-up that has been deleted.
+    /// A shard's entries in one epoch, but none that are surely at or before `after`.
     pub(crate) async fn entries(
         &self,
         bucket: &Bucket,
         shard: &ShardId,
         epoch: Epoch,
         after: Version,
-    ) -> Result<Result<Vec<Entry>, String>, Corrupt> {
+    ) -> Result<Vec<Entry>, Trouble> {
         let chunks = self.chunks.get(shard).into_iter().flatten();
         let chunks: Vec<_> = chunks.filter(|chunk| chunk.last > after && chunk.last.epoch >= epoch).collect();
         let read =
@@ -70,10 +69,10 @@ impl Estate {
         let mut entries = Vec::new();
         for (chunk, read) in chunks.iter().zip(read) {
             let read = read.or_else(|| broken("missing-is-end").then(Vec::new));
-            let Some(read) = read else { return Ok(Err(keys::rollup(self.writer, chunk.rollup))) };
+            let read = read.ok_or_else(|| Trouble::Missing(keys::rollup(self.writer, chunk.rollup)))?;
             entries.extend(read.into_iter().filter(|entry| entry.version.epoch == epoch));
         }
-        Ok(Ok(entries))
+        Ok(entries)
     }
 }
 
@@ -123,35 +122,41 @@ impl Estates {
             *used_at = now;
             slot.clone()
         };
-        let wind_up = async || {
-            let named = match neighbours.delegate(writer).await {
-                Some(number) => floor::read(&self.bucket, &keys::floor(writer, number)).await?,
-                None => None,
-            };
-            let mut floor = match named {
-                Some(floor) => floor,
-                None => floor::newest(&self.bucket, writer).await?,
-            };
-            let mut missing = None;
-            loop {
-                if let Some(chunks) = floor.estate {
-                    let (floor_number, seal, read_at) = (floor.number, floor.position, self.moment());
-                    return Ok(Arc::new(Estate { writer, floor_number, seal, chunks, read_at }));
-                }
-                if let Some((_, key)) = missing.filter(|(number, _): &(u64, String)| *number == floor.number)
-                {
-                    return Err(Corrupt::new(&key, "it is missing"));
-                }
-                missing = self.close(writer, &floor, neighbours).await?.map(|key| (floor.number, key));
-                floor = match broken("no-floor-recheck") {
-                    true => floor::read(&self.bucket, &keys::floor(writer, floor.number + 1))
-                        .await?
-                        .unwrap_or(floor),
-                    false => floor::newest(&self.bucket, writer).await?,
-                };
-            }
+        slot.get_or_try_init(|| self.reach_last_floor(writer, neighbours)).await.cloned()
+    }
+
+    /// Closes the log from its newest floor, again and again, until the newest is a last floor.
+    async fn reach_last_floor(
+        &self,
+        writer: Incarnation,
+        neighbours: &impl Neighbours,
+    ) -> Result<Arc<Estate>, Corrupt> {
+        let named = match neighbours.delegate(writer).await {
+            Some(number) => floor::read(&self.bucket, &keys::floor(writer, number)).await?,
+            None => None,
         };
-        slot.get_or_try_init(wind_up).await.cloned()
+        let mut floor = match named {
+            Some(floor) => floor,
+            None => floor::newest(&self.bucket, writer).await?,
+        };
+        // A roll-up that was not there, and the number of the floor that named it.
+        let mut missing: Option<(String, u64)> = None;
+        loop {
+            if let Some(chunks) = floor.estate {
+                let (floor_number, seal, read_at) = (floor.number, floor.position, self.moment());
+                return Ok(Arc::new(Estate { writer, floor_number, seal, chunks, read_at }));
+            }
+            // Only a newer floor could explain that.
+            if let Some((key, _)) = missing.filter(|(_, named_by)| *named_by == floor.number) {
+                return Err(Corrupt::new(&key, "it is missing"));
+            }
+            missing = self.close(writer, &floor, neighbours).await?.map(|key| (key, floor.number));
+            floor = if broken("no-floor-recheck") {
+                floor::read(&self.bucket, &keys::floor(writer, floor.number + 1)).await?.unwrap_or(floor)
+            } else {
+                floor::newest(&self.bucket, writer).await?
+            };
+        }
     }
 
     /// Reads the floor afresh next time, because something that it named is missing.

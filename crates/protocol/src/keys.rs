@@ -5,11 +5,13 @@
 //! nodes/<incarnation>-at-<address>      heartbeat; also -aside and -gone
 //! <hash>/db/<shard>/image/...           snapshots (written by the page store)
 //! <hash>/db/<shard>/lease/<epoch>       newest first
+//! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/log/<incarnation>/<position>   batches and seals
 //! <hash>/floor/<incarnation>/<number>
 //! <hash>/rollup/<incarnation>/<id>
 //! <hash>/record/<incarnation>/<number>
 //! <hash>/summary/<incarnation>/<last record>
+//! <hash>/probe/...                      for a moment, while a starting node tests the bucket
 //! ```
 
 use std::fmt::Write;

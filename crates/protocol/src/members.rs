@@ -12,57 +12,17 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use crate::{
-    Incarnation, Log, ShardId,
+    Durability, Incarnation, Log, Member, Roster,
     beat::{self, Beat},
     keys,
 };
 
-pub const LEASE_TERM: Duration = Duration::from_secs(15);
+const LEASE_TERM: Duration = Duration::from_secs(15);
 /// With the LIST below, an idle node makes 0.94 requests a second.
 const BEAT_EVERY: Duration = Duration::from_secs(4);
 const WATCH_EVERY: Duration = Duration::from_millis(1400);
 /// A node whose log has been stuck this long stops renewing, so that others take its shards.
 const STUCK: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Debug)]
-pub struct Member {
-    pub address: Arc<str>,
-    /// Leaving, or cut off from its peers: it keeps what it holds, and is given nothing more.
-    pub aside: bool,
-    /// When we last saw its heartbeat change.
-    pub beat_at: Instant,
-}
-
-/// One moment's view of the cluster.
-#[derive(Clone, Default)]
-pub struct Roster {
-    pub live: BTreeMap<Incarnation, Member>,
-    /// Dead, with an estate that has not been collected.
-    pub gone: Vec<Incarnation>,
-    /// When the set of nodes that may be given shards last changed.
-    pub changed_at: Instant,
-}
-
-impl Roster {
-    /// The node that should claim a shard, among those that `eligible` allows.
-    pub fn home(&self, shard: &ShardId, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
-        self.rendezvous(shard.digest(), eligible)
-    }
-
-    /// The node that should wind up and collect a dead one.
-    pub fn executor(&self, dead: Incarnation) -> Option<Incarnation> {
-        self.rendezvous(dead.0, |node| node != dead)
-    }
-
-    fn rendezvous(&self, subject: u64, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
-        let weight = |node: &Incarnation| {
-            let product = u128::from(node.0 ^ subject) * 0x9e37_79b9_7f4a_7c15;
-            ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9)
-        };
-        let candidates = self.live.iter().filter(|(node, member)| !member.aside && eligible(**node));
-        candidates.map(|(&node, _)| node).max_by_key(weight)
-    }
-}
 
 struct Watched {
     member: Member,
@@ -219,8 +179,8 @@ impl Members {
     }
 
     async fn beat(&self) {
-        let (sent_at, key) =
-            (self.host.now(), mark(self.log.writer(), &format!("at-{}", keys::escape(&self.address))));
+        let sent_at = self.host.now();
+        let key = mark(self.log.writer(), &format!("at-{}", keys::escape(&self.address)));
         let body = beat::body(self.state.lock().beats, self.host.random());
         self.bucket.put(&key, body).await;
         let mut state = self.state.lock();
@@ -232,9 +192,10 @@ impl Members {
             self.host.sleep(BEAT_EVERY).await;
             // After a long gap we have probably been sealed, and a heartbeat would only mislead.
             while self.log.lag() > STUCK || !self.lease_is_running() {
-                if self.log.confirm().wait().await != crate::Durability::Durable {
+                if self.log.confirm().wait().await != Durability::Durable {
                     return;
                 }
+                // Confirmed, so we have not been sealed, and the heartbeat may start a new term.
                 if self.log.lag() <= STUCK {
                     break;
                 }
@@ -352,9 +313,9 @@ fn read_marks(listed: Vec<Listed>) -> BTreeMap<Incarnation, Marks> {
         };
         match kind.strip_prefix("at-").and_then(keys::unescape) {
             Some(address) => marks.beat = Some((address.into(), Beat { etag, size })),
-            None => {
-                (marks.aside, marks.gone) = (marks.aside || kind == "aside", marks.gone || kind == "gone")
-            }
+            None if kind == "aside" => marks.aside = true,
+            None if kind == "gone" => marks.gone = true,
+            None => {}
         }
     }
     // A late copy of a mark can outlive its node's heartbeat, and must be struck off again.

@@ -6,8 +6,6 @@
 //! relies on a newer one, and lose what lies between. To save round trips we go ahead with an
 //! earlier listing, and keep the result only if a listing after the floors shows the same snapshots.
 
-use std::sync::Arc;
-
 use bucket::{Bucket, envelope::Corrupt};
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -89,8 +87,11 @@ pub struct Takeover<'a, S, R> {
     pub shard: &'a ShardId,
 }
 
-/// A survey, and when it began.
-struct Listing(Survey, u64);
+struct DatedSurvey {
+    survey: Survey,
+    /// By [`Estates::moment`].
+    began_at: u64,
+}
 
 type Recovered<S> = (Opened<S>, Vec<Bytes>, Version);
 
@@ -105,7 +106,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         let ours = Lease { holder: me, handed_over_at: None, for_load: false };
         for _ in 0..ATTEMPTS {
             let listing = self.list().await;
-            let (epoch, lease, previous) = match listing.0.newest_lease {
+            let (epoch, lease, previous) = match listing.survey.newest_lease {
                 None if may_create => (Epoch(0), ours.clone(), None),
                 None => return Err(NotAcquired::NoSuchShard),
                 Some(epoch) => match Lease::read(self.bucket, self.shard, epoch).await? {
@@ -116,7 +117,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
                     lease => return Err(NotAcquired::Held(lease.holder)),
                 },
             };
-            let adopted = listing.0.newest_lease == Some(epoch);
+            let adopted = listing.survey.newest_lease == Some(epoch);
             let from = previous.as_ref().map(|previous| previous.holder);
             let claim = async {
                 if let Some(holder) = from {
@@ -152,16 +153,16 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     /// What a successor would recover, without claiming anything. This ends the holder's log, so
     /// it is for a [rehearsal](bucket::Rehearsal).
     pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
-        let epoch = self.list().await.0.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
+        let epoch = self.list().await.survey.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
         let lease = Lease::read(self.bucket, self.shard, epoch).await?;
         let known = [lease.clone(), Lease { handed_over_at: None, ..lease.clone() }];
         let (snapshot, deltas, version) = self.recover(epoch.next(), &known).await?;
         Ok(Acquired { epoch, lease, from: None, snapshot, deltas, version })
     }
 
-    async fn list(&self) -> Listing {
-        let began = self.estates.moment();
-        Listing(Survey::take(self.bucket, self.shard).await, began)
+    async fn list(&self) -> DatedSurvey {
+        let began_at = self.estates.moment();
+        DatedSurvey { survey: Survey::take(self.bucket, self.shard).await, began_at }
     }
 
     /// The state in which `epoch` begins. `known` are the last few leases, ending with its own.
@@ -169,7 +170,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         let mut failure = NotAcquired::Contended;
         for _ in 0..ATTEMPTS {
             let listing = self.list().await;
-            if listing.0.newest_lease > Some(epoch) {
+            if listing.survey.newest_lease > Some(epoch) {
                 return Err(NotAcquired::Contended);
             }
             match self.recover_from(&listing, epoch, known).await {
@@ -185,7 +186,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     /// `None` if the listing is too old to choose a snapshot from.
     async fn recover_from(
         &self,
-        Listing(survey, listed_at): &Listing,
+        DatedSurvey { survey, began_at }: &DatedSurvey,
         epoch: Epoch,
         known: &[Lease],
     ) -> Result<Option<Recovered<S::State>>, Trouble> {
@@ -212,13 +213,12 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         let estates =
             try_join_all(taken_over.iter().map(|&(_, holder)| self.estates.wind_up(holder, self.rights)))
                 .await?;
-        let is_stale = estates.iter().any(|estate| estate.read_at > *listed_at);
+        let is_stale = estates.iter().any(|estate| estate.read_at > *began_at);
         let is_stale = is_stale && !broken("one-floor-first") && !broken("snapshot-before-floor");
-        let still_chosen = async { !is_stale || self.list().await.0.snapshots == survey.snapshots };
+        let still_chosen = async { !is_stale || self.list().await.survey.snapshots == survey.snapshots };
 
         let read = taken_over.iter().zip(&estates);
-        let read =
-            read.map(|(&(epoch, holder), estate)| self.entries(holder, estate, epoch, snapshot.version));
+        let read = read.map(|(&(epoch, _), estate)| self.entries(estate, epoch, snapshot.version));
         let (true, entries) = tokio::join!(biased; still_chosen, try_join_all(read.collect::<Vec<_>>()))
         else {
             return Ok(None);
@@ -229,17 +229,12 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         Ok(Some((snapshot, deltas, version)))
     }
 
-    async fn entries(
-        &self,
-        holder: Incarnation,
-        estate: &Arc<Estate>,
-        epoch: Epoch,
-        after: Version,
-    ) -> Result<Vec<Entry>, Trouble> {
-        estate.entries(self.bucket, self.shard, epoch, after).await?.map_err(|key| {
-            self.estates.forget(holder);
-            Trouble::Missing(key)
-        })
+    async fn entries(&self, estate: &Estate, epoch: Epoch, after: Version) -> Result<Vec<Entry>, Trouble> {
+        let entries = estate.entries(self.bucket, self.shard, epoch, after).await;
+        if let Err(Trouble::Missing(_)) = entries {
+            self.estates.forget(estate.writer);
+        }
+        entries
     }
 }
 

@@ -1,0 +1,54 @@
+//! One node's view of who is in the cluster, and which of them each shard and estate falls to.
+//!
+//! Views may differ for a while. That costs redirects and repeated work, and never an answer.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use host::Instant;
+
+use crate::{Incarnation, ShardId};
+
+#[derive(Clone, Debug)]
+pub struct Member {
+    pub address: Arc<str>,
+    /// Leaving, or cut off from its peers: it keeps what it holds, and is given nothing more.
+    pub aside: bool,
+    /// When we last saw its heartbeat change.
+    pub beat_at: Instant,
+}
+
+/// One moment's view of the cluster.
+#[derive(Clone, Default)]
+pub struct Roster {
+    pub live: BTreeMap<Incarnation, Member>,
+    /// Dead, with an estate that has not been collected.
+    pub gone: Vec<Incarnation>,
+    /// When the set of nodes that may be given shards last changed.
+    pub changed_at: Instant,
+}
+
+impl Roster {
+    /// The node that should claim a shard, among those that `eligible` allows.
+    pub fn home(&self, shard: &ShardId, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
+        self.rendezvous(shard.digest(), eligible)
+    }
+
+    pub fn stands_aside(&self, node: Incarnation) -> bool {
+        self.live.get(&node).is_some_and(|member| member.aside)
+    }
+
+    /// The node that should wind up and collect a dead one.
+    pub fn executor(&self, dead: Incarnation) -> Option<Incarnation> {
+        self.rendezvous(dead.0, |node| node != dead)
+    }
+
+    /// The candidate that weighs most for `subject`, so a node that comes or goes moves only its own share.
+    fn rendezvous(&self, subject: u64, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
+        let weight = |node: &Incarnation| {
+            let product = u128::from(node.0 ^ subject) * 0x9e37_79b9_7f4a_7c15;
+            ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+        };
+        let candidates = self.live.iter().filter(|(node, member)| !member.aside && eligible(**node));
+        candidates.map(|(&node, _)| node).max_by_key(weight)
+    }
+}
