@@ -168,7 +168,7 @@ impl Node {
     }
 
     /// Hands our shards over and finishes what clients have begun. Nothing depends on it but
-    /// their waiting time.
+    /// their waiting time. The three limits add up to the 30 s that operators are told to allow.
     pub async fn shut_down(&self) {
         let (host, life) = (&self.shared.host, self.life());
         host.timeout(Duration::from_secs(25), life.hand_everything_over()).await;

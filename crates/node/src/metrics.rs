@@ -21,6 +21,21 @@ const LATENCIES: [u64; 12] = [25, 50, 75, 100, 125, 150, 200, 250, 500, 1000, 25
 const KINDS: [&str; 3] = ["read", "write", "cross_database"];
 const OUTCOMES: [&str; 4] = ["success", "error", "retry", "unknown"];
 
+/// In the order of [`KINDS`].
+enum Kind {
+    Read,
+    Write,
+    CrossDatabase,
+}
+
+/// In the order of [`OUTCOMES`].
+enum Outcome {
+    Success,
+    Error,
+    Retry,
+    Unknown,
+}
+
 /// Something that an operator will want explained.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Event {
@@ -51,18 +66,19 @@ pub struct Metrics {
 impl Metrics {
     pub fn time(&self, plan: &Plan, result: &Result<Told, Refusal>, took: Duration) {
         let outcome = match result {
-            Ok(Told { error: None, .. }) => 0,
-            Ok(_) | Err(Refusal::Failed(_) | Refusal::NoSuchShard(_) | Refusal::Canceled) => 1,
-            Err(Refusal::Unknown(_)) => 3,
-            Err(_) => 2,
+            Ok(Told { error: None, .. }) => Outcome::Success,
+            Ok(_) | Err(Refusal::Failed(_) | Refusal::NoSuchShard(_) | Refusal::Canceled) => Outcome::Error,
+            Err(Refusal::Unknown(_)) => Outcome::Unknown,
+            Err(_) => Outcome::Retry,
         };
         let kind = match &plan.parts[..] {
             [] => return,
-            [only] => usize::from(only.may_write()),
-            _ => 2,
+            [only] if only.may_write() => Kind::Write,
+            [_] => Kind::Read,
+            _ => Kind::CrossDatabase,
         };
-        let (histogram, micros) = (&self.latencies[kind], took.as_micros() as u64);
-        self.outcomes[outcome].fetch_add(1, Relaxed);
+        let (histogram, micros) = (&self.latencies[kind as usize], took.as_micros() as u64);
+        self.outcomes[outcome as usize].fetch_add(1, Relaxed);
         histogram.counts[LATENCIES.partition_point(|bound| bound * 1000 < micros)].fetch_add(1, Relaxed);
         histogram.micros.fetch_add(micros, Relaxed);
     }
@@ -146,8 +162,7 @@ fn seconds(milliseconds: u64) -> f64 {
 impl Node {
     /// In Prometheus's text format.
     pub fn metrics(&self) -> String {
-        let (metrics, status, cache) =
-            (&self.shared.metrics, self.life().status(0), self.shared.pages.stats());
+        let (metrics, status) = (&self.shared.metrics, self.life().status(0));
         let mut out = Exposition::default();
 
         out.family(
@@ -197,6 +212,7 @@ impl Node {
         out.family("bucket_round_trip_seconds", "After how long a small request counts as overdue")
             .value(self.shared.bucket.round_trip().as_secs_f64());
 
+        let cache = self.shared.pages.stats();
         out.family("cache_misses_total", "Times that a statement needed a page that was not in memory")
             .value(cache.misses);
         out.family(

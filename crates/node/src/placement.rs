@@ -1,10 +1,10 @@
 //! Moving shards between living nodes: home when a node joins, away from one that is overloaded,
 //! and all of them when it leaves.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use host::broken;
+use host::{Instant, broken};
 use protocol::{Incarnation, Lease, Roster, ShardId};
 
 use crate::{
@@ -24,13 +24,20 @@ const IDLE: Duration = Duration::from_secs(10);
 const STRAINED: f32 = 0.8;
 /// With fewer transactions a second, the strain is not of their making.
 const BUSY: f32 = 1000.0;
+/// A node sheds shards only while it has this many times the mean load.
 const UNEVEN: f32 = 1.35;
-/// A shard is not moved for load again so soon after it arrived, or after we last moved one.
+/// A shard is not moved for load so soon after it arrived.
 const RESIDENCE: Duration = Duration::from_secs(30);
+/// Time for one move to show in everyone's load before we make the next.
+const SHED_EVERY: Duration = Duration::from_secs(5);
 /// A node that is leaving begins no handover after this. The quietest shards are left to be claimed.
 const LEAVE_WITHIN: Duration = Duration::from_secs(20);
 
+/// A shard that is in use, and its transactions per second.
+type Active = (Arc<Shard>, f32);
+
 impl Life {
+    /// Sends shards home, or if all are there and we are strained, sheds one.
     pub async fn balance(self: Arc<Self>) {
         let mut shed_at = self.host.now();
         loop {
@@ -38,35 +45,35 @@ impl Life {
             self.host.sleep(Duration::from_secs(1)).await;
             let (now, roster) = (self.host.now(), self.members.roster());
             let is_strained = self.host.busy_time() - busy_before > (now - began).mul_f32(STRAINED);
-            let rate = |shard: Arc<Shard>| {
-                let rate = Some(&shard.state.lock().traffic)
-                    .filter(|it| it.idle_for(now) < IDLE)
-                    .map(|it| it.rate(now));
-                Some((shard, rate?))
-            };
-            let active: Vec<_> = self.owner.shards.all().into_iter().filter_map(rate).collect();
+            let active = self.active_shards(now);
             self.owner.set_load(active.iter().map(|(_, rate)| rate).sum::<f32>() as u32);
             if now - roster.changed_at < CALM || self.check_health().is_err() {
                 continue;
             }
 
-            let homeward = |(shard, _): &(Arc<Shard>, f32)| {
-                let home = roster
-                    .home(&shard.id, |_| true)
-                    .filter(|&home| !shard.for_load && self.can_take(home))?;
-                Some((shard.clone(), home, false))
+            let homeward = |(shard, _): &Active| {
+                let home = roster.home(&shard.id, |_| true)?;
+                (!shard.for_load && self.can_take(home)).then(|| (shard.clone(), home))
             };
-            let mut moves: Vec<_> = active.iter().filter_map(homeward).take(MOVES_PER_ROUND).collect();
-            if moves.is_empty()
-                && is_strained
-                && now - shed_at > RESIDENCE / 6
+            let moves: Vec<_> = active.iter().filter_map(homeward).take(MOVES_PER_ROUND).collect();
+            if !moves.is_empty() {
+                join_all(moves.iter().map(|(shard, home)| self.hand_over(shard, *home, false))).await;
+            } else if is_strained
+                && now - shed_at > SHED_EVERY
                 && let Some((shard, to)) = self.excess(&roster, &active)
             {
-                moves.push((shard, to, true));
                 shed_at = now;
+                let _ = self.hand_over(&shard, to, true).await;
             }
-            join_all(moves.iter().map(|(shard, to, for_load)| self.hand_over(shard, *to, *for_load))).await;
         }
+    }
+
+    fn active_shards(&self, now: Instant) -> Vec<Active> {
+        let active = |shard: Arc<Shard>| {
+            let traffic = &shard.state.lock().traffic;
+            (traffic.idle_for(now) < IDLE).then(|| (shard.clone(), traffic.rate(now)))
+        };
+        self.owner.shards.all().into_iter().filter_map(active).collect()
     }
 
     /// Tells each shard's new home that we hold it. Requests go there first from now on, and it would
@@ -87,12 +94,13 @@ impl Life {
         }
     }
 
+    /// Never true of ourselves, as we have no link to ourselves.
     fn can_take(&self, node: Incarnation) -> bool {
         self.peers.is_connected(node) && !self.is_silent(node)
     }
 
     /// The busiest shard whose move to a quiet node leaves that node quieter than us.
-    fn excess(&self, roster: &Roster, active: &[(Arc<Shard>, f32)]) -> Option<(Arc<Shard>, Incarnation)> {
+    fn excess(&self, roster: &Roster, active: &[Active]) -> Option<(Arc<Shard>, Incarnation)> {
         let others = roster.live.iter().filter(|(node, member)| !member.aside && self.can_take(**node));
         let mut loads: Vec<_> = others.map(|(&node, _)| (self.peers.load(node), node)).collect();
         let ours = self.owner.load() as f32;
@@ -173,10 +181,9 @@ impl Life {
     pub async fn hand_everything_over(self: &Arc<Self>) {
         self.stand_aside(true).await;
         let now = self.host.now();
-        let mut shards = self.owner.shards.all();
-        shards.retain(|shard| shard.state.lock().traffic.idle_for(now) < IDLE);
-        shards.sort_by_cached_key(|shard| std::cmp::Reverse(shard.state.lock().traffic.rate(now) as u32));
-        let leave = |shard: Arc<Shard>| async move {
+        let mut shards = self.active_shards(now);
+        shards.sort_by_key(|&(_, rate)| Reverse(rate as u32));
+        let leave = |(shard, _): Active| async move {
             // A rewind can spoil an attempt.
             for _ in 0..3 {
                 let Some(to) = self.members.roster().home(&shard.id, |node| self.can_take(node)) else {

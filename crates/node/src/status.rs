@@ -49,14 +49,14 @@ pub struct Doubt {
 
 impl Life {
     pub fn trouble(&self) -> Option<String> {
-        let aside = self.members.roster().live.get(&self.me).is_some_and(|me| me.aside);
+        let aside = self.members.roster().stands_aside(self.me);
         let aside = aside.then(|| "it is shutting down, or cut off from its peers".into());
         self.check_health().err().map(|cause| cause.to_string()).or(aside)
     }
 
     pub fn status(&self, most_shards: usize) -> NodeStatus {
-        let (now, shards, mut in_doubt) =
-            (self.host.now(), self.owner.shards.all(), self.verdicts.in_doubt());
+        let (now, shards) = (self.host.now(), self.owner.shards.all());
+        let mut in_doubt = self.verdicts.in_doubt();
         in_doubt.sort_unstable_by_key(|&(_, waited)| Reverse(waited));
         let doubt = |(txn, waited): &(TxnId, Duration)| Doubt {
             coordinator: txn.record.coordinator.to_string(),

@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use host::Set;
+use host::{Instant, Set};
 use parking_lot::Mutex;
-use protocol::{Epoch, Estate, Incarnation, Neighbours, Rights, ShardId, TxnId};
+use protocol::{Epoch, Incarnation, Neighbours, Rights, Roster, ShardId, TxnId};
 
 use crate::{
     life::Life,
@@ -88,7 +88,7 @@ impl Life {
         let (estate, ()) =
             tokio::join!(biased; self.estates.wind_up(dead, &neighbours), self.members.announce_gone(dead));
         let estate = estate?;
-        let mut waiting = shards_of(&estate);
+        let mut waiting: Vec<_> = estate.shards().map(|(shard, epoch)| (shard.clone(), epoch)).collect();
         loop {
             self.host.sleep(self.host.jitter(self.shared.config.tuning.collect_estates_after)).await;
             // If a node has joined that this estate hashes to, it is doing the same.
@@ -122,39 +122,41 @@ impl Life {
     /// A node on the smaller side of a partition gives its shards up, by ending its own log. It
     /// comes back standing aside, and takes no clients until it reaches most of its peers again.
     pub async fn watch_isolation(self: Arc<Self>) {
-        let mut cut_off = self.members.roster().live.get(&self.me).is_some_and(|me| me.aside);
+        let mut cut_off = self.members.roster().stands_aside(self.me);
         let mut in_majority_at = self.host.now();
         loop {
             self.host.sleep(Duration::from_millis(500)).await;
             let (now, roster) = (self.host.now(), self.members.roster());
-            let (mut with_us, mut beyond) = (vec![self.me], Vec::new());
-            for (&node, member) in
-                roster.live.iter().filter(|(node, member)| **node != self.me && !member.aside)
-            {
-                let silent_for = self.peers.silent_for(node, now);
-                if silent_for < STILL_BEATING && self.peers.is_connected(node) {
-                    with_us.push(node);
-                } else if cut_off || silent_for > (now - member.beat_at) + STILL_BEATING {
-                    beyond.push(node);
-                }
-            }
+            let (with_us, beyond) = self.sides(&roster, now, cut_off);
             // Equal sides are told apart by who has the highest id.
             let outnumbered = (beyond.len(), beyond.iter().max()) > (with_us.len(), with_us.iter().max());
             if !outnumbered {
                 in_majority_at = now;
             }
+            let patience = PATIENCE_PER_NODE * roster.live.len().min(200) as u32;
             if cut_off && with_us.len() > beyond.len() {
                 cut_off = false;
                 self.shared.front.reopen();
                 self.stand_aside(false).await;
-            } else if !cut_off && now - in_majority_at > PATIENCE_PER_NODE * roster.live.len().min(200) as u32
-            {
+            } else if !cut_off && now - in_majority_at > patience {
                 return self.log.end(CUT_OFF);
             }
         }
     }
-}
 
-fn shards_of(estate: &Estate) -> Vec<(ShardId, Epoch)> {
-    estate.shards().map(|(shard, epoch)| (shard.clone(), epoch)).collect()
+    /// The nodes that we reach, ourselves included, and those that live beyond our reach. One that is
+    /// silent in the bucket too may simply be dead, so it counts against us only once we are `cut_off`.
+    fn sides(&self, roster: &Roster, now: Instant, cut_off: bool) -> (Vec<Incarnation>, Vec<Incarnation>) {
+        let (mut with_us, mut beyond) = (vec![self.me], Vec::new());
+        for (&node, member) in roster.live.iter().filter(|(node, member)| **node != self.me && !member.aside)
+        {
+            let silent_for = self.peers.silent_for(node, now);
+            if silent_for < STILL_BEATING && self.peers.is_connected(node) {
+                with_us.push(node);
+            } else if cut_off || silent_for > (now - member.beat_at) + STILL_BEATING {
+                beyond.push(node);
+            }
+        }
+        (with_us, beyond)
+    }
 }

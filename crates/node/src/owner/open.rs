@@ -31,6 +31,8 @@ const REMEMBER_DAMAGE: Duration = Duration::from_secs(3);
 /// A shard whose recovery crosses this many epochs gets a snapshot, so that the next does not. At
 /// twice as many it gets one at once, since its owners are evidently dying before one is due.
 const LONG_CHAIN: u64 = 3;
+/// More log than this is replayed on another thread.
+const LONG_REPLAY_BYTES: usize = 256 << 10;
 
 type Opening = Arc<SetOnce<Result<Arc<Shard>, Refusal>>>;
 
@@ -149,7 +151,7 @@ impl Life {
             self.collect(archive.garbage().await, None);
         }
         let replay = move || deltas.iter().try_for_each(|delta| image.apply(delta)).map(|()| image);
-        let image = if logged_bytes > 256 << 10 { self.host.offload(replay).await } else { replay() };
+        let image = if logged_bytes > LONG_REPLAY_BYTES { self.host.offload(replay).await } else { replay() };
         let history = History::new(id.clone(), epoch, version, image.map_err(|error| unreadable(id, error))?);
         let shard =
             Arc::new(Shard::new(id.clone(), epoch, lease.for_load, history, archive, self.host.now()));

@@ -209,7 +209,7 @@ impl Life {
     }
 
     /// The list was fixed first, so whoever takes over after we are confirmed starts from a
-    /// snapshot that needs none of it.
+    /// snapshot that needs none of it. Only a [deliberate mistake](broken) passes `too_early`.
     pub fn collect(self: &Arc<Self>, garbage: Vec<String>, too_early: Option<Gate>) {
         if !garbage.is_empty() {
             let life = self.clone();

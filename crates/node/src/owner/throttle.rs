@@ -41,8 +41,8 @@ impl Throttle {
         let cost = nodes.clamp(SHARED_BY.0, SHARED_BY.1);
         let turn = self.permits.acquire_many(cost as u32).await.expect("never closed");
         let done = takeover.await;
-        let (wants_more, mut extra) =
-            (self.permits.available_permits() == 0 && is_prompt(), self.extra.lock());
+        let wants_more = self.permits.available_permits() == 0 && is_prompt();
+        let mut extra = self.extra.lock();
         if wants_more && *extra + cost <= MOST_EXTRA {
             *extra += cost;
             self.permits.add_permits(cost);

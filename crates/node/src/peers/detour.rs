@@ -33,8 +33,8 @@ impl Life {
         let peer = Incarnation(caller.read_u64().await?);
         let address = self.direct_address(peer).ok_or(io::ErrorKind::HostUnreachable)?;
         let callee = self.shared.network.connect(&address).await.or(Err(io::ErrorKind::HostUnreachable))?;
-        let ((mut from_caller, mut to_caller), (mut from_callee, mut to_callee)) =
-            (split(caller), split(callee));
+        let (mut from_caller, mut to_caller) = split(caller);
+        let (mut from_callee, mut to_callee) = split(callee);
         tokio::select! {
             biased;
             ended = copy(&mut from_caller, &mut to_callee) => ended.map(drop),

@@ -48,15 +48,19 @@ impl Peers {
 
     /// Unless all hear what each record lists, a chain of verdicts advances one message at a time.
     fn haste_of_verdicts(&self) -> Haste {
-        if self.links.read().len() <= LARGEST_AUDIENCE { Haste::Patient } else { Haste::Urgent }
+        if self.all_hear_all() { Haste::Patient } else { Haste::Urgent }
     }
 
     /// Tells every peer, unless there are so many that it would cost more than it could save.
     pub fn tell_all(&self, notice: Notice) {
-        let (links, frame) = (self.links.read(), Frame::Notice(notice));
-        if links.len() <= LARGEST_AUDIENCE {
-            links.values().for_each(|link| link.send_with(Haste::Patient, &frame));
+        if self.all_hear_all() {
+            let frame = Frame::Notice(notice);
+            self.links.read().values().for_each(|link| link.send_with(Haste::Patient, &frame));
         }
+    }
+
+    fn all_hear_all(&self) -> bool {
+        self.links.read().len() <= LARGEST_AUDIENCE
     }
 
     pub fn silent_for(&self, node: Incarnation, now: Instant) -> Duration {
@@ -86,11 +90,12 @@ impl Life {
         self.link(node).ok_or(CallError::NotSent)?.call(self, request).await
     }
 
-    /// The link to a live peer, dialing it if this is the first we need of it.
+    /// Starts keeping a link to a peer before anyone needs it.
     pub fn dial(self: &Arc<Self>, node: Incarnation) {
         self.link(node);
     }
 
+    /// The link to a live peer, dialing it if this is the first we need of it.
     fn link(self: &Arc<Self>, node: Incarnation) -> Option<Arc<Link>> {
         if let Some(link) = self.peers.links.read().get(&node) {
             return Some(link.clone());
@@ -123,7 +128,7 @@ impl Life {
     }
 
     fn card(&self) -> Card {
-        let aside = self.members.roster().live.get(&self.me).is_some_and(|member| member.aside);
+        let aside = self.members.roster().stands_aside(self.me);
         Card { node: self.me, address: self.shared.config.advertise.as_str().into(), aside }
     }
 
@@ -158,11 +163,10 @@ impl Life {
                 Ok(stream) => {
                     let life = self.clone();
                     self.host.duty(async move {
-                        match life.answer(stream).await {
-                            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                                tracing::warn!(%error, "refusing a caller")
-                            }
-                            _ => {}
+                        if let Err(error) = life.answer(stream).await
+                            && error.kind() == io::ErrorKind::InvalidData
+                        {
+                            tracing::warn!(%error, "refusing a caller");
                         }
                     });
                 }
@@ -208,6 +212,7 @@ impl Life {
             ended = outbox.pump(&mut writer, &self.host, self.beat()) => ended,
             ended = listen => ended,
         }?;
+        // Only a caller that wants a detour ends the above without an error.
         self.relay(reader.unsplit(writer)).await
     }
 }

@@ -162,8 +162,8 @@ impl<N: Network> Network for SecureNetwork<N> {
     /// A failed handshake is never `Refused`: a stranger must not make us give a peer up.
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Box<dyn Stream>, ConnectError>> {
         Box::pin(async move {
-            let (stream, anyone) =
-                (self.plain.connect(address).await?, std::net::Ipv4Addr::UNSPECIFIED.into());
+            let stream = self.plain.connect(address).await?;
+            let anyone = std::net::Ipv4Addr::UNSPECIFIED.into();
             let secured = self.connector.connect(anyone, stream).await;
             let secured = secured.inspect_err(|error| self.warn(Some(address), error));
             Ok(Box::new(secured.map_err(|_| ConnectError::Unreachable)?) as _)
