@@ -139,33 +139,33 @@ impl Link {
     /// Keeps the link up until the peer is gone.
     pub async fn maintain(&self, life: &Life, peer: Incarnation, address: &str) {
         let _closing = Closing { link: self, life, for_good: true };
-        while life.members.roster().live.contains_key(&peer) {
-            let dialed_at = life.host.now();
-            if let Err(cause) = self.connect(life, peer, address).await {
-                return life.members.declare_gone(peer, cause);
-            }
-            life.host.sleep_until(dialed_at + REDIAL_EVERY).await;
+        if let Err(cause) = self.stay_connected(life, peer, address).await {
+            life.members.declare_gone(peer, cause);
         }
     }
 
-    /// Returns when a direct connection has ended, or the peer has been given up. A detour is dropped,
-    /// with the calls on it, as soon as there is a direct way.
-    async fn connect(&self, life: &Life, peer: Incarnation, address: &str) -> Result<(), Gone> {
-        let detours = async {
-            loop {
-                life.host.sleep(HANG_UP_AFTER).await;
-                if let Some(stream) = life.host.timeout(HANG_UP_AFTER, life.detour(peer)).await.flatten() {
-                    self.hold(life, peer, address, stream, Path::Detour).await?;
-                }
+    /// `Ok` once the peer has been given up for some other cause. A detour is dropped, with the calls
+    /// on it, as soon as there is a direct way.
+    async fn stay_connected(&self, life: &Life, peer: Incarnation, address: &str) -> Result<(), Gone> {
+        let mut next_dial = life.host.now();
+        loop {
+            let dialed = tokio::select! {
+                biased;
+                dialed = dial(life, peer, address, &mut next_dial) => dialed?,
+                gone = self.take_detours(life, peer, address) => return gone,
+            };
+            let Some(stream) = dialed else { return Ok(()) };
+            self.hold(life, peer, address, stream, Path::Direct).await?;
+        }
+    }
+
+    async fn take_detours(&self, life: &Life, peer: Incarnation, address: &str) -> Result<(), Gone> {
+        loop {
+            life.host.sleep(HANG_UP_AFTER).await;
+            if let Some(stream) = life.host.timeout(HANG_UP_AFTER, life.detour(peer)).await.flatten() {
+                self.hold(life, peer, address, stream, Path::Detour).await?;
             }
-        };
-        let stream = tokio::select! {
-            biased;
-            dialed = dial(life, peer, address) => dialed?,
-            gone = detours => return gone,
-        };
-        let Some(stream) = stream else { return Ok(()) };
-        self.hold(life, peer, address, stream, Path::Direct).await
+        }
     }
 
     async fn hold(
@@ -199,12 +199,8 @@ impl Link {
         outbox.send(&Frame::Hello(life.card(), peer));
         let _closing = Closing { link: self, life, for_good: false };
         let listen = async {
-            match life
-                .host
-                .timeout(HANG_UP_AFTER, inbox.next(|| {}))
-                .await
-                .ok_or(io::ErrorKind::TimedOut)??
-            {
+            let greeting = life.host.timeout(HANG_UP_AFTER, inbox.next(|| {})).await;
+            match greeting.ok_or(io::ErrorKind::TimedOut)?? {
                 Frame::Here(node, _) if node == peer => {}
                 Frame::Here(..) => return Ok(()),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
@@ -246,19 +242,26 @@ impl Link {
     }
 }
 
-/// Tries until it succeeds. `None` if the peer is given up first.
-async fn dial(life: &Life, peer: Incarnation, address: &str) -> Result<Option<Box<dyn Stream>>, Gone> {
-    while life.members.roster().live.contains_key(&peer) {
-        let dialed_at = life.host.now();
+/// Tries until it succeeds, and `None` if the peer is given up first. `next_dial` outlives a connection,
+/// so that one which ends at once is not dialed any faster than one which fails.
+async fn dial(
+    life: &Life,
+    peer: Incarnation,
+    address: &str,
+    next_dial: &mut Instant,
+) -> Result<Option<Box<dyn Stream>>, Gone> {
+    loop {
+        life.host.sleep_until(*next_dial).await;
+        if !life.members.roster().live.contains_key(&peer) {
+            return Ok(None);
+        }
+        *next_dial = life.host.now() + REDIAL_EVERY;
         match life.host.timeout(HANG_UP_AFTER, life.shared.network.connect(address)).await {
             Some(Ok(stream)) => return Ok(Some(stream)),
             Some(Err(ConnectError::Refused)) => return Err("its port refuses"),
-            Some(Err(ConnectError::Unreachable)) | None => {
-                life.host.sleep_until(dialed_at + REDIAL_EVERY).await
-            }
+            Some(Err(ConnectError::Unreachable)) | None => {}
         }
     }
-    Ok(None)
 }
 
 /// Fails a link's calls however its task ends.
