@@ -103,7 +103,10 @@ impl Cluster {
 
     /// The node that holds a database's highest epoch among those that are open.
     pub fn owner(&self, database: u32) -> Option<usize> {
-        let name = database_name(database);
+        self.owner_of(&database_name(database))
+    }
+
+    pub fn owner_of(&self, name: &str) -> Option<usize> {
         let epoch =
             |node| Some(self.status(node)?.busiest.iter().find(|shard| shard.database == name)?.epoch);
         self.machines().filter_map(|node| Some((epoch(node)?, node))).max().map(|(_, node)| node)

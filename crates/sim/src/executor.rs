@@ -79,6 +79,7 @@ struct State {
     living: BTreeMap<usize, Tenant>,
     trace: u64,
     first_panic: Option<String>,
+    work_is_free: bool,
 }
 
 impl State {
@@ -133,6 +134,11 @@ impl Executor {
         state.living.insert(id, Tenant { node, clock, wall_offset, paused: false, timers, tasks, parked });
     }
 
+    /// Polls then take no time. Otherwise the whole cluster is as fast as one processor.
+    pub fn make_work_free(&self) {
+        self.state.lock().work_is_free = true;
+    }
+
     pub fn now(&self) -> Duration {
         self.state.lock().now
     }
@@ -166,6 +172,7 @@ impl Executor {
     pub fn block_on<T>(&self, main: impl Future<Output = T>) -> Option<T> {
         let mut main = pin!(main);
         let stride = self.dice.any_scale(micros(1), micros(60));
+        let stride = if self.state.lock().work_is_free { Duration::ZERO } else { stride };
         // A thread that the kernel has put aside lets other tasks overtake the one that it holds.
         let preemption = self.dice.pick(&[0.0, 0.001, 0.02]);
         self.queue(MAIN_TASK, WORLD);

@@ -73,6 +73,9 @@ impl Story {
         let executor = Executor::new(seed);
         let mut setup = Setup::draw(&executor.dice);
         (self.prepare)(&mut setup);
+        if setup.work_is_free {
+            executor.make_work_free();
+        }
         let cluster = Cluster::new(&executor, setup);
         let result = match (executor.block_on(self.unfold(&cluster)), executor.first_panic()) {
             (Some(Err(violation @ Failure::Violation(_))), _) => Err(violation),

@@ -20,6 +20,8 @@ pub struct Setup {
     pub pages: pages::Tuning,
     pub cache_bytes: usize,
     pub memory_bytes: usize,
+    /// For a load that would take many processors.
+    pub work_is_free: bool,
 }
 
 impl Setup {
@@ -55,6 +57,7 @@ impl Setup {
             pages: if tiny { pages::Tuning::tiny() } else { pages::Tuning::default() },
             cache_bytes: if tiny { dice.pick(&[48 << 10, 128 << 10, 1 << 20]) } else { 1 << 20 },
             memory_bytes: 64 << 20,
+            work_is_free: false,
         }
     }
 }

@@ -6,6 +6,7 @@
 
 mod births;
 mod collection;
+mod crowds;
 mod failover;
 mod handovers;
 mod payments;
@@ -66,6 +67,7 @@ pub const STORIES: &[Story] = &stories![
     payments::a_coordinator_sleeps_on_its_lock in trio,
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
     payments::each_part_is_larger_than_the_cache in trio,
+    crowds::a_wave_of_aborts_dies_out in crowds::prepare,
     births::a_database_is_created_behind_a_listing in trio,
     births::a_database_is_created_behind_a_savepoint in trio,
     sequences::a_reservation_dies_with_its_owner in trio,

@@ -1,0 +1,157 @@
+//! Thousands of payments a second, among a few busy merchants and many quiet ones, on a slow
+//! network. Only at such a rate can aborts cause each other faster than the news of them travels.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    time::Duration,
+};
+
+use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered, try_join};
+use host::{Instant, Stream};
+use lab::client::{Answer, Connection};
+
+use super::Step;
+use crate::{Cluster, Halt, Setup, millis, secs};
+
+const MERCHANTS: usize = 500;
+const CONNECTIONS: usize = 2400;
+const PER_SECOND: u32 = 2000;
+const LOAD: Duration = secs(8);
+const KILL_AT: Duration = secs(2);
+/// A payment that is due this long after the kill must not notice it.
+const RECOVERY: Duration = secs(5);
+const PROMPT: Duration = secs(1);
+
+pub fn prepare(setup: &mut Setup) {
+    super::watched_trio(setup);
+    (setup.running, setup.shape.nodes) = (10, 10);
+    (setup.network_latency, setup.work_is_free) = (millis(10), true);
+    (setup.cache_bytes, setup.memory_bytes) = (64 << 20, 1 << 30);
+}
+
+/// The busiest merchant's owner is killed, which aborts most of the payments in flight.
+pub async fn a_wave_of_aborts_dies_out(cluster: &Cluster) -> Step {
+    try_join_all((0..MERCHANTS).map(|merchant| open_books(cluster, merchant))).await?;
+    let crowd = Crowd::draw(cluster);
+    let clients: FuturesUnordered<_> = (0..CONNECTIONS).map(|_| crowd.pay(Client::new(cluster))).collect();
+    let kill = async {
+        cluster.sleep(KILL_AT).await;
+        cluster.kill(cluster.owner_of("m0").ok_or(Halt::Astray)?);
+        Ok(())
+    };
+    try_join!(clients.try_collect::<()>(), kill)?;
+    tracing::info!(late = crowd.late.get(), "the crowd has paid");
+    try_join_all((0..MERCHANTS).map(|merchant| crowd.audit(Client::new(cluster), merchant))).await.map(drop)
+}
+
+async fn open_books(cluster: &Cluster, merchant: usize) -> Step {
+    let (mut client, deadline) = (Client::new(cluster), cluster.world.now() + secs(30));
+    let tables = format!(
+        "CREATE TABLE m{merchant}.payments (key BIGINT PRIMARY KEY); \
+         CREATE TABLE m{merchant}.books (entries BIGINT); INSERT INTO m{merchant}.books VALUES (0)"
+    );
+    client.insist(&format!("CREATE DATABASE m{merchant}"), deadline).await?;
+    client.insist(&tables, deadline).await.map(drop)
+}
+
+/// An open loop: each payment is due at a fixed time, whatever became of those before it.
+struct Crowd {
+    began: Instant,
+    payments: Vec<[usize; 2]>,
+    next: Cell<usize>,
+    /// Each merchant's entries are numbered, and no two payments may be told the same number.
+    told: RefCell<BTreeSet<(usize, Option<i64>)>>,
+    late: Cell<u32>,
+}
+
+impl Crowd {
+    /// By Zipf 0.8, so the busiest merchant has a part in one payment in six.
+    fn draw(cluster: &Cluster) -> Self {
+        let add = |sum: &mut f64, rank| {
+            *sum += (rank as f64).powf(-0.8);
+            Some(*sum)
+        };
+        let sums: Vec<f64> = (1..=MERCHANTS).scan(0.0, add).collect();
+        let merchant = || {
+            let point = sums[MERCHANTS - 1] * cluster.dice.bits() as f64 / u64::MAX as f64;
+            sums.partition_point(|&sum| sum < point)
+        };
+        let pairs = std::iter::repeat_with(|| [merchant(), merchant()]).filter(|[from, to]| from != to);
+        let payments = pairs.take((LOAD * PER_SECOND).as_secs() as usize).collect();
+        let (next, told, late) = Default::default();
+        Self { began: cluster.world.now(), payments, next, told, late }
+    }
+
+    async fn pay(&self, mut client: Client<'_>) -> Step {
+        let world = &client.cluster.world;
+        loop {
+            let key = self.next.replace(self.next.get() + 1);
+            let Some(merchants) = self.payments.get(key) else { return Ok(()) };
+            let due = self.began + secs(key as u64) / PER_SECOND;
+            let leg = |merchant| {
+                format!(
+                    "INSERT INTO m{merchant}.payments VALUES ({key}); \
+                     UPDATE m{merchant}.books SET entries = entries + 1 RETURNING entries;"
+                )
+            };
+            world.sleep_until(due).await;
+            let deadline = due.max(self.began + KILL_AT + RECOVERY) + PROMPT;
+            let answers = client.insist(&merchants.map(leg).concat(), deadline).await?;
+            self.late.update(|late| late + u32::from(world.now() - due > PROMPT));
+            let numbers = answers.iter().flat_map(|answer| &answer.rows).map(|row| row.integer(0));
+            for (&merchant, number) in merchants.iter().zip(numbers) {
+                if !self.told.borrow_mut().insert((merchant, number)) {
+                    return Err(Halt::Wrong(format!("two payments were entry {number:?} of m{merchant}")));
+                }
+            }
+        }
+    }
+
+    async fn audit(&self, mut client: Client<'_>, merchant: usize) -> Step {
+        let paid = self.payments.iter().filter(|payment| payment.contains(&merchant)).count() as i64;
+        let deadline = client.cluster.world.now() + secs(30);
+        let answers = client.insist(&format!("SELECT entries FROM m{merchant}.books"), deadline).await?;
+        match answers[0].rows[0].integer(0) {
+            Some(entries) if entries == paid => Ok(()),
+            entries => Err(Halt::Wrong(format!("m{merchant} has {entries:?} entries for {paid} payments"))),
+        }
+    }
+}
+
+/// One connection of an application's pool, to a node at random.
+struct Client<'a> {
+    cluster: &'a Cluster,
+    connection: Option<Connection<Box<dyn Stream>>>,
+}
+
+impl<'a> Client<'a> {
+    fn new(cluster: &'a Cluster) -> Self {
+        Self { cluster, connection: None }
+    }
+
+    /// Retries until it commits. There are no answers if an earlier try had.
+    async fn insist(&mut self, sql: &str, deadline: Instant) -> Step<Vec<Answer>> {
+        let Self { cluster, connection } = self;
+        let retry = async {
+            let mut pause = millis(5);
+            loop {
+                let Some(open) = connection.as_mut().filter(|it| !it.is_broken()) else {
+                    *connection = cluster.log_in(cluster.dice.pick(&cluster.alive())).await.ok();
+                    continue;
+                };
+                match open.query(sql).await {
+                    Ok(answers) => return Ok(answers),
+                    Err(failure) => match failure.code() {
+                        Some("23505") => return Ok(Vec::new()),
+                        Some("40001") | None => cluster.sleep(cluster.dice.up_to(pause)).await,
+                        Some(_) => return Err(Halt::Wrong(format!("{failure}, in: {sql}"))),
+                    },
+                }
+                pause = (pause * 2).min(millis(320));
+            }
+        };
+        let in_time = cluster.world.timeout(deadline - cluster.world.now(), retry).await;
+        in_time.unwrap_or_else(|| Err(Halt::Wrong(format!("it is jammed: {sql}"))))
+    }
+}
