@@ -27,6 +27,8 @@ use crate::{
 
 /// A lock lapses when its coordinator has been quiet this long.
 const LOCK_TERM: Duration = Duration::from_millis(600);
+/// For this long after a rewind, a shard grants no payment its first lock.
+const CALM: Duration = Duration::from_millis(300);
 /// A larger one cannot be durable by the vote deadline, and its client would be told to retry for ever.
 const LARGEST_PREPARE: usize = 64 << 20;
 
@@ -85,7 +87,17 @@ impl Life {
             return Err(Cause::BucketSlow.into());
         }
         let asked_at = self.host.now();
+        let unquiet_until = || {
+            let until = shard.state.lock().rewound_at.map(|at| at + CALM);
+            until.filter(|&until| patience == Patience::Free && until > self.host.now())
+        };
+        while let Some(until) = unquiet_until().filter(|_| self.host.now() - asked_at < QUEUE_PATIENCE) {
+            self.host.sleep_until(until).await;
+        }
         let (lock, tip, mut ran) = self.run_locked(shard, part, goal, patience).await?;
+        if unquiet_until().is_some() {
+            return Err(Cause::LockBusy.into());
+        }
         // A coordinator that has gone quiet may have left a queue of requests, each good for a whole term.
         if self.owner.holds.lapsed_at.lock().get(&coordinator).is_some_and(|&at| at > asked_at) {
             return Err(Cause::LockBusy.into());
@@ -152,6 +164,7 @@ impl Life {
         pin.inspect(|&pin| self.owner.pins.remove(pin));
         // The news must outrun the transactions that are still building on these, on other shards.
         let doomed = shard.rewind(&outcome);
+        shard.state.lock().rewound_at = Some(self.host.now());
         for txn in doomed.iter().map(Outcome::txn).filter(|_| !broken("vote-skips-aborted")) {
             self.verdicts.learn(txn, Verdict::Abort);
             self.tell(txn.record.coordinator, Notice::Decided(txn, Verdict::Abort));
