@@ -12,7 +12,9 @@ use protocol::{Incarnation, Outcome, ShardId, TxnId, Verdict};
 
 use crate::{
     life::Life,
-    message::{Cause, Goal, Heat, Notice, Patience, Plan, Refusal, Reply, Request, Task, Token, Told},
+    message::{
+        Bid, Cause, Goal, Heat, Notice, Patience, Plan, Refusal, Reply, Request, Task, Token, Told, Vote,
+    },
 };
 
 const RENEW_EVERY: Duration = Duration::from_millis(150);
@@ -49,16 +51,16 @@ impl Life {
             return Err(Refusal::unexpected(Reply::Done));
         }
         let mut locks = self.lock_all(plan).await?;
-        let told = merge(plan, &mut locks.held);
-        if broken("error-does-not-wait") && told.error.is_some() {
-            return Ok(Reply::Told(told));
+        let has_failed = locks.held.iter().any(|locked| locked.told.error.is_some());
+        if broken("error-does-not-wait") && has_failed {
+            return Ok(Reply::Told(merge(plan, &mut locks.held)));
         }
         // A transaction that failed prepares too: its answers must be true of one moment.
-        let keep = plan.goal == Goal::Commit && told.error.is_none();
+        let keep = plan.goal == Goal::Commit && !has_failed;
 
         let ballot = self.recorder.enlist();
         let outcome = ballot.outcome();
-        let voted = self.gather_votes(&locks.held, &outcome, keep, plan.goal == Goal::Pin).await;
+        let voted = self.gather_votes(&mut locks.held, &outcome, keep, plan.goal == Goal::Pin).await;
         locks.used = voted.is_ok();
         // Without its votes the ballot is dropped here, which is an abort.
         let listed = voted.map(|follows| ballot.list(follows));
@@ -70,6 +72,7 @@ impl Life {
         for locked in locks.held.iter().filter(|locked| locked.node != self.me) {
             self.tell(locked.node, Notice::Decided(outcome.txn(), verdict));
         }
+        let told = merge(plan, &mut locks.held);
         match (verdict, plan.goal) {
             (Verdict::Abort, _) => Err(listed.err().unwrap_or(Cause::Rewound).into()),
             (Verdict::Commit, Goal::Pin) => {
@@ -134,7 +137,7 @@ impl Life {
                 warmed,
             });
             let task =
-                Task::Lock { part: part.clone(), goal: plan.goal, hold, patience, coordinator: self.me };
+                Task::Lock(Bid { part: part.clone(), goal: plan.goal, hold, patience, coordinator: self.me });
             let mut asking = pin!(self.ask_owner(&part.shard, task, part.creates));
             let (node, reply) = loop {
                 if let Some(answered) = self.host.timeout(renew_at - self.host.now(), &mut asking).await {
@@ -154,23 +157,28 @@ impl Life {
     /// What the participants' prepares follow, once all are durable.
     async fn gather_votes(
         self: &Arc<Self>,
-        held: &[Locked],
+        held: &mut [Locked],
         outcome: &Outcome,
         keep: bool,
         pin: bool,
     ) -> Result<Vec<Outcome>, Cause> {
         let txn = outcome.txn();
-        let vote = async |locked: &Locked| -> Result<Option<(TxnId, Incarnation)>, Cause> {
+        let vote = async |locked: &mut Locked| -> Result<Option<(TxnId, Incarnation)>, Cause> {
             let response =
                 self.call(locked.node, Request::Prepare { hold: locked.hold, txn, keep, pin }).await;
             match response.map_err(|_| Cause::Unreachable)?.result {
-                Ok(Reply::Vote(follows)) => Ok(follows.map(|earlier| (earlier, locked.node))),
+                Ok(Reply::Vote(Vote { follows, retold })) => {
+                    if let Some(told) = retold {
+                        locked.told = *told;
+                    }
+                    Ok(follows.map(|earlier| (earlier, locked.node)))
+                }
                 Err(Refusal::Retry(cause)) => Err(cause),
                 _ => Err(Cause::Unreachable),
             }
         };
         // The busiest shard first, to release it soonest.
-        let votes = try_join_all(held.iter().rev().map(vote));
+        let votes = try_join_all(held.iter_mut().rev().map(vote));
         let follows = tokio::select! {
             biased;
             votes = self.host.timeout(self.verdicts.vote_deadline(), votes) => votes.ok_or(Cause::BucketSlow)??,

@@ -86,6 +86,24 @@ pub enum Patience {
     },
 }
 
+/// A coordinator's request to lock a shard and run its part there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bid {
+    pub part: Arc<Part>,
+    pub goal: Goal,
+    pub hold: Token,
+    pub patience: Patience,
+    pub coordinator: Incarnation,
+}
+
+/// The prepare is durable.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vote {
+    pub follows: Option<TxnId>,
+    /// The part ran again after a rewind, and this replaces what it told when it was locked.
+    pub retold: Option<Box<Told>>,
+}
+
 /// When a step's answers may be given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reveal {
@@ -113,13 +131,7 @@ pub enum Task {
     Run(Arc<Part>, Goal),
     /// Given to the owner of the busiest shard, which then holds its lock for no round trip.
     Coordinate(Arc<Plan>),
-    Lock {
-        part: Arc<Part>,
-        goal: Goal,
-        hold: Token,
-        patience: Patience,
-        coordinator: Incarnation,
-    },
+    Lock(Bid),
     /// Fetch the pages that a part will need.
     Warm(Arc<Part>),
     Step {
@@ -214,8 +226,7 @@ pub enum Reply {
     Early(Told),
     /// The answers would reveal a second shard.
     Withheld,
-    /// The prepare is durable, and follows this.
-    Vote(Option<TxnId>),
+    Vote(Vote),
     Verdict(Verdict),
     Described(Result<Description, SqlError>),
     Exists(bool),

@@ -86,6 +86,12 @@ pub const VARIANTS: &[Variant] = &variants![
         a_record_comes_too_late;
     "prepare-without-lock": "accept a prepare whose lock has lapsed",
         a_coordinator_sleeps_on_its_lock;
+    "no-second-run": "refuse the prepare of a lock whose version was rewound",
+        a_wave_of_aborts_dies_out;
+    "first-answers-stand": "run a part again after a rewind, and give its first answers",
+        a_wave_of_aborts_dies_out;
+    "second-run-may-fail": "prepare a part that failed on only one of its two runs",
+        a_lock_outlives_its_version;
     "no-lock-order": "each coordinator locks in an order of its own, and waits for ever",
         storm;
     "no-summary-check": "believe an empty record without looking for a summary",

@@ -33,7 +33,7 @@ use crate::{
     admission::Door,
     budget::Budget,
     life::Life,
-    message::{Cause, Goal, Part, Patience, Refusal, Reply, Response, Task},
+    message::{Bid, Cause, Goal, Part, Patience, Refusal, Reply, Response, Task},
 };
 
 /// With the log this far behind, new work is refused at once rather than left to time out.
@@ -73,7 +73,7 @@ impl Life {
         creates: bool,
         insist: bool,
     ) -> Response {
-        let may_wait = !matches!(task, Task::Lock { patience: Patience::Holding { .. }, .. });
+        let may_wait = !matches!(task, Task::Lock(Bid { patience: Patience::Holding { .. }, .. }));
         let admitted = async {
             let shard = self.open(&shard, creates, insist, may_wait).await?;
             if task.begins_transaction() {
@@ -89,9 +89,7 @@ impl Life {
         let result = match task {
             Task::Run(part, goal) => self.run_alone(&shard, part, goal).await,
             Task::Coordinate(plan) => Box::pin(self.coordinate(&plan)).await,
-            Task::Lock { part, goal, hold, patience, coordinator } => {
-                Box::pin(self.lock(&shard, &part, goal, hold, patience, coordinator)).await
-            }
+            Task::Lock(bid) => Box::pin(self.lock(&shard, bid)).await,
             Task::Warm(part) => Box::pin(self.warm(&shard, &part)).await,
             Task::Step { part, pin, footing, reveal } => {
                 Box::pin(self.step(&shard, &part, pin, footing, reveal)).await

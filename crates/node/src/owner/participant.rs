@@ -4,7 +4,7 @@
 //! once and settle only after it does. Holding the lock until the record would allow a shard
 //! about seven payments a second.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use host::{Instant, Map, broken};
@@ -22,13 +22,11 @@ use super::{
 };
 use crate::{
     life::Life,
-    message::{Cause, Goal, Notice, Part, Patience, Refusal, Reply, Token},
+    message::{Bid, Cause, Goal, Notice, Refusal, Reply, Token, Told, Vote},
 };
 
 /// A lock lapses when its coordinator has been quiet this long.
 const LOCK_TERM: Duration = Duration::from_millis(600);
-/// For this long after a rewind, a shard grants no payment its first lock.
-const CALM: Duration = Duration::from_millis(300);
 /// A larger one cannot be durable by the vote deadline, and its client would be told to retry for ever.
 const LARGEST_PREPARE: usize = 64 << 20;
 
@@ -36,10 +34,10 @@ const LARGEST_PREPARE: usize = 64 << 20;
 pub struct Hold {
     lock: Option<Guard>,
     shard: Arc<Shard>,
+    bid: Bid,
     tip: Tip<Image>,
     ran: Ran,
     turn: Option<Turn>,
-    coordinator: Incarnation,
     renewed_at: Instant,
 }
 
@@ -65,7 +63,7 @@ impl Holds {
         self.held.lock().retain(|_, hold| {
             let has_lapsed = now - hold.renewed_at >= LOCK_TERM;
             if hold.lock.take_if(|_| has_lapsed).is_some() {
-                lapsed_at.insert(hold.coordinator, now);
+                lapsed_at.insert(hold.bid.coordinator, now);
             }
             !has_lapsed || broken("prepare-without-lock")
         });
@@ -73,49 +71,45 @@ impl Holds {
 }
 
 impl Life {
-    pub(super) async fn lock(
-        &self,
-        shard: &Arc<Shard>,
-        part: &Arc<Part>,
-        goal: Goal,
-        hold: Token,
-        patience: Patience,
-        coordinator: Incarnation,
-    ) -> Result<Reply, Refusal> {
+    pub(super) async fn lock(&self, shard: &Arc<Shard>, bid: Bid) -> Result<Reply, Refusal> {
         // Our vote would come too late, and the abort would rewind healthy shards.
         if self.log.lag() > self.verdicts.vote_deadline() * 2 / 3 {
             return Err(Cause::BucketSlow.into());
         }
         let asked_at = self.host.now();
-        let unquiet_until = || {
-            let until = shard.state.lock().rewound_at.map(|at| at + CALM);
-            until.filter(|&until| patience == Patience::Free && until > self.host.now())
-        };
-        while let Some(until) = unquiet_until().filter(|_| self.host.now() - asked_at < QUEUE_PATIENCE) {
-            self.host.sleep_until(until).await;
-        }
-        let (lock, tip, mut ran) = self.run_locked(shard, part, goal, patience).await?;
-        if unquiet_until().is_some() {
-            return Err(Cause::LockBusy.into());
-        }
+        let (lock, tip, ran) = self.run_locked(shard, &bid.part, bid.goal, bid.patience).await?;
         // A coordinator that has gone quiet may have left a queue of requests, each good for a whole term.
-        if self.owner.holds.lapsed_at.lock().get(&coordinator).is_some_and(|&at| at > asked_at) {
+        if self.owner.holds.lapsed_at.lock().get(&bid.coordinator).is_some_and(|&at| at > asked_at) {
             return Err(Cause::LockBusy.into());
         }
-        let written =
-            ran.image.as_ref().map_or(0, |it| it.dirty_bytes().saturating_sub(tip.state.dirty_bytes()));
-        if goal == Goal::Commit && written > LARGEST_PREPARE {
-            let message =
-                format!("a transaction across databases may write {} MiB to each", LARGEST_PREPARE >> 20);
-            // An error like any other: it comes after the part's answers, and waits for them to settle.
-            (ran.told.error, ran.image) = (Some(SqlError::new(SqlState::LIMIT_EXCEEDED, message)), None);
-        }
-        let told = std::mem::take(&mut ran.told);
+        let mut ran = limit_size(ran, &tip.state, bid.goal);
+        let told = mem::take(&mut ran.told);
         let (shard, renewed_at) = (shard.clone(), self.host.now());
-        let turn = self.finish_turn(part, goal);
-        let held = Hold { lock: Some(lock), shard, tip, ran, turn, coordinator, renewed_at };
-        self.owner.holds.held.lock().insert(hold, held);
+        let turn = self.finish_turn(&bid.part, bid.goal);
+        let held = Hold { lock: Some(lock), shard, bid, tip, ran, turn, renewed_at };
+        self.owner.holds.held.lock().insert(held.bid.hold, held);
         Ok(Reply::Told(told))
+    }
+
+    /// If the shard was rewound under the lock, runs the part again and returns its new answers.
+    ///
+    /// Refusing instead would abort a transaction that has just prepared on a busier shard, and all
+    /// that followed it there. Each of those would do the same, and the wave need never end.
+    fn outlive_rewind(&self, hold: &mut Hold) -> Result<Option<Box<Told>>, Cause> {
+        let Hold { shard, bid, .. } = hold;
+        let tip = shard.state.lock().history.tip();
+        if tip.version >= hold.tip.version || broken("no-second-run") {
+            return Ok(None);
+        }
+        let ran = self.run_at_once(shard, &tip.state, &bid.part, bid.goal).ok_or(Cause::Rewound)?;
+        let mut ran = limit_size(ran, &tip.state, bid.goal);
+        // The other shards have been told whether to keep their changes, which rests on this.
+        if ran.image.is_some() != hold.ran.image.is_some() && !broken("second-run-may-fail") {
+            return Err(Cause::Rewound);
+        }
+        let retold = Box::new(mem::take(&mut ran.told));
+        (hold.tip, hold.ran) = (tip, ran);
+        Ok(Some(retold).filter(|_| !broken("first-answers-stand")))
     }
 
     /// A participant that keeps nothing still appends an empty prepare. Without it, a transaction
@@ -127,7 +121,9 @@ impl Life {
         keep: bool,
         pin: bool,
     ) -> Result<Reply, Refusal> {
-        let Hold { lock, shard, tip, ran, turn, .. } = self.owner.holds.take(hold).ok_or(Cause::LockBusy)?;
+        let mut held = self.owner.holds.take(hold).ok_or(Cause::LockBusy)?;
+        let retold = self.outlive_rewind(&mut held)?;
+        let Hold { lock, shard, tip, ran, turn, .. } = held;
         let (outcome, _) = self.verdicts.watch(txn);
         let change = if keep { ran.change(&tip.state) } else { None };
         let (image, delta) = change.unwrap_or_else(|| (tip.state.clone(), Bytes::new()));
@@ -147,12 +143,13 @@ impl Life {
         if !broken("vote-before-durable") && ticket.gate.wait().await != Durability::Durable {
             return Err(Cause::Fenced.into());
         }
-        match ticket.follows.as_ref().map(|follows| (follows.txn(), follows.get())) {
-            Some((_, Some(_))) if broken("vote-skips-aborted") => Ok(Reply::Vote(None)),
-            Some((_, Some(Verdict::Abort))) => Err(Cause::Rewound.into()),
-            Some((follows, None)) => Ok(Reply::Vote(Some(follows))),
-            Some((_, Some(Verdict::Commit))) | None => Ok(Reply::Vote(None)),
-        }
+        let follows = match ticket.follows.as_ref().map(|follows| (follows.txn(), follows.get())) {
+            Some((_, Some(_))) if broken("vote-skips-aborted") => None,
+            Some((_, Some(Verdict::Abort))) => return Err(Cause::Rewound.into()),
+            Some((follows, None)) => Some(follows),
+            Some((_, Some(Verdict::Commit))) | None => None,
+        };
+        Ok(Reply::Vote(Vote { follows, retold }))
     }
 
     async fn await_verdict(self: Arc<Self>, shard: Arc<Shard>, outcome: Outcome, pin: Option<Token>) {
@@ -164,10 +161,20 @@ impl Life {
         pin.inspect(|&pin| self.owner.pins.remove(pin));
         // The news must outrun the transactions that are still building on these, on other shards.
         let doomed = shard.rewind(&outcome);
-        shard.state.lock().rewound_at = Some(self.host.now());
         for txn in doomed.iter().map(Outcome::txn).filter(|_| !broken("vote-skips-aborted")) {
             self.verdicts.learn(txn, Verdict::Abort);
             self.tell(txn.record.coordinator, Notice::Decided(txn, Verdict::Abort));
         }
     }
+}
+
+/// An error like any other: it comes after the part's answers, and waits for them to settle.
+fn limit_size(mut ran: Ran, base: &Image, goal: Goal) -> Ran {
+    let written = ran.image.as_ref().map_or(0, |it| it.dirty_bytes().saturating_sub(base.dirty_bytes()));
+    if goal == Goal::Commit && written > LARGEST_PREPARE {
+        let message =
+            format!("a transaction across databases may write {} MiB to each", LARGEST_PREPARE >> 20);
+        (ran.told.error, ran.image) = (Some(SqlError::new(SqlState::LIMIT_EXCEEDED, message)), None);
+    }
+    ran
 }

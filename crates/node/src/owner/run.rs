@@ -153,6 +153,11 @@ impl Life {
         }
     }
 
+    /// Runs here and now, or not at all.
+    pub(super) fn run_at_once(&self, shard: &Shard, image: &Image, part: &Part, goal: Goal) -> Option<Ran> {
+        (!is_bulky(part)).then(|| perform(&self.shared.engine, image, part, inline(shard, goal)).ok())?
+    }
+
     pub(super) async fn fetch(
         &self,
         shard: &Shard,
@@ -186,9 +191,7 @@ impl Life {
         goal: Goal,
         effort: &mut Effort,
     ) -> Result<Result<Ran, Miss>, Refusal> {
-        let size =
-            |statement: &sql::Statement| statement.template.len() + statement.arguments.size_in_bytes();
-        effort.long |= part.all_statements().map(size).sum::<usize>() > INLINE_BYTES;
+        effort.long |= is_bulky(part);
         loop {
             let performed = match effort.long {
                 false => perform(&self.shared.engine, image, part, inline(shard, goal)),
@@ -247,6 +250,11 @@ impl Life {
         };
         self.host.offload(run).await
     }
+}
+
+fn is_bulky(part: &Part) -> bool {
+    let size = |statement: &sql::Statement| statement.template.len() + statement.arguments.size_in_bytes();
+    part.all_statements().map(size).sum::<usize>() > INLINE_BYTES
 }
 
 pub(super) fn inline(shard: &Shard, goal: Goal) -> RunOptions<'_> {

@@ -59,7 +59,6 @@ pub struct State {
     /// What this shard has added to the node's total.
     pub dirty_bytes: usize,
     pub snapshot_due: Option<Instant>,
-    pub rewound_at: Option<Instant>,
 }
 
 impl Shard {
@@ -79,7 +78,6 @@ impl Shard {
             logged_bytes: 0,
             dirty_bytes: 0,
             snapshot_due: None,
-            rewound_at: None,
         };
         Self {
             id,

@@ -17,10 +17,10 @@ use tokio::{
     sync::Notify,
 };
 
-use crate::message::{Notice, Patience, Request, Response, Task};
+use crate::message::{Bid, Notice, Patience, Request, Response, Task};
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
-const PREAMBLE: [u8; 8] = *b"BKBPEER\x04";
+const PREAMBLE: [u8; 8] = *b"BKBPEER\x05";
 /// Above the largest result and the largest pipeline.
 const LARGEST_FRAME: usize = 1 << 30;
 /// A buffer that has grown past this is not kept.
@@ -59,7 +59,7 @@ impl Haste {
     pub fn of_call(request: &Request) -> Self {
         match request {
             Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. }
-            | Request::Owner { task: Task::Lock { patience: Patience::Free, .. }, .. }
+            | Request::Owner { task: Task::Lock(Bid { patience: Patience::Free, .. }), .. }
             | Request::Verdict(_) => Self::Patient,
             _ => Self::Urgent,
         }

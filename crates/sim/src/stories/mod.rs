@@ -65,6 +65,7 @@ pub const STORIES: &[Story] = &stories![
     payments::an_abort_overtakes_a_vote in trio,
     payments::an_audit_sees_half_a_prepare in trio,
     payments::a_coordinator_sleeps_on_its_lock in trio,
+    payments::a_lock_outlives_its_version in trio,
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
     payments::each_part_is_larger_than_the_cache in trio,
     crowds::a_wave_of_aborts_dies_out in crowds::prepare,

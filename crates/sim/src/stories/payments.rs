@@ -158,6 +158,27 @@ pub async fn a_coordinator_sleeps_on_its_lock(cluster: &Cluster) -> Step {
     payment.send_as_far_as_the_lock(cluster, meanwhile).await
 }
 
+/// A second delivery is told "duplicate key" under its lock, and the first is aborted before that prepares.
+pub async fn a_lock_outlives_its_version(cluster: &Cluster) -> Step {
+    let payment @ Payment { coordinator, participant, .. } = Payment::cast(cluster)?;
+    let prepare = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(participant));
+    let is_decided = || cluster.status(participant).is_some_and(|status| status.in_doubt == 0);
+    let deliver_again = async {
+        cluster.reach(&prepare).await?;
+        // Half of the time that the first has for its votes.
+        cluster.sleep(millis(300)).await;
+        cluster.wires.set_cut(participant, coordinator, true);
+        let heal = async {
+            let aborted = cluster.expect(async || is_decided()).await;
+            cluster.wires.set_cut(participant, coordinator, false);
+            drop(prepare);
+            aborted
+        };
+        join!(payment.send(cluster), heal).1
+    };
+    join!(payment.send(cluster), deliver_again).1
+}
+
 /// The transaction arrives whole, so its duplicate key says that the update before it found its
 /// row. That count was once given early because of the savepoint, from a write that was then lost.
 pub async fn a_savepoint_comes_between_a_count_and_an_error(cluster: &Cluster) -> Step {
