@@ -13,7 +13,8 @@ use protocol::{Incarnation, Outcome, ShardId, TxnId, Verdict};
 use crate::{
     life::Life,
     message::{
-        Bid, Cause, Goal, Heat, Notice, Patience, Plan, Refusal, Reply, Request, Task, Token, Told, Vote,
+        Bid, Cause, Goal, Heat, Notice, Part, Patience, Plan, Refusal, Reply, Request, Task, Token, Told,
+        Vote,
     },
 };
 
@@ -92,7 +93,12 @@ impl Life {
             });
             match self.lock_in_order(plan, &order, warmed).await {
                 // Each reply has told us its shard's heat, so the next order is a better one.
-                Err(Refusal::Retry(Cause::LockBusy)) => {}
+                Err(Refusal::Retry(Cause::LockBusy)) => {
+                    let busiest = &self.busiest(plan).shard;
+                    if self.route(busiest).node != self.me {
+                        return Err(Refusal::Busier(busiest.clone(), self.routes.heat(busiest)));
+                    }
+                }
                 Err(Refusal::Cold) => {
                     let warm = plan
                         .parts
@@ -117,6 +123,11 @@ impl Life {
         (self.routes.heat(shard), shard)
     }
 
+    /// The part that is locked last, and whose owner coordinates.
+    pub fn busiest<'a>(&self, plan: &'a Plan) -> &'a Part {
+        plan.parts.iter().max_by_key(|part| self.rank(&part.shard)).expect("a plan has parts")
+    }
+
     async fn lock_in_order<'a>(
         self: &'a Arc<Self>,
         plan: &Plan,
@@ -136,9 +147,10 @@ impl Life {
                 least: Heat(heat.saturating_add(u8::from(part.shard < *name))),
                 warmed,
             });
-            let task =
-                Task::Lock(Bid { part: part.clone(), goal: plan.goal, hold, patience, coordinator: self.me });
-            let mut asking = pin!(self.ask_owner(&part.shard, task, part.creates));
+            let last = order.last().filter(|&last| last != index);
+            let last = last.map(|&last| self.routes.heat(&plan.parts[last].shard));
+            let bid = Bid { part: part.clone(), goal: plan.goal, hold, patience, coordinator: self.me, last };
+            let mut asking = pin!(self.ask_owner(&part.shard, Task::Lock(bid), part.creates));
             let (node, reply) = loop {
                 if let Some(answered) = self.host.timeout(renew_at - self.host.now(), &mut asking).await {
                     break answered?;

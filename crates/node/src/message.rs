@@ -94,6 +94,8 @@ pub struct Bid {
     pub hold: Token,
     pub patience: Patience,
     pub coordinator: Incarnation,
+    /// The heat of the shard that will be locked last, unless that is this one.
+    pub last: Option<Heat>,
 }
 
 /// The prepare is durable.
@@ -252,6 +254,8 @@ pub enum Refusal {
     NoSuchShard(ShardId),
     /// It would have to wait for the bucket while its caller holds locks.
     Cold,
+    /// This shard has turned out to be the plan's busiest, so its owner should coordinate.
+    Busier(ShardId, Heat),
     /// The part's statement at this index needs values from a sequence.
     Short(usize, Box<Shortage>),
     Canceled,
@@ -316,7 +320,7 @@ impl Refusal {
             }
             Self::Canceled => SqlError::new(SqlState::CANCELED, "canceling statement due to user request"),
             Self::Failed(error) => *error,
-            Self::Elsewhere(_) | Self::Cold => Self::Retry(Cause::Moving).into_error(),
+            Self::Elsewhere(_) | Self::Busier(..) | Self::Cold => Self::Retry(Cause::Moving).into_error(),
             // A replay that wants more values than it drew has gone another way.
             Self::Short(..) => Self::Retry(Cause::Conflict).into_error(),
         }

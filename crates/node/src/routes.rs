@@ -51,6 +51,12 @@ impl Routes {
         }
     }
 
+    fn set_heat(&self, shard: &ShardId, heat: Heat) {
+        if self.heat(shard) != heat {
+            self.update(shard, |hint| hint.heat = heat);
+        }
+    }
+
     pub fn heat(&self, shard: &ShardId) -> Heat {
         self.hint(shard).heat
     }
@@ -90,13 +96,15 @@ impl Life {
                 CallError::Lost if task.may_commit() => Refusal::Unknown(Cause::Unreachable),
                 _ => Refusal::Retry(Cause::Unreachable),
             })?;
-            if let Some(heat) = response.heat.filter(|&heat| heat != self.routes.heat(shard)) {
-                self.routes.update(shard, |hint| hint.heat = heat);
-            }
+            response.heat.inspect(|&heat| self.routes.set_heat(shard, heat));
             match response.result {
                 Err(Refusal::Elsewhere(holder)) => {
                     self.routes.set_holder(shard, Some(holder));
                     (node, insist) = (holder, true);
+                }
+                Err(Refusal::Busier(busiest, heat)) => {
+                    self.routes.set_heat(&busiest, heat);
+                    return Err(Cause::LockBusy.into());
                 }
                 result => return result.map(|reply| (node, reply)),
             }

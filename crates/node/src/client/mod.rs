@@ -93,6 +93,14 @@ impl Client {
         let (began, mut pause) = (host.now(), Duration::from_millis(2));
         loop {
             let life = self.node.life();
+            let (shard, creates) = match &task {
+                // The last attempt may have shown another of its shards to be the busiest.
+                Task::Coordinate(plan) => {
+                    let busiest = life.busiest(plan);
+                    (&busiest.shard, busiest.creates)
+                }
+                _ => (shard, creates),
+            };
             let cause = match life.ask_owner(shard, task.clone(), creates).await {
                 Err(Refusal::Retry(cause)) => cause,
                 result => return result.map(|(_, reply)| reply),
@@ -142,12 +150,7 @@ impl Client {
             [only] if plan.goal != Goal::Pin => {
                 self.ask_cancellably(only, Task::Run(only.clone(), plan.goal), cancel).await
             }
-            parts => {
-                let life = self.node.life();
-                let busiest = parts.iter().max_by_key(|part| (life.routes.heat(&part.shard), &part.shard));
-                self.ask_cancellably(busiest.expect("not empty"), Task::Coordinate(plan.clone()), cancel)
-                    .await
-            }
+            [first, ..] => self.ask_cancellably(first, Task::Coordinate(plan.clone()), cancel).await,
         }
     }
 

@@ -82,6 +82,10 @@ impl Life {
         if self.owner.holds.lapsed_at.lock().get(&bid.coordinator).is_some_and(|&at| at > asked_at) {
             return Err(Cause::LockBusy.into());
         }
+        // It was planned when we seemed quieter. A queue of such would each hold the lock for a round trip.
+        if bid.last.is_some_and(|last| last < shard.heat()) && shard.is_wanted() {
+            return Err(Cause::LockBusy.into());
+        }
         let mut ran = limit_size(ran, &tip.state, bid.goal);
         let told = mem::take(&mut ran.told);
         let (shard, renewed_at) = (shard.clone(), self.host.now());

@@ -141,6 +141,11 @@ impl Shard {
         host.timeout(patience, self.lock.take(queue)).await.ok_or(Cause::LockBusy)
     }
 
+    /// Whether anyone is waiting for the lock.
+    pub fn is_wanted(&self) -> bool {
+        self.lock.waiting() > 0
+    }
+
     /// For the node's own work, which is never refused.
     pub async fn lock_in_turn(&self) -> Guard {
         self.lock.take(Queue::Urgent).await
