@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// How long an answer waits for the bucket or a verdict: well past the time it takes to force one.
-pub const ANSWER_DEADLINE: Duration = Duration::from_secs(5);
+const ANSWER_DEADLINE: Duration = Duration::from_secs(5);
 
 pub struct Life {
     pub shared: Arc<Shared>,

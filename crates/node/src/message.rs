@@ -44,6 +44,12 @@ pub struct Part {
 }
 
 impl Part {
+    /// With nothing to do yet.
+    pub fn new(shard: ShardId, token: Token) -> Self {
+        let (earlier, statements) = Default::default();
+        Self { shard, earlier, depth: 0, statements, creates: false, token, interactive: None }
+    }
+
     pub fn all_statements(&self) -> impl Iterator<Item = &Statement> {
         self.earlier.iter().map(|step| &step.statement).chain(&self.statements)
     }

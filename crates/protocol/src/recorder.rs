@@ -149,14 +149,10 @@ impl Recorder {
             Err(error) => return tracing::error!(%error, "transactions stay in doubt"),
         };
 
-        if let Ruling::Record(record) = &ruling
-            && !record.listed.is_empty()
-        {
-            let listing = |(&serial, follows): (_, &Vec<_>)| Listing {
-                txn: TxnId { record: id, serial },
-                follows: follows.clone(),
-            };
-            (self.announce)(record.listed.iter().map(listing).collect());
+        let listings = listings(id, &ruling);
+        let is_empty = listings.is_empty();
+        if !is_empty {
+            (self.announce)(listings);
         }
 
         let mut deciding: FuturesUnordered<_> = txns
@@ -164,7 +160,6 @@ impl Recorder {
             .map(|(outcome, follows)| self.decide(outcome.txn(), follows.as_deref(), &ruling))
             .collect();
         while deciding.next().await.is_some() {}
-        let is_empty = !matches!(&ruling, Ruling::Record(record) if !record.listed.is_empty());
         self.state.lock().finished.insert(id.number, Finished { end_serial, is_empty });
         self.progress.notify_one();
     }
@@ -205,4 +200,13 @@ impl Recorder {
             first = summary.last + 1;
         }
     }
+}
+
+fn listings(id: RecordId, ruling: &Ruling) -> Vec<Listing> {
+    let Ruling::Record(record) = ruling else { return Vec::new() };
+    let listing = |(&serial, follows): (_, &Vec<_>)| Listing {
+        txn: TxnId { record: id, serial },
+        follows: follows.clone(),
+    };
+    record.listed.iter().map(listing).collect()
 }

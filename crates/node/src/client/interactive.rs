@@ -15,7 +15,7 @@ use protocol::ShardId;
 use sql::{Description, Shortage, Statement};
 use values::{SqlError, SqlState};
 
-use super::{Client, Draft, digests, outcome};
+use super::{Client, Draft, digests, new_part, outcome};
 use crate::message::{Cause, Footing, Goal, Notice, Part, Refusal, Reply, Reveal, Step, Task, Token, Told};
 
 /// What the transaction has done on one shard.
@@ -169,9 +169,8 @@ impl Interactive {
     }
 
     fn part(&self, index: usize, earlier: Vec<Step>, statements: &[Statement]) -> Part {
-        let (touched, mut draft) = (&self.touched[index], Draft::new(&self.client.node.life()));
-        draft.part(touched.shard.clone());
-        let part = draft.parts.remove(0);
+        let touched = &self.touched[index];
+        let part = new_part(touched.shard.clone(), self.client.node.life().token());
         Part {
             depth: earlier.len(),
             earlier,

@@ -48,16 +48,7 @@ impl Draft {
 
     fn part(&mut self, shard: ShardId) -> usize {
         self.parts.iter().rposition(|part| part.shard == shard).unwrap_or_else(|| {
-            let (creates, token) = (*shard.0 == *ALWAYS_THERE, self.token);
-            self.parts.push(Part {
-                shard,
-                earlier: Vec::new(),
-                depth: 0,
-                statements: Vec::new(),
-                creates,
-                token,
-                interactive: None,
-            });
+            self.parts.push(new_part(shard, self.token));
             self.parts.len() - 1
         })
     }
@@ -275,6 +266,10 @@ impl Backend for Client {
     async fn databases(&mut self, cancel: &Cancel) -> Result<Vec<String>, SqlError> {
         self.list_databases(cancel).await
     }
+}
+
+fn new_part(shard: ShardId, token: Token) -> Part {
+    Part { creates: *shard.0 == *ALWAYS_THERE, ..Part::new(shard, token) }
 }
 
 fn outcome(result: Result<Told, Refusal>) -> Outcome {

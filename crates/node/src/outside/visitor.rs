@@ -124,16 +124,7 @@ impl Visitor {
 
     /// To the owner this is an interactive transaction that has yet to run a statement.
     async fn pin(&self, Loan { shard, owner, pin }: &Loan, footing: Footing) -> Result<Reply, Refusal> {
-        let (earlier, statements) = Default::default();
-        let part = Arc::new(Part {
-            interactive: None,
-            shard: shard.clone(),
-            earlier,
-            depth: 0,
-            statements,
-            creates: false,
-            token: *pin,
-        });
+        let part = Arc::new(Part::new(shard.clone(), *pin));
         let reveal = Reveal { early_counts: true, when_settled: false };
         self.ask(owner, shard, Task::Step { part, pin: *pin, footing, reveal }, false).await
     }

@@ -23,9 +23,11 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use host::broken;
 pub use open::{Shards, Snapshotted};
-use protocol::ShardId;
+use pages::Image;
+use protocol::{Outcome, ShardId, Ticket, Tip};
 use run::Effort;
 pub use shard::{Shard, Tenure};
 
@@ -143,6 +145,23 @@ impl Life {
             shard.advance();
         }
         Ok(Reply::Told(told))
+    }
+
+    /// Makes `image` the shard's tip. The caller holds its lock.
+    fn append(
+        &self,
+        shard: &Arc<Shard>,
+        base: &Tip<Image>,
+        image: Image,
+        delta: Bytes,
+        prepare: Option<Outcome>,
+    ) -> Result<Ticket, Cause> {
+        // An entry takes room in the log even if its delta is empty.
+        let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
+        let ticket =
+            state.history.append(&self.log, base, image, delta, prepare).map_err(|_| Cause::Rewound)?;
+        self.note_change(shard, &mut state, logged_bytes);
+        Ok(ticket)
     }
 
     async fn warm(self: &Arc<Self>, shard: &Arc<Shard>, part: &Arc<Part>) -> Result<Reply, Refusal> {

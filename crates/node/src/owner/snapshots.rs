@@ -13,11 +13,10 @@ use std::{
 };
 
 use bucket::envelope;
-use bytes::Bytes;
 use host::{Instant, broken};
-use pages::{Archive, Image};
+use pages::Archive;
 use parking_lot::Mutex;
-use protocol::{Durability, Gate, Outcome, ShardId, SnapshotId, Ticket, Tip};
+use protocol::{Durability, Gate, ShardId, SnapshotId};
 use tokio::sync::{Notify, Semaphore};
 
 use super::{
@@ -63,23 +62,6 @@ impl Backlog {
 }
 
 impl Life {
-    /// Makes `image` the shard's tip. The caller holds its lock.
-    pub(super) fn append(
-        &self,
-        shard: &Arc<Shard>,
-        base: &Tip<Image>,
-        image: Image,
-        delta: Bytes,
-        prepare: Option<Outcome>,
-    ) -> Result<Ticket, Cause> {
-        // An entry takes room in the log even if its delta is empty.
-        let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
-        let ticket =
-            state.history.append(&self.log, base, image, delta, prepare).map_err(|_| Cause::Rewound)?;
-        self.note_change(shard, &mut state, logged_bytes);
-        Ok(ticket)
-    }
-
     pub(super) fn snapshot_soon(&self, shard: &Arc<Shard>) {
         self.owner.backlog.schedule(shard, &mut shard.state.lock(), self.host.now());
     }
