@@ -44,6 +44,10 @@ which we ran with the fix taken out to see it fail.
 | An interactive transaction's pin outlived its epoch. If the shard was handed away and back meanwhile, the pin's pages could be gone, and its client would hear that the database was corrupt | A pin ends with its epoch, and the client retries | None: no simulated client thinks for that long |
 | A transaction could see a database both created and absent. "It does not exist" comes from a listing if the name has never had a lease, and nothing tied that to the moment of the other answers: those before it in a whole transaction, or those after a ROLLBACK TO | The whole transaction lists again after its answers, and starts over if a lease has appeared. Under a savepoint the name is claimed, so that the error is replayed like any other | Both stories in `births.rs`. Without the fix they fail under 39 and 60 of 60 seeds |
 | **Wrong answers from a quoted literal that a partial index also has.** With an index `WHERE n > 5`, `'5' = (SELECT n ...)` was false for 5, and a UNION repeated a row. The literal was bound before the index was met and given its type after, and so became a constant that was still text | Such a constant is read as the type that its place wants | The end of `answers/queries.txt`, recorded from PostgreSQL |
+| `COPY t TO STDOUT` failed with 42703 for any table that had ever lost a column | Its list of columns leaves the dropped ones out | `conversations.txt`, which PostgreSQL must pass too |
+| Three definitions differed from PostgreSQL's. `DROP COLUMN ... CASCADE` failed if a generated column used it. A change of type checked old rows against `NOT VALID` constraints. The comment on an index or view outlived the table that took it along | The generated column goes too; only valid constraints are checked again; comments are swept up | The end of `answers/definitions.txt`, recorded from PostgreSQL |
+| **One statement could exhaust a node's memory.** Rows that it held were measured without the digits of their NUMERICs, so the limit of 256 MiB let through millions of copies of `1e131071`, of 54 KB each. `sql` had its own copy of `Value::size`, which lacked that case | The copy is gone | `a_result_that_is_too_large_is_refused` |
+| `?\|`, `?&` and `-` on a long JSON array and a long list of keys took the product of their lengths, and nothing can cancel a function | The bound that `@>` already had | `huge_answers_and_endless_searches_are_errors` |
 | A sequence value could be granted twice. The owner looked for a settled ceiling after it had let go of the lock. Had that thread stalled for a bucket round trip, its reservation could have been rewound, and the ceiling found been that of a later reservation of the same value | The settled version is noted under the lock | None: the simulation has one thread |
 
 ## Tests that were wrong

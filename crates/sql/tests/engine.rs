@@ -346,6 +346,10 @@ fn a_result_that_is_too_large_is_refused() {
     );
     let gathered = "SELECT string_agg(repeat('x', 1000), '') IS NULL FROM generate_series(1, 2000000000)";
     assert_eq!(database.run(gathered), "ERROR 54000");
+    // This reads its own table, so its rows are all held before the first is found to have no id.
+    database.run("CREATE TABLE t (id int NOT NULL, huge numeric DEFAULT 1e131071)");
+    let held = "INSERT INTO t SELECT NULL FROM generate_series(1, 3000) WHERE NOT EXISTS (SELECT FROM t)";
+    assert_eq!(database.run(held), "ERROR 54000");
 }
 
 /// A scan of these tables would take many times the budget.

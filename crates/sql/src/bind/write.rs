@@ -189,8 +189,9 @@ impl<'a> Binder<'a> {
         let list = match syntax::local(name).and_then(|name| self.catalog.table_named(&name)) {
             _ if !columns.is_empty() => join(columns.iter().map(ToString::to_string), ", "),
             Ok(table) => {
-                let stored = table.columns.iter().filter(|column| !matches!(column.fill, Fill::Generated(_)));
-                join(stored.map(|column| format!("\"{}\"", column.name.replace('"', "\"\""))), ", ")
+                let stored =
+                    table.live_columns().filter(|(_, column)| !matches!(column.fill, Fill::Generated(_)));
+                join(stored.map(|(_, column)| format!("\"{}\"", column.name.replace('"', "\"\""))), ", ")
             }
             Err(_) => "*".into(),
         };

@@ -11,6 +11,7 @@ use values::{Cell, Result, SqlError, SqlState, fail};
 use super::{
     Definer, STORED,
     constraint::{Clause, Written, no_constraint},
+    drop::may_go,
     index::duplicated,
     refuse_subquery,
 };
@@ -173,12 +174,9 @@ impl Definer<'_> {
         let table = self.catalog.table_mut(id);
         table.columns[position].fill = Fill::Null;
         table.checks.retain(|check| !check.condition.columns.contains(&position));
-        if let Some(generated) = generated_from(table, position) {
-            fail!(
-                DEPENDENT_OBJECTS,
-                "cannot drop this column because column {} depends on it",
-                generated.name
-            );
+        while let Some((at, generated)) = generated_from(self.catalog.table(id), position) {
+            may_go(cascade, format_args!("column {}", generated.name))?;
+            self.drop_column(id, at, cascade)?;
         }
         self.drop_dependents(|part| *part == Part { relation: id, column: Some(position) }, cascade)?;
         self.drop_foreign_keys(|table, key| table == id && key.columns.contains(&position), true)?;
@@ -266,19 +264,7 @@ impl Definer<'_> {
         if !same_cells {
             self.rebuild(id, Some((position, &value.sql)))?;
         }
-
-        let checks =
-            self.catalog.table(id).checks.iter().filter(|check| check.condition.columns.contains(&position));
-        let mut affected: Vec<_> = checks.map(|check| (id, check.name.clone())).collect();
-        for (table, key) in self.catalog.foreign_keys() {
-            if (table.id == id && key.columns.contains(&position))
-                || (key.parent == id && key.parent_columns.contains(&position))
-            {
-                self.check_key_types(table, key)?;
-                affected.push((table.id, key.name.clone()));
-            }
-        }
-        affected.into_iter().try_for_each(|(table, name)| self.validate(table, &name))
+        self.revalidate(id, position)
     }
 
     /// Copies a table into the layout that the catalog now asks for, perhaps with a new value for one column.
@@ -394,11 +380,10 @@ impl Definer<'_> {
     }
 }
 
-fn generated_from(table: &Table, position: usize) -> Option<&Column> {
+fn generated_from(table: &Table, position: usize) -> Option<(usize, &Column)> {
     table
-        .columns
-        .iter()
-        .find(|column| matches!(&column.fill, Fill::Generated(from) if from.columns.contains(&position)))
+        .live_columns()
+        .find(|(_, column)| matches!(&column.fill, Fill::Generated(from) if from.columns.contains(&position)))
 }
 
 fn expressions(table: &mut Table) -> Vec<&mut Expression> {

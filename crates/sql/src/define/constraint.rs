@@ -237,11 +237,7 @@ impl Definer<'_> {
             if self.any_row(table, &format!("{whole}NOT EXISTS (SELECT 1 FROM {parent} p WHERE {refers})"))? {
                 return Err(orphan(table, key));
             }
-            self.sqlite(&format!(
-                "DELETE FROM {} WHERE foreign_key = {} AND value <> x''",
-                layout::DEFERRED,
-                key.id
-            ))?;
+            self.sqlite(&format!("DELETE {}", deferred_rows(key)))?;
         } else {
             return Err(no_constraint(table, name));
         }
@@ -249,6 +245,27 @@ impl Definer<'_> {
         table.checks.iter_mut().for_each(|check| check.validated |= check.name == name);
         table.foreign_keys.iter_mut().for_each(|key| key.validated |= key.name == name);
         Ok(())
+    }
+
+    /// After a column has changed its type. A constraint that is NOT VALID need only still make sense.
+    pub(super) fn revalidate(&mut self, id: Id, position: usize) -> Result<()> {
+        let (table, mut due) = (self.catalog.table(id), Vec::new());
+        for check in table.checks.iter().filter(|check| check.condition.columns.contains(&position)) {
+            self.binder().stored_condition(&check.condition, table, STORED)?;
+            due.extend(check.validated.then(|| (id, check.name.clone())));
+        }
+        for (table, key) in self.catalog.foreign_keys() {
+            if (table.id == id && key.columns.contains(&position))
+                || (key.parent == id && key.parent_columns.contains(&position))
+            {
+                self.check_key_types(table, key)?;
+                // Notes of deferred rows hold values of the old type, so they cannot wait for COMMIT.
+                if key.validated || self.run(&format!("SELECT 1 {}", deferred_rows(key)))? {
+                    due.push((table.id, key.name.clone()));
+                }
+            }
+        }
+        due.into_iter().try_for_each(|(table, name)| self.validate(table, &name))
     }
 
     /// `value` is what a column holds, or is about to.
@@ -262,6 +279,11 @@ impl Definer<'_> {
         }
         Ok(())
     }
+}
+
+/// The notes of rows that break a deferred key, from FROM on.
+fn deferred_rows(key: &ForeignKey) -> String {
+    format!("FROM {} WHERE foreign_key = {} AND value <> x''", layout::DEFERRED, key.id)
 }
 
 pub fn no_constraint(table: &Table, name: &str) -> SqlError {

@@ -1,5 +1,6 @@
 //! DROP and TRUNCATE, and what depends on what.
 
+use host::Set;
 use sqlparser::ast::{self, CascadeOption, ObjectType, TruncateIdentityOption};
 use values::{Result, SqlError, SqlState, fail};
 
@@ -10,7 +11,7 @@ use crate::{
     syntax,
 };
 
-fn may_go(cascade: bool, dependent: std::fmt::Arguments) -> Result<()> {
+pub fn may_go(cascade: bool, dependent: std::fmt::Arguments) -> Result<()> {
     if cascade {
         return Ok(());
     }
@@ -67,6 +68,14 @@ impl Definer<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Indexes, views and sequences go with other things in many ways, so their comments are swept up after.
+    pub(super) fn drop_stray_comments(&mut self) {
+        if !self.catalog.comments.is_empty() {
+            let relations: Set<_> = self.catalog.relations().map(Relation::id).collect();
+            self.catalog.comments.retain(|(part, _)| relations.contains(&part.relation));
+        }
     }
 
     /// The views, sequences and comments that go with some relation or column.

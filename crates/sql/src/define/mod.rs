@@ -70,6 +70,7 @@ impl<'a> Definer<'a> {
             }
             _ => unreachable!("the plan knows which statements are definitions"),
         }?;
+        self.drop_stray_comments();
         Ok(None)
     }
 

@@ -136,9 +136,7 @@ impl<'a> Runner<'a> {
 
     /// Accounts for a row that is kept until the statement ends.
     fn hold(self, row: &[Value]) -> Result<()> {
-        self.connection
-            .context()
-            .hold(size_of::<Row>() + row.iter().map(context::size_in_memory).sum::<usize>())
+        self.connection.context().hold(size_of::<Row>() + row.iter().map(Value::size).sum::<usize>())
     }
 }
 

@@ -116,7 +116,7 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         scalar!(name, flags, |call, context| {
             let function = functions.get(call.get_raw(0))?;
             let value = function.call(&arguments(call, 1, &function.args)?, &context.env)?;
-            context.meter.spend_on(context::size_in_memory(&value))?;
+            context.meter.spend_on(value.size())?;
             Ok(Bound(function.result, value))
         });
     }
@@ -230,7 +230,7 @@ impl functions::Aggregate<Folding, Bound<Value>> for Fold {
             if !previous.as_ref().is_some_and(repeats) {
                 // Those that gather their rows, like `array_agg`, grow with them.
                 if aggregate.name.ends_with("_agg") {
-                    context.hold(row.iter().map(context::size_in_memory).sum())?;
+                    context.hold(row.iter().map(Value::size).sum())?;
                 }
                 aggregate.step(accumulator, &row, &context.env)?;
                 *rows += 1;

@@ -76,16 +76,6 @@ impl Context {
     }
 }
 
-pub fn size_in_memory(value: &Value) -> usize {
-    let heap = match value {
-        Value::Text(text) => text.len(),
-        Value::Bytes(bytes) => bytes.len(),
-        Value::Array(elements) => elements.iter().map(size_in_memory).sum(),
-        _ => 0,
-    };
-    size_of::<Value>() + heap
-}
-
 /// Rows that we made and that SQLite reads as a table: it walks a JSON list of their handles with
 /// `json_each`, and asks for each cell. That one path serves set-returning functions, LATERAL, the
 /// system catalogs and WITH members that write.

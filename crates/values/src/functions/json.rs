@@ -51,16 +51,18 @@ pub fn add(table: &mut Scalars) {
     table.add("<@(jsonb, jsonb) -> bool", |call| contains(&call[1], &call[0]));
     table.add("? jsonb_exists(jsonb, text) -> bool", |call| Ok(has(&parse(call, 0)?, call[1].text()).into()));
     table.add("?|(jsonb, text[]) -> bool", |call| {
-        parse(call, 0).map(|json| keys(call).any(|key| has(&json, key)).into())
+        searched(call).map(|json| keys(call).any(|key| has(&json, key)).into())
     });
     table.refuse("?|(foreign, foreign) -> bool");
     table.add("?&(jsonb, text[]) -> bool", |call| {
-        parse(call, 0).map(|json| keys(call).all(|key| has(&json, key)).into())
+        searched(call).map(|json| keys(call).all(|key| has(&json, key)).into())
     });
 
     table.add("||(jsonb, jsonb) -> jsonb", concatenate);
-    table.add("-(jsonb, text) -> jsonb", |call| without_keys(call, &[call[1].text()]));
-    table.add("-(jsonb, text[]) -> jsonb", |call| without_keys(call, &keys(call).collect::<Vec<_>>()));
+    table.add("-(jsonb, text) -> jsonb", |call| without_keys(parse(call, 0)?, &[call[1].text()]));
+    table.add("-(jsonb, text[]) -> jsonb", |call| {
+        without_keys(searched(call)?, &keys(call).collect::<Vec<_>>())
+    });
     table.add("-(jsonb, int4) -> jsonb", |call| {
         let Json::Array(mut items) = parse(call, 0)? else {
             fail!(INVALID_PARAMETER, "only an array has items to delete")
@@ -179,6 +181,15 @@ fn keys<'a>(call: &'a Call) -> impl Iterator<Item = &'a str> {
     call[1].array().iter().filter(|key| !key.is_null()).map(Value::text)
 }
 
+/// The document in which the [`keys`] are looked for. An array is read from its start for each.
+fn searched(call: &Call) -> Result<Json> {
+    let json = parse(call, 0)?;
+    if let Json::Array(items) = &json {
+        check_work(items.len() * call[1].array().len())?;
+    }
+    Ok(json)
+}
+
 fn contains(whole: &Value, part: &Value) -> Result<Value> {
     let items = |document: &Value| document.text().matches(',').count();
     check_work(items(whole) * items(part))?;
@@ -201,8 +212,7 @@ fn concatenate(call: &Call) -> Result<Value> {
     .into_value()
 }
 
-fn without_keys(call: &Call, keys: &[&str]) -> Result<Value> {
-    let mut json = parse(call, 0)?;
+fn without_keys(mut json: Json, keys: &[&str]) -> Result<Value> {
     match &mut json {
         Json::Object(members) => keys.iter().for_each(|&key| drop(members.remove(&key.into()))),
         Json::Array(items) => {
