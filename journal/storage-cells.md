@@ -51,7 +51,7 @@ were left slow.
 ## Smaller choices
 
 - SQLite turns NaN into NULL. We store it as the text `NaN`, which sorts after every number and equals itself, exactly as
-  in PostgreSQL. That is why float columns are `ANY`.
+  in PostgreSQL. That is why float columns are declared `BLOB`, which in SQLite keeps any value as it is.
 - Dates and timestamps count from 2000, as on the wire, with the least and greatest integers for the infinities.
 - `Value` does not carry its type. Every statement is typed before it runs, so one `Int` serves for seven types, and a cast
   from `int4` to `int8` is nothing at all, which leaves the index usable.

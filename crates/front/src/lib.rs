@@ -77,6 +77,7 @@ impl Front {
         self.registry.drain(self.host.now() + DRAIN_GRACE);
     }
 
+    /// Takes connections again after [`Front::turn_away`].
     pub fn reopen(&self) {
         self.registry.reopen();
     }

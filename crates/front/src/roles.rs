@@ -10,15 +10,13 @@ use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use sql::{
     Answer, Arguments, Effect, Format, Statement,
-    scan::{MAX_NAME_BYTES, Query, Right, RoleChange},
+    scan::{Query, Right, RoleChange},
 };
-use values::{Result, SqlError, SqlState, fail};
+use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
 
 use crate::{Backend, Cancel, Ending, Routed, scram::Verifier};
 
 pub const ADMINISTRATOR: &str = "postgres";
-/// The database that always exists, and that anyone may connect to.
-pub const ALWAYS_THERE: &str = "postgres";
 pub const ROLES_DATABASE: &str = "pg_access";
 /// Stands for all databases in the table of grants. No database has this name.
 const ALL: &str = "";

@@ -187,19 +187,9 @@ impl Settings {
                 on_or_off(self.read_only).into()
             }
             "default_transaction_isolation" => isolation(name, value)?.into(),
-            _ => {
-                let milliseconds = milliseconds(value).ok_or_else(|| invalid(name, value))?;
-                let timeout = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
-                *(if name == "statement_timeout" {
-                    &mut self.statement_timeout
-                } else {
-                    &mut self.idle_timeout
-                }) = timeout;
-                match UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size)) {
-                    Some((unit, size)) => format!("{}{unit}", milliseconds / size),
-                    None => "0".into(),
-                }
-            }
+            "statement_timeout" => set_timeout(&mut self.statement_timeout, name, value)?,
+            "idle_in_transaction_session_timeout" => set_timeout(&mut self.idle_timeout, name, value)?,
+            _ => unreachable!("every special setting has its rule"),
         })
     }
 
@@ -285,6 +275,14 @@ pub fn on_or_off(on: bool) -> &'static str {
 
 const UNITS: [(&str, u64); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+/// Zero is no timeout. Returns the value in the largest unit that divides it.
+fn set_timeout(timeout: &mut Option<Duration>, name: &str, value: &str) -> Result<String> {
+    let milliseconds = milliseconds(value).ok_or_else(|| invalid(name, value))?;
+    *timeout = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
+    let unit = UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size));
+    Ok(unit.map_or("0".into(), |(unit, size)| format!("{}{unit}", milliseconds / size)))
+}
 
 fn milliseconds(text: &str) -> Option<u64> {
     let number = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());

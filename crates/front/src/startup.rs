@@ -4,13 +4,14 @@
 use std::{sync::Arc, time::Duration};
 
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use sql::ALWAYS_THERE;
 use values::{SqlError, SqlState};
 
 use crate::{
     Backend, Front,
     link::{Closed, Link},
     registry::Seat,
-    roles::{ADMINISTRATOR, ALWAYS_THERE, Access},
+    roles::{ADMINISTRATOR, Access},
     settings::Settings,
     wire::{Fields, Replies},
 };

@@ -321,10 +321,11 @@ impl Table {
         keys.chain(self.indexes.iter().flat_map(|index| &index.predicate)).map(|expression| &*expression.text)
     }
 
-    pub fn constraint_names(&self) -> impl Iterator<Item = &str> {
+    pub fn has_constraint(&self, name: &str) -> bool {
         (self.indexes.iter().filter(|index| index.is_constraint()).map(|index| &*index.name))
             .chain(self.checks.iter().map(|check| &*check.name))
             .chain(self.foreign_keys.iter().map(|key| &*key.name))
+            .any(|own| own == name)
     }
 
     pub fn names(&self, columns: &[usize]) -> Vec<&str> {

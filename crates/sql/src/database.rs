@@ -18,7 +18,8 @@ use crate::{
     syntax,
 };
 
-const ALWAYS_THERE: &str = "postgres";
+/// The database that exists without having been created, and that anyone may connect to.
+pub const ALWAYS_THERE: &str = "postgres";
 
 /// What turns an empty image into a new database.
 ///
@@ -56,6 +57,7 @@ pub fn existing<'a>(image: &'a Image, name: &str) -> Result<Cow<'a, Image>> {
     Ok(image)
 }
 
+/// CREATE or DROP DATABASE. It replaces the whole file, so it is not planned or run as other statements are.
 pub struct Management {
     command: Command,
     /// IF EXISTS, or IF NOT EXISTS.

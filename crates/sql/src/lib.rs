@@ -5,9 +5,12 @@
 //! | Module | Does |
 //! |---|---|
 //! | `scan` | Turns a client's text into a template, its arguments and the database that it names |
-//! | `syntax`, `bind` | Parse a template and type it against a `catalog`, giving a `plan` |
+//! | `syntax`, `grammar`, `bind` | Parse a template and type it against a `catalog`, giving a `plan` |
 //! | `run`, `define` | Carry out a plan, or change the catalog, on a `sqlite` connection |
-//! | `engine`, `worker` | Run a transaction on an image, with plans and connections kept by schema |
+//! | `engine`, `worker`, `transaction` | Run statements on an image, with plans and connections kept by `schema` |
+//!
+//! Beside that path, `database` creates and drops databases, `sequence` draws values that a replay can
+//! draw again, `system` makes up `pg_catalog`, and [`mod@file`] checks and exports a database on disk.
 //!
 //! This crate knows nothing of the bucket, of leases or of sockets.
 
@@ -33,6 +36,7 @@ mod transaction;
 mod worker;
 
 pub use answer::{Answer, Column, Command, Description, Object, Row};
+pub use database::ALWAYS_THERE;
 pub use engine::{Engine, Run, RunOptions, Stop, check_syntax};
 pub use schema::schema_fingerprint;
 pub use sequence::Shortage;

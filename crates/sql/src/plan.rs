@@ -1,7 +1,7 @@
 //! What the typed pass makes of a template: SQLite statements, and what to do with their rows.
 //!
-//! A plan depends on the catalog, the template and the arguments' types, and on nothing else: not on
-//! the database's name, the session, or the data.
+//! A plan depends on the catalog, the template and the arguments' types, and on the values of those
+//! that it has [pinned](Pin). It depends on nothing else: not the database's name, the session, or the data.
 
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ use crate::{
 pub struct Plan {
     /// The type of each argument.
     pub parameters: Vec<Type>,
-    /// What shaped the plan of the arguments' values, in their order.
+    /// The arguments whose values shaped the plan, in their order.
     pub pinned: Vec<Pin>,
     pub command: Command,
     pub columns: Option<Arc<[Column]>>,
@@ -122,7 +122,7 @@ pub struct Write {
 }
 
 pub enum WriteKind {
-    Insert(Source, Option<OnConflict>),
+    Insert(NewRows, Option<OnConflict>),
     /// The query gives each old row, its assigned values, and what else RETURNING may read.
     Update(Sql, Vec<Type>, Assignment),
     /// The query gives each row, and what else RETURNING may read.
@@ -130,7 +130,7 @@ pub enum WriteKind {
 }
 
 /// Rows to insert. Each list of scalars has one for every column of the table.
-pub enum Source {
+pub enum NewRows {
     Values(Vec<Vec<Scalar>>),
     /// Over each row of the query.
     Query(Sql, Vec<Type>, Vec<Scalar>),

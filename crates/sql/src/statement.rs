@@ -23,8 +23,12 @@ use std::sync::Arc;
 
 use bytes::{BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
+use values::Type;
 
 use crate::{Answer, Shortage, sequence::Grants};
+
+/// What the wire protocol can carry.
+pub const MAX_PARAMETERS: usize = u16::MAX as usize;
 
 /// One statement with its arguments. It holds everything that its answer depends on besides the
 /// image, so running it again on the same image gives the same answer and the same bytes.
@@ -180,12 +184,12 @@ impl Arguments {
 
     /// A lifted number, without its sign. It has the narrowest of int4, int8 and numeric that holds it.
     pub fn push_number(&mut self, digits: &str) {
-        let oid = match digits.parse::<i64>() {
-            Ok(number) if i32::try_from(number).is_ok() => 23,
-            Ok(_) => 20,
-            Err(_) => 1700,
+        let ty = match digits.parse::<i64>() {
+            Ok(number) if i32::try_from(number).is_ok() => Type::Int4,
+            Ok(_) => Type::Int8,
+            Err(_) => Type::Numeric,
         };
-        self.push(Argument { source: Source::Literal, oid, bytes: Some(digits.as_bytes()) });
+        self.push(Argument { source: Source::Literal, oid: ty.oid(), bytes: Some(digits.as_bytes()) });
     }
 
     pub fn push(&mut self, argument: Argument) {

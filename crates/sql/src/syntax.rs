@@ -7,12 +7,10 @@ use sqlparser::{
     parser::{Parser, ParserError},
     tokenizer::{Span, Token, TokenWithSpan, Tokenizer},
 };
-use values::{Result, SqlError, SqlState, Type, Typmod, fail};
+use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type, Typmod, fail};
 
 use crate::{Command, grammar};
 
-/// PostgreSQL cuts longer names short.
-pub const MAX_NAME_BYTES: usize = 63;
 const MAX_NESTING: usize = 120;
 /// The parser builds `1 + 1 + ...` without recursing, but dropping that tree recurses. A level takes a
 /// token at least, and some 100 bytes of stack.

@@ -47,7 +47,6 @@ impl<'a> Transaction<'a> {
 
     /// Runs the statements and commits them. Returns whether the database then holds anything.
     pub fn run(&mut self, statements: &[&Statement], last: bool, answers: &mut Vec<Answer>) -> Result<bool> {
-        self.connection.set_replanning(self.schema.has_partial_indexes)?;
         let one_read = matches!(statements, [only] if !only.may_write()) && !self.schema.has_deferrable_keys;
         if !one_read {
             self.connection.execute("BEGIN", ())?;
@@ -114,7 +113,7 @@ impl<'a> Transaction<'a> {
             Some(settings) => Zone::named(&settings.time_zone)?,
         };
         let seed = u128::from(statement.seed) << 64 | u128::from(statement.now as u64);
-        context.env = Env::new(statement.now, statement.now, zone, seed);
+        context.env = Env::new(statement.now, zone, seed);
         context.settings.clone_from(&statement.settings);
         context.databases.clone_from(&statement.databases);
         context.roles.clone_from(&statement.roles);

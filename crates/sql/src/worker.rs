@@ -49,6 +49,29 @@ struct Pooled {
     ready_for: Option<(u64, Arc<Schema>)>,
 }
 
+impl Pooled {
+    /// Readies it for the attached image, and returns that image's schema.
+    fn ready(&mut self, fingerprint: u64, caches: &mut Caches) -> Result<Arc<Schema>> {
+        if let Some((_, schema)) = self.ready_for.as_ref().filter(|(own, _)| *own == fingerprint) {
+            return Ok(schema.clone());
+        }
+        self.ready_for = None;
+        let schema = caches.stored_schema(&self.connection)?;
+        self.connection.set_replanning(schema.has_partial_indexes)?;
+        self.ready_for = Some((fingerprint, schema.clone()));
+        Ok(schema)
+    }
+
+    /// Takes it back to the schema that it was ready for. SQLite's picture of a schema that it built can
+    /// differ from one that it loads, in the order of indexes, and results must not depend on which it has.
+    fn forget_definitions(&self) -> Result<()> {
+        self.connection.forget_schema()?;
+        self.ready_for
+            .iter()
+            .try_for_each(|(_, schema)| self.connection.set_replanning(schema.has_partial_indexes))
+    }
+}
+
 impl Worker {
     /// Does `work` on an image that is not empty, and returns its result with the image it committed.
     pub fn transact<T>(
@@ -62,29 +85,24 @@ impl Worker {
             Ok(pooled) => pooled,
             Err(error) => return Ok(Err(error)),
         };
-        let Pooled { connection, ready_for } = &mut pooled;
-        connection.file.attach(image, options.on_miss);
-        let mut context = connection.context();
+        pooled.connection.file.attach(image, options.on_miss);
+        let mut context = pooled.connection.context();
         options.database.clone_into(&mut context.database);
         context.counters.era = options.era;
         context.meter = Meter { budget: options.budget, cancel: options.cancel.clone(), stop: None };
         drop(context);
 
         let mut defined = false;
-        let known = ready_for.take().filter(|(own, _)| *own == fingerprint).map(|(_, schema)| Ok(schema));
-        let done = known.unwrap_or_else(|| self.caches.stored_schema(connection)).and_then(|schema| {
-            *ready_for = Some((fingerprint, schema.clone()));
-            work(&mut Transaction::new(connection, &mut self.caches, schema, &mut defined))
+        let done = pooled.ready(fingerprint, &mut self.caches).and_then(|schema| {
+            work(&mut Transaction::new(&pooled.connection, &mut self.caches, schema, &mut defined))
         });
 
-        let mut context = connection.context();
+        let mut context = pooled.connection.context();
         let (meter, cause) = (std::mem::take(&mut context.meter), context.error.take());
         context.shelf = Shelf::default();
         drop(context);
-        let detached = connection.file.detach();
-        // SQLite's picture of a schema that it built can differ from one that it loads, in the order of
-        // indexes, and results must not depend on which it has.
-        if !defined || connection.forget_schema().is_ok() {
+        let detached = pooled.connection.file.detach();
+        if !defined || pooled.forget_definitions().is_ok() {
             self.connections.push(pooled);
         }
         match (detached, meter.stop) {

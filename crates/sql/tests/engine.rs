@@ -100,21 +100,19 @@ fn databases_that_share_an_engine_see_only_their_own() {
     let Database { engine, image: blank, .. } = Database::new();
     let make = |n: usize| {
         let padding: String = (0..n % 40).map(|at| format!("CREATE TABLE other{at} (a int);")).collect();
-        let text = format!(
-            "{padding} CREATE TABLE t (a bigint DEFAULT {}, b int); INSERT INTO t (b) VALUES ({n})",
-            n % 40
-        );
+        let text =
+            format!("{padding} CREATE TABLE t (a bigint DEFAULT {n}, b int); INSERT INTO t (b) VALUES ({n})");
         assert!(run(&engine, &blank, &format!("{text}; SELECT 1 / 0")).result.is_err());
         run(&engine, &blank, &text).result.unwrap()
     };
-    let images: Vec<_> = (0..80).map(make).collect();
-    for n in (0..400).map(|turn| turn * 37 % 80) {
+    let images: Vec<_> = (0..160).map(make).collect();
+    for n in (0..400).map(|turn| turn * 37 % 160) {
         let answer = show(&run(
             &engine,
             &images[n],
             "INSERT INTO t DEFAULT VALUES; SELECT sum(a) AS a, sum(b) AS b FROM t",
         ));
-        assert_eq!(answer, format!("INSERT 0 1\na|b\n{}|{n}", n % 40 * 2));
+        assert_eq!(answer, format!("INSERT 0 1\na|b\n{}|{n}", n * 2));
     }
 }
 
@@ -442,6 +440,23 @@ fn an_index_on_a_status_is_the_last_resort() {
         let mut prepared = statements("SELECT min(due) FROM bills WHERE stage = $1", 0).unwrap();
         prepared[0].arguments.push_parameter(0, Format::Text, stage);
         assert!(is_quick(&prepared), "{stage:?}");
+    }
+}
+
+/// Only SQLite can see that a number sent as a parameter fits the index, and only if it plans again.
+#[test]
+fn a_partial_index_still_serves_after_its_drop_is_undone() {
+    let mut database = Database::new();
+    database.run(
+        "CREATE TABLE jobs (id int PRIMARY KEY, tries int); CREATE INDEX fresh ON jobs (id) WHERE tries = 0;
+         INSERT INTO jobs SELECT n, n % 20000 FROM generate_series(1, 20000) n",
+    );
+    let mut query = statements("SELECT id FROM jobs WHERE tries = $1", 0).unwrap();
+    query[0].arguments.push_parameter(0, Format::Text, Some(b"0"));
+    let frugal = RunOptions { budget: Some(10_000), ..options(true) };
+    for _ in 0..2 {
+        assert_eq!(show(&attempt(&database.engine, &database.image, &query, &frugal).unwrap()), "id\n20000");
+        assert_eq!(database.run("DROP INDEX fresh; SELECT 1 / 0"), "DROP INDEX\nERROR 22012");
     }
 }
 

@@ -20,14 +20,13 @@ pub enum Cell<'a> {
 }
 
 impl Type {
-    /// The column type in a STRICT table. Floats are `ANY`, since SQLite has no NaN and we hold it as
-    /// text, which sorts after every number as NaN should.
+    /// SQLite's column type. A `BLOB` column keeps any cell as it is given, which floats need too: SQLite
+    /// has no NaN, so we hold that as text, which sorts after every number as NaN should.
     pub fn storage(self) -> &'static str {
         match self {
             Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid => "INTEGER",
             Self::Date | Self::Time | Self::Timestamp | Self::Timestamptz => "INTEGER",
-            Self::Float4 | Self::Float8 => "ANY",
-            Self::Bytea | Self::Uuid => "BLOB",
+            Self::Float4 | Self::Float8 | Self::Bytea | Self::Uuid => "BLOB",
             _ => "TEXT",
         }
     }

@@ -8,10 +8,8 @@ use crate::Zone;
 /// The default, which is enough for output and constants, is UTC at the start of 1970.
 #[derive(Debug, Default)]
 pub struct Env {
-    /// `now()`, in microseconds since 1970.
+    /// `now()`, in microseconds since 1970. It is the only clock, since a replay must read the same.
     pub transaction_time: i64,
-    /// `statement_timestamp()` and `clock_timestamp()`, likewise.
-    pub statement_time: i64,
     pub zone: Zone,
     seed: u128,
     draws: AtomicU64,
@@ -20,8 +18,8 @@ pub struct Env {
 impl Env {
     /// All 128 bits of the seed should be random: two statements with the same seed get the same
     /// uuids, and with 64 bits that happens within a day at 100,000 statements a second.
-    pub fn new(transaction_time: i64, statement_time: i64, zone: Zone, seed: u128) -> Self {
-        Self { transaction_time, statement_time, zone, seed, draws: AtomicU64::new(0) }
+    pub fn new(transaction_time: i64, zone: Zone, seed: u128) -> Self {
+        Self { transaction_time, zone, seed, draws: AtomicU64::new(0) }
     }
 
     /// The next 128 random bits.

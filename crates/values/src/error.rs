@@ -1,4 +1,4 @@
-//! Errors as a PostgreSQL client sees them.
+//! Errors as a PostgreSQL client sees them, and those that several families of functions share.
 
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,7 @@ impl SqlState {
     pub const READ_ONLY_TRANSACTION: Self = Self(*b"25006");
     pub const NO_ACTIVE_TRANSACTION: Self = Self(*b"25P01");
     pub const FAILED_TRANSACTION: Self = Self(*b"25P02");
+    pub const IDLE_IN_TRANSACTION: Self = Self(*b"25P03");
     pub const UNKNOWN_STATEMENT: Self = Self(*b"26000");
     pub const INVALID_AUTHORIZATION: Self = Self(*b"28000");
     pub const INVALID_PASSWORD: Self = Self(*b"28P01");
@@ -80,6 +81,7 @@ impl SqlState {
     pub const DUPLICATE_STATEMENT: Self = Self(*b"42P05");
     pub const DUPLICATE_SCHEMA: Self = Self(*b"42P06");
     pub const DUPLICATE_TABLE: Self = Self(*b"42P07");
+    pub const AMBIGUOUS_PARAMETER: Self = Self(*b"42P08");
     pub const INVALID_COLUMN_REFERENCE: Self = Self(*b"42P10");
     pub const INVALID_TABLE_DEFINITION: Self = Self(*b"42P16");
     pub const INVALID_OBJECT_DEFINITION: Self = Self(*b"42P17");
@@ -87,10 +89,10 @@ impl SqlState {
     pub const WINDOWING_ERROR: Self = Self(*b"42P20");
     pub const TOO_MANY_CONNECTIONS: Self = Self(*b"53300");
     pub const TOO_COMPLEX: Self = Self(*b"54001");
+    pub const TOO_MANY_COLUMNS: Self = Self(*b"54011");
     pub const TOO_MANY_ARGUMENTS: Self = Self(*b"54023");
     pub const WRONG_OBJECT_STATE: Self = Self(*b"55000");
     pub const FIXED_SETTING: Self = Self(*b"55P02");
-    pub const IDLE_IN_TRANSACTION: Self = Self(*b"25P03");
     pub const SHUTTING_DOWN: Self = Self(*b"57P01");
     pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");
 
@@ -166,6 +168,10 @@ impl SqlError {
     /// The refusal that we give where we cannot give PostgreSQL's answer.
     pub fn unsupported(what: impl std::fmt::Display, hint: impl Into<String>) -> Self {
         Self::new(SqlState::NOT_SUPPORTED, format!("{what} is not supported")).with_hint(hint)
+    }
+
+    pub fn not_utf8() -> Self {
+        Self::new(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"")
     }
 }
 

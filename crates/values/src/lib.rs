@@ -34,5 +34,5 @@ pub use numeric::{Decimal, Numeric};
 pub use resolve::is_builtin;
 pub use routine::{Function, Native, Routine, Rows, SetFunction, Volatility};
 pub use time::{Interval, Zone};
-pub use types::{Category, Type, Typmod};
+pub use types::{Category, MAX_NAME_BYTES, Type, Typmod};
 pub use value::Value;

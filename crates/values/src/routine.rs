@@ -38,7 +38,7 @@ pub struct Routine<Body> {
     pub typmod: Typmod,
     /// Whether a NULL argument gives NULL, no rows, or a row that an aggregate skips. The routine sees
     /// to that itself.
-    pub strict: bool,
+    pub(crate) strict: bool,
     pub volatility: Volatility,
     pub native: Option<Native>,
     pub(crate) body: Body,

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Result, SqlError, fail};
 
+/// The most that a `name` holds, and so any identifier. PostgreSQL cuts longer ones short.
+pub const MAX_NAME_BYTES: usize = 63;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "u32", try_from = "u32")]
 pub enum Type {
@@ -69,15 +72,25 @@ struct Facts {
 
 macro_rules! facts {
     ($($ty:ident $oid:literal $array_oid:literal $length:literal $category:ident $name:literal $sql_name:literal;)+) => {
-        static SCALARS: &[Facts] = &[$(Facts {
-            ty: Type::$ty,
-            oid: $oid,
-            array_oid: $array_oid,
-            length: $length,
-            category: Category::$category,
-            name: $name,
-            sql_name: $sql_name,
-        }),+];
+        static SCALARS: &[&Facts] = &[$(Type::$ty.facts()),+];
+
+        impl Type {
+            /// For an array, its element's.
+            const fn facts(self) -> &'static Facts {
+                match self {
+                    $(Self::$ty => &Facts {
+                        ty: Self::$ty,
+                        oid: $oid,
+                        array_oid: $array_oid,
+                        length: $length,
+                        category: Category::$category,
+                        name: $name,
+                        sql_name: $sql_name,
+                    },)+
+                    Self::Array(element) => element.facts(),
+                }
+            }
+        }
     };
 }
 
@@ -118,13 +131,7 @@ impl Type {
         Self::scalars().chain(Self::scalars().filter_map(Self::array))
     }
 
-    /// For an array, its element's.
-    fn facts(self) -> &'static Facts {
-        let scalar = self.element().unwrap_or(self);
-        SCALARS.iter().find(|facts| facts.ty == scalar).expect("arrays do not nest")
-    }
-
-    pub fn oid(self) -> u32 {
+    pub const fn oid(self) -> u32 {
         if self.is_array() { self.facts().array_oid } else { self.facts().oid }
     }
 
@@ -182,7 +189,7 @@ impl Type {
         if let Self::Array(element) = self { Some(*element) } else { None }
     }
 
-    pub fn is_array(self) -> bool {
+    pub const fn is_array(self) -> bool {
         matches!(self, Self::Array(_))
     }
 

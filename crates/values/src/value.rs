@@ -1,4 +1,4 @@
-//! A value in memory and between nodes. Its type travels beside it.
+//! A value in memory. Its type is handed in beside it.
 
 use std::cmp::Ordering;
 
@@ -8,7 +8,6 @@ use crate::{Interval, Numeric, Result, Type, error::check_size, json::Json};
 
 /// `==` asks whether two values are written the same. SQL's equality is [`Type::compare`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[non_exhaustive]
 pub enum Value {
     #[default]
     Null,

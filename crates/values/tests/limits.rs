@@ -54,7 +54,7 @@ fn numbers_at_the_limits_never_panic() {
 fn random_values_follow_the_seed() {
     let uuid = function("gen_random_uuid", &[]).unwrap();
     let draw = |seed| {
-        let env = Env::new(0, 0, Zone::UTC, seed);
+        let env = Env::new(0, Zone::UTC, seed);
         [(); 2].map(|()| uuid.call(&[], &env).unwrap())
     };
     assert_eq!(draw(1), draw(1));

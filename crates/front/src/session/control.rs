@@ -6,7 +6,7 @@ use sql::{
     Answer, Arguments, Column, Command, Format, Source,
     scan::{Call, Control, Modes, Operand, RoleChange, SessionFunction},
 };
-use values::{Result, SqlError, SqlState, fail};
+use values::{Result, SqlError, SqlState, Type, fail};
 
 use super::{Session, fairness::TURN, pending::Reply, transaction::Status};
 use crate::{
@@ -14,22 +14,16 @@ use crate::{
     settings::{self, Settings},
 };
 
-const BOOLEAN: u32 = 16;
-const NAME: u32 = 19;
-const INTEGER: u32 = 23;
-const TEXT: u32 = 25;
-const VOID: u32 = 2278;
-
 pub fn columns(control: &Control) -> Option<Arc<[Column]>> {
-    let column = |name: &str, oid| Column { name: name.into(), oid, modifier: -1 };
+    let column = |name: &str, ty: Type| Column { name: name.into(), oid: ty.oid(), modifier: -1 };
     let of_call = |call: &Call| match call.function {
-        SessionFunction::SetConfig | SessionFunction::CurrentSetting => column(&call.label, TEXT),
-        SessionFunction::CurrentDatabase | SessionFunction::CurrentSchema => column(&call.label, NAME),
-        SessionFunction::BackendPid => column(&call.label, INTEGER),
-        SessionFunction::AdvisoryUnlockAll => column(&call.label, VOID),
+        SessionFunction::SetConfig | SessionFunction::CurrentSetting => column(&call.label, Type::Text),
+        SessionFunction::CurrentDatabase | SessionFunction::CurrentSchema => column(&call.label, Type::Name),
+        SessionFunction::BackendPid => column(&call.label, Type::Int4),
+        SessionFunction::AdvisoryUnlockAll => column(&call.label, Type::Void),
     };
     match control {
-        Control::Show(name) => Some([column(settings::spelling(name), TEXT)].into()),
+        Control::Show(name) => Some([column(settings::spelling(name), Type::Text)].into()),
         Control::Select(calls) => Some(calls.iter().map(of_call).collect()),
         _ => None,
     }
@@ -45,7 +39,7 @@ pub fn complete_parameter_types(control: &Control, types: &mut Vec<u32>) {
             let index = usize::from(index);
             types.resize(types.len().max(index + 1), 0);
             if types[index] == 0 {
-                types[index] = if place == switch { BOOLEAN } else { TEXT };
+                types[index] = if place == switch { Type::Bool } else { Type::Text }.oid();
             }
         }
     }
@@ -251,12 +245,10 @@ pub fn operand<'a>(operand: &'a Operand, arguments: &'a Arguments) -> Result<&'a
         Operand::Parameter(index) => arguments.iter().nth(usize::from(*index)),
     };
     match argument.map(|argument| (argument.source, argument.oid, argument.bytes)) {
-        Some((Source::Parameter(Format::Binary), BOOLEAN, Some([byte]))) => {
+        Some((Source::Parameter(Format::Binary), oid, Some([byte]))) if oid == Type::Bool.oid() => {
             Ok(settings::on_or_off(*byte != 0))
         }
-        Some((_, _, Some(bytes))) => str::from_utf8(bytes).map_err(|_| {
-            SqlError::new(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"")
-        }),
+        Some((_, _, Some(bytes))) => str::from_utf8(bytes).map_err(|_| SqlError::not_utf8()),
         Some((_, _, None)) => Err(SqlError::unsupported("NULL as a setting's name or value", "Use RESET.")),
         None => fail!(UNDEFINED_PARAMETER, "there is no such parameter"),
     }

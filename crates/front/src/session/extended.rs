@@ -9,7 +9,7 @@ use sql::{
     Arguments, Description, Effect, Format,
     scan::{Control, Query, Scanned},
 };
-use values::{Result, fail};
+use values::{Result, Type, fail};
 
 use super::{
     Session, TEXT, control,
@@ -21,8 +21,6 @@ use crate::{
     Backend, Routed, Transaction,
     wire::{Bind, Fields, Frame, Object},
 };
-
-const UNKNOWN_TYPE: u32 = 705;
 
 /// The portal that this message executes, if it is an Execute.
 fn executes<'a>(frame: Option<Frame<'a>>) -> Option<&'a str> {
@@ -48,7 +46,7 @@ impl<B: Backend> Session<'_, B> {
             Some(Scanned::Control(control)) => control::complete_parameter_types(control, &mut types),
             _ => {}
         }
-        types.iter_mut().filter(|oid| **oid == UNKNOWN_TYPE).for_each(|oid| *oid = 0);
+        types.iter_mut().filter(|oid| **oid == Type::Unknown.oid()).for_each(|oid| *oid = 0);
         let prepared = Arc::new(Prepared::new(statement, types, text.len()));
 
         // A client that hears of a mistake here takes it that the statement was not created.

@@ -10,11 +10,11 @@ use std::{
 };
 
 use pages::Image;
-use sql::{Description, Run, RunOptions, Statement, Stop};
+use sql::{ALWAYS_THERE, Description, Run, RunOptions, Statement, Stop};
 use values::{Result, SqlError, SqlState};
 
 use super::{Session, fairness::TURN, pending::Reply};
-use crate::{Backend, roles::ALWAYS_THERE};
+use crate::Backend;
 
 /// About a fifth of a millisecond. What takes longer starts again on a thread of its own.
 const INLINE_BUDGET: u64 = 10_000;

@@ -7,7 +7,7 @@
 //! carries on from there as PostgreSQL would have. No reply leaves while a gap is open.
 //!
 //! [`pending`] has the gaps and the going back, [`transaction`] the backend calls, [`extended`] the
-//! prepared statements and portals, [`control`] the statements that the session answers itself.
+//! messages from Parse to Close, and [`control`] the statements that the session answers itself.
 
 mod catalog;
 mod control;
@@ -49,6 +49,8 @@ use crate::{
 const TEXT: Formats = Formats::All(Format::Text);
 /// For a client to take its last message.
 const PARTING: Duration = Duration::from_secs(1);
+/// Replies beyond this are sent even in the middle of a pipeline.
+const SEND_BYTES: usize = 1 << 20;
 
 /// Where the session is in its input.
 #[derive(Clone, Copy, Default)]
@@ -80,6 +82,7 @@ struct Session<'a, B: Backend> {
     settings: Scoped,
     /// What RESET returns to.
     initial: Arc<Settings>,
+    /// The settings as they were last reported to the client.
     told: Option<Values>,
     statements: Statements,
     portals: Portals,
@@ -89,6 +92,7 @@ struct Session<'a, B: Backend> {
     catalog_in_use: Option<Arc<str>>,
 
     position: Position,
+    /// An error has made us drop messages up to the next Sync.
     skipping: bool,
     pending: Pending,
     replies: Replies,
@@ -96,11 +100,13 @@ struct Session<'a, B: Backend> {
     waited: bool,
     /// Why the role's rights could not be checked for these messages.
     unchecked: Option<SqlError>,
+    /// Why the connection ends, once the replies so far are sent.
     closed: Option<Closed>,
     cancel: Cancel,
     watch: Watch,
     /// Work done since other connections last had their turn.
     spent: u32,
+    /// Empty, and kept only for its memory.
     scanned: Vec<Result<Scanned>>,
 }
 
@@ -226,7 +232,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             // An answer should not wait for the next transaction in the pipeline.
             let worth_sending =
-                self.waited && self.position.origin != Origin::Extended || self.replies.0.len() > 1 << 20;
+                self.waited && self.position.origin != Origin::Extended || self.replies.0.len() > SEND_BYTES;
             if self.closed.is_some() || worth_sending && self.pending.is_empty() {
                 return self.position.next;
             }

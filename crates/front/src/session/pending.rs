@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use sql::{Answer, Formats, scan::CopyOptions};
-use values::{Result, SqlError, fail};
+use values::{Result, SqlError, SqlState, fail};
 
 use super::{Position, Session, prepared::Prepared, savepoint::Savepoint, transaction::Status};
 use crate::{Backend, Outcome, Routed, copy, roles, settings::Values};
@@ -61,13 +61,20 @@ struct Mark {
     told: Option<Values>,
 }
 
+/// Statements that go to the backend together.
+#[derive(Clone, Default)]
+pub struct Batch {
+    pub statements: Vec<Routed>,
+    /// The shortest that any of them has.
+    pub time_limit: Option<Duration>,
+}
+
 #[derive(Default)]
 pub struct Pending {
-    statements: Vec<Routed>,
+    batch: Batch,
+    /// One for each statement. They stay while the batch is with the backend.
     gaps: Vec<Gap>,
     bytes: usize,
-    /// The shortest time limit that any of them has.
-    pub time_limit: Option<Duration>,
     /// Whether a description must wait for them.
     pub changes_schema: bool,
 }
@@ -91,18 +98,18 @@ impl Pending {
     }
 
     /// What [`Pending::put_back`] needs to undo a `take`.
-    pub fn copy(&self) -> (Vec<Routed>, Option<Duration>) {
-        (self.statements.clone(), self.time_limit)
+    pub fn copy(&self) -> Batch {
+        self.batch.clone()
     }
 
-    pub fn put_back(&mut self, copy: (Vec<Routed>, Option<Duration>)) {
-        (self.statements, self.time_limit) = copy;
+    pub fn put_back(&mut self, copy: Batch) {
+        self.batch = copy;
     }
 
     /// The statements, to be answered by [`Session::fill_gaps`].
-    pub fn take(&mut self) -> Vec<Routed> {
-        (self.bytes, self.time_limit, self.changes_schema) = (0, None, false);
-        std::mem::take(&mut self.statements)
+    pub fn take(&mut self) -> Batch {
+        (self.bytes, self.changes_schema) = (0, false);
+        std::mem::take(&mut self.batch)
     }
 }
 
@@ -119,8 +126,8 @@ impl<B: Backend> Session<'_, B> {
             );
         }
         if pending.is_empty() {
-            pending.statements.reserve(8);
-            self.statements.keep_changes();
+            pending.batch.statements.reserve(8);
+            self.statements.note_changes();
         }
         let mark = Mark {
             position: self.position,
@@ -129,8 +136,8 @@ impl<B: Backend> Session<'_, B> {
             changes_to_statements: self.statements.changes(),
             told: self.told.clone(),
         };
-        pending.time_limit = pending.time_limit.into_iter().chain(time_limit).min();
-        pending.statements.push(routed);
+        pending.batch.time_limit = pending.batch.time_limit.into_iter().chain(time_limit).min();
+        pending.batch.statements.push(routed);
         pending.gaps.push(Gap { at: self.replies.0.len(), reply, mark });
         Ok(())
     }
@@ -148,10 +155,7 @@ impl<B: Backend> Session<'_, B> {
             let Some(answer) = answers.next() else {
                 self.go_back(gap.mark);
                 let error = outcome.error.unwrap_or_else(|| {
-                    SqlError::new(
-                        values::SqlState::OUTCOME_UNKNOWN,
-                        "a database's owner left a statement unanswered",
-                    )
+                    SqlError::new(SqlState::OUTCOME_UNKNOWN, "a database's owner left a statement unanswered")
                 });
                 return Err(if let Reply::Role(role) = gap.reply {
                     roles::explain(error, &role)
@@ -162,7 +166,7 @@ impl<B: Backend> Session<'_, B> {
             self.answer(gap.reply, answer);
         }
         self.replies.0.extend_from_slice(&ran_ahead[copied..]);
-        self.statements.undo_changes_after(usize::MAX);
+        self.statements.stop_noting_changes();
         if gaps.capacity() <= 16 {
             self.pending.gaps = gaps;
         }

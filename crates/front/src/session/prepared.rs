@@ -116,15 +116,19 @@ impl Statements {
         before
     }
 
-    pub fn keep_changes(&mut self) {
+    pub fn note_changes(&mut self) {
         self.changes = Some(Vec::new());
+    }
+
+    pub fn stop_noting_changes(&mut self) {
+        self.changes = None;
     }
 
     pub fn changes(&self) -> usize {
         self.changes.as_ref().map_or(0, Vec::len)
     }
 
-    /// Undoes all but the first `count` changes, and stops keeping them.
+    /// Undoes all but the first `count` changes, and stops noting them.
     pub fn undo_changes_after(&mut self, count: usize) {
         let changes = self.changes.take().unwrap_or_default();
         for (name, before) in changes.into_iter().skip(count).rev() {

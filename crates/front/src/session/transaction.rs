@@ -12,7 +12,11 @@ use host::Host;
 use sql::scan::{Control, Modes, Scanned};
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Origin, Session, pending::Pending, savepoint::Savepoint};
+use super::{
+    Origin, Session,
+    pending::{Batch, Pending},
+    savepoint::Savepoint,
+};
 use crate::{Backend, Cancel, Ending, Outcome, Routed, Transaction, wire::Severity};
 
 #[derive(Default)]
@@ -84,7 +88,7 @@ impl<B: Backend> Session<'_, B> {
         if self.pending.is_empty() {
             return Ok(());
         }
-        let (limit, statements) = (self.pending.time_limit, self.pending.take());
+        let Batch { statements, time_limit } = self.pending.take();
         let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
         let mut run = Box::pin(run_between_savepoints(
             transaction,
@@ -93,7 +97,7 @@ impl<B: Backend> Session<'_, B> {
             early_counts,
             &self.cancel,
         ));
-        let outcome = self.watch.limit(limit, &self.cancel, run.as_mut()).await;
+        let outcome = self.watch.limit(time_limit, &self.cancel, run.as_mut()).await;
         drop(run);
         self.take_outcome(outcome)?.map_or(Ok(()), Err)
     }
@@ -104,54 +108,54 @@ impl<B: Backend> Session<'_, B> {
         if self.block.interactive.is_some() || may_go_on || self.pending.is_empty() {
             return self.run_pending_in_passing().await;
         }
-        let outcome = self.run_whole(Ending::Rollback).await;
-        self.take_outcome(outcome)?.map_or(Ok(()), Err)
+        self.run_whole(Ending::Rollback).await?.map_or(Ok(()), Err)
     }
 
-    async fn run_whole(&mut self, ending: Ending) -> Outcome {
-        let (limit, statements) = (self.pending.time_limit, self.pending.take());
-        let count = statements.len();
+    /// Assumes that no savepoint will be needed. If a statement under one fails, nothing was committed,
+    /// and all run again interactively, so that the client can roll back to it and go on.
+    async fn run_whole(&mut self, ending: Ending) -> Result<Option<SqlError>> {
+        let again = self.pending.is_under_savepoint().then(|| self.pending.copy());
+        let Batch { statements, time_limit } = self.pending.take();
         let mut outcome = {
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
-            self.watch.limit(limit, &self.cancel, whole).await
+            self.watch.limit(time_limit, &self.cancel, whole).await
         };
         // A simple query's last statement is not reported complete unless it is committed.
         if outcome.error.is_some() && self.position.origin == Origin::Query && !self.block.is_begun() {
-            outcome.answers.truncate(count - 1);
+            outcome.answers.truncate(self.pending.len() - 1);
         }
-        outcome
+        let Some(again) = again.filter(|_| self.failed_under_savepoint(&outcome)) else {
+            return self.take_outcome(outcome);
+        };
+        self.pending.put_back(again);
+        Box::pin(self.end_interactive(ending)).await
     }
 
-    /// Assumes that the savepoints will not be needed. If a statement under one fails, nothing was
-    /// committed, and all run again interactively, so that the client can roll back to it and go on.
-    async fn run_whole_with_savepoints(&mut self, ending: Ending) -> Result<Option<SqlError>> {
-        let again = self.pending.copy();
-        let outcome = self.run_whole(ending).await;
+    fn failed_under_savepoint(&self, outcome: &Outcome) -> bool {
         // These say nothing of the data, and come before any answer.
         let no_answer = [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN, SqlState::CANCELED];
-        let failed = outcome.error.as_ref().is_some_and(|error| !no_answer.contains(&error.state));
-        if failed && self.pending.savepoint_of(outcome.answers.len()).is_some() {
-            self.pending.put_back(again);
-            self.run_pending_in_passing().await?;
-            return if ending == Ending::Commit { self.commit_interactive().await } else { Ok(None) };
-        }
-        self.take_outcome(outcome)
+        outcome.error.as_ref().is_some_and(|error| !no_answer.contains(&error.state))
+            && self.pending.savepoint_of(outcome.answers.len()).is_some()
     }
 
-    async fn commit_interactive(&mut self) -> Result<Option<SqlError>> {
-        // If one of these fails, the client may yet roll back to a savepoint and go on.
-        if self.pending.is_under_savepoint() {
+    async fn end_interactive(&mut self, ending: Ending) -> Result<Option<SqlError>> {
+        // If one under a savepoint fails, the client may yet roll back to it and go on.
+        if ending == Ending::Rollback || self.pending.is_under_savepoint() {
             self.run_pending_in_passing().await?;
         }
-        let limit = if self.pending.is_empty() { self.time_limit() } else { self.pending.time_limit };
-        let Some(transaction) = self.block.interactive.take() else { return Ok(None) };
+        let Some(transaction) = self.block.interactive.take().filter(|_| ending == Ending::Commit) else {
+            return Ok(None);
+        };
+        let Batch { statements, time_limit } = self.pending.take();
+        let time_limit = if statements.is_empty() { self.time_limit() } else { time_limit };
         let outcome = {
-            let commit = pin!(transaction.commit(self.pending.take(), &self.cancel));
-            self.watch.limit(limit, &self.cancel, commit).await
+            let commit = pin!(transaction.commit(statements, &self.cancel));
+            self.watch.limit(time_limit, &self.cancel, commit).await
         };
         self.take_outcome(outcome)
     }
 
+    /// Gives the errors of [`Session::fill_gaps`], as do its callers.
     fn take_outcome(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
         self.waited = true;
         self.renew_cancel();
@@ -161,19 +165,10 @@ impl<B: Backend> Session<'_, B> {
     /// After a statement's error the transaction is still there, to be aborted. After the commit's
     /// own error it is over.
     pub(super) async fn end_transaction(&mut self, ending: Ending) -> Result<()> {
-        let refused = match ending {
-            Ending::Commit if self.block.interactive.is_some() => Box::pin(self.commit_interactive()).await?,
-            Ending::Rollback if self.block.interactive.is_some() => {
-                Box::pin(self.run_pending_in_passing()).await.map(|()| None)?
-            }
-            _ if self.pending.is_empty() => None,
-            _ if self.pending.is_under_savepoint() => {
-                Box::pin(self.run_whole_with_savepoints(ending)).await?
-            }
-            _ => {
-                let outcome = self.run_whole(ending).await;
-                self.take_outcome(outcome)?
-            }
+        let refused = match self.block.interactive {
+            Some(_) => Box::pin(self.end_interactive(ending)).await?,
+            None if self.pending.is_empty() => None,
+            None => self.run_whole(ending).await?,
         };
         self.forget_transaction(ending == Ending::Commit && refused.is_none());
         refused.map_or(Ok(()), Err)

@@ -4,7 +4,7 @@ use std::{fmt::Display, io::Write};
 
 use bytes::BufMut;
 use sql::{Answer, Column, Format, Formats};
-use values::SqlError;
+use values::{SqlError, Type};
 
 #[derive(Clone, Copy)]
 pub enum Severity {
@@ -22,19 +22,6 @@ fn put_text(body: &mut Vec<u8>, text: &str) {
     // An error may quote a client's bytes, and a zero among them would end the field.
     body.extend(text.bytes().filter(|&byte| byte != 0));
     body.push(0);
-}
-
-/// `pg_type.typlen`, for the types whose values have one size.
-fn size_of_type(oid: u32) -> i16 {
-    match oid {
-        16 | 18 => 1,
-        21 => 2,
-        23 | 26 | 700 | 1082 | 2205 | 2206 | 2278 => 4,
-        20 | 701 | 1083 | 1114 | 1184 => 8,
-        1186 | 2950 => 16,
-        19 => 64,
-        _ => -1,
-    }
 }
 
 impl Replies {
@@ -95,7 +82,7 @@ impl Replies {
                 // The table and column that it came from: none.
                 body.put_slice(&[0; 6]);
                 body.put_u32(column.oid);
-                body.put_i16(size_of_type(column.oid));
+                body.put_i16(Type::from_oid(column.oid).map_or(-1, Type::length));
                 body.put_i32(column.modifier);
                 body.put_u16((formats.of(index) == Format::Binary).into());
             }

@@ -15,7 +15,7 @@ impl<'a> Frame<'a> {
 
     /// The message at the start of `input`, if all of it is there.
     pub fn first(input: &'a [u8]) -> Option<Self> {
-        let (&[tag, length @ ..], rest) = input.split_first_chunk::<5>()?;
+        let (&[tag, length @ ..], rest) = input.split_first_chunk::<{ Frame::HEADER_BYTES }>()?;
         let length = (u32::from_be_bytes(length) as usize).checked_sub(4)?;
         Some(Self { tag, body: Fields(rest.get(..length)?) })
     }
@@ -97,9 +97,7 @@ impl<'a> Fields<'a> {
     pub fn text(&mut self) -> Result<&'a str> {
         let text = std::ffi::CStr::from_bytes_until_nul(self.0).map_err(|_| malformed())?;
         self.0 = &self.0[text.count_bytes() + 1..];
-        text.to_str().map_err(|_| {
-            SqlError::new(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"")
-        })
+        text.to_str().map_err(|_| SqlError::not_utf8())
     }
 
     fn ending<T>(self, message: T) -> Result<T> {

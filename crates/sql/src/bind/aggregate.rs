@@ -89,7 +89,7 @@ impl Binder<'_> {
                     binder.windowed(name, &inside, call, over)
                 })
             }
-            (Some(_), Clause::Plain("aggregate functions")) => {
+            (Some(_), Clause::AGGREGATE) => {
                 fail!(GROUPING_ERROR, "aggregate function calls cannot contain window function calls")
             }
             (Some(_), Clause::Grouped(place) | Clause::Plain(place)) => {
@@ -98,7 +98,7 @@ impl Binder<'_> {
             (None, clause) => {
                 let before = (self.scope().references, self.references());
                 let matched = inside.distinct && !inside.order.is_empty();
-                let value = self.in_clause(Clause::Plain("aggregate functions"), |binder| {
+                let value = self.in_clause(Clause::AGGREGATE, |binder| {
                     binder.inlining(matched, |binder| binder.aggregate(name, &inside, call, false))
                 })?;
                 if self.scope().references == before.0 && self.references() > before.1 {

@@ -24,7 +24,7 @@ fn is_column(value: &Typed) -> bool {
 impl Binder<'_> {
     /// What `written[0] name written[1]` implies, given its operands as they were `cast` for the operator.
     pub(super) fn bounds(&mut self, name: &str, written: &[Typed], cast: &[Typed]) -> Vec<Typed> {
-        let filters = matches!(self.scope().clause, Clause::Plain("WHERE" | "JOIN conditions"));
+        let filters = matches!(self.scope().clause, Clause::WHERE | Clause::JOIN);
         let side = usize::from(is_fixed(&cast[0]));
         let (column, other) = (&written[side], &cast[1 - side]);
         if !filters || self.inline_literals || !is_column(column) || !is_fixed(other) {

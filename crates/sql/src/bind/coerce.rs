@@ -8,11 +8,12 @@ use values::{
     Volatility, Zone, fail,
 };
 
-use super::{Binder, MAX_PARAMETERS, Typed, join, string};
+use super::{Binder, Typed, join, string};
 use crate::{
     Argument, Source, catalog,
     plan::{Direct, Slot},
     sqlite::names,
+    statement::MAX_PARAMETERS,
     syntax::{self, refuse},
     system::Alias,
 };
@@ -66,8 +67,7 @@ impl Binder<'_> {
             Some(Direct::Slot(Slot::Argument(index))) => {
                 let decided = &mut self.parameters[index];
                 if *decided != Type::Unknown && *decided != ty {
-                    let message = format!("inconsistent types deduced for parameter ${}", index + 1);
-                    return Err(SqlError::new(SqlState(*b"42P08"), message));
+                    fail!(AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter ${}", index + 1);
                 }
                 *decided = ty;
                 // It is read again for each run. This puts its error before those of what follows it.
@@ -93,7 +93,7 @@ impl Binder<'_> {
         if ty.element().unwrap_or(ty).category() != Category::DateTime {
             return Ok(Typed::constant(value, ty));
         }
-        let differs = |time, zone| ty.parse_text(text, &Env::new(time, time, zone, 0)).as_ref() != Ok(&value);
+        let differs = |time, zone| ty.parse_text(text, &Env::new(time, zone, 0)).as_ref() != Ok(&value);
         let by_time = differs(YEAR_MICROSECONDS + 1, Zone::UTC);
         let by_zone = differs(0, Zone::named("Pacific/Chatham")?);
         match self.stored {

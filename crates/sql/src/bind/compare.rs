@@ -14,6 +14,7 @@ use super::{
 };
 use crate::{
     catalog::{Part, Relation},
+    plan::{Direct, Slot},
     sqlite::{estimates, names},
     syntax::{self, refuse},
 };
@@ -87,9 +88,7 @@ impl Binder<'_> {
     /// A value that will be compared several times. A parameter's type is what the first made of it.
     fn again(&self, values: &[Typed]) -> Vec<Typed> {
         let refresh = |value: &Typed| match value.direct {
-            Some(crate::plan::Direct::Slot(slot @ crate::plan::Slot::Argument(index)))
-                if value.ty == Type::Unknown =>
-            {
+            Some(Direct::Slot(slot @ Slot::Argument(index))) if value.ty == Type::Unknown => {
                 Typed::slot(slot, self.parameters[index])
             }
             _ => value.clone(),

@@ -135,10 +135,9 @@ impl Binder<'_> {
         // SQLite stops at the operand that decides a condition, but works out all of them for a value.
         // So where `n <> 0 AND x / n > 1` is a value, it is written as a condition.
         let is_value = match self.scope().clause {
-            Clause::Plain(place) => {
-                ["GROUP BY", "UPDATE", "RETURNING", "aggregate functions"].contains(&place)
-            }
             Clause::Outputs | Clause::Grouped(_) => true,
+            Clause::GROUP_BY | Clause::AGGREGATE | Clause::UPDATE | Clause::RETURNING => true,
+            Clause::Plain(_) => false,
         };
         let may_fail = conditions[1..].iter().any(|condition| condition.sql.contains(names::CALL));
         if is_value && may_fail && self.volatile_calls == volatile_calls {
@@ -201,15 +200,13 @@ impl Binder<'_> {
 
     fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
         let query = self.subquery(query)?;
-        let [output] = &query.outputs[..] else {
-            fail!(SYNTAX_ERROR, "subquery must return only one column")
-        };
+        let output = query.only_value()?;
         // SQLite would take the first row and ignore the rest.
         let sql = match query.at_most_one_row {
             true => format!("({})", query.sql()),
             false => format!("(SELECT {}(c0) FROM ({}))", names::ONLY, query.sql()),
         };
-        Ok(Typed { nullable: true, ..output.value.moved_to(sql) })
+        Ok(Typed { nullable: true, ..output.moved_to(sql) })
     }
 
     fn access(&mut self, root: &Expr, chain: &[AccessExpr]) -> Result<Typed> {

@@ -9,9 +9,10 @@ use super::{
     expression::connect,
     function::{function_name, plain_arguments},
     join,
-    query::{Query, Rows, seen_as},
+    query::{Query, seen_as},
     scope::{Clause, Namespace, Scope, only, table_fields},
     string,
+    with::Rows,
 };
 use crate::{
     catalog::{Id, Part, Relation, View, no_relation},
@@ -116,7 +117,7 @@ impl Binder<'_> {
         left.extend(right)?;
         left.visible.splice(..0, merged);
         if let JoinConstraint::On(condition) = constraint {
-            let scope = Scope::new(left, Clause::Plain("JOIN conditions"));
+            let scope = Scope::new(left, Clause::JOIN);
             let (condition, scope) = self.within(scope, |binder| binder.condition(condition, "JOIN/ON"))?;
             return Ok((condition.sql, scope.names));
         }

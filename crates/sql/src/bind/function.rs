@@ -210,11 +210,9 @@ impl Binder<'_> {
 
     pub(super) fn array_of(&mut self, query: &ast::Query) -> Result<Typed> {
         let query = self.subquery(query)?;
-        let [output] = &query.outputs[..] else {
-            fail!(SYNTAX_ERROR, "subquery must return only one column")
-        };
-        let gather = values::aggregate("array_agg", &[output.value.ty])?;
-        let elements = call(names::FOLD, &gather.symbol(), &[output.value.moved_to("c0".into())]);
+        let output = query.only_value()?;
+        let gather = values::aggregate("array_agg", &[output.ty])?;
+        let elements = call(names::FOLD, &gather.symbol(), &[output.moved_to("c0".into())]);
         let empty = Typed::constant(Value::Array(Vec::new()), gather.result);
         Ok(Typed::new(
             format!("coalesce((SELECT {elements} FROM ({})), {})", query.sql(), empty.sql),

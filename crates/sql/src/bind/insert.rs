@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     catalog::{Fill, Table},
-    plan::{OnConflict, Scalar, Slot, Source, Upsert, WriteKind},
+    plan::{NewRows, OnConflict, Scalar, Slot, Upsert, WriteKind},
     sqlite::layout,
     syntax::{self, refuse},
 };
@@ -33,7 +33,7 @@ impl Binder<'_> {
         let names = Namespace::of_table(name, table, Place::Input(0));
         let returning = self.returning(insert.returning.as_deref(), names)?;
         // Conflicts are settled row by row, so a subquery would see the rows before, as it must not.
-        let is_one_row = matches!(&source, Source::Values(rows) if rows.len() == 1);
+        let is_one_row = matches!(&source, NewRows::Values(rows) if rows.len() == 1);
         if on_conflict.is_some() && !is_one_row && self.reads[earlier_reads..].contains(&table.id) {
             return refuse(
                 "reading a table in ON CONFLICT or RETURNING while upserting several rows into it",
@@ -42,7 +42,7 @@ impl Binder<'_> {
         Ok((WriteKind::Insert(source, on_conflict), returning))
     }
 
-    fn new_rows(&mut self, table: &Table, insert: &ast::Insert) -> Result<Source> {
+    fn new_rows(&mut self, table: &Table, insert: &ast::Insert) -> Result<NewRows> {
         if insert.or.is_some()
             || insert.ignore
             || insert.replace_into
@@ -62,11 +62,11 @@ impl Binder<'_> {
             binder.new_row(table, &fills, targets.iter().copied().zip(values), insert.overriding.as_ref())
         };
         let source = match insert.source.as_deref() {
-            None => Source::Values(vec![row(self, Vec::new())?]),
+            None => NewRows::Values(vec![row(self, Vec::new())?]),
             Some(ast::Query {
                 body, with: None, order_by: None, limit_clause: None, fetch: None, ..
             }) if let SetExpr::Values(values) = &**body => {
-                Source::Values(self.value_rows(values, |binder, exprs| {
+                NewRows::Values(self.value_rows(values, |binder, exprs| {
                     let values =
                         exprs.iter().map(|expr| binder.unless_default(expr)).collect::<Result<_>>()?;
                     row(binder, values)
@@ -84,13 +84,13 @@ impl Binder<'_> {
                 };
                 let row = row(self, query.values().into_iter().enumerate().map(input).collect())?;
                 let types = query.outputs.iter().map(|field| field.value.ty).collect();
-                Source::Query(finish(&query.sql()), types, row)
+                NewRows::Query(finish(&query.sql()), types, row)
             }
         };
         Ok(source)
     }
 
-    pub(super) fn copy(&mut self, table: &Table, columns: &[ast::Ident]) -> Result<Source> {
+    pub(super) fn copy(&mut self, table: &Table, columns: &[ast::Ident]) -> Result<NewRows> {
         let mut targets = targets(table, &columns.iter().map(syntax::name).collect::<Vec<_>>())?;
         targets.retain(|&at| !columns.is_empty() || !matches!(table.columns[at].fill, Fill::Generated(_)));
         self.parameters = targets.iter().map(|&at| table.columns[at].ty).collect();
@@ -99,7 +99,7 @@ impl Binder<'_> {
             (target, Some(Typed::slot(Slot::Input(at, ty), ty)))
         });
         let fills = self.fills(table)?;
-        Ok(Source::Copy(self.new_row(table, &fills, fields, Some(&InsertOverriding::System))?))
+        Ok(NewRows::Copy(self.new_row(table, &fills, fields, Some(&InsertOverriding::System))?))
     }
 
     pub(super) fn unless_default(&mut self, expr: &Expr) -> Result<Option<Typed>> {
@@ -174,8 +174,7 @@ impl Binder<'_> {
                     .iter()
                     .map(|column| table.position(&syntax::name(column)))
                     .collect::<Result<Vec<_>>>()?;
-                let scope =
-                    Scope::new(Namespace::of_table(name.into(), table, Place::Bare), Clause::Plain("WHERE"));
+                let scope = Scope::new(Namespace::of_table(name.into(), table, Place::Bare), Clause::WHERE);
                 let given = |binder: &mut Self| {
                     binder.inlining(true, |binder| binder.where_clause(predicate.as_ref()))
                 };
@@ -214,7 +213,7 @@ impl Binder<'_> {
             table,
             Place::Input(layout::row_types(table).len()),
         ))?;
-        let (update, _) = self.within(Scope::new(names, Clause::Plain("UPDATE")), |binder| {
+        let (update, _) = self.within(Scope::new(names, Clause::UPDATE), |binder| {
             let (columns, values) = binder.assignments(table, &update.assignments)?;
             let condition = update
                 .selection

@@ -9,6 +9,7 @@ mod aggregate;
 mod bounds;
 mod coerce;
 mod compare;
+mod compound;
 mod expression;
 mod from;
 mod function;
@@ -18,6 +19,7 @@ mod pin;
 mod query;
 mod scope;
 mod select;
+mod with;
 mod write;
 mod writer;
 
@@ -29,7 +31,7 @@ use values::{Result, Type, Typmod, Value, fail};
 
 pub use expression::{check_collation, column_name};
 use scope::{Clause, Scope};
-pub use scope::{Field, Place};
+pub use scope::{Field, Place, STORED};
 
 use crate::{
     Argument, Column, Command, Object, Source,
@@ -48,7 +50,6 @@ const QUERY_DEPTH: usize = 5;
 const MAX_SQL_BYTES: usize = 16 << 20;
 const MAX_COPIED_BYTES: usize = 4 << 20;
 const MAX_SOURCES: usize = 10_000;
-const MAX_PARAMETERS: usize = u16::MAX as usize;
 
 /// An expression that has been through the pass.
 #[derive(Clone)]
@@ -162,7 +163,7 @@ pub struct Binder<'a> {
     stored: Option<bool>,
     /// The innermost is last.
     scopes: Vec<Scope>,
-    common_tables: Vec<query::CommonTable>,
+    common_tables: Vec<with::CommonTable>,
     /// Within a view, how many columns its relations had.
     widths: &'a [(Id, usize)],
     depth: usize,
@@ -303,7 +304,7 @@ fn deferrable(catalog: &Catalog, names: &[ast::ObjectName], deferred: bool) -> R
     let names = names.iter().map(syntax::local).collect::<Result<Vec<_>>>()?;
     let keys = || catalog.foreign_keys().map(|(_, key)| key).filter(|key| key.deferrable);
     for name in &names {
-        if !catalog.tables.iter().flat_map(|table| table.constraint_names()).any(|own| own == name) {
+        if !catalog.tables.iter().any(|table| table.has_constraint(name)) {
             fail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
         } else if deferred && !keys().any(|key| key.name == *name) {
             fail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable");

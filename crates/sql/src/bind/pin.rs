@@ -26,7 +26,7 @@ impl<'a> Binder<'a> {
         let Some(argument) = self.arguments.get(index) else { return slot };
         let is_literal = argument.source == Source::Literal;
         // Values that are only written would make many plans for nothing.
-        let is_written = matches!(self.scope().clause, Clause::Plain("VALUES" | "UPDATE"));
+        let is_written = matches!(self.scope().clause, Clause::VALUES | Clause::UPDATE);
         // A client's parameter may come in either format, and only text is the same in both.
         let is_spelt_out = is_literal || matches!(ty, Type::Text | Type::Varchar);
         let interest = match self.inline_literals {

@@ -1,14 +1,12 @@
-//! Whole queries: WITH, VALUES, set operations and LIMIT.
+//! Whole queries, put together from their WITH, body, order and LIMIT. Also VALUES.
 
-use sqlparser::ast::{self, Expr, LimitClause, OrderByKind, SetExpr, SetOperator, SetQuantifier};
+use sqlparser::ast::{self, Expr, LimitClause, OrderByKind, SetExpr};
 use values::{Result, Type, Value, fail};
 
 use super::{
-    Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed,
-    aggregate::Window,
-    join,
-    order::{comparable_key, order_clause},
-    scope::{Clause, Namespace, Scope, rename},
+    Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed, join,
+    order::order_clause,
+    scope::{Clause, Namespace, Scope},
     select::nothing_to_lock,
 };
 use crate::{
@@ -45,6 +43,14 @@ impl Query {
         self.outputs.iter().map(|field| field.value.clone()).collect()
     }
 
+    /// For a subquery that stands for a value, or for an array of them.
+    pub fn only_value(&self) -> Result<&Typed> {
+        match &self.outputs[..] {
+            [output] => Ok(&output.value),
+            _ => fail!(SYNTAX_ERROR, "subquery must return only one column"),
+        }
+    }
+
     pub fn set_values(&mut self, values: Vec<Typed>) {
         self.outputs.iter_mut().zip(values).for_each(|(field, value)| field.value = value);
     }
@@ -62,24 +68,6 @@ pub fn seen_as(source: &str, outputs: &[Field]) -> Vec<Field> {
     outputs.iter().enumerate().map(seen).collect()
 }
 
-/// A member of a WITH.
-pub struct CommonTable {
-    pub name: String,
-    pub fields: Vec<Field>,
-    pub rows: Rows,
-    pub references: usize,
-}
-
-#[derive(Clone)]
-pub enum Rows {
-    /// SQLite has it under this name, and copies so many bytes' worth for each use.
-    Named(String, usize),
-    /// It is run beforehand, as the plan's member at this index.
-    Member(usize),
-    /// It writes, and has no RETURNING.
-    None,
-}
-
 /// PostgreSQL takes the clauses inside and outside a query's brackets for those of one query.
 fn check_brackets(outer: &ast::Query) -> Result<()> {
     let limited = |query: &ast::Query| query.limit_clause.is_some() || query.fetch.is_some();
@@ -95,25 +83,11 @@ fn check_brackets(outer: &ast::Query) -> Result<()> {
     Ok(())
 }
 
-/// In WITH RECURSIVE a member may read a later one, which looks to us like a table that is missing.
-fn refuse_forward_reference<T>(query: &ast::Query, error: values::SqlError) -> Result<T> {
-    let mut members = query.with.iter().filter(|with| with.recursive).flat_map(|with| &with.cte_tables);
-    if members.any(|cte| error == crate::catalog::no_relation(&syntax::name(&cte.alias.name))) {
-        return refuse("reading a WITH query before it is defined");
-    }
-    Err(error)
-}
-
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Query> {
         self.nested(QUERY_DEPTH, |binder| {
             let outer = binder.common_tables.len();
-            let members =
-                query.with.iter().flat_map(|with| with.cte_tables.iter().map(|cte| (cte, with.recursive)));
-            let members = members.map(|(cte, recursive)| binder.common_table(cte, recursive, outer));
-            let members = members
-                .collect::<Result<Vec<_>>>()
-                .or_else(|error| refuse_forward_reference(query, error))?;
+            let members = binder.with_clause(query)?;
             let mut body = binder.query_without_with(query)?;
             binder.common_tables.truncate(outer);
             if !members.is_empty() {
@@ -215,7 +189,7 @@ impl Binder<'_> {
         }))
     }
 
-    fn body(&mut self, body: &SetExpr) -> Result<Query> {
+    pub(super) fn body(&mut self, body: &SetExpr) -> Result<Query> {
         match body {
             SetExpr::Select(select) => self.select(select, &[], false),
             SetExpr::Query(query) => self.query(query),
@@ -241,7 +215,7 @@ impl Binder<'_> {
             fail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
         }
         let rows = |binder: &mut Self| values.rows.iter().map(|row| bind(binder, &row.content)).collect();
-        Ok(self.within(Scope::empty(Clause::Plain("VALUES")), rows)?.0)
+        Ok(self.within(Scope::empty(Clause::VALUES), rows)?.0)
     }
 
     fn values(&mut self, values: &ast::Values) -> Result<Query> {
@@ -256,142 +230,5 @@ impl Binder<'_> {
         };
         let rest = format!(" FROM (VALUES {}) {source}", join((0..rows.len()).map(row), ", "));
         Ok(Query::new(columns.iter().enumerate().map(field).collect(), rest))
-    }
-
-    /// A chain of UNION, INTERSECT and EXCEPT, which SQLite also takes from left to right.
-    fn set_operations(&mut self, mut body: &SetExpr) -> Result<Query> {
-        let mut chain = Vec::new();
-        while let SetExpr::SetOperation { left, op, set_quantifier, right } = body {
-            chain.push((op, set_quantifier, right));
-            body = left;
-        }
-        let arm = |binder: &mut Self, body: &SetExpr| {
-            let query = binder.nested(QUERY_DEPTH, |binder| binder.body(body))?;
-            Ok::<_, values::SqlError>(binder.open(query))
-        };
-        let mut result = arm(self, body)?;
-        let mut compound = String::new();
-        for (operator, quantifier, right) in chain.into_iter().rev() {
-            let mut right = arm(self, right)?;
-            let (before, counted) =
-                (result.values(), *quantifier == SetQuantifier::All && *operator != SetOperator::Union);
-            let quantifier = if counted { &SetQuantifier::Distinct } else { quantifier };
-            let operator = self.reconcile(&mut result, operator, quantifier, &mut right)?;
-            if counted {
-                (result, right) = (self.number_copies(result), self.number_copies(right));
-            }
-            // The chain goes on unless the rows so far must be cast first.
-            if compound.is_empty()
-                || before.iter().zip(&result.outputs).any(|(old, new)| old.sql != new.value.sql)
-            {
-                compound = result.sql();
-            }
-            compound += &format!(" {operator} {}", right.sql());
-            let source = self.new_source();
-            result = Query::new(seen_as(&source, &result.outputs), format!(" FROM ({compound}) {source}"));
-            if compound.len() > MAX_SQL_BYTES {
-                return Err(syntax::too_deep());
-            }
-            if counted {
-                result.outputs.pop();
-                compound.clear();
-            }
-        }
-        Ok(result)
-    }
-
-    /// SQLite lacks INTERSECT ALL and EXCEPT ALL, but they are the plain ones once equal rows are numbered.
-    fn number_copies(&mut self, query: Query) -> Query {
-        let mut query = self.wrap(query);
-        let window = Window::partitioned(query.values().iter().map(Typed::collated).collect(), Vec::new());
-        query.outputs.push(Field::new("", Typed::new(format!("row_number() {}", window.sql()), Type::Int8)));
-        query
-    }
-
-    /// Casts the two sides of a set operation to their common types, and returns SQLite's operator.
-    fn reconcile(
-        &mut self,
-        left: &mut Query,
-        operator: &SetOperator,
-        quantifier: &SetQuantifier,
-        right: &mut Query,
-    ) -> Result<String> {
-        let name = operator.to_string();
-        let all = match (operator, quantifier) {
-            (SetOperator::Union, SetQuantifier::All) => true,
-            (SetOperator::Minus, _) => return refuse(name),
-            (_, SetQuantifier::None | SetQuantifier::Distinct) => false,
-            _ => return refuse(format_args!("{name} {quantifier}")),
-        };
-        if left.outputs.len() != right.outputs.len() {
-            fail!(SYNTAX_ERROR, "each {name} query must have the same number of columns");
-        }
-        for (left, right) in left.outputs.iter_mut().zip(&mut right.outputs) {
-            let mut pair = self.unify(&name, vec![left.value.clone(), right.value.clone()])?;
-            (right.value, left.value) = (pair.remove(1), pair.remove(0));
-            left.value.nullable |= right.value.nullable;
-            left.copied_bytes += right.copied_bytes + right.value.sql.len();
-            if !all {
-                comparable_key(&left.value)?;
-            }
-        }
-        Ok(if all { name + " ALL" } else { name })
-    }
-
-    /// Makes a member of a WITH known, and returns its definition. Its siblings start at `first`.
-    pub(super) fn common_table(&mut self, cte: &ast::Cte, recursive: bool, first: usize) -> Result<String> {
-        let name = format!("\"with {}\"", self.new_source());
-        let (volatile_calls, copied_bytes) = (self.volatile_calls, self.copied_bytes);
-        let plain =
-            cte.query.with.is_none() && cte.query.order_by.is_none() && cte.query.limit_clause.is_none();
-        let sql = match &*cte.query.body {
-            SetExpr::SetOperation { left, op: op @ SetOperator::Union, set_quantifier, right }
-                if recursive && plain =>
-            {
-                let anchor = self.body(left).and_then(|anchor| self.resolve_outputs(anchor))?;
-                let mut anchor = self.open(anchor);
-                anchor.outputs.iter_mut().for_each(|field| field.value.nullable = true);
-                self.declare(cte, anchor.outputs.clone(), Rows::Named(name.clone(), 0), first)?;
-                let step = self.body(right)?;
-                let mut step = self.open(step);
-                let operator = self.reconcile(&mut anchor, op, set_quantifier, &mut step)?;
-                let declared = self.common_tables.pop().expect("it was declared above");
-                let changed = |(old, new): (&Field, &Field)| old.value.ty != new.value.ty;
-                if declared.references > 0 && declared.fields.iter().zip(&anchor.outputs).any(changed) {
-                    fail!(
-                        DATATYPE_MISMATCH,
-                        "recursive query \"{}\" has other types than its non-recursive term",
-                        declared.name
-                    );
-                }
-                self.declare(cte, anchor.outputs.clone(), Rows::Named(name.clone(), 0), first)?;
-                format!("{} {operator} {}", anchor.sql(), step.sql())
-            }
-            _ => {
-                let query = self.subquery(&cte.query)?;
-                self.declare(cte, query.outputs.clone(), Rows::Named(name.clone(), 0), first)?;
-                query.sql()
-            }
-        };
-        let declared = self.common_tables.last_mut().expect("it was declared above");
-        declared.rows = Rows::Named(name.clone(), sql.len() + self.copied_bytes - copied_bytes);
-        let once = self.volatile_calls > volatile_calls;
-        Ok(format!("{name} AS {}({sql})", if once { "MATERIALIZED " } else { "" }))
-    }
-
-    pub(super) fn declare(
-        &mut self,
-        cte: &ast::Cte,
-        mut fields: Vec<Field>,
-        rows: Rows,
-        first: usize,
-    ) -> Result<()> {
-        let name = syntax::name(&cte.alias.name);
-        if self.common_tables[first..].iter().any(|sibling| sibling.name == name) {
-            fail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
-        }
-        rename(&mut fields, &cte.alias)?;
-        self.common_tables.push(CommonTable { name, fields, rows, references: 0 });
-        Ok(())
     }
 }

@@ -44,6 +44,9 @@ pub enum Place<'a> {
     Input(usize),
 }
 
+/// Our own statements over one table call it `t`.
+pub const STORED: Place = Place::Source("t");
+
 impl Place<'_> {
     /// The value at a position of a row, which may be the rowid's.
     pub fn value(self, table: &Table, position: usize) -> Typed {
@@ -157,6 +160,19 @@ pub enum Clause {
     Grouped(&'static str),
     /// Anywhere that sees single rows, under its name in messages.
     Plain(&'static str),
+}
+
+/// Those that the binder treats in some way of their own. Of the rest, only the name matters.
+impl Clause {
+    pub const WHERE: Self = Self::Plain("WHERE");
+    pub const JOIN: Self = Self::Plain("JOIN conditions");
+    pub const GROUP_BY: Self = Self::Plain("GROUP BY");
+    /// The arguments of an aggregate.
+    pub const AGGREGATE: Self = Self::Plain("aggregate functions");
+    pub const VALUES: Self = Self::Plain("VALUES");
+    /// The assignments of an UPDATE or an upsert.
+    pub const UPDATE: Self = Self::Plain("UPDATE");
+    pub const RETURNING: Self = Self::Plain("RETURNING");
 }
 
 pub struct Scope {

@@ -57,7 +57,7 @@ impl Binder<'_> {
             ),
         ])?;
         let (from, names) = self.sources(&select.from, Namespace::default())?;
-        let scope = Scope::new(names, Clause::Plain("WHERE"));
+        let scope = Scope::new(names, Clause::WHERE);
         Ok(self.within(scope, |binder| binder.select_from(from, select, group_by, order, locks))?.0)
     }
 
@@ -134,8 +134,7 @@ impl Binder<'_> {
 
     pub(super) fn where_clause(&mut self, condition: Option<&Expr>) -> Result<String> {
         let Some(condition) = condition else { return Ok(String::new()) };
-        let condition =
-            self.in_clause(Clause::Plain("WHERE"), |binder| binder.condition(condition, "WHERE"))?;
+        let condition = self.in_clause(Clause::WHERE, |binder| binder.condition(condition, "WHERE"))?;
         Ok(format!(" WHERE {}", condition.sql))
     }
 
@@ -193,7 +192,7 @@ impl Binder<'_> {
     }
 
     fn group_clause(&mut self, keys: &[Expr], items: &mut [(String, Item)]) -> Result<String> {
-        self.scope().clause = Clause::Plain("GROUP BY");
+        self.scope().clause = Clause::GROUP_BY;
         let volatile_calls = self.volatile_calls;
         let mut written = Vec::new();
         for key in keys

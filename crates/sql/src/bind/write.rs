@@ -10,10 +10,9 @@ use sqlparser::ast::{
 use values::{Result, Type, fail};
 
 use super::{
-    Binder, Field, Place, Typed, finish, join,
-    query::Rows,
-    refuse_statement,
+    Binder, Field, Place, Typed, finish, join, refuse_statement,
     scope::{Clause, Namespace, Scope},
+    with::Rows,
     writer::assignment,
 };
 use crate::{
@@ -181,7 +180,7 @@ impl<'a> Binder<'a> {
         names: Namespace,
     ) -> Result<Option<Vec<Field>>> {
         let Some(list) = list else { return Ok(None) };
-        Ok(Some(self.within(Scope::new(names, Clause::Plain("RETURNING")), |binder| binder.outputs(list))?.0))
+        Ok(Some(self.within(Scope::new(names, Clause::RETURNING), |binder| binder.outputs(list))?.0))
     }
 
     /// The query behind COPY TO. It leaves generated columns out, so that COPY FROM can read its rows.
@@ -257,7 +256,7 @@ impl<'a> Binder<'a> {
         let (mut from, mut names) = self.sources(others, Namespace::of_table(name, table, place))?;
         from.insert(0, format!("{} {source}", layout::table(table)));
 
-        let scope = Scope::new(names.clone(), Clause::Plain("UPDATE"));
+        let scope = Scope::new(names.clone(), Clause::UPDATE);
         let ((filter, (assigned, values)), _) = self.within(scope, |binder| {
             Ok((binder.where_clause(filter)?, binder.assignments(table, assignments)?))
         })?;

@@ -5,7 +5,7 @@ use sqlparser::ast::Expr;
 use values::{Result, Type, Value};
 
 use super::{
-    Binder, Place, Typed,
+    Binder, Place, STORED, Typed,
     expression::connect,
     finish, join,
     scope::{Clause, Namespace, Scope},
@@ -17,7 +17,6 @@ use crate::{
     syntax,
 };
 
-const STORED: Place = Place::Source("t");
 const AT_HAND: Place = Place::Input(0);
 
 impl Binder<'_> {

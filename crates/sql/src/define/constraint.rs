@@ -88,83 +88,106 @@ fn action(written: Option<ReferentialAction>) -> Action {
     }
 }
 
+/// A constraint on its way into the catalog.
+struct Declared<'a> {
+    id: Id,
+    table: Id,
+    written: &'a Written<'a>,
+    /// Then it has no rows to check.
+    table_is_new: bool,
+}
+
 impl Definer<'_> {
-    /// Adds a constraint to the catalog, as the last of its kind. `new` says that the table is being created.
-    pub(super) fn declare_constraint(&mut self, id: Id, written: &Written, new: bool) -> Result<()> {
-        let own_id = self.catalog.new_id();
+    /// Adds a constraint to the catalog, as the last of its kind.
+    pub(super) fn declare_constraint(&mut self, id: Id, written: &Written, table_is_new: bool) -> Result<()> {
         let table = self.catalog.table(id);
-        let given = written.name.map(syntax::name);
-        if let Some(name) = given.as_ref().filter(|name| table.constraint_names().any(|own| own == *name)) {
+        if let Some(name) = written.name.map(syntax::name).filter(|name| table.has_constraint(name)) {
             if matches!(written.clause, Clause::Key(..)) {
                 self.free(name.clone())?;
             }
             fail!(DUPLICATE_OBJECT, "constraint \"{name}\" for relation \"{}\" already exists", table.name);
         }
-        let name = |columns: &[usize], label| {
-            given.clone().unwrap_or_else(|| self.invent(&table.name, &table.names(columns), label))
-        };
+        let declared = Declared { id: self.catalog.new_id(), table: id, written, table_is_new };
         match written.clause {
-            Clause::Check(expr) => {
-                let condition = self.row_expression(expr, id, Purpose::Check)?;
-                let name = name(if condition.columns.len() == 1 { &condition.columns } else { &[] }, "check");
-                self.catalog.table_mut(id).checks.push(Check { id: own_id, name, condition, validated: new });
-            }
-            Clause::Key(kind, keys) => {
-                let names = keys.iter().map(|key| match &key.column.expr {
-                    Expr::Identifier(name) => Ok(syntax::name(name)),
-                    other => fail!(SYNTAX_ERROR, "syntax error at or near \"{other}\""),
-                });
-                let columns = written.columns(table, names)?;
-                let primary = kind == IndexKind::PrimaryKey;
-                if primary && table.primary_key().is_some() {
-                    fail!(
-                        INVALID_TABLE_DEFINITION,
-                        "multiple primary keys for table \"{}\" are not allowed",
-                        table.name
-                    );
-                }
-                if (1..columns.len()).any(|at| columns[..at].contains(&columns[at])) {
-                    fail!(DUPLICATE_COLUMN, "a column appears twice in a constraint");
-                }
-                if new
-                    && given.is_none()
-                    && table.indexes.iter().any(|index| index.columns().as_ref() == Some(&columns))
-                {
-                    return Ok(());
-                }
-                let name = self.free(if primary { name(&[], "pkey") } else { name(&columns, "key") })?;
-                let keys = columns
-                    .iter()
-                    .map(|&column| Key { term: Term::Column(column), descending: false })
-                    .collect();
-                let table = self.catalog.table_mut(id);
-                columns.iter().for_each(|&column| table.columns[column].not_null |= primary);
-                table.indexes.push(Index { id: own_id, name, kind, keys, predicate: None });
-            }
-            Clause::Foreign(key) => {
-                let columns =
-                    written.columns(table, key.columns.iter().map(|name| Ok(syntax::name(name))))?;
-                let simple = matches!(key.match_kind, None | Some(ConstraintReferenceMatchKind::Simple));
-                refuse_any(&[(!simple && columns.len() > 1, "MATCH FULL")])?;
-                let (parent, parent_index, parent_columns) = self.referenced(key, columns.len())?;
-                let (deferrable, deferred) = deferral(key.characteristics);
-                let key = ForeignKey {
-                    id: own_id,
-                    name: name(&columns, "fkey"),
-                    columns,
-                    parent,
-                    parent_columns,
-                    parent_index,
-                    on_delete: action(key.on_delete),
-                    on_update: action(key.on_update),
-                    deferrable,
-                    deferred,
-                    validated: new,
-                };
-                self.check_key_types(table, &key)?;
-                self.catalog.table_mut(id).foreign_keys.push(key);
-            }
+            Clause::Check(expr) => self.declare_check(&declared, expr),
+            Clause::Key(kind, keys) => self.declare_key(&declared, kind, keys),
+            Clause::Foreign(key) => self.declare_foreign_key(&declared, key),
         }
+    }
+
+    fn constraint_name(&self, declared: &Declared, columns: &[usize], label: &str) -> String {
+        let table = self.catalog.table(declared.table);
+        declared
+            .written
+            .name
+            .map_or_else(|| self.invent(&table.name, &table.names(columns), label), syntax::name)
+    }
+
+    fn declare_check(&mut self, declared: &Declared, expr: &Expr) -> Result<()> {
+        let condition = self.row_expression(expr, declared.table, Purpose::Check)?;
+        let named_after = if condition.columns.len() == 1 { &condition.columns[..] } else { &[] };
+        let name = self.constraint_name(declared, named_after, "check");
+        let check = Check { id: declared.id, name, condition, validated: declared.table_is_new };
+        self.catalog.table_mut(declared.table).checks.push(check);
+        Ok(())
+    }
+
+    fn declare_key(&mut self, declared: &Declared, kind: IndexKind, keys: &[ast::IndexColumn]) -> Result<()> {
+        let table = self.catalog.table(declared.table);
+        let names = keys.iter().map(|key| match &key.column.expr {
+            Expr::Identifier(name) => Ok(syntax::name(name)),
+            other => fail!(SYNTAX_ERROR, "syntax error at or near \"{other}\""),
+        });
+        let columns = declared.written.columns(table, names)?;
+        let primary = kind == IndexKind::PrimaryKey;
+        if primary && table.primary_key().is_some() {
+            fail!(
+                INVALID_TABLE_DEFINITION,
+                "multiple primary keys for table \"{}\" are not allowed",
+                table.name
+            );
+        }
+        if (1..columns.len()).any(|at| columns[..at].contains(&columns[at])) {
+            fail!(DUPLICATE_COLUMN, "a column appears twice in a constraint");
+        }
+        // As in PostgreSQL, CREATE TABLE makes one index of keys that say the same.
+        let repeats = table.indexes.iter().any(|index| index.columns().as_ref() == Some(&columns));
+        if repeats && declared.table_is_new && declared.written.name.is_none() {
+            return Ok(());
+        }
+        let (named_after, label) = if primary { (&[][..], "pkey") } else { (&columns[..], "key") };
+        let name = self.free(self.constraint_name(declared, named_after, label))?;
+        let keys =
+            columns.iter().map(|&column| Key { term: Term::Column(column), descending: false }).collect();
+        let table = self.catalog.table_mut(declared.table);
+        columns.iter().for_each(|&column| table.columns[column].not_null |= primary);
+        table.indexes.push(Index { id: declared.id, name, kind, keys, predicate: None });
+        Ok(())
+    }
+
+    fn declare_foreign_key(&mut self, declared: &Declared, key: &ast::ForeignKeyConstraint) -> Result<()> {
+        let table = self.catalog.table(declared.table);
+        let columns =
+            declared.written.columns(table, key.columns.iter().map(|name| Ok(syntax::name(name))))?;
+        let simple = matches!(key.match_kind, None | Some(ConstraintReferenceMatchKind::Simple));
+        refuse_any(&[(!simple && columns.len() > 1, "MATCH FULL")])?;
+        let (parent, parent_index, parent_columns) = self.referenced(key, columns.len())?;
+        let (deferrable, deferred) = deferral(key.characteristics);
+        let key = ForeignKey {
+            id: declared.id,
+            name: self.constraint_name(declared, &columns, "fkey"),
+            columns,
+            parent,
+            parent_columns,
+            parent_index,
+            on_delete: action(key.on_delete),
+            on_update: action(key.on_update),
+            deferrable,
+            deferred,
+            validated: declared.table_is_new,
+        };
+        self.check_key_types(table, &key)?;
+        self.catalog.table_mut(declared.table).foreign_keys.push(key);
         Ok(())
     }
 
@@ -198,7 +221,7 @@ impl Definer<'_> {
         Ok((parent.id, index.id, columns))
     }
 
-    pub(super) fn check_key_types(&self, table: &Table, key: &ForeignKey) -> Result<()> {
+    fn check_key_types(&self, table: &Table, key: &ForeignKey) -> Result<()> {
         let parent = self.catalog.table(key.parent);
         for (&own, &theirs) in key.columns.iter().zip(&key.parent_columns) {
             let (own, theirs) = (table.columns[own].ty, parent.columns[theirs].ty);

@@ -7,6 +7,7 @@ mod alter;
 mod constraint;
 mod drop;
 mod index;
+mod rename;
 mod sequence;
 mod table;
 mod view;
@@ -14,21 +15,21 @@ mod view;
 use std::sync::Arc;
 
 use sqlparser::ast::{self, Expr, Statement};
-use values::{Result, Type, Zone, fail};
+use values::{MAX_NAME_BYTES, Result, Type, Zone, fail};
 
 use crate::{
     Answer,
-    bind::{Binder, Place, finish},
+    bind::{Binder, STORED, finish},
     catalog::{Catalog, Expression, Id, Part, Table},
     run::{Inputs, Runner},
     sqlite::layout,
-    syntax::{self, MAX_NAME_BYTES, Tree, refuse},
+    syntax::{self, Tree, refuse},
 };
 
 /// Each change of schema rewrites the catalog, and each connection loads all of it.
 const MAX_RELATIONS: usize = 10_000;
-/// The alias of the table that a statement of ours reads.
-const STORED: Place = Place::Source("t");
+/// What SQLite calls a table while it is being copied or renamed.
+const OLD_TABLE: &str = "\"bucketbound old\"";
 
 pub struct Definer<'a> {
     runner: Runner<'a>,
@@ -98,6 +99,7 @@ impl<'a> Definer<'a> {
         if if_not_exists && self.catalog.find(&name).is_some() { Ok(None) } else { self.free(name).map(Some) }
     }
 
+    /// Hands the name back, if a new relation can have it.
     fn free(&self, name: String) -> Result<String> {
         if self.catalog.find(&name).is_some() {
             fail!(DUPLICATE_TABLE, "relation \"{name}\" already exists");
@@ -127,7 +129,7 @@ impl<'a> Definer<'a> {
         };
         let is_free = |name: &String| {
             self.catalog.find(name).is_none()
-                && !self.catalog.tables.iter().flat_map(Table::constraint_names).any(|own| own == name)
+                && !self.catalog.tables.iter().any(|table| table.has_constraint(name))
         };
         (0..).map(candidate).find(is_free).expect("there are more numbers than names")
     }

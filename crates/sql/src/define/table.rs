@@ -90,10 +90,7 @@ impl Definer<'_> {
             );
         }
         if table.columns.len() >= MAX_COLUMNS {
-            return Err(values::SqlError::new(
-                SqlState(*b"54011"),
-                format!("tables can have at most {MAX_COLUMNS} columns"),
-            ));
+            fail!(TOO_MANY_COLUMNS, "tables can have at most {MAX_COLUMNS} columns");
         }
         if matches!(column.ty, Type::Unknown | Type::Void) {
             fail!(INVALID_TABLE_DEFINITION, "column \"{}\" has pseudo-type {}", column.name, column.ty);

@@ -1,4 +1,7 @@
-//! Carrying out a plan.
+//! Carrying out a plan: its queries run in SQLite, and their rows go to the client or into a write.
+//!
+//! `write` works out which rows change, `table` changes each one under its constraints, and `foreign`
+//! settles foreign keys at the end. An error ends the whole transaction, so nothing here tidies up after one.
 
 mod foreign;
 mod table;

@@ -9,7 +9,7 @@ use values::{Result, SqlError, SqlState, Type, Value};
 use super::{Inputs, Row, Runner, foreign::Unsettled};
 use crate::{
     catalog::{Relation, Term},
-    plan::{Assignment, Writer},
+    plan::{Assignment, Unique, Writer},
     schema::Schema,
     sqlite::{Bound, failure},
 };
@@ -140,40 +140,39 @@ impl<'a> Changer<'a> {
         if error.state != SqlState::UNIQUE_VIOLATION {
             return error;
         }
-        let culprit = || -> Result<Option<SqlError>> {
-            for unique in &table.uniques {
-                let holder = self.runner.first(&unique.probe, Inputs::of(new), &table.types)?;
-                if holder.is_none_or(|holder| {
-                    old.is_some_and(|old| identity(table, old) == identity(table, &holder))
-                }) {
-                    continue;
-                }
-                let Some(Relation::Index(definition, index)) = self.schema.catalog.find_id(unique.index)
-                else {
-                    continue;
-                };
-                let names = index.keys.iter().map(|key| match &key.term {
-                    Term::Column(position) => &*definition.columns[*position].name,
-                    Term::Expression(expression) => &*expression.text,
-                });
-                let values = unique
-                    .keys
-                    .iter()
-                    .map(|(_, key)| self.runner.value(key, Inputs::of(new)))
-                    .collect::<Result<Row>>()?;
-                let values = self.spell(unique.keys.iter().map(|(ty, _)| *ty).zip(&values));
-                let message = format!("duplicate key value violates unique constraint \"{}\"", index.name);
-                let error = SqlError::new(SqlState::UNIQUE_VIOLATION, message)
-                    .with_table(&definition.name)
-                    .with_constraint(&index.name);
-                return Ok(Some(error.with_detail(format!(
-                    "Key ({})=({values}) already exists.",
-                    names.collect::<Vec<_>>().join(", ")
-                ))));
-            }
-            Ok(None)
+        let duplicate = |unique| self.duplicate(table, unique, old, new).unwrap_or_else(Some);
+        table.uniques.iter().find_map(duplicate).unwrap_or(error)
+    }
+
+    /// The error for this index, if some row other than `old` has the key of `new`.
+    fn duplicate(
+        &self,
+        table: &Writer,
+        unique: &Unique,
+        old: Option<&Row>,
+        new: &Row,
+    ) -> Result<Option<SqlError>> {
+        let holder = self.runner.first(&unique.probe, Inputs::of(new), &table.types)?;
+        let is_another = |holder: &Row| old.is_none_or(|old| identity(table, old) != identity(table, holder));
+        let (Some(_), Some(Relation::Index(definition, index))) =
+            (holder.filter(is_another), self.schema.catalog.find_id(unique.index))
+        else {
+            return Ok(None);
         };
-        culprit().unwrap_or_else(Some).unwrap_or(error)
+        let names = index.keys.iter().map(|key| match &key.term {
+            Term::Column(position) => &*definition.columns[*position].name,
+            Term::Expression(expression) => &*expression.text,
+        });
+        let names = names.collect::<Vec<_>>().join(", ");
+        let values = unique.keys.iter().map(|(_, key)| self.runner.value(key, Inputs::of(new)));
+        let values = values.collect::<Result<Row>>()?;
+        let values = self.spell(unique.keys.iter().map(|(ty, _)| *ty).zip(&values));
+        let message = format!("duplicate key value violates unique constraint \"{}\"", index.name);
+        let error = SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+            .with_table(&definition.name)
+            .with_constraint(&index.name)
+            .with_detail(format!("Key ({names})=({values}) already exists."));
+        Ok(Some(error))
     }
 
     /// Values as an error's detail lists them.

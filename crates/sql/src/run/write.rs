@@ -9,7 +9,7 @@ use super::{
     table::{Change, Changer, identity},
 };
 use crate::{
-    plan::{OnConflict, Source, Step, Write, WriteKind, Writer},
+    plan::{NewRows, OnConflict, Step, Write, WriteKind, Writer},
     syntax::refuse,
 };
 
@@ -143,12 +143,12 @@ impl Changer<'_> {
             visit(changer, Change::Insert(row), &[])
         };
         match &write.kind {
-            WriteKind::Insert(Source::Values(rows), _) => {
+            WriteKind::Insert(NewRows::Values(rows), _) => {
                 rows.iter().try_for_each(|row| insert(self, runner.values(row, none)?))
             }
-            WriteKind::Insert(Source::Copy(row), _) => (runner.arguments.chunks(runner.types.len().max(1)))
+            WriteKind::Insert(NewRows::Copy(row), _) => (runner.arguments.chunks(runner.types.len().max(1)))
                 .try_for_each(|fields| insert(self, runner.values(row, Inputs::of(fields))?)),
-            WriteKind::Insert(Source::Query(sql, types, row), _) => runner.each(sql, none, types, |found| {
+            WriteKind::Insert(NewRows::Query(sql, types, row), _) => runner.each(sql, none, types, |found| {
                 insert(self, runner.values(row, Inputs::of(found))?).map(ControlFlow::Continue)
             }),
             WriteKind::Update(sql, types, assignment) => runner.each(sql, none, types, |found| {

@@ -3,12 +3,9 @@
 
 use std::borrow::Cow;
 
-use values::{Result, SqlError, SqlState};
+use values::{MAX_NAME_BYTES, Result, SqlError, SqlState};
 
 use super::lexer::{Kind, Lexer, Token};
-
-/// PostgreSQL cuts longer names short.
-pub const MAX_NAME_BYTES: usize = 63;
 
 pub fn name<'a>(text: &'a str, token: &Token) -> Cow<'a, str> {
     let written = token.text(text);
@@ -127,7 +124,7 @@ impl<'a> Cursor<'a> {
         if self.eat_any(phrases) { Ok(()) } else { Err(self.unexpected()) }
     }
 
-    pub fn eat_name(&mut self) -> Option<Cow<'a, str>> {
+    fn eat_name(&mut self) -> Option<Cow<'a, str>> {
         self.take(|text, token| token.is_name().then(|| name(text, token)))
     }
 

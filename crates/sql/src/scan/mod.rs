@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 pub use control::{Call, Control, Modes, Operand, SessionFunction};
 pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
-pub use cursor::{MAX_NAME_BYTES, identifier_list};
+pub use cursor::identifier_list;
 pub use names::Names;
 pub use prepare::Constant;
 pub use role::{Right, RoleChange};

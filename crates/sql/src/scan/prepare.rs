@@ -3,7 +3,7 @@
 use values::{Result, SqlError, Type, fail};
 
 use super::{Control, cursor::Cursor, lexer::Kind};
-use crate::syntax;
+use crate::{statement::MAX_PARAMETERS, syntax};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Constant {
@@ -58,8 +58,8 @@ pub fn prepare(cursor: &mut Cursor) -> Result<Control> {
         }
         _ => return Err(Cursor::new(text, header).unexpected()),
     };
-    if u16::try_from(types.len()).is_err() {
-        fail!(LIMIT_EXCEEDED, "a statement may have at most {} parameters", u16::MAX);
+    if types.len() > MAX_PARAMETERS {
+        fail!(LIMIT_EXCEEDED, "a statement may have at most {MAX_PARAMETERS} parameters");
     }
     let types = types.iter().map(|written| Ok(syntax::data_type(written)?.0.oid())).collect::<Result<_>>()?;
     let start = *cursor;

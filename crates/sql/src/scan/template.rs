@@ -9,10 +9,8 @@ use super::{
     lexer::{Kind, Lexer, Token, continues_word},
     names::{Names, Walk},
 };
-use crate::{Arguments, Effect};
+use crate::{Arguments, Effect, statement::MAX_PARAMETERS};
 
-/// What the wire protocol can carry.
-const MAX_PARAMETERS: usize = u16::MAX as usize;
 /// Literals beyond this many stay in the text, because SQLite takes 32,766 variables at most.
 const MAX_ARGUMENTS: usize = 30_000;
 /// The last words of the types whose literals are lifted.

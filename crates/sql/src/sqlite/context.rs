@@ -10,12 +10,12 @@ use std::{
 };
 
 use rusqlite::types::Value as Held;
-use values::{Cell, Env, Result, SqlError, Type, Value, fail};
+use values::{Cell, Env, Result, SqlError, SqlState, Type, Value, fail};
 
 use crate::{Settings, Stop, catalog::Catalog, sequence::Counters};
 
 /// The most that one statement may hold in rows at once, its result included.
-pub const MAX_HELD_BYTES: usize = 256 << 20;
+const MAX_HELD_BYTES: usize = 256 << 20;
 /// Handling a row ourselves takes about as long as this many of SQLite's steps.
 const STEPS_PER_ROW: u64 = 10;
 const BYTES_PER_STEP: usize = 64;
@@ -45,8 +45,8 @@ impl Context {
         self.meter.spend(STEPS_PER_ROW + (bytes / BYTES_PER_STEP) as u64)?;
         self.shelf.bytes += bytes;
         if self.shelf.bytes > MAX_HELD_BYTES {
-            let error =
-                SqlError::new(values::SqlState::LIMIT_EXCEEDED, "statement needs over 256 MiB for its rows");
+            let message = format!("statement needs over {} MiB for its rows", MAX_HELD_BYTES >> 20);
+            let error = SqlError::new(SqlState::LIMIT_EXCEEDED, message);
             return Err(error.with_hint("Work in batches, with LIMIT or a range of keys."));
         }
         Ok(())

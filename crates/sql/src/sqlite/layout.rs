@@ -48,10 +48,9 @@ pub fn row_types(table: &Table) -> Vec<Type> {
     table.columns.iter().map(|column| column.ty).chain(rowid).collect()
 }
 
-/// Tables are not STRICT, which would make ADD COLUMN read every row, so any value is spelt BLOB.
+/// Tables are not STRICT, which would make ADD COLUMN read every row.
 pub fn column_definition(table: &Table, position: usize) -> String {
-    let storage = table.columns[position].ty.storage();
-    format!("{} {}", column(table, position), if storage == "ANY" { "BLOB" } else { storage })
+    format!("{} {}", column(table, position), table.columns[position].ty.storage())
 }
 
 /// Rows lie in the order of their primary key, so finding or adding one touches one tree.

@@ -8,7 +8,7 @@ mod text;
 pub(crate) use binary::Reader;
 pub(crate) use text::parse_bytea;
 
-use crate::{Result, SqlError, SqlState, Type, fail};
+use crate::{Result, SqlError, SqlState, Type};
 
 pub(crate) fn invalid_text(ty: Type, text: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_TEXT, format!("invalid input syntax for type {ty}: \"{text}\""))
@@ -27,6 +27,6 @@ pub(crate) fn trim(text: &str) -> &str {
 pub(crate) fn utf8(bytes: &[u8]) -> Result<&str> {
     match str::from_utf8(bytes) {
         Ok(text) if !bytes.contains(&0) => Ok(text),
-        _ => fail!(INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\""),
+        _ => Err(SqlError::not_utf8()),
     }
 }

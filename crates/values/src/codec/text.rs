@@ -5,9 +5,10 @@ use std::io::Write;
 use bytes::BufMut;
 
 use super::{array, float, invalid_text, trim, utf8};
-use crate::{Env, Interval, Numeric, Result, SqlError, Type, Value, fail, functions::integer, json, time};
-
-const MAX_NAME_BYTES: usize = 63;
+use crate::{
+    Env, Interval, MAX_NAME_BYTES, Numeric, Result, SqlError, Type, Value, fail, functions::integer, json,
+    time,
+};
 
 impl Type {
     /// The type's input function.

@@ -29,7 +29,7 @@ pub struct Pattern {
 }
 
 /// Where the match is, and then each group.
-pub type Groups = Vec<Option<Range<usize>>>;
+type Groups = Vec<Option<Range<usize>>>;
 
 fn refusal(source: &str) -> SqlError {
     let hint =

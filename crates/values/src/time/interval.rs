@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Civil, DAY, SECOND, Zone, check_timestamp, date_and_time, is_finite, out_of_range, output};
+use super::{Civil, DAY, Zone, check_timestamp, date_and_time, is_finite, out_of_range, output};
 use crate::{Result, error::wraps_around, fail};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -116,9 +116,9 @@ impl Interval {
         Self::checked([months, days, micros.rem_euclid(DAY)].map(i128::from))
     }
 
-    /// As `extract(epoch ...)` counts, in microseconds: a year is 365.25 days.
+    /// As `extract(epoch ...)` counts, in microseconds: a year is 365.25 days, of which `span` has 360.
     pub(crate) fn epoch(self) -> i128 {
-        self.span() + i128::from(self.months / 12) * i128::from(21 * 21_600 * SECOND)
+        self.span() + i128::from(self.months / 12) * i128::from(5 * DAY + DAY / 4)
     }
 }
 

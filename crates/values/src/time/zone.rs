@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use jiff::{Timestamp, tz::TimeZone};
-use serde::{Deserialize, Serialize};
 
 use super::{
     DAY, HOUR, MINUTE, SECOND, UNIX_EPOCH, calendar::DAYS_IN_CYCLE, check_timestamp, is_finite,
@@ -12,8 +11,7 @@ use super::{
 use crate::{Result, SqlError, fail};
 
 /// Cheap to clone. The default is UTC.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Zone(Option<Arc<(String, Rules)>>);
 
 #[derive(Debug, PartialEq)]
@@ -146,19 +144,5 @@ impl Zone {
         } else {
             Ok(local)
         }
-    }
-}
-
-impl From<Zone> for String {
-    fn from(zone: Zone) -> Self {
-        zone.0.map(|zone| zone.0.clone()).unwrap_or_default()
-    }
-}
-
-impl TryFrom<String> for Zone {
-    type Error = SqlError;
-
-    fn try_from(name: String) -> Result<Self> {
-        Self::named(&name)
     }
 }

@@ -1,0 +1,94 @@
+//! UNION, INTERSECT and EXCEPT.
+
+use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
+use values::{Result, SqlError, Type, fail};
+
+use super::{
+    Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed,
+    aggregate::Window,
+    order::comparable_key,
+    query::{Query, seen_as},
+};
+use crate::syntax::{self, refuse};
+
+impl Binder<'_> {
+    /// A chain of them, which SQLite also takes from left to right.
+    pub(super) fn set_operations(&mut self, mut body: &SetExpr) -> Result<Query> {
+        let mut chain = Vec::new();
+        while let SetExpr::SetOperation { left, op, set_quantifier, right } = body {
+            chain.push((op, set_quantifier, right));
+            body = left;
+        }
+        let arm = |binder: &mut Self, body: &SetExpr| {
+            let query = binder.nested(QUERY_DEPTH, |binder| binder.body(body))?;
+            Ok::<_, SqlError>(binder.open(query))
+        };
+        let mut result = arm(self, body)?;
+        let mut compound = String::new();
+        for (operator, quantifier, right) in chain.into_iter().rev() {
+            let mut right = arm(self, right)?;
+            let (before, counted) =
+                (result.values(), *quantifier == SetQuantifier::All && *operator != SetOperator::Union);
+            let quantifier = if counted { &SetQuantifier::Distinct } else { quantifier };
+            let operator = self.reconcile(&mut result, operator, quantifier, &mut right)?;
+            if counted {
+                (result, right) = (self.number_copies(result), self.number_copies(right));
+            }
+            // The chain goes on unless the rows so far must be cast first.
+            if compound.is_empty()
+                || before.iter().zip(&result.outputs).any(|(old, new)| old.sql != new.value.sql)
+            {
+                compound = result.sql();
+            }
+            compound += &format!(" {operator} {}", right.sql());
+            let source = self.new_source();
+            result = Query::new(seen_as(&source, &result.outputs), format!(" FROM ({compound}) {source}"));
+            if compound.len() > MAX_SQL_BYTES {
+                return Err(syntax::too_deep());
+            }
+            if counted {
+                result.outputs.pop();
+                compound.clear();
+            }
+        }
+        Ok(result)
+    }
+
+    /// SQLite lacks INTERSECT ALL and EXCEPT ALL, but they are the plain ones once equal rows are numbered.
+    fn number_copies(&mut self, query: Query) -> Query {
+        let mut query = self.wrap(query);
+        let window = Window::partitioned(query.values().iter().map(Typed::collated).collect(), Vec::new());
+        query.outputs.push(Field::new("", Typed::new(format!("row_number() {}", window.sql()), Type::Int8)));
+        query
+    }
+
+    /// Casts the two sides of a set operation to their common types, and returns SQLite's operator.
+    pub(super) fn reconcile(
+        &mut self,
+        left: &mut Query,
+        operator: &SetOperator,
+        quantifier: &SetQuantifier,
+        right: &mut Query,
+    ) -> Result<String> {
+        let name = operator.to_string();
+        let all = match (operator, quantifier) {
+            (SetOperator::Union, SetQuantifier::All) => true,
+            (SetOperator::Minus, _) => return refuse(name),
+            (_, SetQuantifier::None | SetQuantifier::Distinct) => false,
+            _ => return refuse(format_args!("{name} {quantifier}")),
+        };
+        if left.outputs.len() != right.outputs.len() {
+            fail!(SYNTAX_ERROR, "each {name} query must have the same number of columns");
+        }
+        for (left, right) in left.outputs.iter_mut().zip(&mut right.outputs) {
+            let mut pair = self.unify(&name, vec![left.value.clone(), right.value.clone()])?;
+            (right.value, left.value) = (pair.remove(1), pair.remove(0));
+            left.value.nullable |= right.value.nullable;
+            left.copied_bytes += right.copied_bytes + right.value.sql.len();
+            if !all {
+                comparable_key(&left.value)?;
+            }
+        }
+        Ok(if all { name + " ALL" } else { name })
+    }
+}
