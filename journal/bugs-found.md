@@ -48,7 +48,7 @@ which we ran with the fix taken out to see it fail.
 | Three definitions differed from PostgreSQL's. `DROP COLUMN ... CASCADE` failed if a generated column used it. A change of type checked old rows against `NOT VALID` constraints. The comment on an index or view outlived the table that took it along | The generated column goes too; only valid constraints are checked again; comments are swept up | The end of `answers/definitions.txt`, recorded from PostgreSQL |
 | **One statement could exhaust a node's memory.** Rows that it held were measured without the digits of their NUMERICs, so the limit of 256 MiB let through millions of copies of `1e131071`, of 54 KB each. `sql` had its own copy of `Value::size`, which lacked that case | The copy is gone | `a_result_that_is_too_large_is_refused` |
 | `?\|`, `?&` and `-` on a long JSON array and a long list of keys took the product of their lengths, and nothing can cancel a function | The bound that `@>` already had | `huge_answers_and_endless_searches_are_errors` |
-| A sequence value could be granted twice. The owner looked for a settled ceiling after it had let go of the lock. Had that thread stalled for a bucket round trip, its reservation could have been rewound, and the ceiling found been that of a later reservation of the same value | The settled version is noted under the lock | None: the simulation has one thread |
+| A sequence value could be granted twice. The owner looked for a settled ceiling after it had let go of the lock. Had that thread stalled for a bucket round trip, its reservation could have been rewound, and the ceiling found been that of a later reservation of the same value | The settled version is noted under the lock | `a_rewound_reservation_finds_a_later_ceiling`, written later. The simulation has one thread, so a setting stands in for the stall. Without the fix it fails under 48 of 100 seeds |
 
 ## Tests that were wrong
 

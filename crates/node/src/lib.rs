@@ -62,6 +62,8 @@ pub struct Tuning {
     pub collect_estates_after: Duration,
     /// Whether long statements may block their thread on a page miss. A simulation has one thread.
     pub threads_may_block: bool,
+    /// For a simulation, whose one thread is never held up between two awaits as a real one can be.
+    pub stall_after_reserving: Option<Duration>,
 }
 
 impl Default for Tuning {
@@ -72,6 +74,7 @@ impl Default for Tuning {
             snapshot_bytes: 8 << 20,
             collect_estates_after: Duration::from_secs(30),
             threads_may_block: true,
+            stall_after_reserving: None,
         }
     }
 }

@@ -31,6 +31,9 @@ impl Life {
         // Under the lock. Later we might find a ceiling that was raised after ours was rewound.
         let settled = shard.settled().state;
         drop(lock);
+        if let Some(stall) = self.shared.config.tuning.stall_after_reserving {
+            self.host.sleep(stall).await;
+        }
         if !self.is_covered(shard, &settled, shortage, &ran.told) && !broken("grant-above-ceiling") {
             // If it is in doubt, then at worst the sequence has a gap.
             self.settle(ticket, false).await?;

@@ -73,6 +73,7 @@ pub const STORIES: &[Story] = &stories![
     births::a_database_is_created_behind_a_savepoint in trio,
     sequences::a_reservation_dies_with_its_owner in trio,
     sequences::a_reservation_is_rewound in trio,
+    sequences::a_rewound_reservation_finds_a_later_ceiling in stalling_trio,
 ];
 
 /// Three nodes that collect eagerly, in fair weather.
@@ -100,6 +101,12 @@ fn watched_trio(setup: &mut Setup) {
     (setup.shape.pause, setup.shape.probe_interval) = (millis(200), millis(150));
     (setup.pages, setup.cache_bytes) = (pages::Tuning::default(), 1 << 20);
     setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
+}
+
+/// The stall outlasts a forced verdict, and another reservation after it.
+fn stalling_trio(setup: &mut Setup) {
+    trio(setup);
+    setup.node.stall_after_reserving = Some(secs(3));
 }
 
 fn pair_and_spare(setup: &mut Setup) {

@@ -1,7 +1,8 @@
 //! An open transaction holds a sequence value whose reservation is then lost. Nobody else may get it.
 
 use futures::join;
-use lab::history::database_name;
+use host::Stream;
+use lab::{client::Connection, history::database_name};
 
 use super::{Step, payments::Payment};
 use crate::{Cluster, Halt, Point, Verb, millis, secs};
@@ -38,8 +39,22 @@ impl<'a> Tickets<'a> {
         join!(slow.query(&begin), loss).0.map_err(|_| Halt::Astray)?;
         cluster.expect(async || other.query(&draw).await.is_ok()).await?;
         slow.query("COMMIT").await.map_err(|_| Halt::Astray)?;
+        self.check_distinct(&mut other).await
+    }
+
+    /// Draws in a transaction that is still open when the value is granted, and commits it.
+    async fn draw_interactively(&self) -> Step {
+        let mut connection = self.cluster.log_in(self.node).await.map_err(|_| Halt::Astray)?;
+        for sql in [&*format!("BEGIN; INSERT INTO {} DEFAULT VALUES", self.table), "COMMIT"] {
+            connection.query(sql).await.map_err(|_| Halt::Astray)?;
+        }
+        Ok(())
+    }
+
+    async fn check_distinct(&self, connection: &mut Connection<Box<dyn Stream>>) -> Step {
+        let table = &self.table;
         let twice = format!("SELECT n FROM {table} GROUP BY n HAVING count(*) > 1");
-        match other.query(&twice).await.map_err(|_| Halt::Astray)?[0].rows.is_empty() {
+        match connection.query(&twice).await.map_err(|_| Halt::Astray)?[0].rows.is_empty() {
             true => Ok(()),
             false => Err(Halt::Wrong(format!("{table} has a sequence value twice"))),
         }
@@ -69,6 +84,26 @@ pub async fn a_reservation_is_rewound(cluster: &Cluster) -> Step {
             drop(record);
         };
         tickets.draw_across(abort).await
+    };
+    join!(payment.send(cluster), meanwhile).1
+}
+
+/// Its thread stalls once it has let go of the lock. Meanwhile the same value is reserved again, and
+/// that reservation's ceiling settles.
+pub async fn a_rewound_reservation_finds_a_later_ceiling(cluster: &Cluster) -> Step {
+    let payment @ Payment { far, coordinator, participant, .. } = Payment::cast(cluster)?;
+    let tickets = Tickets::create(cluster, participant, far).await?;
+    let record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(coordinator));
+    let meanwhile = async {
+        cluster.reach(&record).await?;
+        let after_the_abort = async {
+            cluster.sleep(secs(2)).await;
+            drop(record);
+            tickets.draw_interactively().await
+        };
+        // The first may be told to retry, as its reservation is lost.
+        join!(tickets.draw_interactively(), after_the_abort).1?;
+        tickets.check_distinct(&mut cluster.log_in(participant).await.map_err(|_| Halt::Astray)?).await
     };
     join!(payment.send(cluster), meanwhile).1
 }
