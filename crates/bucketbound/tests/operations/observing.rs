@@ -51,13 +51,14 @@ async fn status_and_the_views_agree_on_who_owns_what_and_only_the_administrator_
         insist(&mut admin, &format!("CREATE DATABASE m{number}; CREATE TABLE m{number}.t (n INT)")).await?;
     }
     let busiest = "SELECT name FROM pg_cluster.databases WHERE transactions_per_second > 3";
-    eventually("m4 is the busy one", async || {
-        for _ in 0..10 {
-            insist(&mut admin, "INSERT INTO m4.t VALUES (1)").await?;
+    // It must still be busy when `status` looks, however long that takes.
+    let mut writer = connect(&cluster, 0).await?;
+    let writing = tokio::spawn(async move {
+        loop {
+            insist(&mut writer, "INSERT INTO m4.t VALUES (1)").await.unwrap();
         }
-        Ok(rows(&mut admin, busiest).await? == r#"[["m4"]]"#)
-    })
-    .await?;
+    });
+    eventually("m4 is the busy one", async || Ok(rows(&mut admin, busiest).await? == r#"[["m4"]]"#)).await?;
 
     let said: Value =
         serde_json::from_str(&printed(&cluster, &["status", "--database", "m4", "--json"]).await?)?;
@@ -74,6 +75,8 @@ async fn status_and_the_views_agree_on_who_owns_what_and_only_the_administrator_
     let text = printed(&cluster, &["status"]).await?;
     println!("{text}");
     assert!(text.split("busiest").nth(1).unwrap().lines().nth(1).unwrap().starts_with("m4"));
+    writing.abort();
+    assert!(writing.await.is_err_and(|end| end.is_cancelled()), "the writes failed");
     assert!(complaint(&cluster, &["status", "--database", "nobody"]).await?.contains("has never existed"));
 
     let code = async |connection: &mut Connection, sql| {
