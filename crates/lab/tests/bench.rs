@@ -155,7 +155,7 @@ mod liar {
         net::{TcpListener, TcpStream},
     };
 
-    /// Passes on the first `keep` statements of each payment, then answers it with `code`.
+    /// Passes on the first `keep` legs of each payment, then answers it with `code`.
     pub async fn start(upstream: String, code: &'static str, keep: usize) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -183,8 +183,8 @@ mod liar {
             client.read_exact(&mut body).await?;
             let sql = String::from_utf8_lossy(&body[..body.len() - 1]);
             let reply = if sql.contains("payments (key, leg, account") {
-                let kept = sql.split(';').take(keep).collect::<Vec<_>>().join(";") + "\0";
-                exchange(&mut server, &message(kind, kept.as_bytes())).await?;
+                let kept = sql.match_indices("INSERT").nth(keep).map_or(&*sql, |(leg, _)| &sql[..leg]);
+                exchange(&mut server, &message(kind, format!("{kept}\0").as_bytes())).await?;
                 [message(b'E', format!("C{code}\0\0").as_bytes()), message(b'Z', b"I")].concat()
             } else {
                 exchange(&mut server, &message(kind, &body)).await?
@@ -220,7 +220,7 @@ async fn refused_means_absent_and_unknown_means_whole_or_absent() {
         bench.finish(vec![stage]).await.unwrap()
     };
     assert_caught(&run("a", "40001", usize::MAX).await, "was refused, yet is there");
-    assert_caught(&run("b", "40003", 2).await, "torn");
+    assert_caught(&run("b", "40003", 1).await, "torn");
     for report in [run("c", "40003", usize::MAX).await, run("d", "40003", 0).await] {
         assert!(report.violations.count == 0 && report.audit.unknown > 0, "{report:?}");
         assert!(!report.stages[0].holds(), "failures count as late");
