@@ -142,7 +142,7 @@ impl Demo<'_> {
         if health == Health::Dead {
             node.kill().await
         } else {
-            node.pause()
+            node.pause().await
         }
         self.screen.borrow_mut().set_health(index, health);
     }

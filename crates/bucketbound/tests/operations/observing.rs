@@ -89,7 +89,7 @@ async fn status_and_the_views_agree_on_who_owns_what_and_only_the_administrator_
     let mut platform = Connection::connect(&cluster.node(1).sql.to_string(), &login).await?;
     assert_eq!(code(&mut platform, "SELECT * FROM pg_cluster.nodes").await, "42501");
 
-    cluster.node(2).pause();
+    cluster.node(2).pause().await;
     let silent = rows(&mut admin, "SELECT node FROM pg_cluster.nodes WHERE trouble IS NOT NULL").await?;
     assert_eq!(silent, format!("[[\"{}\"]]", cluster.node(2).peer));
     assert!(printed(&cluster, &["status"]).await?.contains("does not answer"));

@@ -66,7 +66,7 @@ pub async fn inject(bench: &Bench, stage: &Stage) -> Result<()> {
         match fault.harm {
             Harm::Kill => node.kill().await,
             Harm::Pause(length) => {
-                node.pause();
+                node.pause().await;
                 sleep(length).await;
                 node.resume();
             }

@@ -133,7 +133,7 @@ impl Rig {
     /// Pauses a node, and sends it requests shortly before it wakes.
     pub async fn pause(&self, node: usize, length: Duration) {
         self.workload.ambush(node, length.mul_f64(0.95)).await;
-        self.cluster.node(node).pause();
+        self.cluster.node(node).pause().await;
         sleep(length).await;
         self.cluster.node(node).resume();
     }

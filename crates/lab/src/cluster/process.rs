@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process, setpriority_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, setpriority_process, waitid};
 use tokio::{
     net::TcpStream,
     sync::SetOnce,
@@ -138,8 +138,14 @@ impl Process {
         self.exited().await
     }
 
-    pub fn pause(&self) {
+    /// Returns when it has stopped. On a busy machine its threads run on for a while after the signal.
+    pub async fn pause(&self) {
         self.signal(Signal::STOP);
+        let Some(pid) = Pid::from_raw(self.pid() as i32) else { return };
+        let peek = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        while self.exit_status().is_none() && matches!(waitid(WaitId::Pid(pid), peek), Ok(None)) {
+            sleep(Duration::from_millis(1)).await;
+        }
     }
 
     pub fn resume(&self) {
