@@ -134,11 +134,44 @@ pub(crate) fn decode(key: &str, id: u64, body: &Bytes) -> Result<Vec<Entry>, Cor
 fn decode_chunk(key: &str, chunk: &Chunk, mut rest: Bytes) -> Result<Vec<Entry>, Corrupt> {
     let mut entries: Vec<Entry> = Vec::new();
     while let Ok(length) = rest.try_get_u32_le() {
-        let frame = rest.split_to(rest.len().min(length as usize));
-        entries.extend(envelope::unwrap::<Vec<Entry>>(key, &frame)?);
+        // No checksum covers a frame's length.
+        if length as usize > rest.len() {
+            return Err(Corrupt::new(key, "it is cut short"));
+        }
+        entries.extend(envelope::unwrap::<Vec<Entry>>(key, &rest.split_to(length as usize))?);
     }
     match entries.last() {
         Some(last) if last.version == chunk.last => Ok(entries),
         _ => Err(Corrupt::new(key, "it is cut short")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Epoch, Position};
+
+    #[test]
+    fn no_bit_can_change_unnoticed() {
+        let entry = |shard: &str| {
+            let (version, base) = (Version { epoch: Epoch(0), counter: 1 }, Version::default());
+            Entry {
+                shard: ShardId(shard.into()),
+                version,
+                base,
+                settled: base,
+                prepare: None,
+                delta: "x".into(),
+            }
+        };
+        let entries = vec![entry("one"), entry("other")];
+        let batch = Batch { writer: Incarnation(1), position: Position(0), entries, verdicts: Vec::new() };
+        let (_, _, body) = encode(7, &frames(&[Arc::new(batch)], |_| true));
+        assert_eq!(decode("key", 7, &body).unwrap().len(), 2);
+        for bit in 0..body.len() * 8 {
+            let mut damaged = body.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(decode("key", 7, &damaged.into()).is_err(), "bit {bit}");
+        }
     }
 }
