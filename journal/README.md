@@ -8,6 +8,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [Releasing a lock at the prepare, not at the verdict](early-release.md)
 - [Deciding a chain of payments at once](chains-of-verdicts.md)
 - [The owner says how busy a shard is, and everyone locks in that order](lock-order.md)
+- [A lock that outlives its version runs again](waves-of-aborts.md)
 - [Transactions that fight over a row take turns](turns.md)
 - [A transaction across databases that was refused for 60 s](cold-parts.md)
 

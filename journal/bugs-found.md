@@ -20,7 +20,7 @@ What each was, what found it, and the fix.
 | With that participant asked too, a one-way cut still stalled a healthy database for 2.1 s, and four others for 1.7-1.9 s: a second's wait, several round trips to force, and a commit, with cores short | `chaos --seed 109 --duration 370s` at `18b4383`: the bar for stalls | Verdicts are forced after 840 ms, which still leaves 240 ms for the record after the vote deadline. The margin stays thin |
 | A database that was handed to a node just as it began to shut down was out until that node exited, which took 7.8 s | `bench` with eight restarts: the longest outage of any database. The cause is from reading the code, and the story `a_shard_arrives_at_a_node_that_is_leaving` shows it | A node that is leaving opens what its leases name |
 | A transaction sent whole could conflict if it had a savepoint and ended in ROLLBACK, because it ran a step at a time | `audit/run.py --seed 901`. No fault is needed. The check was at first narrowed to excuse it, which a second reader caught: [independent-check.md](independent-check.md#six-more-promises-on-a4399f5) | It runs whole, as it does with COMMIT (`564378d`), and the check no longer excuses it |
-| **Writes jammed for over 30 s** after nodes rejoined a cluster of 200, and 21,710 transactions were given up | `bench` beside `chaos --addresses`, at `a4399f5`. See [separate-machines.md](separate-machines.md#the-busiest-databases-jam) | **None yet** |
+| **Writes jammed for over 30 s** after nodes rejoined a cluster of 200, and 21,710 transactions were given up | `bench` beside `chaos --addresses`, at `a4399f5`. See [separate-machines.md](separate-machines.md#the-busiest-databases-jam) | A part whose shard is rewound under its lock runs again, and is not refused: [waves-of-aborts.md](waves-of-aborts.md) |
 
 ## Found by the simulation
 

@@ -49,7 +49,7 @@ to look at such a node.
 
 ## The busiest databases jam
 
-**This is not fixed.** We repeated the faults at `a4399f5`, eight nodes to a machine. Seconds after eight nodes had rejoined and been handed their databases,
+[A later entry](waves-of-aborts.md) has the cause and the cure. We repeated the faults at `a4399f5`, eight nodes to a machine. Seconds after eight nodes had rejoined and been handed their databases,
 writes and payments began to be refused by the thousand, and that went on for over half a minute. No recorded database stalled, few verdicts were forced, and reads
 suffered least. So it was particular databases, and not a node. 21,710 transactions were given up. We did not run it again.
 
@@ -83,7 +83,7 @@ abort, and about 30 for a late vote or a lock that had lapsed. The second run ne
 locks, which we put down to a host that stalled. We did not have these counters in the run that missed the promise, so that it was the same jam is an inference.
 
 **The rule that we tried:** for 300 ms after a database was last rewound, it grants no payment its *first* lock, and checks again once the lock is had.
-Writes to it alone go on, and so do payments that lock it last. It is a few lines in `Life::lock`, and is **not in the product**. It has had one run at each rate,
+Writes to it alone go on, and so do payments that lock it last. It is in `27f76e1`, and **not in the product**. It had one run at each rate,
 and no fault tests. A database that is rewound more often than that would starve the payments that lock it first, and the 300 ms should follow the round trip.
 
 ### What it is not

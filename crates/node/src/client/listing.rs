@@ -4,9 +4,10 @@
 use front::{Backend, Cancel};
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::{ShardId, keys};
+use sql::ALWAYS_THERE;
 use values::SqlError;
 
-use super::{ALWAYS_THERE, Client};
+use super::Client;
 
 const AT_ONCE: usize = 128;
 const PAGE: usize = 1000;

@@ -12,7 +12,7 @@ use interactive::Interactive;
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::ShardId;
-use sql::{Answer, Description, RunOptions};
+use sql::{ALWAYS_THERE, Answer, Description, RunOptions};
 use values::SqlError;
 
 use crate::{
@@ -24,8 +24,6 @@ use crate::{
 
 /// We retry for this long before we leave it to the client. It outlasts a handover.
 const RETRY_FOR: Duration = Duration::from_millis(1000);
-/// The one database that exists without having been created.
-const ALWAYS_THERE: &str = "postgres";
 
 #[derive(Clone)]
 pub struct Client {
