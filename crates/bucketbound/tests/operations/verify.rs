@@ -17,9 +17,24 @@ use tokio::time::sleep;
 
 use crate::support::*;
 
+/// Three nodes under load, each with a share of it. Placement is by hash, and one that got none would
+/// write no log.
+async fn three_busy_nodes(dir: &Path) -> Result<Rig> {
+    loop {
+        let rig = Rig::start(options(dir, 3, &["--collect-eagerly"]), chaos::shape(3, 9, 40), 1).await?;
+        let owners = rig.owners().await?;
+        if rig.nodes().all(|node| owners.contains(&Some(node))) {
+            return Ok(rig);
+        }
+        rig.workload.stop().await;
+        rig.cluster.stop().await;
+        std::fs::remove_dir_all(dir)?;
+    }
+}
+
 /// Leaves every kind of object behind, and gives its bucket with no node and no delay.
 async fn wreck(dir: &Path) -> Result<Cluster> {
-    let rig = Rig::start(options(dir, 3, &["--collect-eagerly"]), chaos::shape(3, 9, 40), 1).await?;
+    let rig = three_busy_nodes(dir).await?;
     create_large(&mut connect(&rig.cluster, 0).await?, "large").await?;
     assert!(complaint(&rig.cluster, &["verify"]).await?.contains("is running"));
     sleep(2 * SECOND).await;
@@ -96,7 +111,10 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
     }
 
     let floors_of_sealed = keys(&format!("/floor/{}/", sealed[0].split('/').nth(2).unwrap()));
-    let first_summary = keys("/summary/").remove(0);
+    // Only the next summary is sure to show that it is missing.
+    let summaries = keys("/summary/");
+    let first_summary =
+        summaries.windows(2).find(|two| folder(&two[0]) == folder(&two[1])).unwrap()[0].clone();
     // Beyond the floor, and with two seconds of log after it.
     let in_the_tail = longest[longest.len() / 2].clone();
     let losses = [
