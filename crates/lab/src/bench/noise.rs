@@ -14,7 +14,7 @@ use super::{
     Bench,
     ledger::Ledger,
     load::create_database,
-    pool::{Pool, Pooled, is_transient},
+    pool::{Dialect, Pool, Pooled, is_transient},
     read::{integer, only_row},
     report::{FloodReport, RunawayReport},
     stage::Stage,
@@ -42,6 +42,10 @@ pub async fn runaway(bench: &Bench, stage: &Stage) -> Result<Option<RunawayRepor
     }
     let (servers, during) = (&bench.target.servers, stage.middle_third());
     let Pooled { mut connection, node } = servers.connect().await?;
+    if let Dialect::Postgres(_) = servers.dialect {
+        // At SERIALIZABLE, a flood on the same table may have it aborted before it is cancelled.
+        connection.query("SET default_transaction_isolation = 'repeatable read'").await?;
+    }
     let cancel_request = connection.cancel_request();
     let table = format!("{}.meters", database(&stage.ledger));
     let sql = format!(
