@@ -98,7 +98,13 @@ async fn restarting_every_node_in_turn_loses_no_retried_request() -> Result<()> 
 async fn a_new_node_takes_its_share_unasked() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let rig = Rig::start(options(dir.path(), 2, &[]), chaos::shape(2, 90, 10), 1).await?;
-    let before = rig.owners().await?;
+    // A node that is slow to answer `status` seems to own nothing, and its databases would seem to move.
+    let mut before = Vec::new();
+    eventually("every database has an owner", async || {
+        before = rig.owners().await?;
+        Ok(!before.contains(&None))
+    })
+    .await?;
     rig.cluster.add_node(NodeOptions::default()).await?;
     // Its share is 30, give or take 4.5 by the luck of its id.
     let share = async || Ok(rig.owners().await?.iter().filter(|owner| **owner == Some(2)).count() >= 12);
@@ -107,7 +113,7 @@ async fn a_new_node_takes_its_share_unasked() -> Result<()> {
     let moved = before.iter().zip(&after).filter(|(before, after)| before != after && after.is_some());
     assert!(
         moved.clone().count() <= 48 && moved.into_iter().all(|(_, after)| *after == Some(2)),
-        "{after:?}"
+        "{before:?} became {after:?}"
     );
 
     let findings = check(&rig.workload.finish().await);
