@@ -112,6 +112,8 @@ pub struct SecureNetwork<N> {
 
 impl<N: Network> SecureNetwork<N> {
     pub fn new(host: &Host, plain: N, key: &ClusterKey) -> Self {
+        // The first random bytes take tens of milliseconds of CPU, which no peer's deadline should include.
+        provider().secure_random.fill(&mut [0]).expect("the system has randomness");
         let (connector, acceptor) = key.configure().expect("any 32 bytes are a key");
         let (admit, admitted) = mpsc::channel(HANDSHAKES_AT_ONCE);
         let (handshakes, next_warning) = Default::default();
