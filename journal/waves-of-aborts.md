@@ -36,8 +36,7 @@ that nobody knows, and it starves the payments of a shard that is often rewound.
 
 The second run is safe because the lock has been held throughout: the shard has only lost versions that never committed, so the part sees what it would have seen
 had they never been. Its vote carries its new answers. The coordinator has already told the other shards whether to keep their changes, so if the part
-fails on just one of its two runs, it is refused as before. So is one that is long, or misses a page. Two deliberate mistakes test those rules: `first-answers-stand`
-and `second-run-may-fail`.
+fails on just one of its two runs, it is refused as before. So is one that misses a page, or takes over a third of the time for votes.
 
 A doomed spell shorter than a round trip can now pass only from busier shards to quieter ones, and so it ends. In a larger trial, of 40 nodes and 3,000 payments a
 second, the second second after the kill had 7,170 aborts before the change and none after it.
@@ -61,6 +60,18 @@ We tried better measures of heat in that trial too, with a scratch version of th
 | 51,336 | 30,980 | 30,563 | 29,577 | 27,649 | 28,454 |
 
 Single runs ranged from 2,600 to 5,800, so only the first step is beyond noise. Raising a shard's heat with the length of its queue made a run at 20 ms collapse.
+
+## What a second reader found
+
+No wrong answer, but a hole in the cure and four in its tests.
+
+- At first a part got no second run if it was too long to run inline. With half of the payments padded to 33 KB, one seed in six jammed again. Now such a part runs on a thread
+  of its own, and none of 16 does. Refusing half of all second runs at random jammed 2 of 12, so **payments whose parts take over 200 ms can still feed a wave**, if they
+  can come at such a rate.
+- The storms hardly reached the new code: 121 second runs in 12,000 seeds. A version that pinned the first run's snapshot passed 4,000 of them. `storm_of_aborts` has 3,466 in 800 seeds,
+  and catches that version in 27.
+- Nothing tested a part that succeeds and then fails, nor planning again, and the story took "duplicate key" on trust after a plain 40001. Each rule now has a deliberate mistake. Planning again
+  shows in refusals of a lock: 0-19 a run with it, and 68-562 without.
 
 ## Wrong guesses
 

@@ -61,7 +61,7 @@ pub async fn storm_of_delays(cluster: &Cluster) -> Result<(), Halt> {
     Ok(())
 }
 
-async fn until(cluster: &Cluster, end: Instant, fault: &impl AsyncFn()) {
+pub async fn until(cluster: &Cluster, end: Instant, fault: &impl AsyncFn()) {
     while cluster.world.now() < end {
         fault().await;
     }

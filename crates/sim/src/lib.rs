@@ -10,6 +10,7 @@
 //!   [`STORIES`] steer towards one race each, with [`Traps`].
 //! - [`VARIANTS`] are deliberate mistakes, each of which some story must catch.
 
+mod aborts;
 mod chores;
 mod clock;
 mod cluster;

@@ -90,8 +90,12 @@ pub const VARIANTS: &[Variant] = &variants![
         a_wave_of_aborts_dies_out;
     "first-answers-stand": "run a part again after a rewind, and give its first answers",
         a_wave_of_aborts_dies_out;
-    "second-run-may-fail": "prepare a part that failed on only one of its two runs",
-        a_lock_outlives_its_version;
+    "second-run-may-fail": "prepare a part that failed on its second run, and not its first",
+        a_debit_outlives_its_funds;
+    "second-run-may-succeed": "prepare a part that failed on its first run, and not its second",
+        a_duplicate_outlives_its_original;
+    "no-second-plan": "grant a lock to a payment that took this shard for quieter than it is",
+        a_wave_of_aborts_dies_out;
     "no-lock-order": "each coordinator locks in an order of its own, and waits for ever",
         storm;
     "no-summary-check": "believe an empty record without looking for a summary",

@@ -17,7 +17,7 @@ use super::{
     Shard,
     lock::Guard,
     pins::Pin,
-    run::{QUEUE_PATIENCE, Ran},
+    run::{Effort, QUEUE_PATIENCE, Ran},
     turns::Turn,
 };
 use crate::{
@@ -83,7 +83,8 @@ impl Life {
             return Err(Cause::LockBusy.into());
         }
         // It was planned when we seemed quieter. A queue of such would each hold the lock for a round trip.
-        if bid.last.is_some_and(|last| last < shard.heat()) && shard.is_wanted() {
+        if bid.last.is_some_and(|last| last < shard.heat()) && shard.is_wanted() && !broken("no-second-plan")
+        {
             return Err(Cause::LockBusy.into());
         }
         let mut ran = limit_size(ran, &tip.state, bid.goal);
@@ -95,25 +96,27 @@ impl Life {
         Ok(Reply::Told(told))
     }
 
-    /// If the shard was rewound under the lock, runs the part again and returns its new answers.
+    /// Runs a part again on the tip that its shard was rewound to under its lock. Returns the new answers.
     ///
     /// Refusing instead would abort a transaction that has just prepared on a busier shard, and all
     /// that followed it there. Each of those would do the same, and the wave need never end.
-    fn outlive_rewind(&self, hold: &mut Hold) -> Result<Option<Box<Told>>, Cause> {
-        let Hold { shard, bid, .. } = hold;
-        let tip = shard.state.lock().history.tip();
-        if tip.version >= hold.tip.version || broken("no-second-run") {
-            return Ok(None);
-        }
-        let ran = self.run_at_once(shard, &tip.state, &bid.part, bid.goal).ok_or(Cause::Rewound)?;
+    async fn run_again(&self, hold: &mut Hold, tip: Tip<Image>) -> Result<Box<Told>, Cause> {
+        let (Hold { shard, bid, .. }, mut effort) = (&*hold, Effort::default());
+        let attempt = self.attempt(shard, &tip.state, &bid.part, bid.goal, &mut effort);
+        // The rest of the time is for our prepare to become durable.
+        let Some(Ok(Ok(ran))) = self.host.timeout(self.verdicts.vote_deadline() / 3, attempt).await else {
+            return Err(Cause::Rewound);
+        };
         let mut ran = limit_size(ran, &tip.state, bid.goal);
         // The other shards have been told whether to keep their changes, which rests on this.
-        if ran.image.is_some() != hold.ran.image.is_some() && !broken("second-run-may-fail") {
-            return Err(Cause::Rewound);
+        match (&hold.ran.image, &ran.image) {
+            (Some(_), None) if !broken("second-run-may-fail") => return Err(Cause::Rewound),
+            (None, Some(_)) if !broken("second-run-may-succeed") => return Err(Cause::Rewound),
+            _ => {}
         }
         let retold = Box::new(mem::take(&mut ran.told));
         (hold.tip, hold.ran) = (tip, ran);
-        Ok(Some(retold).filter(|_| !broken("first-answers-stand")))
+        Ok(retold)
     }
 
     /// A participant that keeps nothing still appends an empty prepare. Without it, a transaction
@@ -126,7 +129,11 @@ impl Life {
         pin: bool,
     ) -> Result<Reply, Refusal> {
         let mut held = self.owner.holds.take(hold).ok_or(Cause::LockBusy)?;
-        let retold = self.outlive_rewind(&mut held)?;
+        let (newest, mut retold) = (held.shard.state.lock().history.tip(), None);
+        if newest.version < held.tip.version && !broken("no-second-run") {
+            let told = Box::pin(self.run_again(&mut held, newest)).await?;
+            retold = Some(told).filter(|_| !broken("first-answers-stand"));
+        }
         let Hold { lock, shard, tip, ran, turn, .. } = held;
         let (outcome, _) = self.verdicts.watch(txn);
         let change = if keep { ran.change(&tip.state) } else { None };

@@ -153,11 +153,6 @@ impl Life {
         }
     }
 
-    /// Runs here and now, or not at all.
-    pub(super) fn run_at_once(&self, shard: &Shard, image: &Image, part: &Part, goal: Goal) -> Option<Ran> {
-        (!is_bulky(part)).then(|| perform(&self.shared.engine, image, part, inline(shard, goal)).ok())?
-    }
-
     pub(super) async fn fetch(
         &self,
         shard: &Shard,
@@ -183,7 +178,7 @@ impl Life {
         }
     }
 
-    async fn attempt(
+    pub(super) async fn attempt(
         &self,
         shard: &Shard,
         image: &Image,
@@ -191,7 +186,9 @@ impl Life {
         goal: Goal,
         effort: &mut Effort,
     ) -> Result<Result<Ran, Miss>, Refusal> {
-        effort.long |= is_bulky(part);
+        let size =
+            |statement: &sql::Statement| statement.template.len() + statement.arguments.size_in_bytes();
+        effort.long |= part.all_statements().map(size).sum::<usize>() > INLINE_BYTES;
         loop {
             let performed = match effort.long {
                 false => perform(&self.shared.engine, image, part, inline(shard, goal)),
@@ -250,11 +247,6 @@ impl Life {
         };
         self.host.offload(run).await
     }
-}
-
-fn is_bulky(part: &Part) -> bool {
-    let size = |statement: &sql::Statement| statement.template.len() + statement.arguments.size_in_bytes();
-    part.all_statements().map(size).sum::<usize>() > INLINE_BYTES
 }
 
 pub(super) fn inline(shard: &Shard, goal: Goal) -> RunOptions<'_> {

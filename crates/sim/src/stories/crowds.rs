@@ -22,6 +22,8 @@ const KILL_AT: Duration = secs(2);
 /// A payment that is due this long after the kill must not notice it.
 const RECOVERY: Duration = secs(5);
 const PROMPT: Duration = secs(1);
+/// More clients than this are refused a lock only if a convoy has formed on it.
+const CONVOY: u32 = 50;
 
 pub fn prepare(setup: &mut Setup) {
     super::watched_trio(setup);
@@ -40,8 +42,11 @@ pub async fn a_wave_of_aborts_dies_out(cluster: &Cluster) -> Step {
         cluster.kill(cluster.owner_of("m0").ok_or(Halt::Astray)?);
         Ok(())
     };
-    try_join!(clients.try_collect::<()>(), kill)?;
-    tracing::info!(late = crowd.late.get(), "the crowd has paid");
+    let (busy_locks, ()) = try_join!(clients.try_fold(0, async |sum, count| Ok(sum + count)), kill)?;
+    tracing::info!(late = crowd.late.get(), busy_locks, "the crowd has paid");
+    if busy_locks > CONVOY {
+        return Err(Halt::Wrong(format!("{busy_locks} tries were refused a lock")));
+    }
     try_join_all((0..MERCHANTS).map(|merchant| crowd.audit(Client::new(cluster), merchant))).await.map(drop)
 }
 
@@ -83,11 +88,12 @@ impl Crowd {
         Self { began: cluster.world.now(), payments, next, told, late }
     }
 
-    async fn pay(&self, mut client: Client<'_>) -> Step {
+    /// Takes payments as they fall due. Returns how often it was refused a lock.
+    async fn pay(&self, mut client: Client<'_>) -> Step<u32> {
         let world = &client.cluster.world;
         loop {
             let key = self.next.replace(self.next.get() + 1);
-            let Some(merchants) = self.payments.get(key) else { return Ok(()) };
+            let Some(merchants) = self.payments.get(key) else { return Ok(client.busy_locks) };
             let due = self.began + secs(key as u64) / PER_SECOND;
             let leg = |merchant| {
                 format!(
@@ -123,18 +129,19 @@ impl Crowd {
 struct Client<'a> {
     cluster: &'a Cluster,
     connection: Option<Connection<Box<dyn Stream>>>,
+    busy_locks: u32,
 }
 
 impl<'a> Client<'a> {
     fn new(cluster: &'a Cluster) -> Self {
-        Self { cluster, connection: None }
+        Self { cluster, connection: None, busy_locks: 0 }
     }
 
     /// Retries until it commits. There are no answers if an earlier try had.
     async fn insist(&mut self, sql: &str, deadline: Instant) -> Step<Vec<Answer>> {
-        let Self { cluster, connection } = self;
+        let Self { cluster, connection, busy_locks } = self;
         let retry = async {
-            let mut pause = millis(5);
+            let (mut pause, mut in_doubt) = (millis(5), false);
             loop {
                 let Some(open) = connection.as_mut().filter(|it| !it.is_broken()) else {
                     *connection = cluster.log_in(cluster.dice.pick(&cluster.alive())).await.ok();
@@ -143,11 +150,13 @@ impl<'a> Client<'a> {
                 match open.query(sql).await {
                     Ok(answers) => return Ok(answers),
                     Err(failure) => match failure.code() {
-                        Some("23505") => return Ok(Vec::new()),
-                        Some("40001") | None => cluster.sleep(cluster.dice.up_to(pause)).await,
+                        Some("23505") if in_doubt => return Ok(Vec::new()),
+                        Some("40001") => *busy_locks += u32::from(failure.to_string().contains("lock")),
+                        None => in_doubt = true,
                         Some(_) => return Err(Halt::Wrong(format!("{failure}, in: {sql}"))),
                     },
                 }
+                cluster.sleep(cluster.dice.up_to(pause)).await;
                 pause = (pause * 2).min(millis(320));
             }
         };

@@ -19,8 +19,8 @@ use bucket::Latency;
 use lab::history::{Action, Outcome, Shape};
 
 use crate::{
-    Cluster, Halt, Point, Setup, Story, Trap, Verb, chores, cluster::list, delays, micros, millis, secs,
-    storm,
+    Cluster, Halt, Point, Setup, Story, Trap, Verb, aborts, chores, cluster::list, delays, micros, millis,
+    secs, storm,
 };
 
 type Step<T = ()> = Result<T, Halt>;
@@ -35,6 +35,7 @@ pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
     delays::storm_of_delays in delays::prepare,
+    aborts::storm_of_aborts in aborts::prepare,
     failover::an_owner_is_killed in watched_trio,
     failover::an_owner_is_paused in watched_trio,
     failover::an_owner_is_cut_from_its_peers in watched_trio,
@@ -65,7 +66,8 @@ pub const STORIES: &[Story] = &stories![
     payments::an_abort_overtakes_a_vote in trio,
     payments::an_audit_sees_half_a_prepare in trio,
     payments::a_coordinator_sleeps_on_its_lock in trio,
-    payments::a_lock_outlives_its_version in trio,
+    payments::a_duplicate_outlives_its_original in trio,
+    payments::a_debit_outlives_its_funds in trio,
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
     payments::each_part_is_larger_than_the_cache in trio,
     crowds::a_wave_of_aborts_dies_out in crowds::prepare,

@@ -1,7 +1,7 @@
 //! Cross-shard transactions whose coordinator, record or messages are late.
 
 use futures::join;
-use lab::history::{Action, Outcome, Row, Table, database_name};
+use lab::history::{Action, OPENING_CENTS, Outcome, Row, Table, database_name};
 
 use super::Step;
 use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
@@ -27,10 +27,12 @@ impl Payment {
         Row { database: self.far, table: Table::Payments, key: 1 }
     }
 
+    fn actions(&self) -> [Action; 3] {
+        [Action::Claim(self.key()), Action::Append(list(self.far)), Action::Append(list(self.near))]
+    }
+
     pub async fn send(&self, cluster: &Cluster) -> Outcome {
-        let actions =
-            [Action::Claim(self.key()), Action::Append(list(self.far)), Action::Append(list(self.near))];
-        cluster.run(self.coordinator, &actions).await
+        cluster.run(self.coordinator, &self.actions()).await
     }
 
     /// Sends it, and runs `meanwhile` with the participant paused as it is about to grant its lock.
@@ -158,12 +160,28 @@ pub async fn a_coordinator_sleeps_on_its_lock(cluster: &Cluster) -> Step {
     payment.send_as_far_as_the_lock(cluster, meanwhile).await
 }
 
-/// A second delivery is told "duplicate key" under its lock, and the first is aborted before that prepares.
-pub async fn a_lock_outlives_its_version(cluster: &Cluster) -> Step {
-    let payment @ Payment { coordinator, participant, .. } = Payment::cast(cluster)?;
+/// A second delivery finds a duplicate key under its lock, and then the first is aborted.
+pub async fn a_duplicate_outlives_its_original(cluster: &Cluster) -> Step {
+    let payment = Payment::cast(cluster)?;
+    abort_under_a_lock(cluster, &payment, &payment.actions(), &payment.actions()).await
+}
+
+/// A debit finds money enough under its lock, and then the credit that brought it is aborted.
+pub async fn a_debit_outlives_its_funds(cluster: &Cluster) -> Step {
+    let payment @ Payment { near, far, .. } = Payment::cast(cluster)?;
+    let account = |database| Row { database, table: Table::Accounts, key: 0 };
+    let transfer =
+        |from, to, cents: i64| [Action::Move(account(from), -cents), Action::Move(account(to), cents)];
+    let (credit, debit) = (transfer(near, far, OPENING_CENTS), transfer(far, near, 2 * OPENING_CENTS));
+    abort_under_a_lock(cluster, &payment, &credit, &debit).await
+}
+
+/// The first is aborted after the second has run at the participant, and before it prepares there.
+async fn abort_under_a_lock(cluster: &Cluster, cast: &Payment, first: &[Action], second: &[Action]) -> Step {
+    let &Payment { coordinator, participant, .. } = cast;
     let prepare = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(participant));
     let is_decided = || cluster.status(participant).is_some_and(|status| status.in_doubt == 0);
-    let deliver_again = async {
+    let meanwhile = async {
         cluster.reach(&prepare).await?;
         // Half of the time that the first has for its votes.
         cluster.sleep(millis(300)).await;
@@ -174,9 +192,9 @@ pub async fn a_lock_outlives_its_version(cluster: &Cluster) -> Step {
             drop(prepare);
             aborted
         };
-        join!(payment.send(cluster), heal).1
+        join!(cluster.run(coordinator, second), heal).1
     };
-    join!(payment.send(cluster), deliver_again).1
+    join!(cluster.run(coordinator, first), meanwhile).1
 }
 
 /// The transaction arrives whole, so its duplicate key says that the update before it found its
