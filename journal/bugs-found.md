@@ -46,6 +46,10 @@ which we ran with the fix taken out to see it fail.
 | **Wrong answers from a quoted literal that a partial index also has.** With an index `WHERE n > 5`, `'5' = (SELECT n ...)` was false for 5, and a UNION repeated a row. The literal was bound before the index was met and given its type after, and so became a constant that was still text | Such a constant is read as the type that its place wants | The end of `answers/queries.txt`, recorded from PostgreSQL |
 | `COPY t TO STDOUT` failed with 42703 for any table that had ever lost a column | Its list of columns leaves the dropped ones out | `conversations.txt`, which PostgreSQL must pass too |
 | Three definitions differed from PostgreSQL's. `DROP COLUMN ... CASCADE` failed if a generated column used it. A change of type checked old rows against `NOT VALID` constraints. The comment on an index or view outlived the table that took it along | The generated column goes too; only valid constraints are checked again; comments are swept up | The end of `answers/definitions.txt`, recorded from PostgreSQL |
+| A sequence that a view, a check or a default such as `'INV-' \|\| nextval('s')` named could be dropped or renamed, or never have existed. Every insert then failed with 42P01, or drew from whichever sequence took the name | The name is checked when it is written. A drop is 2BP01 or cascades, and a rename is followed, or refused for a view. The names are found in the stored text, so the catalog's format is as it was | `answers/definitions.txt`, recorded from PostgreSQL |
+| The parts of an `ALTER TABLE` ran as written, and PostgreSQL's run kind by kind, drops first. `ADD b int, DROP b` succeeded, and `ADD CONSTRAINT c ..., DROP CONSTRAINT IF EXISTS c` silently left no constraint | PostgreSQL's order | The same |
+| **`nextval` and `setval` were not called** for rows that `OFFSET` skips, or for a subquery's output that nothing reads. `SELECT count(*) FROM (SELECT setval(...)) s` did nothing, and a block of numbers taken with `OFFSET` would have been given out again | Such a query becomes a WITH member, whose outputs SQLite works out in full | The end of `answers/writes.txt`, recorded from PostgreSQL |
+| `statement_timestamp()` and `clock_timestamp()` gave the transaction's time, so the rows of one transaction tied | A statement carries the time at which it came. `clock_timestamp()` is refused | The end of `cases/transactions.sql`, put to PostgreSQL too |
 | **One statement could exhaust a node's memory.** Rows that it held were measured without the digits of their NUMERICs, so the limit of 256 MiB let through millions of copies of `1e131071`, of 54 KB each. `sql` had its own copy of `Value::size`, which lacked that case | The copy is gone | `a_result_that_is_too_large_is_refused` |
 | `?\|`, `?&` and `-` on a long JSON array and a long list of keys took the product of their lengths, and nothing can cancel a function | The bound that `@>` already had | `huge_answers_and_endless_searches_are_errors` |
 | A sequence value could be granted twice. The owner looked for a settled ceiling after it had let go of the lock. Had that thread stalled for a bucket round trip, its reservation could have been rewound, and the ceiling found been that of a later reservation of the same value | The settled version is noted under the lock | `a_rewound_reservation_finds_a_later_ceiling`, written later. The simulation has one thread, so a setting stands in for the stall. Without the fix it fails under 48 of 100 seeds |

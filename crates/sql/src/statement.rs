@@ -39,6 +39,8 @@ pub struct Statement {
     pub effect: Effect,
     /// `now()`, in microseconds since 1970.
     pub now: i64,
+    /// Microseconds from then until this statement came.
+    pub elapsed: i64,
     /// Seeds `random()` and `gen_random_uuid()`. Must differ from statement to statement.
     pub seed: u64,
     /// `None` stands for the defaults.
@@ -110,6 +112,7 @@ impl Statement {
             arguments,
             effect,
             now: 0,
+            elapsed: 0,
             seed: 0,
             settings: None,
             read_only: false,

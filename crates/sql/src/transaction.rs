@@ -114,6 +114,7 @@ impl<'a> Transaction<'a> {
         };
         let seed = u128::from(statement.seed) << 64 | u128::from(statement.now as u64);
         context.env = Env::new(statement.now, zone, seed);
+        context.env.elapsed = statement.elapsed;
         context.settings.clone_from(&statement.settings);
         context.databases.clone_from(&statement.databases);
         context.roles.clone_from(&statement.roles);

@@ -8,8 +8,10 @@ use crate::Zone;
 /// The default, which is enough for output and constants, is UTC at the start of 1970.
 #[derive(Debug, Default)]
 pub struct Env {
-    /// `now()`, in microseconds since 1970. It is the only clock, since a replay must read the same.
+    /// `now()`, in microseconds since 1970. No clock runs, since a replay must read the same.
     pub transaction_time: i64,
+    /// Microseconds from then until `statement_timestamp()`.
+    pub elapsed: i64,
     pub zone: Zone,
     seed: u128,
     draws: AtomicU64,
@@ -19,7 +21,7 @@ impl Env {
     /// All 128 bits of the seed should be random: two statements with the same seed get the same
     /// uuids, and with 64 bits that happens within a day at 100,000 statements a second.
     pub fn new(transaction_time: i64, zone: Zone, seed: u128) -> Self {
-        Self { transaction_time, zone, seed, draws: AtomicU64::new(0) }
+        Self { transaction_time, elapsed: 0, zone, seed, draws: AtomicU64::new(0) }
     }
 
     /// The next 128 random bits.

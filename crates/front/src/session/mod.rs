@@ -188,6 +188,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 }
             }
         }
+        self.block.received = None;
         // A cancel request that found the session idle is void.
         self.renew_cancel();
         Ok(())
@@ -363,7 +364,7 @@ impl<'a, B: Backend> Session<'a, B> {
 
     fn statement(&mut self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
         let mut statement = Statement::new(query.template.clone(), arguments, query.effect);
-        statement.now = self.block.start(&self.front.host);
+        (statement.now, statement.elapsed) = self.block.start(&self.front.host);
         statement.seed = self.front.host.random();
         statement.settings = self.settings.current.for_statements.clone();
         statement.read_only = self.is_read_only();

@@ -40,6 +40,8 @@ pub struct Block<T> {
     /// The innermost.
     pub savepoint: Option<Arc<Savepoint>>,
     started: Option<i64>,
+    /// When the client's latest messages came, once something has asked.
+    pub received: Option<i64>,
 }
 
 impl<T> Default for Block<T> {
@@ -51,6 +53,7 @@ impl<T> Default for Block<T> {
             changes_roles: false,
             savepoint: None,
             started: None,
+            received: None,
         }
     }
 }
@@ -60,9 +63,11 @@ impl<T> Block<T> {
         !matches!(self.status, Status::Idle) || self.interactive.is_some()
     }
 
-    /// The transaction's `now()`.
-    pub fn start(&mut self, host: &Host) -> i64 {
-        *self.started.get_or_insert_with(|| host.wall_micros())
+    /// The transaction's `now()`, and how much later `statement_timestamp()` is.
+    pub fn start(&mut self, host: &Host) -> (i64, i64) {
+        let received = *self.received.get_or_insert_with(|| host.wall_micros());
+        let started = *self.started.get_or_insert(received);
+        (started, received - started)
     }
 
     pub fn set_modes(&mut self, modes: Modes) {

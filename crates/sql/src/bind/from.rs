@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Keeps SQLite from merging a subquery into its parent, so that each row is made once.
-const FENCE: &str = " LIMIT -1 OFFSET 0";
+pub const FENCE: &str = " LIMIT -1 OFFSET 0";
 /// SQLite's limit.
 const MAX_JOINED: usize = 64;
 
@@ -253,8 +253,7 @@ impl Binder<'_> {
             return Ok(self.shelved(&handles, query.outputs, true));
         }
         if self.volatile_calls > volatile_calls {
-            query = self.open(query);
-            query.rest += FENCE;
+            query = self.fenced(query);
         }
         Ok(self.derived(&query))
     }

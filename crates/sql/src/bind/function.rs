@@ -88,6 +88,9 @@ impl Binder<'_> {
             ("currval" | "lastval", _) => {
                 Err(values::SqlError::unsupported(name, "Have the INSERT return the value, with RETURNING."))
             }
+            ("clock_timestamp", []) => {
+                Err(values::SqlError::unsupported(name, "Use statement_timestamp(), or now()."))
+            }
             ("generate_subscripts", [Typed { alias: Some(Alias::Vector), .. }, _]) => {
                 let from_one = self.generator_in_outputs(&name, arguments)?;
                 self.operator(from_one, "-", Typed::constant(1.into(), Type::Int4))

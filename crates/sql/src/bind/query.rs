@@ -4,13 +4,16 @@ use sqlparser::ast::{self, Expr, LimitClause, OrderByKind, SetExpr};
 use values::{Result, Type, Value, fail};
 
 use super::{
-    Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed, join,
+    Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed,
+    from::FENCE,
+    join,
     order::order_clause,
     scope::{Clause, Namespace, Scope},
     select::nothing_to_lock,
 };
 use crate::{
     plan::Direct,
+    sqlite::names,
     syntax::{self, refuse, refuse_any},
 };
 
@@ -37,6 +40,10 @@ impl Query {
         let outputs = join(self.outputs.iter().enumerate().map(output), ", ");
         let outputs = if outputs.is_empty() { "NULL" } else { &outputs };
         format!("{}SELECT {}{outputs}{}", self.with, if self.distinct { "DISTINCT " } else { "" }, self.rest)
+    }
+
+    fn draws(&self) -> bool {
+        self.sql().contains(names::BUILTIN_VOLATILE)
     }
 
     pub fn values(&self) -> Vec<Typed> {
@@ -123,6 +130,19 @@ impl Binder<'_> {
         if query.closed { self.wrap(query) } else { query }
     }
 
+    /// The same rows, of which SQLite works each out once, and in full if that draws from a sequence.
+    pub(super) fn fenced(&mut self, query: Query) -> Query {
+        let mut query = self.open(query);
+        query.rest += FENCE;
+        if !query.draws() {
+            return query;
+        }
+        // It leaves out the outputs that nothing reads, unless they are a WITH member's.
+        let (member, source) = (self.new_source(), self.new_source());
+        let rest = format!(" FROM (WITH {member} AS ({}) SELECT * FROM {member}) {source}", query.sql());
+        Query { at_most_one_row: query.at_most_one_row, ..Query::new(seen_as(&source, &query.outputs), rest) }
+    }
+
     pub(super) fn query_without_with(&mut self, query: &ast::Query) -> Result<Query> {
         let foreign =
             query.for_clause.is_some() || query.settings.is_some() || !query.pipe_operators.is_empty();
@@ -169,6 +189,10 @@ impl Binder<'_> {
         let offset = self.count(offset, "OFFSET", "pg_offset")?;
         if limit.is_none() && offset.is_none() {
             return Ok(query);
+        }
+        // PostgreSQL draws for the rows that it skips.
+        if offset.is_some() && query.draws() {
+            query = self.fenced(query);
         }
 
         query.at_most_one_row |= limit.as_deref() == Some("1");

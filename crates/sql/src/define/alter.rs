@@ -21,12 +21,39 @@ use crate::{
     syntax::{self, refuse, refuse_any},
 };
 
-/// PostgreSQL works out every new type's values from the rows as they were, and we take operations
-/// in turn. So a change of type that reads a column goes before the operation that changes that one.
+/// PostgreSQL takes the operations of one statement kind by kind, however they were written.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    Drop,
+    Retype,
+    AddColumn,
+    SetNotNull,
+    AddConstraint,
+    Rest,
+}
+
+fn pass(operation: &AlterTableOperation) -> Pass {
+    use {AlterColumnOperation::*, AlterTableOperation::*};
+    match operation {
+        DropColumn { .. } | DropConstraint { .. } | AlterColumn { op: DropDefault | DropNotNull, .. } => {
+            Pass::Drop
+        }
+        AlterColumn { op: SetDataType { .. }, .. } => Pass::Retype,
+        AddColumn { .. } => Pass::AddColumn,
+        AlterColumn { op: SetNotNull, .. } => Pass::SetNotNull,
+        AddConstraint { .. } => Pass::AddConstraint,
+        _ => Pass::Rest,
+    }
+}
+
+/// By [`Pass`]. But PostgreSQL works out every new type's values from the rows as they were, and we take
+/// operations in turn. So a change of type that reads a column goes before the operation that changes that one.
 fn in_order(operations: &[AlterTableOperation]) -> Result<Vec<&AlterTableOperation>> {
-    use AlterTableOperation::{AlterColumn, DropColumn};
+    use AlterTableOperation::{AlterColumn, DropColumn, RenameColumn, RenameConstraint};
+    let mut sorted: Vec<_> = operations.iter().collect();
+    sorted.sort_by_key(|operation| pass(operation));
     let (mut early, mut rest, mut changed) = (Vec::new(), Vec::new(), Vec::new());
-    for operation in operations {
+    for operation in sorted {
         let mut reads_a_change = false;
         match operation {
             DropColumn { column_names, .. } => changed.extend(column_names.iter().map(syntax::name)),
@@ -40,9 +67,12 @@ fn in_order(operations: &[AlterTableOperation]) -> Result<Vec<&AlterTableOperati
                 }
                 changed.push(name);
             }
+            RenameColumn { .. } | RenameConstraint { .. } if operations.len() > 1 => {
+                fail!(SYNTAX_ERROR, "syntax error at or near \"RENAME\"")
+            }
             _ => {}
         }
-        if reads_a_change { early.push(operation) } else { rest.push(operation) }
+        if reads_a_change || changed.is_empty() { early.push(operation) } else { rest.push(operation) }
     }
     Ok([early, rest].concat())
 }
@@ -62,20 +92,41 @@ impl Definer<'_> {
         let Relation::Table(&Table { id, .. }) = self.catalog.relation(&name)? else {
             return refuse("ALTER TABLE on anything but a table");
         };
-        in_order(&alter.operations)?.into_iter().try_for_each(|operation| self.alter(id, operation))?;
-        self.check_fills(id)
+        let (rest, first): (Vec<_>, Vec<_>) =
+            in_order(&alter.operations)?.into_iter().partition(|operation| pass(operation) == Pass::Rest);
+        let mut constraints = Vec::new();
+        first.into_iter().try_for_each(|operation| self.alter(id, operation, &mut constraints))?;
+        // Keys come first, for a foreign key may need one.
+        constraints.sort_by_key(|(written, _)| !matches!(written.clause, Clause::Key(..)));
+        constraints
+            .drain(..)
+            .try_for_each(|(written, validate)| self.add_constraint(id, &written, validate))?;
+        rest.into_iter().try_for_each(|operation| self.alter(id, operation, &mut constraints))?;
+        self.check_fills(id)?;
+        self.check_names(id)
     }
 
-    fn alter(&mut self, id: Id, operation: &AlterTableOperation) -> Result<()> {
+    /// New `constraints` wait until all columns are there, each with whether to check the old rows.
+    fn alter<'o>(
+        &mut self,
+        id: Id,
+        operation: &'o AlterTableOperation,
+        constraints: &mut Vec<(Written<'o>, bool)>,
+    ) -> Result<()> {
         use AlterTableOperation::*;
         let table = self.catalog.table(id);
         let position = |name: &Ident| table.position(&syntax::name(name));
         let cascades = |behavior: &Option<DropBehavior>| *behavior == Some(DropBehavior::Cascade);
         match operation {
             AddColumn { if_not_exists: true, column_def, .. } if position(&column_def.name).is_ok() => Ok(()),
-            AddColumn { column_def, .. } => self.add_column(id, column_def),
+            AddColumn { column_def, .. } => {
+                constraints
+                    .extend(self.add_column(id, column_def)?.into_iter().map(|written| (written, true)));
+                Ok(())
+            }
             AddConstraint { constraint, not_valid } => {
-                self.add_constraint(id, &Written::of_table(constraint)?, !not_valid)
+                constraints.push((Written::of_table(constraint)?, !not_valid));
+                Ok(())
             }
             ValidateConstraint { name } => self.validate(id, &syntax::name(name)),
             DropConstraint { if_exists, name, drop_behavior } => match syntax::name(name) {
@@ -104,7 +155,8 @@ impl Definer<'_> {
         }
     }
 
-    fn add_column(&mut self, id: Id, definition: &ast::ColumnDef) -> Result<()> {
+    /// Returns its constraints, which are yet to be added.
+    fn add_column<'d>(&mut self, id: Id, definition: &'d ast::ColumnDef) -> Result<Vec<Written<'d>>> {
         let position = self.declare_column(id, definition)?;
         let constraints = self.column_options(id, position, definition)?;
         self.check_fills(id)?;
@@ -133,7 +185,7 @@ impl Definer<'_> {
         if column.not_null && default == "NULL" {
             self.validate_not_null(table, position, &STORED.value(table, position).sql)?;
         }
-        constraints.iter().try_for_each(|constraint| self.add_constraint(id, constraint, true))
+        Ok(constraints)
     }
 
     fn add_constraint(&mut self, id: Id, written: &Written, validate: bool) -> Result<()> {
@@ -174,7 +226,9 @@ impl Definer<'_> {
             may_go(cascade, format_args!("column {}", generated.name))?;
             self.drop_column(id, at, cascade)?;
         }
-        self.drop_dependents(|part| *part == Part { relation: id, column: Some(position) }, cascade)?;
+        let goes = |part: &Part| *part == Part { relation: id, column: Some(position) };
+        self.drop_what_names(goes, cascade)?;
+        self.drop_dependents(&goes, cascade)?;
         self.drop_foreign_keys(|table, key| table == id && key.columns.contains(&position), true)?;
         while let Some(index) = self.catalog.table(id).indexes.iter().find(|index| index.mentions(position)) {
             self.drop_index(id, index.id, cascade)?;

@@ -53,9 +53,11 @@ impl Definer<'_> {
         self.drop_foreign_keys(|table, _| doomed.contains(&table), true)?;
         for table in self.catalog.tables.iter_mut().filter(|table| doomed.contains(&table.id)) {
             table.columns.iter_mut().for_each(|column| column.fill = Fill::Null);
+            table.checks.clear();
         }
+        self.drop_what_names(|part| doomed.contains(&part.relation), cascade)?;
         for id in doomed {
-            self.drop_dependents(|part| part.relation == id, cascade)?;
+            self.drop_dependents(&|part| part.relation == id, cascade)?;
             match self.catalog.find_id(id) {
                 Some(Relation::Table(table)) => {
                     self.sqlite(&format!("DROP TABLE {}", layout::table(table)))?;
@@ -79,16 +81,18 @@ impl Definer<'_> {
     }
 
     /// The views, sequences and comments that go with some relation or column.
-    pub(super) fn drop_dependents(&mut self, goes: impl Fn(&Part) -> bool, cascade: bool) -> Result<()> {
-        while let Some(view) = self.catalog.views.iter().find(|view| view.uses.iter().any(&goes)) {
+    pub(super) fn drop_dependents(&mut self, goes: &dyn Fn(&Part) -> bool, cascade: bool) -> Result<()> {
+        while let Some(view) = self.catalog.views.iter().find(|view| view.uses.iter().any(goes)) {
             may_go(cascade, format_args!("view {}", view.name))?;
             let views = self.views_over(view.id);
             self.catalog.views.retain(|view| !views.contains(&view.id));
         }
         while let Some(sequence) =
-            self.catalog.sequences.iter().find(|sequence| sequence.owner.as_ref().is_some_and(&goes))
+            self.catalog.sequences.iter().find(|sequence| sequence.owner.as_ref().is_some_and(goes))
         {
-            self.drop_sequence(sequence.id, cascade)?;
+            let id = sequence.id;
+            self.drop_dependents(&|part| part.relation == id, cascade)?;
+            self.drop_sequence(id, cascade)?;
         }
         self.catalog.comments.retain(|(part, _)| !goes(part));
         Ok(())

@@ -7,6 +7,7 @@ mod alter;
 mod constraint;
 mod drop;
 mod index;
+mod regclass;
 mod rename;
 mod sequence;
 mod table;

@@ -1,6 +1,6 @@
 //! Renaming relations, columns and constraints.
 //!
-//! The catalog keeps expressions and views as text, which must go on meaning the same. A table's own
+//! The catalog keeps expressions and views as text, which must go on meaning the same. Tables'
 //! expressions are rewritten, and what a view uses cannot be renamed.
 
 use std::ops::ControlFlow;
@@ -30,6 +30,7 @@ impl Definer<'_> {
     pub(super) fn rename(&mut self, id: Id, to: &ast::ObjectName) -> Result<()> {
         let name = self.free(syntax::local(to)?)?;
         self.refuse_if_viewed(Part { relation: id, column: None })?;
+        self.follow_rename(id, &name)?;
         if let Some(Relation::Table(table)) = self.catalog.find_id(id) {
             let renamed = Table { name: name.clone(), ..table.clone() };
             self.sqlite(&format!("ALTER TABLE {} RENAME TO {OLD_TABLE}", layout::table(table)))?;

@@ -70,6 +70,7 @@ impl Definer<'_> {
             self.declare_constraint(id, constraint, true)?;
         }
         self.check_fills(id)?;
+        self.check_names(id)?;
         self.store_table(id)?;
         self.store_indexes(id)?;
         Ok(None)
@@ -186,7 +187,7 @@ impl Definer<'_> {
     pub(super) fn default(&self, expr: &Expr) -> Result<Fill> {
         refuse_subquery(expr, "a DEFAULT expression")?;
         let text = syntax::stored(expr, syntax::expression)?;
-        // Held by oid, as PostgreSQL does, it survives a rename and shows as a dependency.
+        // The commonest default is held by oid, so that no insert has to look its name up.
         let named = text
             .strip_prefix("nextval('")
             .and_then(|rest| rest.strip_suffix("')").or(rest.strip_suffix("'::REGCLASS)")));

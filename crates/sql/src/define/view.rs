@@ -5,7 +5,7 @@ use values::{Result, fail};
 
 use super::Definer;
 use crate::{
-    catalog::{Column, Id, Relation, View},
+    catalog::{Column, Id, Part, Relation, View},
     syntax::{self, refuse_any},
 };
 
@@ -25,7 +25,11 @@ impl Definer<'_> {
             }
             columns.push(Column::new(name, field.value.ty, field.value.typmod));
         }
+        let query = syntax::stored(&create.query, syntax::query)?;
         let mut uses = binder.used;
+        // Read again, because cloning a long chain of UNIONs would overflow the stack.
+        let named = self.relations_named(syntax::query(&query)?)?;
+        uses.extend(named.into_iter().map(|relation| Part { relation, column: None }));
         uses.sort_by_key(|part| (part.relation, part.column));
         uses.dedup();
         let relations = uses
@@ -57,7 +61,6 @@ impl Definer<'_> {
             Some(_) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view"),
             None => self.free(name.clone()).map(|_| self.catalog.new_id())?,
         };
-        let query = syntax::stored(&create.query, syntax::query)?;
         self.catalog.views.retain(|view| view.id != id);
         self.catalog.views.push(View { id, name, query, columns, uses, widths });
         Ok(())

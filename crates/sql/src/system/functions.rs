@@ -8,7 +8,7 @@ use values::{
 
 use super::{ADMINISTRATOR, Datum, OWN_NAMESPACE, SYSTEM_NAMESPACE, bounds, describe, pg_catalog};
 use crate::{
-    catalog::{Id, Part, Relation, no_relation},
+    catalog::{Catalog, Id, Part, Relation, no_relation},
     sequence,
     sqlite::context::Context,
     syntax,
@@ -153,11 +153,13 @@ static BUILTINS: &[Builtin] = &[
         Ok(if code[0].int() == 6 { "UTF8" } else { "" }.into())
     }),
     define("regclassin", &[Text], Oid, |context, name| {
-        read(name, |name| class(context, name).ok_or_else(|| no_relation(name)))
+        read(name, |name| class(&context.catalog, &context.database, name).ok_or_else(|| no_relation(name)))
     })
     .gives(Alias::Class),
-    define("to_regclass", &[Text], Oid, |context, name| Ok(class(context, name[0].text()).datum()))
-        .gives(Alias::Class),
+    define("to_regclass", &[Text], Oid, |context, name| {
+        Ok(class(&context.catalog, &context.database, name[0].text()).datum())
+    })
+    .gives(Alias::Class),
     define("regclassout", &[Oid], Text, |context, oid| {
         let system = || pg_catalog::CLASSES.iter().find(|(_, own)| *own == id(oid)).map(|(name, _)| *name);
         Ok(written(oid, context.catalog.find_id(id(oid)).map(Relation::name).or_else(system).map(quote)))
@@ -264,7 +266,8 @@ fn written(oid: &[Value], name: Option<String>) -> Value {
     name.unwrap_or_else(|| if id(oid) == 0 { "-".into() } else { id(oid).to_string() }).into()
 }
 
-fn class(context: &Context, text: &str) -> Option<Id> {
+/// The relation that a `regclass` of this name stands for.
+pub fn class(catalog: &Catalog, database: &str, text: &str) -> Option<Id> {
     let (schema, name) = match syntax::is_plain(text) {
         true => (None, text.into()),
         false => {
@@ -272,11 +275,11 @@ fn class(context: &Context, text: &str) -> Option<Id> {
         }
     };
     let system = || pg_catalog::CLASSES.iter().find(|(own, _)| *own == name).map(|(_, id)| *id);
-    let own = || context.catalog.find(&name).map(Relation::id);
+    let own = || catalog.find(&name).map(Relation::id);
     match schema.as_deref() {
         None => system().or_else(own),
         Some("pg_catalog") => system(),
-        Some(schema) => own().filter(|_| schema == "public" || schema == context.database),
+        Some(schema) => own().filter(|_| schema == "public" || schema == database),
     }
 }
 

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use values::{Result, Type, Value};
 
-pub use functions::{Alias, Builtin, builtin};
+pub use functions::{Alias, Builtin, builtin, class};
 
 use crate::sqlite::context::Context;
 

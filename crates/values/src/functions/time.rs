@@ -26,7 +26,7 @@ pub fn add(table: &mut Scalars) {
 
 fn clocks(table: &mut Scalars) {
     for signature in [
-        "now transaction_timestamp statement_timestamp clock_timestamp current_timestamp() -> timestamptz",
+        "now transaction_timestamp current_timestamp() -> timestamptz",
         "localtimestamp() -> timestamp",
         "current_date() -> date",
         "localtime() -> time",
@@ -35,6 +35,9 @@ fn clocks(table: &mut Scalars) {
             .add(signature, |call| convert(&now(call.env).into(), Type::Timestamptz, call.result, call.env))
             .stable();
     }
+    table
+        .add("statement_timestamp() -> timestamptz", |call| Ok((now(call.env) + call.env.elapsed).into()))
+        .stable();
 }
 
 fn arithmetic(table: &mut Scalars) {

@@ -15,8 +15,7 @@ use crate::{
 };
 
 /// These depend on the clock or on chance.
-const UNREPEATABLE: &str =
-    "now transaction_timestamp statement_timestamp clock_timestamp random gen_random_uuid";
+const UNREPEATABLE: &str = "now transaction_timestamp statement_timestamp random gen_random_uuid";
 const MAX_ROWS: usize = 20;
 
 /// One of PostgreSQL's overloads: its name, and the oids of its arguments.

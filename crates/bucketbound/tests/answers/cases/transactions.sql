@@ -77,3 +77,12 @@ SELECT 'epoch'::timestamptz
 BEGIN; SET TimeZone = 'Asia/Tokyo'; ROLLBACK
 SHOW TimeZone
 SET TimeZone = 'Nowhere/Land'
+
+## a statement's clock moves on while its transaction's stands still
+CREATE TABLE events (id int PRIMARY KEY, at timestamptz DEFAULT statement_timestamp())
+SELECT statement_timestamp() = now()
+BEGIN
+INSERT INTO events VALUES (1), (2)
+INSERT INTO events VALUES (3) RETURNING at > now()
+COMMIT
+SELECT id, rank() OVER (ORDER BY at) FROM events ORDER BY id

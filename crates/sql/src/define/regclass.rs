@@ -1,0 +1,146 @@
+//! Relations that a definition names in a string, as in `'INV-' || nextval('numbers')`.
+//!
+//! PostgreSQL looks such a name up once, and holds the oid. We keep the text, and look it up at each
+//! use. To mean the same, the name must exist when it is written, be rewritten when its relation is
+//! renamed, and take its default or check along when that is dropped. A view counts it among its uses.
+
+use std::ops::ControlFlow;
+
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, VisitMut};
+use values::{Result, quote_identifier as quote};
+
+use super::{Definer, drop::may_go};
+use crate::{
+    catalog::{Fill, Id, Part, Relation, Table, no_relation},
+    syntax::{self, refuse},
+    system::{self, Alias},
+};
+
+/// Hands `visit` each string that is read as a `regclass`. As in PostgreSQL, `'name'::text` is not one.
+fn each_name(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut ast::Value, &str)) {
+    let is_class = |data_type: &_| Alias::named(&syntax::type_name(data_type).0) == Some(Alias::Class);
+    let _: ControlFlow<()> = ast::visit_expressions_mut(tree, |expr| {
+        let literal = match expr {
+            Expr::Cast { expr, data_type, .. } if is_class(data_type) => literal(expr),
+            Expr::TypedString(typed) if is_class(&typed.data_type) => Some(&mut typed.value.value),
+            Expr::Function(call) => relation_argument(call).and_then(literal),
+            _ => None,
+        };
+        if let Some(literal) = literal
+            && let Some(name) = literal.clone().into_string()
+        {
+            visit(literal, &name);
+        }
+        ControlFlow::Continue(())
+    });
+}
+
+fn literal(expr: &mut Expr) -> Option<&mut ast::Value> {
+    match expr {
+        Expr::Nested(inner) => literal(inner),
+        Expr::Value(value) => Some(&mut value.value),
+        _ => None,
+    }
+}
+
+fn relation_argument(call: &mut ast::Function) -> Option<&mut Expr> {
+    let name = syntax::qualified(&call.name).ok()?.1;
+    // This one takes text in PostgreSQL too.
+    let takes_class = system::builtin(&name)?.takes == Some(Alias::Class) && name != "pg_get_serial_sequence";
+    let FunctionArguments::List(list) = &mut call.args else { return None };
+    match list.args.first_mut()? {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(first)) if takes_class => Some(first),
+        _ => None,
+    }
+}
+
+/// A table's defaults and checks. Its other expressions are immutable, and so cannot look a name up.
+fn texts(table: &mut Table) -> impl Iterator<Item = &mut String> {
+    let defaults = table.columns.iter_mut().filter_map(|column| match &mut column.fill {
+        Fill::Default(text) => Some(text),
+        _ => None,
+    });
+    defaults.chain(table.checks.iter_mut().map(|check| &mut check.condition.text))
+}
+
+impl Definer<'_> {
+    fn class(&self, name: &str) -> Option<Id> {
+        let database = &self.runner.connection.context().database;
+        name.parse().ok().or_else(|| system::class(&self.catalog, database, name))
+    }
+
+    /// Those of this database, for a definition that is being made.
+    pub(super) fn relations_named(&self, mut tree: impl VisitMut) -> Result<Vec<Id>> {
+        let (mut names, mut relations) = (Vec::new(), Vec::new());
+        each_name(&mut tree, |_, name| names.push(name.to_owned()));
+        for name in names {
+            match self.catalog.find_id(self.class(&name).ok_or_else(|| no_relation(&name))?) {
+                // These go with other things in too many ways.
+                Some(Relation::Index(..) | Relation::View(_)) => {
+                    return refuse("an index or a view as a regclass in a definition");
+                }
+                found => relations.extend(found.map(Relation::id)),
+            }
+        }
+        Ok(relations)
+    }
+
+    pub(super) fn check_names(&self, table: Id) -> Result<()> {
+        texts(&mut self.catalog.table(table).clone())
+            .try_for_each(|text| self.relations_named(syntax::expression(text)?).map(drop))
+    }
+
+    /// Comes before the relation takes its new name.
+    pub(super) fn follow_rename(&mut self, id: Id, to: &str) -> Result<()> {
+        let mut tables = self.catalog.tables.clone();
+        for text in tables.iter_mut().flat_map(texts) {
+            let mut tree = syntax::expression(text)?;
+            each_name(&mut tree, |literal, name| {
+                if self.class(name) == Some(id) {
+                    *literal = ast::Value::SingleQuotedString(quote(to));
+                }
+            });
+            *text = syntax::stored(&tree, syntax::expression)?;
+        }
+        self.catalog.tables = tables;
+        Ok(())
+    }
+
+    /// Drops the defaults and checks that name a relation that `goes`, or a sequence whose owner does.
+    pub(super) fn drop_what_names(&mut self, goes: impl Fn(&Part) -> bool, cascade: bool) -> Result<()> {
+        let is_doomed = |relation| {
+            let owner = self.catalog.sequence(relation).ok().and_then(|sequence| sequence.owner);
+            goes(&Part { relation, column: None }) || owner.as_ref().is_some_and(&goes)
+        };
+        let names_one = |text: &str| {
+            let mut found = false;
+            // Most have no string, and need not be parsed.
+            if text.contains(['\'', '$'])
+                && let Ok(mut tree) = syntax::expression(text)
+            {
+                each_name(&mut tree, |_, name| found |= self.class(name).is_some_and(is_doomed));
+            }
+            found
+        };
+        let (mut defaults, mut checks) = (Vec::new(), Vec::new());
+        for table in &self.catalog.tables {
+            for (position, column) in table.live_columns() {
+                if matches!(&column.fill, Fill::Default(text) if names_one(text)) {
+                    may_go(cascade, format_args!("the default of column {}", column.name))?;
+                    defaults.push((table.id, position));
+                }
+            }
+            for check in table.checks.iter().filter(|check| names_one(&check.condition.text)) {
+                may_go(cascade, format_args!("constraint {} on table {}", check.name, table.name))?;
+                checks.push((table.id, check.id));
+            }
+        }
+        for (table, position) in defaults {
+            self.catalog.table_mut(table).columns[position].fill = Fill::Null;
+        }
+        for (table, id) in checks {
+            self.catalog.table_mut(table).checks.retain(|check| check.id != id);
+        }
+        Ok(())
+    }
+}
