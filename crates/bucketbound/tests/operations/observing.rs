@@ -129,7 +129,9 @@ async fn a_node_cut_from_the_bucket_shows_in_readiness_doubts_metrics_and_logs()
     assert_eq!((get(http[1], "/health").await?.0, get(http[0], "/ready").await?.0), (200, 200));
     assert!(metric(http[1], "log_lag_seconds").await? >= 2.0);
     let orphans = "takeovers_total{cause=\"its owner is gone\"}";
-    eventually("its databases are taken over", async || Ok(metric(http[0], orphans).await? > 0.0)).await?;
+    // Takeovers are counted and logged once a second, and the first such count may hold only one.
+    eventually("the other has them all", async || Ok(metric(http[0], "takeovers_total").await? >= 24.0))
+        .await?;
 
     cluster.clear_faults().await?;
     eventually("it is fenced", async || Ok(metric(http[1], "fences_total").await? == 1.0)).await?;
