@@ -8,6 +8,7 @@ use std::{
     collections::BTreeSet,
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
+    time::Duration,
 };
 
 use tokio::{
@@ -18,6 +19,7 @@ use tokio::{
     },
     sync::{Mutex, watch},
     task::JoinSet,
+    time::sleep,
 };
 
 use crate::cluster::Port;
@@ -63,7 +65,7 @@ impl Wires {
     pub async fn plug(&self, node: usize) -> io::Result<()> {
         let mut listening = self.ends[node].listening.lock().await;
         listening.shutdown().await;
-        let listener = TcpListener::bind(self.proxy_address(node)).await?;
+        let listener = listen_again(self.proxy_address(node)).await?;
         let (target, cuts, nodes) = (self.peer_address(node), self.cuts.subscribe(), self.ends.len());
         listening.spawn(async move {
             while let Ok((stream, from)) = listener.accept().await {
@@ -85,6 +87,17 @@ impl Wires {
     pub fn mend(&self, directions: &[Direction]) {
         self.cuts.send_modify(|cuts| cuts.retain(|cut| !directions.contains(cut)));
     }
+}
+
+/// A child that another thread is starting holds a copy of the last listener until it runs its program.
+async fn listen_again(address: SocketAddr) -> io::Result<TcpListener> {
+    for _ in 0..500 {
+        match TcpListener::bind(address).await {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => sleep(Duration::from_millis(10)).await,
+            bound => return bound,
+        }
+    }
+    TcpListener::bind(address).await
 }
 
 fn address_of(node: usize) -> IpAddr {
