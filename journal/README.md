@@ -71,6 +71,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [Simulating the real node](simulation.md)
 - [Deliberate mistakes, and corrected tests reviewed](testing-the-tests.md)
 - [Faults on real processes](chaos.md)
+- [Tests that passed by luck](tests-that-passed-by-luck.md)
 - [Fuzzing peers and objects through real nodes](fuzzing-peers-and-objects.md)
 - [A check of every promise, written from the documents alone](independent-check.md)
 

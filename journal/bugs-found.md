@@ -21,6 +21,8 @@ What each was, what found it, and the fix.
 | A database that was handed to a node just as it began to shut down was out until that node exited, which took 7.8 s | `bench` with eight restarts: the longest outage of any database. The cause is from reading the code, and the story `a_shard_arrives_at_a_node_that_is_leaving` shows it | A node that is leaving opens what its leases name |
 | A transaction sent whole could conflict if it had a savepoint and ended in ROLLBACK, because it ran a step at a time | `audit/run.py --seed 901`. No fault is needed. The check was at first narrowed to excuse it, which a second reader caught: [independent-check.md](independent-check.md#six-more-promises-on-a4399f5) | It runs whole, as it does with COMMIT (`564378d`), and the check no longer excuses it |
 | **Writes jammed for over 30 s** after nodes rejoined a cluster of 200, and 21,710 transactions were given up | `bench` beside `chaos --addresses`, at `a4399f5`. See [separate-machines.md](separate-machines.md#the-busiest-databases-jam) | A part whose shard is rewound under its lock runs again, and is not refused: [waves-of-aborts.md](waves-of-aborts.md) |
+| `verify` passed a roll-up in which a frame's length had grown. The entries were still read right | `it_passes_a_crashed_cluster_...`, once; then `no_bit_can_change_unnoticed` | The length must fit its chunk |
+| On a starved machine `status` said that running nodes do not answer, because it seeded its random generator within their two seconds | Four tests that ask who owns a database: [tests-that-passed-by-luck.md](tests-that-passed-by-luck.md) | It seeds first |
 
 ## Found by the simulation
 
@@ -59,3 +61,5 @@ which we ran with the fix taken out to see it fail.
 | Test | What happened | Replacement |
 |---|---|---|
 | `a_coordinator_killed_before_its_record_leaves_payments_absent`, once, at `ba52c81` | Its set-up asked who owned the busiest database three seconds after a node rejoined. That is just when databases are handed back to it, and in mid-handover nobody owns one | It asks again for up to two seconds. Its faults, workload and checks are the same |
+| `a_coordinator_killed_after_its_record_leaves_payments_whole` and its twin, in 3 and 6 of 30 runs at `34e8c1e` | They left it to the workload to have a suitable payment in flight at a kill, and sometimes it had none | They send payments of their own, watch the bucket for the prepares and the record, and demand the outcome of each: [tests-that-passed-by-luck.md](tests-that-passed-by-luck.md) |
+| Five others, found by running the tests over and over on crowded cores | Each took a placement, a speed or a random draw for granted | Listed in the same entry |
