@@ -101,6 +101,7 @@ impl Client {
                 Cause::Rewound | Cause::Moving | Cause::LockBusy => RETRY_FOR,
                 // A step whose reply was lost may have changed its overlay, or may yet.
                 Cause::Unreachable if matches!(task, Task::Step { .. }) => Duration::ZERO,
+                Cause::Unreachable if needs_silent_node(&life, shard, &task) => Duration::ZERO,
                 // Long enough to find that a process has died, and not to wait out one that is paused.
                 Cause::Unreachable | Cause::Fenced => Duration::from_millis(20),
                 Cause::Conflict | Cause::BucketSlow | Cause::PinLost | Cause::Overloaded => Duration::ZERO,
@@ -263,6 +264,14 @@ impl Backend for Client {
 
     async fn databases(&mut self, cancel: &Cancel) -> Result<Vec<String>, SqlError> {
         self.list_databases(cancel).await
+    }
+}
+
+fn needs_silent_node(life: &Life, shard: &ShardId, task: &Task) -> bool {
+    let is_silent = |shard| life.is_silent(life.route(shard).node);
+    match task {
+        Task::Coordinate(plan) => plan.parts.iter().any(|part| is_silent(&part.shard)),
+        _ => is_silent(shard),
     }
 }
 
