@@ -5,8 +5,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use host::Map;
-use parking_lot::RwLock;
+use host::{Instant, Map};
+use parking_lot::{Mutex, RwLock};
 use protocol::{Incarnation, ShardId};
 
 use crate::{
@@ -19,6 +19,10 @@ use crate::{
 const ANYONE_MAY_CLAIM: Duration = Duration::from_secs(2);
 /// The home, the holder, and the holder's successor.
 const REDIRECTS: usize = 4;
+/// At most 8,000 refusals a second for want of an owner,
+const REFUSAL_GAP: Duration = Duration::from_micros(125);
+/// unless one would be held for longer than this.
+const LONGEST_HOLD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Hint {
@@ -29,6 +33,7 @@ struct Hint {
 #[derive(Default)]
 pub struct Routes {
     hints: RwLock<Map<ShardId, Hint>>,
+    next_refusal: Mutex<Instant>,
 }
 
 impl Routes {
@@ -80,6 +85,20 @@ impl Life {
         }
         let answering = |node| node == self.me || !self.is_silent(node);
         Route { node: roster.home(shard, answering).unwrap_or(self.me), insist: true }
+    }
+
+    /// Waits for a turn to tell a client that an owner is silent.
+    pub async fn pace_refusal(&self) {
+        let now = self.host.now();
+        let turn = {
+            let mut next = self.routes.next_refusal.lock();
+            let turn = (*next).clamp(now, now + LONGEST_HOLD);
+            *next = turn + REFUSAL_GAP;
+            turn
+        };
+        if turn > now {
+            self.host.sleep_until(turn).await;
+        }
     }
 
     /// Gives a task to a shard's owner, following redirects. Also says who replied.
