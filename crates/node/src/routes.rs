@@ -19,9 +19,9 @@ use crate::{
 const ANYONE_MAY_CLAIM: Duration = Duration::from_secs(2);
 /// The home, the holder, and the holder's successor.
 const REDIRECTS: usize = 4;
-/// At most 8,000 refusals a second for want of an owner,
+/// 8,000 refusals a second on account of silent nodes. See `journal/refusing-promptly.md`.
 const REFUSAL_GAP: Duration = Duration::from_micros(125);
-/// unless one would be held for longer than this.
+/// The pace gives way rather than hold a refusal for longer.
 const LONGEST_HOLD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -87,7 +87,17 @@ impl Life {
         Route { node: roster.home(shard, answering).unwrap_or(self.me), insist: true }
     }
 
-    /// Waits for a turn to tell a client that an owner is silent.
+    /// Whether asking again soon is pointless.
+    pub fn needs_silent_node(&self, shard: &ShardId, task: &Task) -> bool {
+        let is_silent = |shard| self.is_silent(self.route(shard).node);
+        match task {
+            Task::Coordinate(plan) => plan.parts.iter().any(|part| is_silent(&part.shard)),
+            _ => is_silent(shard),
+        }
+    }
+
+    /// Waits for a turn to refuse what needs a silent node. All that is refused comes back until the
+    /// takeover, in a growing crowd, and would otherwise leave its clients no time for other work.
     pub async fn pace_refusal(&self) {
         let now = self.host.now();
         let turn = {

@@ -101,10 +101,8 @@ impl Client {
                 Cause::Rewound | Cause::Moving | Cause::LockBusy => RETRY_FOR,
                 // A step whose reply was lost may have changed its overlay, or may yet.
                 Cause::Unreachable if matches!(task, Task::Step { .. }) => Duration::ZERO,
-                Cause::Unreachable if *REFUSE != "late" && needs_silent_node(&life, shard, &task) => {
-                    if *REFUSE == "paced" {
-                        life.pace_refusal().await;
-                    }
+                Cause::Unreachable if life.needs_silent_node(shard, &task) => {
+                    life.pace_refusal().await;
                     Duration::ZERO
                 }
                 // Long enough to find that a process has died, and not to wait out one that is paused.
@@ -269,18 +267,6 @@ impl Backend for Client {
 
     async fn databases(&mut self, cancel: &Cancel) -> Result<Vec<String>, SqlError> {
         self.list_databases(cancel).await
-    }
-}
-
-/// For the experiment: `late` (as before), `at-once` or `paced`.
-static REFUSE: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("REFUSE").unwrap_or("paced".into()));
-
-fn needs_silent_node(life: &Life, shard: &ShardId, task: &Task) -> bool {
-    let is_silent = |shard| life.is_silent(life.route(shard).node);
-    match task {
-        Task::Coordinate(plan) => plan.parts.iter().any(|part| is_silent(&part.shard)),
-        _ => is_silent(shard),
     }
 }
 
