@@ -18,6 +18,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [Recovering while the claim is made](cold-takeovers.md)
 - [How many takeovers at once](many-takeovers-at-once.md)
 - [Two nodes that are cut from each other talk through a third](detours.md)
+- [Refusals on account of a silent node are paced, not prompt](refusing-promptly.md)
 
 ## The bucket
 

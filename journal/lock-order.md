@@ -39,3 +39,22 @@ The second also refuses a quiet coordinator's queued requests (see `bugs-found.m
 |---|---|---|---|
 | Timeouts, then by name | 2 of 11 | 3.6 s | 6.1 s |
 | The owner enforces the order | 0 of 11 | 1.5 s | 3.4 s |
+
+## Powers of two (measured, not kept)
+
+Finer classes would order more shards by their true rates. `87cee13` tries them. These are alternate runs on 32 cores of an AMD EPYC, built
+without LTO, of `bucketbound bench --nodes 8 --warm-up 3s` with `--parties 10 --rate 40000,60000 --duration 10s --patience 5s` and with
+`--rate 120000 --duration 15s --patience 2s`. Every answer was right.
+
+| | Powers of four | Powers of two |
+|---|---|---|
+| Core-seconds that the machine waited for its host | 118, 9, 26 | 31, 8, 8 |
+| Payouts at 40,000: worst p99 (ms) | 1,640, 192, 192 | 197, 191, 192 |
+| Payouts at 60,000: committed | 45,501, 57,164, 53,752 | 54,298, 58,973, 57,530 |
+| Payouts at 60,000: worst p99 (ms) | 5,095, 2,363, 4,194 | 3,293, 1,593, 2,004 |
+| Payouts at 60,000: retries | 4,338, 352, 1,062 | 745, 65, 150 |
+| Month-end at 120,000: committed | 109,495, 119,839, 118,732 | 119,727, 119,545, 120,047 |
+| Month-end at 120,000: worst p99 (ms) | 2,002, 221, 390 | 278, 229, 211 |
+
+Powers of two look better on payouts at 60,000, also between runs with like waits for the host. But they had the quieter machine, the ranges overlap,
+and neither holds that rate. Heat would also change more often after a takeover, which we did not measure. It deserves another try.
