@@ -1,4 +1,4 @@
-# Refusals on account of a silent node are paced, not prompt
+# Refusals on account of a silent node: neither sooner nor paced
 
 ## The problem
 
@@ -21,7 +21,7 @@ in each turn of its run queue. Three lanes with turns of 60 ms would start 6,400
 1. **Ask again for 20 ms, then refuse,** as before.
 2. **Refuse at once.** The crowd only comes back sooner.
 3. **Hold each refusal for a fixed time** (reasoned, not built). A hold long enough for 16,000 connections would choke a small pool.
-4. **Pace them.** A node gives 8,000 such refusals a second, and holds none for more than 500 ms. Below that rate they are immediate. Chosen.
+4. **Pace them.** A node gives 8,000 such refusals a second, and holds none for more than 500 ms. Below that rate they are immediate (`d84469f`).
 
 The rate comes from this case, and we tried no other: seven nodes then refuse 56,000 a second, which with the healthy traffic is just under the 100,000 or so
 tries that this generator can make. A weaker client, or a larger cluster, would want a lower one.
@@ -46,7 +46,10 @@ REFUSE=paced bucketbound bench --nodes 8 --rate 30000 --connections 16000 --faul
 Every answer was right, and nothing was given up. The machine waited 134 core-seconds for its host in the first column's first run, and 152 over the third
 runs of the other two and the paced run below; otherwise 33 at most.
 
-## What remains
+## Why we kept the first
+
+Pacing was the only design to meet the bar, and we took it out again. Its rate was fitted to our own generator's processors, so the figure would have said nothing of
+anyone else's clients. **The bar stays missed.**
 
 - **Pacing met the bar in two runs of three.** The lanes are still over 90% busy, so there is little margin.
 - **It does not help a smaller pool.** With `--connections 4500`, one run each, others stalled 3.0 s before and 3.5 s paced, and in the paced run the p99

@@ -5,8 +5,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use host::{Instant, Map};
-use parking_lot::{Mutex, RwLock};
+use host::Map;
+use parking_lot::RwLock;
 use protocol::{Incarnation, ShardId};
 
 use crate::{
@@ -19,10 +19,6 @@ use crate::{
 const ANYONE_MAY_CLAIM: Duration = Duration::from_secs(2);
 /// The home, the holder, and the holder's successor.
 const REDIRECTS: usize = 4;
-/// 8,000 refusals a second on account of silent nodes. See `journal/refusing-promptly.md`.
-const REFUSAL_GAP: Duration = Duration::from_micros(125);
-/// The pace gives way rather than hold a refusal for longer.
-const LONGEST_HOLD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Hint {
@@ -33,7 +29,6 @@ struct Hint {
 #[derive(Default)]
 pub struct Routes {
     hints: RwLock<Map<ShardId, Hint>>,
-    next_refusal: Mutex<Instant>,
 }
 
 impl Routes {
@@ -85,30 +80,6 @@ impl Life {
         }
         let answering = |node| node == self.me || !self.is_silent(node);
         Route { node: roster.home(shard, answering).unwrap_or(self.me), insist: true }
-    }
-
-    /// Whether asking again soon is pointless.
-    pub fn needs_silent_node(&self, shard: &ShardId, task: &Task) -> bool {
-        let is_silent = |shard| self.is_silent(self.route(shard).node);
-        match task {
-            Task::Coordinate(plan) => plan.parts.iter().any(|part| is_silent(&part.shard)),
-            _ => is_silent(shard),
-        }
-    }
-
-    /// Waits for a turn to refuse what needs a silent node. All that is refused comes back until the
-    /// takeover, in a growing crowd, and would otherwise leave its clients no time for other work.
-    pub async fn pace_refusal(&self) {
-        let now = self.host.now();
-        let turn = {
-            let mut next = self.routes.next_refusal.lock();
-            let turn = (*next).clamp(now, now + LONGEST_HOLD);
-            *next = turn + REFUSAL_GAP;
-            turn
-        };
-        if turn > now {
-            self.host.sleep_until(turn).await;
-        }
     }
 
     /// Gives a task to a shard's owner, following redirects. Also says who replied.

@@ -101,10 +101,6 @@ impl Client {
                 Cause::Rewound | Cause::Moving | Cause::LockBusy => RETRY_FOR,
                 // A step whose reply was lost may have changed its overlay, or may yet.
                 Cause::Unreachable if matches!(task, Task::Step { .. }) => Duration::ZERO,
-                Cause::Unreachable if life.needs_silent_node(shard, &task) => {
-                    life.pace_refusal().await;
-                    Duration::ZERO
-                }
                 // Long enough to find that a process has died, and not to wait out one that is paused.
                 Cause::Unreachable | Cause::Fenced => Duration::from_millis(20),
                 Cause::Conflict | Cause::BucketSlow | Cause::PinLost | Cause::Overloaded => Duration::ZERO,
