@@ -73,6 +73,9 @@ impl Life {
         for locked in locks.held.iter().filter(|locked| locked.node != self.me) {
             self.tell(locked.node, Notice::Decided(outcome.txn(), verdict));
         }
+        if verdict == Verdict::Commit {
+            self.note_commit(outcome.txn());
+        }
         let told = merge(plan, &mut locks.held);
         match (verdict, plan.goal) {
             (Verdict::Abort, _) => Err(listed.err().unwrap_or(Cause::Rewound).into()),

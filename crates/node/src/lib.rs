@@ -15,6 +15,7 @@ mod coordinator;
 mod life;
 mod message;
 mod metrics;
+mod news;
 mod outside;
 mod owner;
 mod peers;

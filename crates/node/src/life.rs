@@ -8,15 +8,13 @@ use std::{
 use bucket::Bucket;
 use futures::future::BoxFuture;
 use host::Host;
-use protocol::{
-    Estates, Incarnation, Keeper, Listing, Log, Members, Outcome, Recorder, Settlement, Ticket, TxnId,
-    Verdicts,
-};
+use protocol::{Estates, Incarnation, Keeper, Log, Members, Recorder, Settlement, Ticket, Verdicts};
 
 use crate::{
     Shared,
     admission::Admission,
     message::{Cause, Notice, Refusal, Reply, Request, Response, Token},
+    news::News,
     owner::{LOG_STUCK, Owner},
     peers::{CallError, Peers},
     routes::Routes,
@@ -41,6 +39,7 @@ pub struct Life {
     pub routes: Routes,
     pub owner: Owner,
     pub admission: Admission,
+    pub news: News,
 }
 
 impl Life {
@@ -72,6 +71,7 @@ impl Life {
             routes: Routes::default(),
             owner: Owner::new(&shared.budget),
             admission: Admission::default(),
+            news: News::default(),
             host,
             bucket,
             me,
@@ -85,6 +85,7 @@ impl Life {
         life.host.duty(life.clone().watch_isolation());
         life.host.duty(life.clone().keep_snapshots());
         life.host.duty(life.clone().sweep());
+        life.host.duty(life.clone().chase_verdicts());
         life.host.duty(life.clone().balance());
         life.host.duty(life.clone().keep_doors());
         life.greet_peers().await;
@@ -104,11 +105,6 @@ impl Life {
         if node == self.me { self.notice(notice) } else { self.peers.tell(node, notice) }
     }
 
-    fn announce(&self, listings: Vec<Listing>) {
-        self.peers.tell_all(Notice::Listed(listings.clone()));
-        self.verdicts.consider(listings);
-    }
-
     /// Boxed, because a coordinator calls its own node.
     pub fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'_, Response> {
         let plain = |result| Response { result, heat: None };
@@ -123,6 +119,7 @@ impl Life {
                 let (outcome, _) = self.verdicts.watch(txn);
                 plain(self.within_deadline(outcome.wait()).await.map(Reply::Verdict).map_err(Refusal::Retry))
             }),
+            Request::InHand(txns) => Box::pin(std::future::ready(plain(self.in_hand(txns)))),
             Request::Confirm => Box::pin(async move {
                 let ticket = Ticket { gate: self.log.confirm(), follows: None };
                 plain(self.settle(ticket, false).await.map(|()| Reply::Done))
@@ -148,36 +145,8 @@ impl Life {
             }
             Notice::Cancel(token) => self.owner.long_runs.cancel(token),
             Notice::Decided(txn, verdict) => self.verdicts.learn(txn, verdict),
-            Notice::Listed(listings) => self.verdicts.consider(listings),
-        }
-    }
-
-    /// A transaction's verdict, asked of its coordinator unless we expect to be told. If that is
-    /// slow we also ask the `witness`, a participant: it has waited longer than we have, and so
-    /// will have forced the verdict before we would.
-    pub fn inquire(self: &Arc<Self>, txn: TxnId, witness: Option<Incarnation>) -> Outcome {
-        let (outcome, is_news) = self.verdicts.watch(txn);
-        if is_news && txn.record.coordinator != self.me {
-            let (life, outcome) = (self.clone(), outcome.clone());
-            self.host.duty(async move {
-                let ask_witness = async {
-                    let patience = life.verdicts.vote_deadline() / 2;
-                    if let (None, Some(witness)) =
-                        (life.host.timeout(patience, outcome.wait()).await, witness)
-                    {
-                        life.ask_verdict(witness, txn).await;
-                    }
-                };
-                tokio::join!(biased; life.ask_verdict(txn.record.coordinator, txn), ask_witness);
-            });
-        }
-        outcome
-    }
-
-    async fn ask_verdict(self: &Arc<Self>, node: Incarnation, txn: TxnId) {
-        let response = self.call_peer(node, Request::Verdict(txn)).await;
-        if let Ok(Response { result: Ok(Reply::Verdict(verdict)), .. }) = response {
-            self.verdicts.learn(txn, verdict);
+            Notice::Listed(listings) => drop(self.verdicts.consider(listings)),
+            Notice::Tally(listings) => self.tally(listings),
         }
     }
 

@@ -195,6 +195,8 @@ pub enum Request {
         pin: bool,
     },
     Verdict(TxnId),
+    /// Which of these have you recorded, and are waiting on?
+    InHand(Vec<TxnId>),
     WindUp(Incarnation),
     Status {
         shards: usize,
@@ -216,6 +218,8 @@ pub enum Notice {
     Decided(TxnId, Verdict),
     /// One of the sender's records is in the bucket.
     Listed(Vec<Listing>),
+    /// The same, for the teller of a large cluster, who tells coordinators what has committed.
+    Tally(Vec<Listing>),
 }
 
 /// What statements gave.
@@ -236,6 +240,7 @@ pub enum Reply {
     Withheld,
     Vote(Vote),
     Verdict(Verdict),
+    InHand(Vec<TxnId>),
     Described(Result<Description, SqlError>),
     Exists(bool),
     Snapshot(Epoch),

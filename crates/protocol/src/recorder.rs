@@ -152,6 +152,7 @@ impl Recorder {
         let listings = listings(id, &ruling);
         let is_empty = listings.is_empty();
         if !is_empty {
+            self.verdicts.take_in_hand(listings.iter().map(|listing| listing.txn));
             (self.announce)(listings);
         }
 

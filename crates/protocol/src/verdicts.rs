@@ -4,6 +4,10 @@
 //! verdict commit. Usually the coordinator works that out and tells us. If it does not, we ask the
 //! bucket, creating any missing record empty: the first write wins, so nobody waits out a dead
 //! coordinator's lease.
+//!
+//! A walk reads every undecided record behind a transaction, and when one node stalls, nearly all
+//! transactions soon wait behind it. So we leave alone those that their coordinator has *in hand*:
+//! it has written their record, and is itself waiting for what they follow.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +20,7 @@ use bucket::{Bucket, envelope::Corrupt};
 use futures::{StreamExt, stream};
 use host::{Host, Instant, Map, Set};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OnceCell, SetOnce};
+use tokio::sync::{Notify, OnceCell, Semaphore, SetOnce};
 
 use crate::{
     Incarnation, RecordId, TxnId, Verdict,
@@ -31,6 +35,8 @@ const REMEMBER: Duration = Duration::from_secs(10);
 const REMEMBER_LISTINGS: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 const RECORDS_AT_ONCE: usize = 256;
+/// Walks mostly cover the same ground, and without a limit they slow each other down for ever.
+const WALKS_AT_ONCE: usize = 4;
 
 /// A transaction's verdict, now or later.
 #[derive(Clone)]
@@ -53,6 +59,10 @@ impl Outcome {
 struct InDoubt {
     outcome: Outcome,
     since: Instant,
+    /// We are its coordinator, and its record lists it.
+    in_hand: bool,
+    /// When its coordinator last had it in hand, or else `since`.
+    trusted_at: Instant,
     /// When a walk for it last began.
     forced_at: Option<Instant>,
 }
@@ -95,14 +105,14 @@ impl State {
         told.or_else(|| self.chains.has_committed(txn).then_some(Verdict::Commit))
     }
 
-    /// Returns the doubts that these listings end, each with a commit.
-    fn conclude(&mut self, listings: Vec<Listing>) -> Vec<InDoubt> {
+    /// Returns the commits that follow from these listings, and the doubts that they end.
+    fn conclude(&mut self, listings: Vec<Listing>) -> (Vec<TxnId>, Vec<InDoubt>) {
         let Self { chains, recent, older, in_doubt, .. } = self;
         let told = |txn| recent.get(txn).or_else(|| older.get(txn)) == Some(Verdict::Commit);
         let concluded = chains.conclude(listings, told);
         let ended: Vec<_> = concluded.iter().filter_map(|txn| in_doubt.remove(txn)).collect();
         recent.verdicts.extend(ended.iter().map(|watched| (watched.outcome.txn(), Verdict::Commit)));
-        ended
+        (concluded, ended)
     }
 }
 
@@ -156,9 +166,10 @@ impl Verdicts {
         let known = state.get(txn);
         let outcome = Outcome(Arc::new((txn, SetOnce::new_with(known))));
         if known.is_none() {
+            let (outcome, since) = (outcome.clone(), self.host.now());
             state
                 .in_doubt
-                .insert(txn, InDoubt { outcome: outcome.clone(), since: self.host.now(), forced_at: None });
+                .insert(txn, InDoubt { outcome, since, in_hand: false, trusted_at: since, forced_at: None });
             if state.in_doubt.len() == 1 {
                 self.doubt.notify_one();
             }
@@ -173,22 +184,50 @@ impl Verdicts {
         assert!(before.is_none_or(|before| before == verdict), "{txn:?} has two verdicts");
         let watched = state.in_doubt.remove(&txn);
         let followers = state.chains.followers(txn).filter(|_| verdict == Verdict::Commit).collect();
-        let concluded = state.conclude(followers);
+        let (_, concluded) = state.conclude(followers);
         drop(state);
         watched.into_iter().for_each(|watched| watched.end(verdict));
         concluded.into_iter().for_each(|watched| watched.end(Verdict::Commit));
     }
 
-    /// Learns whatever commits follow from a record that is in the bucket.
-    pub fn consider(&self, listings: Vec<Listing>) {
+    /// Learns whatever commits follow from a record that is in the bucket, and returns them.
+    pub fn consider(&self, listings: Vec<Listing>) -> Vec<TxnId> {
         let (now, mut state) = (self.host.now(), self.state.lock());
         if now - state.chains_aged_at > REMEMBER_LISTINGS {
             state.chains.age();
             state.chains_aged_at = now;
         }
-        let concluded = state.conclude(listings);
+        let (concluded, ended) = state.conclude(listings);
         drop(state);
-        concluded.into_iter().for_each(|watched| watched.end(Verdict::Commit));
+        ended.into_iter().for_each(|watched| watched.end(Verdict::Commit));
+        concluded
+    }
+
+    pub(crate) fn take_in_hand(&self, txns: impl Iterator<Item = TxnId>) {
+        let mut state = self.state.lock();
+        txns.for_each(|txn| _ = state.in_doubt.entry(txn).and_modify(|watched| watched.in_hand = true));
+    }
+
+    /// Those of `txns` that we coordinate and have in hand.
+    pub fn in_hand(&self, mut txns: Vec<TxnId>) -> Vec<TxnId> {
+        let state = self.state.lock();
+        txns.retain(|txn| state.in_doubt.get(txn).is_some_and(|watched| watched.in_hand));
+        txns
+    }
+
+    /// The transactions that we will soon force, unless their coordinators have them in hand.
+    pub fn nearly_overdue(&self) -> Vec<TxnId> {
+        let (now, patience) = (self.host.now(), self.force_after() * 3 / 5);
+        let is_nearly =
+            |it: &InDoubt| !it.in_hand && it.forced_at.is_none() && now - it.trusted_at > patience;
+        self.state.lock().in_doubt.iter().filter(|(_, it)| is_nearly(it)).map(|(&txn, _)| txn).collect()
+    }
+
+    /// Their coordinator has these in hand, so the wait before forcing them begins again.
+    pub fn trust(&self, txns: Vec<TxnId>) {
+        let (now, mut state) = (self.host.now(), self.state.lock());
+        txns.into_iter()
+            .for_each(|txn| _ = state.in_doubt.entry(txn).and_modify(|watched| watched.trusted_at = now));
     }
 
     pub fn get(&self, txn: TxnId) -> Option<Verdict> {
@@ -211,11 +250,13 @@ impl Verdicts {
     }
 
     async fn force_overdue(self: Arc<Self>, is_gone: impl Fn(Incarnation) -> bool) {
+        let walks = Arc::new(Semaphore::new(if crate::off("walks") { 1 << 20 } else { WALKS_AT_ONCE }));
         loop {
             if self.state.lock().in_doubt.is_empty() {
                 self.doubt.notified().await;
             }
             self.host.sleep(CHECK_EVERY).await;
+            let turn = walks.clone().acquire_owned().await;
             let overdue = self.take_overdue(&is_gone);
             for &txn in &overdue {
                 let gone = is_gone(txn.record.coordinator);
@@ -227,6 +268,7 @@ impl Verdicts {
                     if let Err(error) = verdicts.force(overdue).await {
                         tracing::error!(%error, "transactions stay in doubt");
                     }
+                    drop(turn);
                 });
             }
         }
@@ -241,7 +283,8 @@ impl Verdicts {
         }
         let due = |txn: &TxnId, watched: &InDoubt| match watched.forced_at {
             Some(forced_at) => now - forced_at > REMEMBER,
-            None => now - watched.since > patience || is_gone(txn.record.coordinator),
+            None if watched.in_hand && !crate::off("hand") => false,
+            None => now - watched.trusted_at > patience || is_gone(txn.record.coordinator),
         };
         let overdue = state.in_doubt.iter_mut().filter(|(txn, watched)| due(txn, watched));
         overdue

@@ -51,15 +51,12 @@ impl Peers {
         if self.all_hear_all() { Haste::Patient } else { Haste::Urgent }
     }
 
-    /// Tells every peer, unless there are so many that it would cost more than it could save.
     pub fn tell_all(&self, notice: Notice) {
-        if self.all_hear_all() {
-            let frame = Frame::Notice(notice);
-            self.links.read().values().for_each(|link| link.send_with(Haste::Patient, &frame));
-        }
+        let frame = Frame::Notice(notice);
+        self.links.read().values().for_each(|link| link.send_with(Haste::Patient, &frame));
     }
 
-    fn all_hear_all(&self) -> bool {
+    pub fn all_hear_all(&self) -> bool {
         self.links.read().len() <= LARGEST_AUDIENCE
     }
 
