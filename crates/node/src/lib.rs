@@ -61,6 +61,9 @@ pub struct Tuning {
     pub snapshot_bytes: usize,
     /// How long a dead node's estate rests before we collect it, while clients' takeovers go first.
     pub collect_estates_after: Duration,
+    /// With more peers than this, what records list goes to a teller. Telling all grows with the square
+    /// of the cluster: at the default, it is 3,000 messages a second for each node.
+    pub largest_audience: usize,
     /// Whether long statements may block their thread on a page miss. A simulation has one thread.
     pub threads_may_block: bool,
     /// For a simulation, whose one thread is never held up between two awaits as a real one can be.
@@ -74,6 +77,7 @@ impl Default for Tuning {
             snapshot_after: Duration::from_secs(150),
             snapshot_bytes: 8 << 20,
             collect_estates_after: Duration::from_secs(30),
+            largest_audience: 31,
             threads_may_block: true,
             stall_after_reserving: None,
         }

@@ -67,7 +67,7 @@ impl Life {
                 }
             }),
             estates: Estates::new(&host, &bucket, me, &verdicts),
-            peers: Peers::default(),
+            peers: Peers::new(shared.config.tuning.largest_audience),
             routes: Routes::default(),
             owner: Owner::new(&shared.budget),
             admission: Admission::default(),

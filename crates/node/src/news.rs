@@ -7,6 +7,7 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
+use host::{Set, broken};
 use parking_lot::Mutex;
 use protocol::{Incarnation, Listing, Outcome, ShardId, TxnId};
 
@@ -30,7 +31,7 @@ impl Life {
         let committed = mem::take(&mut *self.news.committed.lock());
         if self.peers.all_hear_all() {
             self.peers.tell_all(Notice::Listed(listings));
-        } else if !protocol::off("teller") {
+        } else if !broken("no-teller") {
             listings.extend(committed.into_iter().map(as_listing));
             self.tell(self.teller(), Notice::Tally(listings));
         }
@@ -47,8 +48,7 @@ impl Life {
 
     pub fn tally(&self, listings: Vec<Listing>) {
         // A coordinator needs no telling of a transaction that follows nothing.
-        let known: host::Set<_> =
-            listings.iter().filter(|it| it.follows.is_empty()).map(|it| it.txn).collect();
+        let known: Set<_> = listings.iter().filter(|it| it.follows.is_empty()).map(|it| it.txn).collect();
         let news = self.verdicts.consider(listings).into_iter().filter(|txn| !known.contains(txn));
         for (coordinator, txns) in by_coordinator(news) {
             self.tell(coordinator, Notice::Listed(txns.into_iter().map(as_listing).collect()));
@@ -86,7 +86,7 @@ impl Life {
 
     /// Asks coordinators about the verdicts that are late, before we go to the bucket for them.
     pub async fn chase_verdicts(self: Arc<Self>) {
-        while !protocol::off("hand") {
+        loop {
             self.host.sleep(CHASE_EVERY).await;
             for (coordinator, txns) in by_coordinator(self.verdicts.nearly_overdue()) {
                 let life = self.clone();

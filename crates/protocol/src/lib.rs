@@ -51,9 +51,3 @@ pub use roster::{Member, Roster};
 pub use takeover::{Acquired, NotAcquired, Opened, Rights, Snapshots, Takeover, Trouble};
 pub use tuning::Tuning;
 pub use verdicts::{Outcome, Verdicts};
-
-pub fn off(what: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
-    OFF.contains(what)
-}

@@ -18,7 +18,7 @@ use std::{
 
 use bucket::{Bucket, envelope::Corrupt};
 use futures::{StreamExt, stream};
-use host::{Host, Instant, Map, Set};
+use host::{Host, Instant, Map, Set, broken};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, Semaphore, SetOnce};
 
@@ -204,7 +204,7 @@ impl Verdicts {
     }
 
     pub(crate) fn take_in_hand(&self, txns: impl Iterator<Item = TxnId>) {
-        let mut state = self.state.lock();
+        let (mut state, txns) = (self.state.lock(), txns.filter(|_| !broken("nothing-in-hand")));
         txns.for_each(|txn| _ = state.in_doubt.entry(txn).and_modify(|watched| watched.in_hand = true));
     }
 
@@ -250,7 +250,7 @@ impl Verdicts {
     }
 
     async fn force_overdue(self: Arc<Self>, is_gone: impl Fn(Incarnation) -> bool) {
-        let walks = Arc::new(Semaphore::new(if crate::off("walks") { 1 << 20 } else { WALKS_AT_ONCE }));
+        let walks = Arc::new(Semaphore::new(WALKS_AT_ONCE));
         loop {
             if self.state.lock().in_doubt.is_empty() {
                 self.doubt.notified().await;
@@ -283,7 +283,7 @@ impl Verdicts {
         }
         let due = |txn: &TxnId, watched: &InDoubt| match watched.forced_at {
             Some(forced_at) => now - forced_at > REMEMBER,
-            None if watched.in_hand && !crate::off("hand") => false,
+            None if watched.in_hand => false,
             None => now - watched.trusted_at > patience || is_gone(txn.record.coordinator),
         };
         let overdue = state.in_doubt.iter_mut().filter(|(txn, watched)| due(txn, watched));

@@ -75,6 +75,9 @@ enum Blow {
     Depose,
 }
 
+/// As in a large cluster, if the story's setup says so.
+pub use storm as storm_with_a_teller;
+
 pub async fn storm(cluster: &Cluster) -> Result<(), Halt> {
     let (dice, length) = (&cluster.dice, cluster.setup.storm);
     let climate = Weather::draw(dice, dice.pick(&[0.0, 0.02, 0.15]));

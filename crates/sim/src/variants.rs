@@ -96,6 +96,10 @@ pub const VARIANTS: &[Variant] = &variants![
         a_duplicate_outlives_its_original;
     "no-second-plan": "grant a lock to a payment that took this shard for quieter than it is",
         a_wave_of_aborts_dies_out;
+    "nothing-in-hand": "force every verdict that is late, though its coordinator is waiting for it too",
+        few_go_to_the_bucket_for_a_stall;
+    "no-teller": "in a large cluster, pass verdicts along a chain one message at a time",
+        a_long_chain_is_decided_at_once;
     "no-lock-order": "each coordinator locks in an order of its own, and waits for ever",
         storm;
     "no-summary-check": "believe an empty record without looking for a summary",

@@ -42,9 +42,13 @@ fn the_promises_hold_in_a_storm() {
 #[test]
 #[ignore = "takes about two minutes of every core; ./test runs it"]
 fn the_promises_hold_in_a_long_storm() {
-    for (story, seeds_per_core) in
-        [("storm", 1400), ("storm_with_chores", 400), ("storm_of_delays", 600), ("storm_of_aborts", 100)]
-    {
+    for (story, seeds_per_core) in [
+        ("storm", 1400),
+        ("storm_with_chores", 400),
+        ("storm_of_delays", 600),
+        ("storm_of_aborts", 100),
+        ("storm_with_a_teller", 200),
+    ] {
         holds(Story::named(story).unwrap(), 1000..1000 + seeds_per_core * cores() as u64);
     }
 }

@@ -22,8 +22,6 @@ use crate::{
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// Every so many checks, one peer is pinged though we are not waiting for it.
 const IDLE_PING: usize = 4;
-/// What all tell all grows with the square of the cluster: at this size, 3,000 messages a second each.
-const LARGEST_AUDIENCE: usize = 31;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallError {
@@ -32,12 +30,16 @@ pub enum CallError {
     Lost,
 }
 
-#[derive(Default)]
 pub struct Peers {
     links: RwLock<BTreeMap<Incarnation, Arc<Link>>>,
+    largest_audience: usize,
 }
 
 impl Peers {
+    pub fn new(largest_audience: usize) -> Self {
+        Self { links: RwLock::default(), largest_audience }
+    }
+
     pub fn tell(&self, node: Incarnation, notice: Notice) {
         let haste = match notice {
             Notice::Decided(_, Verdict::Commit) => self.haste_of_verdicts(),
@@ -46,7 +48,7 @@ impl Peers {
         self.links.read().get(&node).inspect(|link| link.send_with(haste, &Frame::Notice(notice)));
     }
 
-    /// Unless all hear what each record lists, a chain of verdicts advances one message at a time.
+    /// Where all hear what each record lists, they work most verdicts out before they are told.
     fn haste_of_verdicts(&self) -> Haste {
         if self.all_hear_all() { Haste::Patient } else { Haste::Urgent }
     }
@@ -57,7 +59,7 @@ impl Peers {
     }
 
     pub fn all_hear_all(&self) -> bool {
-        self.links.read().len() <= LARGEST_AUDIENCE
+        self.links.read().len() <= self.largest_audience
     }
 
     pub fn silent_for(&self, node: Incarnation, now: Instant) -> Duration {

@@ -12,18 +12,19 @@ use host::{Instant, Stream};
 use lab::client::{Answer, Connection};
 
 use super::Step;
-use crate::{Cluster, Halt, Setup, millis, secs};
+use crate::{Cluster, Halt, Point, Setup, Verb, millis, secs};
 
 const MERCHANTS: usize = 500;
 const CONNECTIONS: usize = 2400;
 const PER_SECOND: u32 = 2000;
 const LOAD: Duration = secs(8);
-const KILL_AT: Duration = secs(2);
-/// A payment that is due this long after the kill must not notice it.
+const FAULT_AT: Duration = secs(2);
+/// A payment that is due this long after the fault must not notice it.
 const RECOVERY: Duration = secs(5);
 const PROMPT: Duration = secs(1);
 /// More clients than this are refused a lock only if a convoy has formed on it.
 const CONVOY: u32 = 50;
+const FEW_RECORDS: u64 = 100;
 
 pub fn prepare(setup: &mut Setup) {
     super::watched_trio(setup);
@@ -32,22 +33,50 @@ pub fn prepare(setup: &mut Setup) {
     (setup.cache_bytes, setup.memory_bytes) = (64 << 20, 1 << 30);
 }
 
+/// With a teller, as beyond 32 nodes.
+pub fn prepare_as_if_large(setup: &mut Setup) {
+    prepare(setup);
+    setup.node.largest_audience = 0;
+}
+
 /// The busiest merchant's owner is killed, which aborts most of the payments in flight.
 pub async fn a_wave_of_aborts_dies_out(cluster: &Cluster) -> Step {
+    let kill = async || cluster.owner_of("m0").map(|owner| cluster.kill(owner)).ok_or(Halt::Astray);
+    match pay_through(cluster, kill).await? {
+        ..=CONVOY => Ok(()),
+        busy_locks => Err(Halt::Wrong(format!("{busy_locks} tries were refused a lock"))),
+    }
+}
+
+/// One record never arrives. Nearly every payment soon waits behind it, and few need to look for it.
+pub async fn few_go_to_the_bucket_for_a_stall(cluster: &Cluster) -> Step {
+    let records_read = || cluster.bucket.census().get(&(Verb::Get, "/record/")).copied().unwrap_or(0);
+    let stall = async || {
+        let busiest = cluster.owner_of("m0").ok_or(Halt::Astray)?;
+        let _record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(busiest));
+        cluster.sleep(secs(2)).await;
+        Ok(())
+    };
+    pay_through(cluster, stall).await?;
+    match records_read() {
+        ..=FEW_RECORDS => Ok(()),
+        count => Err(Halt::Wrong(format!("{count} records were read"))),
+    }
+}
+
+/// Checks that the crowd gets over a `fault`. Returns how often it was refused a lock.
+async fn pay_through(cluster: &Cluster, fault: impl AsyncFnOnce() -> Step) -> Step<u32> {
     try_join_all((0..MERCHANTS).map(|merchant| open_books(cluster, merchant))).await?;
     let crowd = Crowd::draw(cluster);
     let clients: FuturesUnordered<_> = (0..CONNECTIONS).map(|_| crowd.pay(Client::new(cluster))).collect();
-    let kill = async {
-        cluster.sleep(KILL_AT).await;
-        cluster.kill(cluster.owner_of("m0").ok_or(Halt::Astray)?);
-        Ok(())
+    let meanwhile = async {
+        cluster.sleep(FAULT_AT).await;
+        fault().await
     };
-    let (busy_locks, ()) = try_join!(clients.try_fold(0, async |sum, count| Ok(sum + count)), kill)?;
+    let (busy_locks, ()) = try_join!(clients.try_fold(0, async |sum, count| Ok(sum + count)), meanwhile)?;
     tracing::info!(late = crowd.late.get(), busy_locks, "the crowd has paid");
-    if busy_locks > CONVOY {
-        return Err(Halt::Wrong(format!("{busy_locks} tries were refused a lock")));
-    }
-    try_join_all((0..MERCHANTS).map(|merchant| crowd.audit(Client::new(cluster), merchant))).await.map(drop)
+    try_join_all((0..MERCHANTS).map(|merchant| crowd.audit(Client::new(cluster), merchant))).await?;
+    Ok(busy_locks)
 }
 
 async fn open_books(cluster: &Cluster, merchant: usize) -> Step {
@@ -102,7 +131,7 @@ impl Crowd {
                 )
             };
             world.sleep_until(due).await;
-            let deadline = due.max(self.began + KILL_AT + RECOVERY) + PROMPT;
+            let deadline = due.max(self.began + FAULT_AT + RECOVERY) + PROMPT;
             let answers = client.insist(&merchants.map(leg).concat(), deadline).await?;
             self.late.update(|late| late + u32::from(world.now() - due > PROMPT));
             let numbers = answers.iter().flat_map(|answer| &answer.rows).map(|row| row.integer(0));

@@ -33,6 +33,7 @@ macro_rules! stories {
 
 pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
+    storm::storm_with_a_teller in |setup| setup.node.largest_audience = 0,
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
     delays::storm_of_delays in delays::prepare,
     aborts::storm_of_aborts in aborts::prepare,
@@ -68,9 +69,11 @@ pub const STORIES: &[Story] = &stories![
     payments::a_coordinator_sleeps_on_its_lock in trio,
     payments::a_duplicate_outlives_its_original in trio,
     payments::a_debit_outlives_its_funds in trio,
+    payments::a_long_chain_is_decided_at_once in distant_trio,
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
     payments::each_part_is_larger_than_the_cache in trio,
     crowds::a_wave_of_aborts_dies_out in crowds::prepare,
+    crowds::few_go_to_the_bucket_for_a_stall in crowds::prepare_as_if_large,
     births::a_database_is_created_behind_a_listing in trio,
     births::a_database_is_created_behind_a_savepoint in trio,
     sequences::a_reservation_dies_with_its_owner in trio,
@@ -109,6 +112,13 @@ fn watched_trio(setup: &mut Setup) {
 fn stalling_trio(setup: &mut Setup) {
     trio(setup);
     setup.node.stall_after_reserving = Some(secs(3));
+}
+
+/// Far apart, and with a teller, as beyond 32 nodes.
+fn distant_trio(setup: &mut Setup) {
+    watched_trio(setup);
+    (setup.network_latency, setup.node.largest_audience) = (millis(20), 0);
+    setup.work_is_free = true;
 }
 
 fn pair_and_spare(setup: &mut Setup) {
