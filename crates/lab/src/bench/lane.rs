@@ -87,9 +87,7 @@ impl Lane {
     }
 
     async fn run(self: Rc<Self>, kind: Kind, job: Job, due: Instant) -> Ending {
-        // A second delivery would be counted and timed as another first request.
-        let may_repeat = matches!(job, Job::Write(_)) && kind != Kind::First;
-        let redelivery = if may_repeat { self.workload.borrow_mut().redelivery() } else { None };
+        let redelivery = if let Job::Write(_) = job { self.workload.borrow_mut().redelivery() } else { None };
         let order = Order { kind, job, last_node: Cell::new(None) };
         let first = self.deliver(&order, due, Ending::Committed);
         let ending = match redelivery {
@@ -141,7 +139,9 @@ impl Lane {
             sleep(backoff(retries)).await;
         };
         let (now, mut meter) = (Instant::now(), self.meter.lock());
-        meter.ended(order.kind, ending, retries, due, now);
+        // A merchant has only one first request, however often that is delivered.
+        let repeats_first = order.kind == Kind::First && success == Ending::Repeated;
+        meter.ended(if repeats_first { Kind::Write } else { order.kind }, ending, retries, due, now);
         for merchant in order.job.merchants() {
             meter.outage(self.stage.service.end(merchant, ending != Ending::Failed, now), now);
         }
