@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bucket::{Bucket, Latency};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -20,7 +20,7 @@ use crate::support::*;
 /// Three nodes under load, each with a share of it. Placement is by hash, and one that got none would
 /// write no log.
 async fn three_busy_nodes(dir: &Path) -> Result<Rig> {
-    loop {
+    for _ in 0..20 {
         let rig = Rig::start(options(dir, 3, &["--collect-eagerly"]), chaos::shape(3, 9, 40), 1).await?;
         let owners = rig.owners().await?;
         if rig.nodes().all(|node| owners.contains(&Some(node))) {
@@ -30,6 +30,7 @@ async fn three_busy_nodes(dir: &Path) -> Result<Rig> {
         rig.cluster.stop().await;
         std::fs::remove_dir_all(dir)?;
     }
+    bail!("some node never gets a database")
 }
 
 /// Leaves every kind of object behind, and gives its bucket with no node and no delay.
