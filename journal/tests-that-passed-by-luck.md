@@ -39,7 +39,7 @@ Counts are from before each fix.
 
 | Test | Failed | Cause | Change |
 |---|---|---|---|
-| `every_kind_of_client_passes_on_postgres` | 1 of 8 | A wave's first request could be delivered twice, and was counted twice | The generator delivers it once |
+| `every_kind_of_client_passes_on_postgres` | 1 of 8 | A wave's first request could be delivered twice, and was counted twice | The second delivery counts as a plain write |
 | The same | 1 of 28 | PostgreSQL aborted the runaway query, at SERIALIZABLE, for the flood beside it | That query runs at REPEATABLE READ |
 | `refused_means_absent_and_unknown_...` | 1 of 23 | Twenty other complaints crowded "torn" out of the report | Payments are torn between their legs |
 | `status_and_the_views_agree_...` | 2 of 10 | The busiest database had been idle for two seconds when `status` looked | It stays busy |
@@ -53,3 +53,18 @@ Counts are from before each fix.
 **Not fixed:** `a_killed_node_and_then_the_loss_of_every_cache_lose_nothing` failed once more, at a load average of 200. The benchmark asks
 who owns what before it kills, and the answer took 3.8 s, so the kill came after the traffic. We tried falling back on an answer from
 before the stage. That failed 16 runs of 26, since after a cold start nobody owns anything yet, and we took it out.
+
+## A second reader
+
+The old tests were wrong, and the two fixes to the product are right. No limit or seed was eased. The replacements are as strict, but for two, now tightened:
+
+- The generator had stopped delivering a wave's first request twice, which eased the workload to mend a count. It does so again.
+- The test of `verify` would have started again for ever if a node never got a database. Now it fails after 20 starts.
+
+One change is missing from the table. That test used to lose the first summary in the bucket, and now loses the first that has a successor.
+That is right, since a lost object shows only if another speaks of it.
+
+The coordinator's tests caught four more mistakes: winding up a log keeps aborted prepares (rows 1 and 0), a dead coordinator is taken to have aborted (0 and 0),
+forcing ignores the record that it finds (0 and 0), and a record is announced before it is stored (no payment could be caught).
+With the product as it is they passed 179 runs of 179. In 151 they were short of CPU, at worst on one core beside six busy loops. In 28, processes were frozen at random
+for up to 1.2 s. Of 1,085 payments, 11 were answered before they were caught, all in those 28, and each was rightly absent.
