@@ -66,16 +66,12 @@ impl Life {
         // Without its votes the ballot is dropped here, which is an abort.
         let listed = voted.map(|follows| ballot.list(follows));
 
-        let verdict = self.within_deadline(outcome.wait()).await.map_err(|cause| {
+        let verdict = self.within_deadline(outcome.wait()).await;
+        self.proclaim(outcome, locks.held.iter().map(|locked| locked.node).collect());
+        let verdict = verdict.map_err(|cause| {
             let may_commit = keep && plan.parts.iter().any(|part| part.may_write());
             if may_commit { Refusal::Unknown(cause) } else { Refusal::Retry(cause) }
         })?;
-        for locked in locks.held.iter().filter(|locked| locked.node != self.me) {
-            self.tell(locked.node, Notice::Decided(outcome.txn(), verdict));
-        }
-        if verdict == Verdict::Commit {
-            self.note_commit(outcome.txn());
-        }
         let told = merge(plan, &mut locks.held);
         match (verdict, plan.goal) {
             (Verdict::Abort, _) => Err(listed.err().unwrap_or(Cause::Rewound).into()),

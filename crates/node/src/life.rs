@@ -119,7 +119,7 @@ impl Life {
                 let (outcome, _) = self.verdicts.watch(txn);
                 plain(self.within_deadline(outcome.wait()).await.map(Reply::Verdict).map_err(Refusal::Retry))
             }),
-            Request::InHand(txns) => Box::pin(std::future::ready(plain(self.in_hand(txns)))),
+            Request::InHand(txns) => Box::pin(async move { plain(self.in_hand(txns).await) }),
             Request::Confirm => Box::pin(async move {
                 let ticket = Ticket { gate: self.log.confirm(), follows: None };
                 plain(self.settle(ticket, false).await.map(|()| Reply::Done))

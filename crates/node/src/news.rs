@@ -9,11 +9,11 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use host::{Set, broken};
 use parking_lot::Mutex;
-use protocol::{Incarnation, Listing, Outcome, ShardId, TxnId};
+use protocol::{Incarnation, Listing, Outcome, ShardId, Ticket, TxnId, Verdict};
 
 use crate::{
     life::Life,
-    message::{Cause, Notice, Refusal, Reply, Request, Response},
+    message::{Notice, Refusal, Reply, Request, Response},
 };
 
 const CHASE_EVERY: Duration = Duration::from_millis(100);
@@ -27,18 +27,31 @@ pub struct News {
 impl Life {
     /// One of our records is in the bucket.
     pub fn announce(&self, mut listings: Vec<Listing>) {
-        self.verdicts.consider(listings.clone());
         let committed = mem::take(&mut *self.news.committed.lock());
         if self.peers.all_hear_all() {
-            self.peers.tell_all(Notice::Listed(listings));
+            self.peers.tell_all(Notice::Listed(listings.clone()));
         } else if !broken("no-teller") {
             listings.extend(committed.into_iter().map(as_listing));
-            self.tell(self.teller(), Notice::Tally(listings));
+            self.tell(self.teller(), Notice::Tally(listings.clone()));
         }
+        self.verdicts.consider(listings);
     }
 
-    pub fn note_commit(&self, txn: TxnId) {
-        self.news.committed.lock().push(txn);
+    /// Tells participants the verdict of one of our transactions, however long after its client gave up.
+    pub fn proclaim(self: &Arc<Self>, outcome: Outcome, participants: Vec<Incarnation>) {
+        let Some(verdict) = outcome.get() else {
+            let life = self.clone();
+            return self.host.duty(async move {
+                outcome.wait().await;
+                life.proclaim(outcome, participants);
+            });
+        };
+        for node in participants.into_iter().filter(|&node| node != self.me) {
+            self.tell(node, Notice::Decided(outcome.txn(), verdict));
+        }
+        if verdict == Verdict::Commit {
+            self.news.committed.lock().push(outcome.txn());
+        }
     }
 
     /// Where a shard without a name would be.
@@ -68,19 +81,25 @@ impl Life {
                     if let (None, Some(witness)) =
                         (life.host.timeout(patience, outcome.wait()).await, witness)
                     {
-                        life.ask_verdict(witness, txn).await;
+                        life.ask_verdict(witness, &outcome).await;
                     }
                 };
-                tokio::join!(biased; life.ask_verdict(txn.record.coordinator, txn), ask_witness);
+                tokio::join!(biased; life.ask_verdict(txn.record.coordinator, &outcome), ask_witness);
             });
         }
         outcome
     }
 
-    async fn ask_verdict(self: &Arc<Self>, node: Incarnation, txn: TxnId) {
-        let response = self.call_peer(node, Request::Verdict(txn)).await;
-        if let Ok(Response { result: Ok(Reply::Verdict(verdict)), .. }) = response {
-            self.verdicts.learn(txn, verdict);
+    /// Again and again: were it left to forcing, each link of a chain would wait out its own time.
+    async fn ask_verdict(self: &Arc<Self>, node: Incarnation, outcome: &Outcome) {
+        while outcome.get().is_none() {
+            match self.call_peer(node, Request::Verdict(outcome.txn())).await {
+                Ok(Response { result: Ok(Reply::Verdict(verdict)), .. }) => {
+                    self.verdicts.learn(outcome.txn(), verdict)
+                }
+                _ if broken("ask-once") => return,
+                _ => self.host.sleep(CHASE_EVERY).await,
+            }
         }
     }
 
@@ -100,12 +119,12 @@ impl Life {
         }
     }
 
-    /// If the bucket does not answer us, we cannot force what they follow, and so vouch for none.
-    pub fn in_hand(&self, txns: Vec<TxnId>) -> Result<Reply, Refusal> {
-        match self.log.lag() < self.verdicts.vote_deadline() {
-            true => Ok(Reply::InHand(self.verdicts.in_hand(txns))),
-            false => Err(Cause::BucketSlow.into()),
+    /// Only once we have shown that we reach the bucket, since we may have to force what they follow.
+    pub async fn in_hand(&self, txns: Vec<TxnId>) -> Result<Reply, Refusal> {
+        if !broken("unconfirmed-in-hand") {
+            self.settle(Ticket { gate: self.log.confirm(), follows: None }, false).await?;
         }
+        Ok(Reply::InHand(self.verdicts.in_hand(txns)))
     }
 }
 

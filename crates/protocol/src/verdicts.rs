@@ -217,7 +217,7 @@ impl Verdicts {
 
     /// The transactions that we will soon force, unless their coordinators have them in hand.
     pub fn nearly_overdue(&self) -> Vec<TxnId> {
-        let (now, patience) = (self.host.now(), self.force_after() * 3 / 5);
+        let (now, patience) = (self.host.now(), self.force_after() / 2);
         let is_nearly =
             |it: &InDoubt| !it.in_hand && it.forced_at.is_none() && now - it.trusted_at > patience;
         self.state.lock().in_doubt.iter().filter(|(_, it)| is_nearly(it)).map(|(&txn, _)| txn).collect()

@@ -98,6 +98,10 @@ pub const VARIANTS: &[Variant] = &variants![
         a_wave_of_aborts_dies_out;
     "nothing-in-hand": "force every verdict that is late, though its coordinator is waiting for it too",
         few_go_to_the_bucket_for_a_stall;
+    "unconfirmed-in-hand": "say that a transaction is in hand without showing that we reach the bucket",
+        a_coordinator_loses_the_bucket_with_a_payment_in_hand;
+    "ask-once": "ask for a verdict only once, and then wait to force it",
+        a_chain_outlasts_every_deadline;
     "no-teller": "in a large cluster, pass verdicts along a chain one message at a time",
         a_long_chain_is_decided_at_once;
     "no-lock-order": "each coordinator locks in an order of its own, and waits for ever",

@@ -5,6 +5,7 @@
 //! is judged all the same. That it does reach its race is shown by the [variants](crate::VARIANTS).
 
 mod births;
+mod chains;
 mod collection;
 mod crowds;
 mod failover;
@@ -69,9 +70,11 @@ pub const STORIES: &[Story] = &stories![
     payments::a_coordinator_sleeps_on_its_lock in trio,
     payments::a_duplicate_outlives_its_original in trio,
     payments::a_debit_outlives_its_funds in trio,
-    payments::a_long_chain_is_decided_at_once in distant_trio,
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
     payments::each_part_is_larger_than_the_cache in trio,
+    chains::a_long_chain_is_decided_at_once in distant_trio,
+    chains::a_chain_outlasts_every_deadline in watched_trio,
+    chains::a_coordinator_loses_the_bucket_with_a_payment_in_hand in watched_trio,
     crowds::a_wave_of_aborts_dies_out in crowds::prepare,
     crowds::few_go_to_the_bucket_for_a_stall in crowds::prepare_as_if_large,
     births::a_database_is_created_behind_a_listing in trio,

@@ -1,6 +1,6 @@
 //! Cross-shard transactions whose coordinator, record or messages are late.
 
-use futures::{future::join_all, join};
+use futures::join;
 use lab::history::{Action, OPENING_CENTS, Outcome, Row, Table, database_name};
 
 use super::Step;
@@ -8,7 +8,7 @@ use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
 
 /// Two databases on different nodes. While neither is busy, the owner of the later name coordinates.
 pub(super) struct Payment {
-    near: u32,
+    pub near: u32,
     pub far: u32,
     pub coordinator: usize,
     pub participant: usize,
@@ -195,32 +195,6 @@ async fn abort_under_a_lock(cluster: &Cluster, cast: &Payment, first: &[Action],
         join!(cluster.run(coordinator, second), heal).1
     };
     join!(cluster.run(coordinator, first), meanwhile).1
-}
-
-/// Two coordinators take turns on one database while the first record is held up. Once that is in
-/// the bucket, the last of the chain must not wait for a message from each link to the next.
-pub async fn a_long_chain_is_decided_at_once(cluster: &Cluster) -> Step {
-    let owner = |database| cluster.owner(database).ok_or(Halt::Astray);
-    let owners = [owner(1)?, owner(2)?];
-    if owners[0] == owners[1] {
-        return Err(Halt::Astray);
-    }
-    let record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/"));
-    let pay = async |link: usize| {
-        let actions = [0, 1 + link as u32 % 2].map(list).map(Action::Append);
-        cluster.sleep(millis(link as u64 * 24)).await;
-        cluster.run(owners[link % 2], &actions).await
-    };
-    let release = async {
-        cluster.sleep(millis(720)).await;
-        drop(record);
-        cluster.world.now()
-    };
-    let (_, released_at) = join!(join_all((0..22).map(pay)), release);
-    match cluster.world.now() - released_at {
-        took if took > millis(230) => Err(Halt::Wrong(format!("the chain took {took:?} to decide"))),
-        _ => Ok(()),
-    }
 }
 
 /// The transaction arrives whole, so its duplicate key says that the update before it found its
