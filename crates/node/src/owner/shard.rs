@@ -176,7 +176,7 @@ impl Traffic {
         self.lock_rate += (self.locks as f32 / seconds - self.lock_rate) * weight;
         (self.since, self.uses, self.locks) = (now, 0, 0);
         // Coordinators order locks by heat, and agree only while it holds still, so it is sticky.
-        let level = ((self.lock_rate / WARM).max(0.01).log2() / 2.0 + 1.0).max(0.0);
+        let level = ((self.lock_rate / WARM).max(0.01).log2() + 1.0).max(0.0);
         if !(-0.3..1.3).contains(&(level - f32::from(self.heat.0))) {
             self.heat = Heat(level as u8);
         }
