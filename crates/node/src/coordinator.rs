@@ -142,7 +142,7 @@ impl Life {
         for index in order {
             let (part, hold) = (&plan.parts[*index], self.token());
             let highest = locks.held.iter().map(|locked| self.rank(&plan.parts[locked.part].shard)).max();
-            let patience = highest.map_or(Patience::Free, |(Heat(heat), name)| Patience::Holding {
+            let patience = highest.map_or(Patience::First, |(Heat(heat), name)| Patience::Holding {
                 least: Heat(heat.saturating_add(u8::from(part.shard < *name))),
                 warmed,
             });

@@ -13,7 +13,7 @@ use crate::NodeStatus;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Token(pub u64);
 
-/// How busy a shard's lock is, in powers of four, as its owner sees it.
+/// How busy a shard's lock is, in powers of two, as its owner sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Heat(pub u8);
 
@@ -82,6 +82,8 @@ pub struct Plan {
 pub enum Patience {
     /// The caller holds no lock, so it can wait for the bucket.
     Free,
+    /// The same, but it will keep this lock while it takes others.
+    First,
     /// It holds locks, so it waits briefly, and only if the shard is at least this busy. For a
     /// quieter one it has taken its locks out of order, and waiting could be a deadlock.
     Holding {

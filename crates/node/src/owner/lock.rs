@@ -15,17 +15,26 @@ use std::{
 
 use tokio::sync::Notify;
 
+/// A lengthy waiter goes next once this many brief ones have been put before it.
+const MOST_OVERTAKERS: usize = 32;
+
+/// In the order in which they are served.
 #[derive(Clone, Copy)]
 pub enum Queue {
     /// For those who hold other locks, and so keep others waiting in turn.
     Urgent,
-    Ordinary,
+    /// For a write to this shard alone, which is usually done in microseconds.
+    Brief,
+    /// For a first lock of several, which is held for a round trip. These can come faster than they
+    /// go, and the shard's other work must not wait behind them.
+    Lengthy,
 }
 
 #[derive(Default)]
 pub struct Lock {
     held: AtomicBool,
-    queues: [Waiters; 2],
+    queues: [Waiters; 3],
+    overtakers: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -61,8 +70,18 @@ impl Lock {
     }
 
     fn wake_one(&self) {
-        let first = self.queues.iter().find(|waiters| waiters.count.load(Ordering::SeqCst) > 0);
-        first.inspect(|waiters| waiters.released.notify_one());
+        let [urgent, brief, lengthy] =
+            self.queues.each_ref().map(|waiters| waiters.count.load(Ordering::SeqCst) > 0);
+        let has_waited_enough =
+            || self.overtakers.fetch_add(1, Ordering::Relaxed) % (MOST_OVERTAKERS + 1) == MOST_OVERTAKERS;
+        let next = match (urgent, brief, lengthy) {
+            (true, ..) => Queue::Urgent,
+            (_, true, true) if has_waited_enough() => Queue::Lengthy,
+            (_, true, _) => Queue::Brief,
+            (.., true) => Queue::Lengthy,
+            _ => return,
+        };
+        self.queues[next as usize].released.notify_one();
     }
 }
 
@@ -100,7 +119,7 @@ mod tests {
                 for _ in 0..500 {
                     // Some give up waiting, perhaps just as they are woken.
                     let patience = if contender.is_multiple_of(2) { Duration::ZERO } else { Duration::MAX };
-                    let queue = if contender.is_multiple_of(3) { Queue::Urgent } else { Queue::Ordinary };
+                    let queue = [Queue::Urgent, Queue::Brief, Queue::Lengthy][contender % 3];
                     let Ok(_guard) = tokio::time::timeout(patience, lock.take(queue)).await else { continue };
                     assert!(!inside.swap(true, Ordering::SeqCst));
                     tokio::task::yield_now().await;
@@ -110,5 +129,21 @@ mod tests {
         };
         futures::future::try_join_all((0..16).map(contend)).await.unwrap();
         assert_eq!(lock.waiting(), 0);
+    }
+
+    #[tokio::test]
+    async fn brief_waiters_overtake_a_lengthy_one_but_not_for_ever() {
+        let (lock, order) = (Arc::new(Lock::default()), std::cell::RefCell::new(Vec::new()));
+        let wait = async |waiter: usize| {
+            let _guard = lock.take(if waiter == 0 { Queue::Lengthy } else { Queue::Brief }).await;
+            order.borrow_mut().push(waiter);
+        };
+        let held = lock.try_take();
+        let release = async {
+            tokio::task::yield_now().await;
+            drop(held);
+        };
+        tokio::join!(biased; futures::future::join_all((0..100).map(wait)), release);
+        assert_eq!(order.borrow().iter().position(|&waiter| waiter == 0), Some(MOST_OVERTAKERS));
     }
 }

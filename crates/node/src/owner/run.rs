@@ -110,16 +110,20 @@ impl Life {
     ) -> Result<(Guard, Tip<Image>, Ran), Refusal> {
         let wait = match patience {
             _ if broken("no-lock-order") => Duration::from_secs(3600),
-            Patience::Free => QUEUE_PATIENCE,
+            Patience::Free | Patience::First => QUEUE_PATIENCE,
             Patience::Holding { least, .. } if shard.heat() >= least => HOLDER_PATIENCE,
             Patience::Holding { .. } => Duration::ZERO,
         };
-        if patience == Patience::Free && self.is_short_of_memory() {
+        if !matches!(patience, Patience::Holding { .. }) && self.is_short_of_memory() {
             Box::pin(self.host.timeout(QUEUE_PATIENCE, self.await_memory()))
                 .await
                 .ok_or(Cause::Overloaded)?;
         }
-        let queue = if patience == Patience::Free { Queue::Ordinary } else { Queue::Urgent };
+        let queue = match patience {
+            Patience::Free => Queue::Brief,
+            Patience::First => Queue::Lengthy,
+            Patience::Holding { .. } => Queue::Urgent,
+        };
         let mut effort = Effort::default();
         loop {
             let lock = shard.lock(&self.host, wait, queue).await?;

@@ -59,7 +59,7 @@ impl Haste {
     pub fn of_call(request: &Request) -> Self {
         match request {
             Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. }
-            | Request::Owner { task: Task::Lock(Bid { patience: Patience::Free, .. }), .. }
+            | Request::Owner { task: Task::Lock(Bid { patience: Patience::First, .. }), .. }
             | Request::Verdict(_) => Self::Patient,
             _ => Self::Urgent,
         }
