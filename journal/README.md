@@ -9,6 +9,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [Deciding a chain of payments at once](chains-of-verdicts.md)
 - [The owner says how busy a shard is, and everyone locks in that order](lock-order.md)
 - [A lock that outlives its version runs again](waves-of-aborts.md)
+- [A verdict that its coordinator has in hand is not forced](forcing-storms.md)
 - [Transactions that fight over a row take turns](turns.md)
 - [A transaction across databases that was refused for 60 s](cold-parts.md)
 
@@ -18,7 +19,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [Recovering while the claim is made](cold-takeovers.md)
 - [How many takeovers at once](many-takeovers-at-once.md)
 - [Two nodes that are cut from each other talk through a third](detours.md)
-- [Refusals on account of a silent node are paced, not prompt](refusing-promptly.md)
+- [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md)
 
 ## The bucket
 

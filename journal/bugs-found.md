@@ -23,6 +23,9 @@ What each was, what found it, and the fix.
 | **Writes jammed for over 30 s** after nodes rejoined a cluster of 200, and 21,710 transactions were given up | `bench` beside `chaos --addresses`, at `a4399f5`. See [separate-machines.md](separate-machines.md#the-busiest-databases-jam) | A part whose shard is rewound under its lock runs again, and is not refused: [waves-of-aborts.md](waves-of-aborts.md) |
 | `verify` passed a roll-up in which a frame's length had grown. The entries were still read right | `it_passes_a_crashed_cluster_...`, once; then `no_bit_can_change_unnoticed` | The length must fit its chunk |
 | On a starved machine `status` said that running nodes do not answer, because it seeded its random generator within their two seconds | Four tests that ask who owns a database: [tests-that-passed-by-luck.md](tests-that-passed-by-luck.md) | It seeds first |
+| **200 nodes collapsed after two kills at 90,000 tx/s, and did not recover when the load ended** | `bench`, at `875ec2f` | Fewer verdicts are forced: [forcing-storms.md](forcing-storms.md) |
+| Three of 800 databases were out for 31-32 s, while a machine that had lost over half its time to its host kept dropping out | `chaos --addresses` on 200 nodes, at `875ec2f`: promise 5 | **None aimed at it.** We did not establish that they were on that machine |
+| After a full restart, 115 of 800 databases were out for up to 48 s, while a bucket of three servers left requests unanswered | The same, at `e128c29` | **None.** With six servers it was 9 s. See [docs/fleet.md](../docs/fleet.md#faults) |
 
 ## Found by the simulation
 

@@ -19,7 +19,8 @@ Measured on a shared machine, one run each, with the variants of a row running a
 Once a record is in the bucket, its coordinator sends the listings to all peers. Each node then applies the coordinator's
 own rule (listed, and all that it follows committed) to the whole chain. It concludes only commits, and the ordinary
 messages and the forcing of verdicts remain, so a lost listing costs only time. The messages grow with the square of the
-cluster, so they are sent only with up to 32 nodes. That bound is a guess.
+cluster, so they are sent only with up to 32 nodes. That bound is a guess. Larger ones
+[have a teller](forcing-storms.md).
 
 On a quiet 32-core machine with 8 nodes and Zipf 1.0, 80,000 tx/s had a p99 of 613 ms at `50c5ade` and 183 ms at
 `e2df155`. The change to admission in [overload.md](overload.md) lies between those too, and we did not measure the two

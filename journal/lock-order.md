@@ -40,7 +40,7 @@ The second also refuses a quiet coordinator's queued requests (see `bugs-found.m
 | Timeouts, then by name | 2 of 11 | 3.6 s | 6.1 s |
 | The owner enforces the order | 0 of 11 | 1.5 s | 3.4 s |
 
-## Powers of two (measured, not kept)
+## Powers of two (measured, and kept at the second try)
 
 Finer classes would order more shards by their true rates. `87cee13` tries them. These are alternate runs on 32 cores of an AMD EPYC, built
 without LTO, of `bucketbound bench --nodes 8 --warm-up 3s` with `--parties 10 --rate 40000,60000 --duration 10s --patience 5s` and with
@@ -57,4 +57,15 @@ without LTO, of `bucketbound bench --nodes 8 --warm-up 3s` with `--parties 10 --
 | Month-end at 120,000: worst p99 (ms) | 2,002, 221, 390 | 278, 229, 211 |
 
 Powers of two look better on payouts at 60,000, also between runs with like waits for the host. But they had the quieter machine, the ranges overlap,
-and neither holds that rate. Heat would also change more often after a takeover, which we did not measure. It deserves another try.
+and neither holds that rate. Heat would also change more often after a takeover, which we did not measure. So we took it out, and put it back (`6a2b556`) for the reason below.
+
+## Plain writes go before first locks
+
+On 200 crowded nodes, after a split, the cluster committed about 50,000 of 60,000 tx/s for 80 s and never caught up. Refusals took up to 3 s. In a run before it, writes had a worse p99 than
+payments, and reads a far better one, which points at a lock. We did not count causes, so the rest is our reading.
+
+A payment's first lock is held for a round trip, and a stalled host makes that tens of milliseconds. A busy shard then gets first locks faster than it can grant them. That should hurt only those few
+payments, but the shard's plain writes, twenty times as many, stood in the same queue, and their waits filled the clients' pools.
+
+Now there are three queues: those who hold other locks, then plain writes, then first locks, which still get every 33rd turn. Finer heat also leaves fewer payments with a busy shard first. With both, the next run
+caught up within 10 s of the split's end. **That is no fair comparison:** it also had more machines, and steadier ones. No test shows the gain, only the order.
