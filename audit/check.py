@@ -80,6 +80,7 @@ class Checker:
         for transaction in self.transactions.values():
             self.check_answers(transaction, self.check_outcome(transaction))
             self.check_errors(transaction)
+            self.check_doubt(transaction)
         self.check_order()
         self.check_sequences()
         self.check_recovery()
@@ -273,6 +274,15 @@ class Checker:
                     self.fail("conflict", f"{transaction['id']} was sent whole: {step['message']}")
                 failed = True
 
+    def check_doubt(self, transaction):
+        """After 40003 the rest of a block says it again, since any other answer would claim to know the outcome."""
+        answered = [step for step in transaction["steps"] if "answered" in step and step["op"] != "rollback"]
+        for step in list(itertools.dropwhile(lambda step: step.get("error") != "40003", answered))[1:]:
+            self.counts["answers after 40003"] += 1
+            gone = ["3B001"] * (step["op"] == "undo")  # Its savepoints are gone.
+            if (heard := step.get("error") or step["tag"]) not in ["40003", "57P01", *gone]:
+                self.fail("error", f"{transaction['id']} heard 40003, and then {heard} for {step['sql']}")
+
     def check_order(self):
         """Real time enters as a chain of moments, one for each ending, which keeps the graph's size linear."""
         ends = sorted((end, name) for name, (_, end) in self.spans.items() if end < math.inf)
@@ -317,9 +327,12 @@ class Checker:
             if transaction["outcome"] == "committed":
                 served[step["db"]].append((transaction["start"], transaction["end"]))
                 served[step["db"], transaction["node"]].append((transaction["start"], transaction["end"]))
+                if is_across(transaction):
+                    served[step["db"], "paying"].append((transaction["start"], transaction["end"]))
         for previous, event in itertools.pairwise(self.record["events"]):
             if event["kind"] == "service due":
                 due = [*DATABASES, *itertools.product(DATABASES, event.get("through", []))]
+                due += [(db, "paying") for db in DATABASES if event.get("paying")]
                 firsts = (min((e for s, e in served[route] if s > event["at"]), default=math.inf) for route in due)
                 wait = max(firsts) - event["at"]
                 self.recoveries.append((previous["kind"].replace("service due", "its end"), round(wait, 1)))
@@ -331,6 +344,10 @@ def appended(state, step):
     trail = state[0].copy()
     trail.update(f"{step['token']} ".encode())
     return trail, state[1] + 1, state[2] + step.get("cents", 0), (step["token"], step["size"])
+
+
+def is_across(transaction):
+    return len({step["db"] for step in list(with_own_writes(transaction))[-1][1]}) > 1
 
 
 def is_whole(transaction):

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from check import CHECKS, PROMPT, Checker, is_whole, target
+from check import CHECKS, PROMPT, Checker, is_across, is_whole, target
 from workload import GUARD
 
 
@@ -79,6 +79,13 @@ def forgeries(record, truth):
     yield "recovery", "31 s without service", forged(due, at=min(t["start"] for t in transactions) - 31)
     cut = [event for event in record["events"] if "through" in event][-1]
     yield "recovery", "a node serves no database", forged(cut, through=["nowhere"])
+    paying = [event for event in record["events"] if "paying" in event][-1]
+    unanswered = [t | {"outcome": "unknown"} if t["start"] > paying["at"] and is_across(t) else t for t in transactions]
+    yield "recovery", "writes resume, but payments do not", forged(record, transactions=unanswered)
+    _, commit = find(
+        "unknown", lambda t, s: s["op"] == "commit" and s.get("error") == t["steps"][-2].get("error") == "40003"
+    )
+    yield "error", "COMMIT calls an unknown outcome a failure", forged(commit, error="25P02")
     _, ticket = find("absent", lambda t, s: t["style"] == "interactive" and s["op"] == "ticket" and s.get("rows"))
     _, other = find("committed", lambda t, s: s["op"] == "ticket" and s["db"] == ticket["db"])
     yield (

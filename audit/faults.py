@@ -8,10 +8,11 @@ import signal
 import time
 
 from client import Client
-from workload import DATABASES, PROBE, plain
+from workload import DATABASES, PROBE, Payer, Planner, plain
 
 PATIENCE = 35  # Longer than the 30 s promised, so that a late recovery is seen.
 FLOOD, FLOOD_SECONDS = 600, 10
+PAYERS = 120
 
 
 class Director:
@@ -20,28 +21,30 @@ class Director:
         self.random, self.events, self.clients = random.Random(seed), [], 0
         self.thinkers = []
 
-    def client(self, kind="p"):
+    def client(self, kind="p", planner=Planner):
         self.clients += 1
-        return Client(f"{kind}{self.clients}", self.seed, self.record)
+        return Client(f"{kind}{self.clients}", self.seed, self.record, planner)
 
     def note(self, kind, **more):
         self.events.append({"kind": kind, "at": time.monotonic(), **more})
         print(f"  {self.events[-1]['at'] - self.events[0]['at']:6.1f} s  {kind} {more or ''}", flush=True)
 
-    async def await_service(self, without=None, through=()):
+    async def await_service(self, without=None, through=(), paying=False):
         """From now the 30 s run: writes to every database, through the healthy nodes, until each has answered.
 
-        Each must also answer through every one of the nodes in `through`.
+        Each must also answer through every one of the nodes in `through`, and if `paying`, together with another.
         """
-        self.note("service due", **({"through": [node.sql for node in through]} if through else {}))
+        terms = {"through": [node.sql for node in through], "paying": paying}
+        self.note("service due", **{name: term for name, term in terms.items() if term})
         addresses = [node.sql for node in self.cluster.nodes if node is not without]
         deadline = time.monotonic() + PATIENCE
 
         async def probe(db, addresses):
             client = self.client()
+            written = [db, next(other for other in DATABASES if other != db)] if paying else [db]
             while time.monotonic() < deadline:
                 if await client.connect(client.random.choice(addresses)):
-                    entry = await client.run([client.planner.append(db, PROBE)], patience=3)
+                    entry = await client.run([client.planner.append(each, PROBE) for each in written], patience=3)
                     if entry["outcome"] == "committed":
                         break
                 await asyncio.sleep(0.2)
@@ -255,6 +258,33 @@ class Director:
         self.note("end of the overload")
         await self.await_service()
 
+    async def waves_of_aborts(self):
+        """Under chains of payments, each node stalls for long enough to be forced, but not to be replaced.
+
+        Then one loses the bucket for good, while it can still tell its peers that their verdicts are on the way.
+        """
+        nodes, stop = self.cluster.nodes, asyncio.Event()
+        payers = [self.client("payer", Payer) for _ in range(PAYERS)]
+        addresses, styles = [node.sql for node in nodes], {"string": 3, "pipeline": 1, "synced": 1}
+        load = asyncio.gather(*(payer.work(addresses, stop, styles) for payer in payers))
+        self.note("waves of aborts")
+        for node in nodes:
+            for stall in (self.cut(node, [], ["in"]), self.cut(node, [], ["out"]), self.paused(node.process)):
+                await asyncio.sleep(1)
+                with stall:
+                    await asyncio.sleep(self.random.uniform(0.6, 2))
+        await self.await_service(paying=True)
+        node = self.random.choice(nodes)
+        self.note("a coordinator loses the bucket", node=node.number)
+        with self.cut(node, [], ["in"]):
+            await self.await_service(without=node, paying=True)
+        await node.ready()
+        await self.await_service(paying=True)
+        stop.set()
+        await load
+        for payer in payers:
+            payer.hang_up()
+
     async def run(self, seconds):
         until = time.monotonic() + seconds
         self.note("calm")
@@ -268,3 +298,4 @@ class Director:
         await self.restart_in_turn()
         await self.overload()
         await self.cut_a_pair()
+        await self.waves_of_aborts()

@@ -224,3 +224,19 @@ class Specialist(Planner):
 
     def draw(self):
         return self.random.choice([self.tickets, self.key_first, self.nested])()
+
+
+class Payer(Planner):
+    """Draws only payments, among a few small accounts, so that nearly every one builds on another that is undecided."""
+
+    def database(self):
+        return self.random.choice(DATABASES[:6])
+
+    def cell(self):
+        return self.random.randrange(LARGE_CELLS.start)
+
+    def key(self):
+        return super().key() if self.random.random() < 0.25 else self.token()
+
+    def draw(self):
+        return self.payment()

@@ -33,6 +33,8 @@ It found four bugs. None lost or doubled a commit. Every figure here is measured
 | 23 | Two nodes that are cut only from each other both serve every database | `recovery` |
 | 24 | Under overload the excess is refused promptly, and nothing refused commits | `overload`, `resurrected` |
 | 25 | Restarting the nodes in turn loses nothing | `lost`, `recovery` |
+| 26 | After 40003, the rest of a block and its COMMIT say 40003 again | `error` |
+| 27 | Payments too resume within 30 s, after waves of aborts and while a coordinator is cut from the bucket | `recovery` |
 
 Promised but not checked here: wrong clocks (promise 4), damaged objects in the bucket, speed and cost, the breadth of SQL,
 `export`, TLS, limits, and a revoke's 4 s. The load is a few hundred transactions a second, not month-end's.
@@ -58,7 +60,7 @@ faults overlap: kills, SIGTERM, pauses, one-way cuts, resets, a live node whose 
 their sender's death, old, empty and corrupted caches, and a paused or killed bucket. Last, every node is killed under load and
 wiped, and fresh ones read everything back.
 
-`--doctor` forges a record in 22 ways, at least one for each check. A run takes about five minutes:
+`--doctor` forges a record in 24 ways, at least one for each check. A run takes about six minutes:
 `audit/run.py --seed N`, and for an eager one, `-- --collect-eagerly`.
 
 ## Results
@@ -90,7 +92,7 @@ run had an unknown outcome, and a little under half of those had committed. Afte
 [bugs-found.md](bugs-found.md) has their causes. The two that need no fault were in sequences, where an interactive transaction
 runs a second, hidden one. `crates/bucketbound/tests/interactive.rs` now makes both happen every time.
 
-## Again, after the last fixes
+## Again, on 18b4383
 
 Someone who wrote neither the database nor the audit ran it on 18b4383: three fresh seeds at the same time, once each.
 
@@ -124,7 +126,7 @@ And three changes to the protocol, by reading alone. None was found unsafe.
 - **Chains of payments.** A listing is announced only from the record that the bucket holds, and a commit is concluded only when all
   that it follows have committed. By induction the bucket implies each one. Losing a listing, or a circle, concludes nothing.
 
-## Once more, on the final code
+## Once more, on 591d9b6
 
 Two fresh seeds on 591d9b6, at the same time, once each. `isolation.py` and `--doctor` were not repeated.
 
@@ -182,7 +184,7 @@ held. The first failed twice, once through the database and once through the aud
 - The forgery of half a payment was missed, because it picked one of the new transactions with a single write, and so removed all of
   it. It now picks a payment.
 
-## After the last fix, on 564378d
+## With the narrowing taken out, on 564378d
 
 Someone who wrote neither the database nor that narrowing took it out: of query strings, `conflict` now excuses only those with a
 ROLLBACK TO. On the old record of seed 901 it fails 11 times, the first two among them, so it does see the bug.
@@ -213,6 +215,55 @@ The table of promises still agrees with the README, `docs/guarantees.md` and `do
   During faults, a conflict is told from other refusals only by its message.
 - Not checked: 57P03 at login, that the rest of a block repeats 40003, which statement reports an error, round trips per
   transaction, COPY, settings, and drivers other than libpq.
+
+## After the last fix, on ce5be55
+
+Since 564378d, a part runs again if it is rewound under its lock, payments are planned again, locks queue differently, and a verdict
+that its coordinator has in hand is not forced. Someone who wrote none of that listed the promises again. Rows 1 to 25 still agree
+with the documents. 26 and 27 are new, and no earlier check was loosened.
+
+For 27, a run now ends with 120 more clients paying among six databases. Each node in turn loses its requests to the bucket, then the
+replies, then is paused, for 0.6 to 2 s each. Then one is cut from the bucket until every database has taken a payment without it.
+
+Every seed was drawn at random and ran once, on a release build, at most two at a time on 16 cores of a shared machine.
+
+```sh
+audit/run.py --seed 66222                         # These two were recorded before 27 was added,
+audit/run.py --seed 56568 -- --collect-eagerly    # and checked for 26 afterwards.
+audit/run.py --seed 22667
+audit/run.py --seed 20233 -- --collect-eagerly
+audit/isolation.py
+bucketbound chaos --seed 13935 --duration 300s --threads 2
+bucketbound chaos --seed 81773 --duration 300s --threads 2
+bucketbound chaos --seed 55470 --duration 180s --threads 2 --nodes 36 --databases 72 --promises-only
+```
+
+| Seed | Sent | Committed | Slowest recovery | After a kill | Cut pair | After the waves | Slowest refusal | Load | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 66222 | 151,692 | 53,564 | 17.6 s | 1.1 s | 5.4 s | | 2.7 s | 13 | Holds |
+| 56568, eager | 142,524 | 50,678 | 16.2 s | 1.3 s | 5.4 s | | 3.6 s | 13 | Holds |
+| 22667 | 187,217 | 60,452 | 16.5 s | 0.3 s | 2.7 s | 1.4 s | 2.9 s | 24 | Holds |
+| 20233, eager | 158,488 | 67,229 | 16.8 s | 1.1 s | 2.6 s | 0.8 s | 2.5 s | 24 | Holds |
+
+The waves were real: during the stalls, the nodes logged 142 and 279 forced verdicts, and in the whole phase 705 and 606 payments were
+refused for depending on an aborted one. The four records have 306 answers after a 40003, and all keep promise 26. None of the 115
+routes in `isolation.py` told the two cases apart. All 24 forgeries of the last record were caught. One of the two new ones at first
+made a record that the checker could not read, and was rewritten.
+
+| `chaos` seed | Nodes | Committed | Unknown | Slowest timed recovery | Result |
+|---|---|---|---|---|---|
+| 13935 | 4 | 109,453 | 972 | 6.2 s | All five promises kept |
+| 81773 | 4 | 117,044 | 1,188 | 14.8 s | All five promises kept |
+| 55470 | 36 | 122,261 | 8,172 | 5.5 s | All five promises kept |
+
+Not covered, besides the gaps listed above:
+
+- **Four nodes do not reach the teller** that clusters of over 32 use, so the audit says nothing of it. The run on 36 nodes is large
+  enough, but it is one short run with `chaos`'s own checker, and nothing in it shows what the teller did, or aims a fault at it.
+- Nothing here has the nodes or the load to show whether the jam on 200 is gone.
+- The SQL answers that changed since 564378d, such as `statement_timestamp` in a transaction that runs twice.
+- A pipeline with a Sync after each statement did conflict: 190 of the 3,276 such payments in the waves of seed 22667, and none of the
+  13,072 sent as a string or with one Sync. libpq sends at each Sync, so those need not have arrived whole.
 
 ## Where the audit was wrong
 
