@@ -68,4 +68,4 @@ A payment's first lock is held for a round trip, and a stalled host makes that t
 payments, but the shard's plain writes, twenty times as many, stood in the same queue, and their waits filled the clients' pools.
 
 Now there are three queues: those who hold other locks, then plain writes, then first locks, which still get every 33rd turn. Finer heat also leaves fewer payments with a busy shard first. With both, the next run
-caught up within 10 s of the split's end. **That is no fair comparison:** it also had more machines, and steadier ones. No test shows the gain, only the order.
+caught up within 15 s of the split's end. **That is no fair comparison:** it also had more machines, and steadier ones. No test shows the gain, only the order.
