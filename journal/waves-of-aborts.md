@@ -73,6 +73,24 @@ No wrong answer, but a hole in the cure and four in its tests.
 - Nothing tested a part that succeeds and then fails, nor planning again, and the story took "duplicate key" on trust after a plain 40001. Each rule now has a deliberate mistake. Planning again
   shows in refusals of a lock: 0-19 a run with it, and 68-562 without.
 
+## On eight real nodes
+
+Alternate runs on 32 cores of an AMD EPYC, three of each, of `bucketbound bench --nodes 8 --warm-up 3s`. `ce5be55` also has [fewer forced verdicts](forcing-storms.md) and [other lock queues](lock-order.md).
+Payments' p99 in ms; every answer was right.
+
+| | `34e8c1e` | `ce5be55` |
+|---|---|---|
+| Core-seconds that the machine waited for its host | 120, 39, 8 | 10, 13, 4 |
+| `--rate 60000 --duration 40s` | 181, 180, 180 | 180, 179, 180 |
+| Then 120,000 | **256**, 194, 192 | 197, 194, 193 |
+| `--rate 60000 --fault kill@8s --duration 22s` | 492, 594, 560 | 440, 496, 472 |
+| `--parties 10 --rate 60000 --duration 8s` | 203, **1,259**, 197 | 197, 197, 197 |
+
+So on a quiet machine nothing is lost, and no gain is proved. One figure is worse, and we did not find out why: at 120,000, some database went a second unanswered in two new runs, and in only the noisiest old one.
+
+An earlier comparison, with `b19094c`, without LTO and on a far noisier host that favoured the new build, had neither holding 120,000. The longest wait of a database was 15-17 s before and 4-10 s after.
+The kill was worse then (803-934 ms against 514-681), which did not repeat.
+
 ## Wrong guesses
 
 - We blamed the order of locks, and then the retries. Each makes a jam worse, and curing neither ended one.
