@@ -120,10 +120,7 @@ impl Life {
                 plain(self.within_deadline(outcome.wait()).await.map(Reply::Verdict).map_err(Refusal::Retry))
             }),
             Request::InHand(txns) => Box::pin(async move { plain(self.in_hand(txns).await) }),
-            Request::Confirm => Box::pin(async move {
-                let ticket = Ticket { gate: self.log.confirm(), follows: None };
-                plain(self.settle(ticket, false).await.map(|()| Reply::Done))
-            }),
+            Request::Confirm => Box::pin(async move { plain(self.confirm().await.map(|()| Reply::Done)) }),
             Request::Holding(holder, shards) => {
                 shards.iter().for_each(|shard| self.routes.set_holder(shard, Some(holder)));
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
@@ -167,6 +164,11 @@ impl Life {
         while self.host.now() < deadline && self.log.lag() < LOG_STUCK {
             self.host.sleep(LOG_STUCK / 8).await;
         }
+    }
+
+    /// Waits for a log write first sent after now, which shows that we reach the bucket and are not fenced.
+    pub async fn confirm(&self) -> Result<(), Refusal> {
+        self.settle(Ticket { gate: self.log.confirm(), follows: None }, false).await
     }
 
     /// Waits until an answer may be given. If it `appended` an entry, giving up is an unknown outcome.

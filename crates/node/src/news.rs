@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use host::{Set, broken};
 use parking_lot::Mutex;
-use protocol::{Incarnation, Listing, Outcome, ShardId, Ticket, TxnId, Verdict};
+use protocol::{Incarnation, Listing, Outcome, ShardId, TxnId, Verdict};
 
 use crate::{
     life::Life,
@@ -122,7 +122,7 @@ impl Life {
     /// Only once we have shown that we reach the bucket, since we may have to force what they follow.
     pub async fn in_hand(&self, txns: Vec<TxnId>) -> Result<Reply, Refusal> {
         if !broken("unconfirmed-in-hand") {
-            self.settle(Ticket { gate: self.log.confirm(), follows: None }, false).await?;
+            self.confirm().await?;
         }
         Ok(Reply::InHand(self.verdicts.in_hand(txns)))
     }

@@ -174,9 +174,7 @@ impl Life {
 
     /// A missing object is damage only if we still own the shard. Otherwise a successor deleted it.
     pub(super) async fn blame(&self, shard: &Shard, error: PageError) -> Refusal {
-        let confirmed =
-            self.within_deadline(self.log.confirm().wait()).await == Ok(protocol::Durability::Durable);
-        match confirmed && shard.tip(self.host.now()).is_ok() {
+        match self.confirm().await.is_ok() && shard.tip(self.host.now()).is_ok() {
             true => unreadable(&shard.id, error),
             false => Cause::Moving.into(),
         }
