@@ -1,6 +1,6 @@
 //! An open transaction holds a sequence value whose reservation is then lost. Nobody else may get it.
 
-use futures::join;
+use futures::{future::LocalBoxFuture, join};
 use host::Stream;
 use lab::{client::Connection, history::database_name};
 
@@ -74,36 +74,40 @@ pub async fn a_reservation_dies_with_its_owner(cluster: &Cluster) -> Step {
 
 /// It is built on a payment that aborts.
 pub async fn a_reservation_is_rewound(cluster: &Cluster) -> Step {
-    let payment @ Payment { far, coordinator, participant, .. } = Payment::cast(cluster)?;
-    let tickets = Tickets::create(cluster, participant, far).await?;
-    let record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(coordinator));
-    let meanwhile = async {
-        cluster.reach(&record).await?;
-        let abort = async {
-            cluster.sleep(secs(2)).await;
-            drop(record);
-        };
-        tickets.draw_across(abort).await
-    };
-    join!(payment.send(cluster), meanwhile).1
+    on_a_doomed_payment(cluster, async |tickets, abort| tickets.draw_across(abort).await).await
 }
 
 /// Its thread stalls once it has let go of the lock. Meanwhile the same value is reserved again, and
 /// that reservation's ceiling settles.
 pub async fn a_rewound_reservation_finds_a_later_ceiling(cluster: &Cluster) -> Step {
+    on_a_doomed_payment(cluster, async |tickets, abort| {
+        let after_the_abort = async {
+            abort.await;
+            tickets.draw_interactively().await
+        };
+        // The first may be told to retry, as its reservation is lost.
+        join!(tickets.draw_interactively(), after_the_abort).1?;
+        tickets.check_distinct(&mut cluster.log_in(tickets.node).await.map_err(|_| Halt::Astray)?).await
+    })
+    .await
+}
+
+/// Runs `draw` on a database where a payment is prepared and its record held up. The future that it
+/// is given ends once that payment has been aborted.
+async fn on_a_doomed_payment<'a>(
+    cluster: &'a Cluster,
+    draw: impl AsyncFnOnce(Tickets<'a>, LocalBoxFuture<'a, ()>) -> Step,
+) -> Step {
     let payment @ Payment { far, coordinator, participant, .. } = Payment::cast(cluster)?;
     let tickets = Tickets::create(cluster, participant, far).await?;
     let record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(coordinator));
     let meanwhile = async {
         cluster.reach(&record).await?;
-        let after_the_abort = async {
+        let abort = async move {
             cluster.sleep(secs(2)).await;
             drop(record);
-            tickets.draw_interactively().await
         };
-        // The first may be told to retry, as its reservation is lost.
-        join!(tickets.draw_interactively(), after_the_abort).1?;
-        tickets.check_distinct(&mut cluster.log_in(participant).await.map_err(|_| Halt::Astray)?).await
+        draw(tickets, Box::pin(abort)).await
     };
     join!(payment.send(cluster), meanwhile).1
 }
