@@ -20,7 +20,7 @@ may have hidden this, by emptying the chains. The earlier ceiling of large clust
 
 ## Measured
 
-Simulated, on ten nodes or three, where each rule can be switched off alone:
+Simulated, on ten nodes or three, where each rule can be switched off alone. The stories print these figures only when they miss their bars, so we added a log line, and they are from before the fixes below:
 
 | `cargo run -p sim -- --story ...` | With it | Without |
 |---|---|---|
@@ -32,7 +32,7 @@ On 200 nodes, ten to a machine, with three bucket servers and three generators, 
 
 | Build | Committed | Worst p99 (ms) | Given up | Forced as overdue |
 |---|---:|---:|---:|---:|
-| Before (`875ec2f`), 50 s | 23,157 | 15,008 | 3,353,992 | 404,166 |
+| Before (`875ec2f`), 50 s | 23,157 | About 15,000 | 3,353,992 | 404,166 |
 | All three | 90,147 | 4,149 | 103 | 8 |
 | All three off | 85,803 | 9,388 | 3,051 | 4,745 |
 | Only the teller off | 87,764 | 10,002 | 20,148 | 258 |

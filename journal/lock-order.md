@@ -65,7 +65,7 @@ On 200 crowded nodes, after a split, the cluster committed about 50,000 of 60,00
 payments, and reads a far better one, which points at a lock. We did not count causes, so the rest is our reading.
 
 A payment's first lock is held for a round trip, and a stalled host makes that tens of milliseconds. A busy shard then gets first locks faster than it can grant them. That should hurt only those few
-payments, but the shard's plain writes, twenty times as many, stood in the same queue, and their waits filled the clients' pools.
+payments, but the shard's plain writes, some twenty times as many (modelled), stood in the same queue, and their waits filled the clients' pools.
 
 Now there are three queues: those who hold other locks, then plain writes, then first locks, which still get every 33rd turn. Finer heat also leaves fewer payments with a busy shard first. With both, the next run
 caught up within 15 s of the split's end. **That is no fair comparison:** it also had more machines, and steadier ones. No test shows the gain, only the order.

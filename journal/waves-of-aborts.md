@@ -68,7 +68,7 @@ No wrong answer, but a hole in the cure and four in its tests.
 - At first a part got no second run if it was too long to run inline. With half of the payments padded to 33 KB, one seed in six jammed again. Now such a part runs on a thread
   of its own, and none of 16 does. Refusing half of all second runs at random jammed 2 of 12, so **payments whose parts take over 200 ms can still feed a wave**, if they
   can come at such a rate.
-- The storms hardly reached the new code: 121 second runs in 12,000 seeds. A version that pinned the first run's snapshot passed 4,000 of them. `storm_of_aborts` has 3,466 in 800 seeds,
+- By a temporary counter, the storms hardly reached the new code: 121 second runs in 12,000 seeds. A version that pinned the first run's snapshot passed 4,000 of them. `storm_of_aborts` has 3,466 in 800 seeds,
   and catches that version in 27.
 - Nothing tested a part that succeeds and then fails, nor planning again, and the story took "duplicate key" on trust after a plain 40001. Each rule now has a deliberate mistake. Planning again
   shows in refusals of a lock: 0-19 a run with it, and 68-562 without.
