@@ -10,7 +10,12 @@ use super::{
     findings::MIB,
     site::{self, census, census_since},
 };
-use crate::{bench::Bench, bucket::Stats, cluster::Cluster, units::duration};
+use crate::{
+    bench::Bench,
+    bucket::{Faults, Outage, Stats},
+    cluster::Cluster,
+    units::duration,
+};
 
 #[derive(clap::Args)]
 pub struct Idle {
@@ -74,11 +79,17 @@ pub struct Restart {
     /// Connections that ask the databases after the restart
     #[arg(long, env = "BUCKETBOUND_ASKERS", default_value_t = 4_000)]
     askers: usize,
+    /// For this long before the kill a sixteenth of the bucket does not answer, so that payments pile up in doubt
+    #[arg(long, env = "BUCKETBOUND_SICK", default_value = "0", value_parser = duration)]
+    sick: Duration,
+    /// From the kill on, the bucket's process is paused for this many milliseconds in every hundred
+    #[arg(long, env = "BUCKETBOUND_STARVED", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..100))]
+    starved: u64,
 }
 
 impl Restart {
     pub async fn run(self, site: &Site, findings: &mut Findings) -> Result<()> {
-        let Self { nodes, merchants, rate, warm_up, askers } = self;
+        let Self { nodes, merchants, rate, warm_up, askers, sick, starved } = self;
         let flags =
             format!("--nodes {nodes} --merchants {merchants} --rate {rate} --warm-up 0 --duration 1h");
         let bench = site.month_end(&flags).await?;
@@ -97,8 +108,14 @@ impl Restart {
             running.notified().await;
             findings.note("committed per second before the kill", started.get(), "");
             findings.note_load("at the kill");
+            sicken(cluster, sick).await?;
             site::kill_all(cluster).await;
-            restart_and_ask(&bench, cluster, askers, findings).await?;
+            cluster.clear_faults().await?;
+            tokio::select! {
+                asked = restart_and_ask(&bench, cluster, askers, findings) => asked?,
+                () = starve(cluster, starved), if starved > 0 => {}
+            }
+            cluster.bucket_process().inspect(|bucket| bucket.resume());
             bench.stop();
             Ok(())
         };
@@ -112,6 +129,26 @@ impl Restart {
         findings.note("month-end transactions given up", stage.counts.failed as f64, "");
         findings.bar("prepares in doubt once the load ends", site::in_doubt(cluster).await? as f64, "", 0.0);
         audit(&bench).await
+    }
+}
+
+async fn sicken(cluster: &Cluster, duration: Duration) -> Result<()> {
+    let silent = Faults { outage: Some(Outage::Silent), ..Faults::default() };
+    let keys = format!("{}/a", cluster.location().trim_start_matches("s3://"));
+    for node in (0..cluster.nodes().len()).filter(|_| !duration.is_zero()) {
+        cluster.set_faults_on(node, &keys, silent).await?;
+    }
+    sleep(duration).await;
+    Ok(())
+}
+
+/// As a host does that has sold its processors twice.
+async fn starve(cluster: &Cluster, percent: u64) {
+    while let Some(bucket) = cluster.bucket_process() {
+        bucket.pause().await;
+        sleep(Duration::from_millis(percent)).await;
+        bucket.resume();
+        sleep(Duration::from_millis(100 - percent)).await;
     }
 }
 
