@@ -40,11 +40,38 @@ pub struct Bucket {
 struct Seen {
     pace: Pace,
     counts: Counts,
+    /// For reads and for writes, when the first was sent after the last was answered.
+    awaited_since: [Option<Instant>; 2],
     last_fault: Option<Fault>,
     next_warning: Instant,
 }
 
-type Counter = fn(&mut Counts) -> &mut u64;
+impl Seen {
+    fn sent(&mut self, verb: Verb, now: Instant) {
+        let Counts { get, put, list, delete, .. } = &mut self.counts;
+        *match verb {
+            Verb::Get => get,
+            Verb::List => list,
+            Verb::Put => put,
+            Verb::Delete => delete,
+        } += 1;
+        self.awaited_since[verb.side()].get_or_insert(now);
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Verb {
+    Get,
+    List,
+    Put,
+    Delete,
+}
+
+impl Verb {
+    fn side(self) -> usize {
+        usize::from(matches!(self, Self::Put | Self::Delete))
+    }
+}
 
 struct Attempt<T> {
     sent_at: Instant,
@@ -62,23 +89,23 @@ impl Bucket {
     }
 
     pub async fn get(&self, key: &str) -> Option<Bytes> {
-        self.insist(key, 0, |counts| &mut counts.get, || self.store.get(key, None)).await
+        self.insist(key, 0, Verb::Get, || self.store.get(key, None)).await
     }
 
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
         let bytes = range.end.saturating_sub(range.start).min(MOST_RANGE_BYTES) as usize;
-        self.insist(key, bytes, |counts| &mut counts.get, || self.store.get(key, Some(range.clone()))).await
+        self.insist(key, bytes, Verb::Get, || self.store.get(key, Some(range.clone()))).await
     }
 
     pub async fn put(&self, key: &str, body: Bytes) {
-        self.insist(key, body.len(), |counts| &mut counts.put, || self.store.put(key, body.clone())).await
+        self.insist(key, body.len(), Verb::Put, || self.store.put(key, body.clone())).await
     }
 
     /// Sends the same bytes until the key is occupied, and copies of a request that is overdue.
     pub async fn create(&self, key: &str, body: Bytes) -> Created {
         let send = || self.store.create(key, body.clone());
         let mut conflicts = 0;
-        while !self.insist(key, body.len(), |counts| &mut counts.put, send).await {
+        while !self.insist(key, body.len(), Verb::Put, send).await {
             // We may have collided with our own earlier attempt, or with a write that then failed.
             match self.get(key).await {
                 Some(found) if found == body => break,
@@ -94,7 +121,7 @@ impl Bucket {
     pub async fn delete(&self, keys: Vec<String>) {
         for batch in keys.chunks(KEYS_PER_DELETE) {
             let send = || self.store.delete(batch.to_vec());
-            self.insist(&batch[0], batch.len() * BYTES_PER_KEY, |counts| &mut counts.delete, send).await;
+            self.insist(&batch[0], batch.len() * BYTES_PER_KEY, Verb::Delete, send).await;
         }
     }
 
@@ -110,7 +137,7 @@ impl Bucket {
             let after = found.last().map(|last| last.key.as_str()).or(after);
             let wanted = KEYS_PER_REQUEST.min(limit - found.len());
             let send = || self.store.list(prefix, after, wanted);
-            let page = self.insist(prefix, wanted * BYTES_PER_KEY, |counts| &mut counts.list, send).await;
+            let page = self.insist(prefix, wanted * BYTES_PER_KEY, Verb::List, send).await;
             let is_last = page.len() < wanted;
             found.extend(page);
             if is_last {
@@ -130,6 +157,12 @@ impl Bucket {
         self.seen.lock().pace.is_throttling(self.host.now())
     }
 
+    /// Whether some reads and some writes are getting through, however slowly, if any are being sent.
+    pub fn is_answering(&self) -> bool {
+        let (now, seen) = (self.host.now(), self.seen.lock());
+        seen.awaited_since.iter().flatten().all(|&since| now - since < seen.pace.lost_after(0))
+    }
+
     pub fn counts(&self) -> Counts {
         self.seen.lock().counts
     }
@@ -140,7 +173,7 @@ impl Bucket {
     }
 
     /// Sends a request of about `bytes` until one attempt at it is answered.
-    async fn insist<T>(&self, key: &str, bytes: usize, counter: Counter, send: impl Fn() -> Reply<T>) -> T {
+    async fn insist<T>(&self, key: &str, bytes: usize, verb: Verb, send: impl Fn() -> Reply<T>) -> T {
         let mut attempts: Vec<Attempt<T>> = Vec::new();
         let mut failures = 0;
         loop {
@@ -151,7 +184,7 @@ impl Bucket {
                 attempts.remove(1);
             }
             attempts.push(Attempt { sent_at, reply: send() });
-            *counter(&mut self.seen.lock().counts) += 1;
+            self.seen.lock().sent(verb, sent_at);
 
             // The first copy goes with a twin: whoever waits is late already, and gets the faster of two.
             let is_first_copy = attempts.len() == 2 && failures == 0;
@@ -168,7 +201,9 @@ impl Bucket {
                 };
                 match reply {
                     Ok(answer) => {
-                        self.seen.lock().pace.answered(self.host.now() - sent_at, bytes);
+                        let mut seen = self.seen.lock();
+                        seen.pace.answered(self.host.now() - sent_at, bytes);
+                        seen.awaited_since[verb.side()] = None;
                         return answer;
                     }
                     Err(fault) => {

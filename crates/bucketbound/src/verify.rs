@@ -201,12 +201,12 @@ async fn decide_prepares(audit: &Audit, inspector: &Inspector, report: &mut Repo
     for (txn, verdict) in audit.prepares() {
         report.prepares += 1;
         match verdict {
-            Some(verdict) => inspector.verdicts.learn(txn, verdict),
+            Some(verdict) => inspector.walker.verdicts.learn(txn, verdict),
             None => unnoted.push(txn),
         }
     }
     report.prepares_decided_by_records = unnoted.len();
-    report.problems.extend(inspector.verdicts.force(unnoted).await.err().map(Problem::from));
+    report.problems.extend(inspector.walker.force(unnoted).await.err().map(Problem::from));
 }
 
 async fn check_databases(

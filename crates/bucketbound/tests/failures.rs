@@ -210,7 +210,7 @@ async fn bucket_implies(rig: &Rig, coordinator: Incarnation, payee: &str, verdic
         }
         for &txn in paying.intersection(&paid).filter(|txn| txn.record.coordinator == coordinator) {
             // An inspector forces records in its own memory only.
-            if Inspector::new(&host, store.clone()).verdicts.force(vec![txn]).await?[&txn] == verdict {
+            if Inspector::new(&host, store.clone()).walker.force(vec![txn]).await?[&txn] == verdict {
                 return Ok(());
             }
         }

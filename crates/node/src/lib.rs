@@ -12,6 +12,7 @@ mod admission;
 mod budget;
 mod client;
 mod coordinator;
+mod errands;
 mod life;
 mod message;
 mod metrics;

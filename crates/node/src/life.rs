@@ -6,9 +6,9 @@ use std::{
 };
 
 use bucket::Bucket;
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use host::Host;
-use protocol::{Estates, Incarnation, Keeper, Log, Members, Recorder, Settlement, Ticket, Verdicts};
+use protocol::{Estates, Incarnation, Keeper, Log, Members, Recorder, Settlement, Ticket, Verdicts, Walker};
 
 use crate::{
     Shared,
@@ -33,6 +33,7 @@ pub struct Life {
     pub keeper: Arc<Keeper>,
     pub members: Arc<Members>,
     pub verdicts: Arc<Verdicts>,
+    pub walker: Arc<Walker>,
     pub recorder: Arc<Recorder>,
     pub estates: Estates,
     pub peers: Peers,
@@ -51,34 +52,40 @@ impl Life {
         let log = Log::start(&host, &bucket, me, tuning);
         let members =
             Members::join(&host, &bucket, &log, shared.config.advertise.as_str().into(), aside).await;
-        let verdicts = Verdicts::start(&host, &bucket, {
-            let members = members.clone();
-            move |coordinator| members.roster().gone.contains(&coordinator)
-        });
-        let life = Arc::new_cyclic(|life: &Weak<Self>| Self {
-            shared: shared.clone(),
-            keeper: Keeper::start(&host, &bucket, &log, tuning),
-            recorder: Recorder::start(&host, &bucket, me, &verdicts, tuning, {
-                let life = life.clone();
-                move |listings| {
-                    if let Some(life) = life.upgrade() {
-                        life.announce(listings);
-                    }
+        let verdicts = Verdicts::new(&host, &bucket);
+        let life = Arc::new_cyclic(|life: &Weak<Self>| {
+            let (referrer, announcer) = (life.clone(), life.clone());
+            let refer = move |txns| match referrer.upgrade() {
+                Some(life) => life.refer(txns).boxed(),
+                None => std::future::pending().boxed(),
+            };
+            let announce = move |listings| {
+                if let Some(life) = announcer.upgrade() {
+                    life.announce(listings);
                 }
-            }),
-            estates: Estates::new(&host, &bucket, me, &verdicts),
-            peers: Peers::new(shared.config.tuning.largest_audience),
-            routes: Routes::default(),
-            owner: Owner::new(&shared.budget),
-            admission: Admission::default(),
-            news: News::default(),
-            host,
-            bucket,
-            me,
-            log,
-            members,
-            verdicts,
+            };
+            let walker = Walker::new(&host, &bucket, &verdicts, tuning, Box::new(refer));
+            Self {
+                shared: shared.clone(),
+                keeper: Keeper::start(&host, &bucket, &log, tuning),
+                recorder: Recorder::start(&host, &bucket, me, &verdicts, tuning, announce),
+                estates: Estates::new(&host, &bucket, me, &walker),
+                peers: Peers::new(shared.config.tuning.largest_audience),
+                routes: Routes::default(),
+                owner: Owner::new(&shared.budget),
+                admission: Admission::default(),
+                news: News::default(),
+                host,
+                bucket,
+                me,
+                log,
+                members,
+                verdicts,
+                walker,
+            }
         });
+        let members = life.members.clone();
+        life.host.duty(life.walker.clone().force_overdue(move |node| members.roster().gone.contains(&node)));
         life.host.duty(life.clone().accept_peers());
         life.host.duty(life.clone().watch_links());
         life.host.duty(life.clone().follow_roster());
@@ -125,7 +132,7 @@ impl Life {
                 shards.iter().for_each(|shard| self.routes.set_holder(shard, Some(holder)));
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
             }
-            Request::WindUp(dead) => Box::pin(async move { plain(self.wind_up_for_peer(dead).await) }),
+            Request::Errand(errand) => Box::pin(async move { plain(self.run_errand(errand).await) }),
             Request::Status { shards } => {
                 Box::pin(async move { plain(Ok(Reply::Status(Box::new(self.status(shards))))) })
             }

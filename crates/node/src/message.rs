@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use host::Map;
 use protocol::{Epoch, Incarnation, Listing, ShardId, TxnId, Verdict};
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Shortage, Statement};
@@ -199,7 +200,7 @@ pub enum Request {
     Verdict(TxnId),
     /// Which of these have you recorded, and are waiting on?
     InHand(Vec<TxnId>),
-    WindUp(Incarnation),
+    Errand(Errand),
     Status {
         shards: usize,
     },
@@ -207,6 +208,13 @@ pub enum Request {
     Confirm,
     /// These shards hash to you, and this node holds them. Not a notice, as a new link would drop that.
     Holding(Incarnation, Vec<ShardId>),
+}
+
+/// What one node does in the bucket for all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Errand {
+    WindUp(Incarnation),
+    Force(Vec<TxnId>),
 }
 
 /// A message without a reply. Losing one costs only time.
@@ -243,6 +251,7 @@ pub enum Reply {
     Vote(Vote),
     Verdict(Verdict),
     InHand(Vec<TxnId>),
+    Forced(Map<TxnId, Verdict>),
     Described(Result<Description, SqlError>),
     Exists(bool),
     Snapshot(Epoch),

@@ -101,7 +101,7 @@ impl Life {
             metrics.count(Event::Takeover, cause, databases);
             tracing::info!(databases, %first, cause, from = from.map(tracing::field::display), "took databases over");
         }
-        for ((cause, coordinator), transactions) in self.verdicts.take_forced() {
+        for ((cause, coordinator), transactions) in self.walker.take_forced() {
             metrics.count(Event::ForcedVerdict, cause, transactions);
             tracing::warn!(transactions, cause, %coordinator, "forced verdicts");
         }

@@ -32,7 +32,7 @@ impl Life {
             self.peers.tell_all(Notice::Listed(listings.clone()));
         } else if !broken("no-teller") {
             listings.extend(committed.into_iter().map(as_listing));
-            self.tell(self.teller(), Notice::Tally(listings.clone()));
+            self.tell(self.route(&tellers_shard()).node, Notice::Tally(listings.clone()));
         }
         self.verdicts.consider(listings);
     }
@@ -52,11 +52,6 @@ impl Life {
         if verdict == Verdict::Commit {
             self.news.committed.lock().push(outcome.txn());
         }
-    }
-
-    /// Where a shard without a name would be.
-    fn teller(&self) -> Incarnation {
-        self.route(&ShardId("".into())).node
     }
 
     pub fn tally(&self, listings: Vec<Listing>) {
@@ -126,6 +121,11 @@ impl Life {
         }
         Ok(Reply::InHand(self.verdicts.in_hand(txns)))
     }
+}
+
+/// The teller is where a shard without a name would be.
+pub fn tellers_shard() -> ShardId {
+    ShardId("".into())
 }
 
 /// A commit, as a listing that waits for nothing.

@@ -9,7 +9,7 @@ use protocol::{Epoch, Incarnation, Neighbours, Rights, Roster, ShardId, TxnId};
 
 use crate::{
     life::Life,
-    message::{Refusal, Reply, Request, Task},
+    message::{Reply, Task},
 };
 
 pub const CUT_OFF: &str = "we reach the bucket but not our peers";
@@ -24,20 +24,17 @@ pub struct Neighbourhood<'a>(pub &'a Arc<Life>);
 
 impl Neighbours for Neighbourhood<'_> {
     async fn delegate(&self, dead: Incarnation) -> Option<u64> {
-        let (life, roster) = (self.0, self.0.members.roster());
         // One that is no longer listed was wound up long ago.
-        let executor =
-            roster.executor(dead).filter(|&node| node != life.me && roster.gone.contains(&dead))?;
-        let response = life
-            .host
-            .timeout(Duration::from_secs(10), life.call_peer(executor, Request::WindUp(dead)))
-            .await?;
-        if let Ok(Reply::WoundUp { floor }) = response.ok()?.result { Some(floor) } else { None }
+        if self.0.members.roster().gone.contains(&dead) { self.0.delegate(dead).await } else { None }
     }
 
     async fn consult(&self, txns: &[TxnId]) {
         let outcomes: Vec<_> = txns.iter().map(|&txn| self.0.inquire(txn, None)).collect();
         let _ = self.0.within_deadline(join_all(outcomes.iter().map(|outcome| outcome.wait()))).await;
+    }
+
+    fn deaths(&self) -> usize {
+        self.0.members.roster().gone.len()
     }
 }
 
@@ -59,7 +56,7 @@ impl Life {
                 self.tell_new_homes(&before, &roster);
                 before = roster.clone();
             }
-            for &dead in roster.gone.iter().filter(|&&dead| roster.executor(dead) == Some(self.me)) {
+            for &dead in roster.gone.iter().filter(|&&dead| self.is_executor(dead)) {
                 if executing.lock().insert(dead) {
                     let (life, executing) = (self.clone(), executing.clone());
                     self.host.duty(async move {
@@ -76,11 +73,8 @@ impl Life {
         }
     }
 
-    pub async fn wind_up_for_peer(self: &Arc<Self>, dead: Incarnation) -> Result<Reply, Refusal> {
-        self.members.declare_gone(dead, "a peer says so");
-        // If it fails, the peer will find out why for itself.
-        let estate = self.within_deadline(self.estates.wind_up(dead, &Neighbourhood(self))).await?;
-        Ok(estate.map_or(Reply::Done, |estate| Reply::WoundUp { floor: estate.floor_number }))
+    fn is_executor(&self, dead: Incarnation) -> bool {
+        self.members.roster().executor(dead, |_| true) == Some(self.me)
     }
 
     async fn execute_estate(self: &Arc<Self>, dead: Incarnation) -> Result<(), bucket::envelope::Corrupt> {
@@ -92,7 +86,7 @@ impl Life {
         loop {
             self.host.sleep(self.host.jitter(self.shared.config.tuning.collect_estates_after)).await;
             // If a node has joined that this estate hashes to, it is doing the same.
-            if self.members.roster().executor(dead) != Some(self.me) {
+            if !self.is_executor(dead) {
                 return Ok(());
             }
             // A few at a time, so that the shards that clients are waiting for go first.

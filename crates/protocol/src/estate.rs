@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::{
-    Entry, Epoch, Incarnation, Position, RecordId, ShardId, Trouble, TxnId, Verdict, Verdicts, Version,
+    Entry, Epoch, Incarnation, Position, RecordId, ShardId, Trouble, TxnId, Verdict, Version, Walker,
     entry::Batch,
     floor::{self, Floor},
     keys,
@@ -76,13 +76,15 @@ impl Estate {
     }
 }
 
-/// Who else can help to wind a log up. Both only save time, and may do nothing.
+/// Who else can help to wind a log up. They only save time, and may do nothing.
 pub trait Neighbours: Send + Sync {
-    /// Asks the node that `writer` hashes to, unless that is us, and waits a little for it. Gives the
-    /// [number](Estate::floor_number) of the estate's floor, if that node has it.
+    /// Asks the node that `writer` hashes to, unless that is us, and waits while it is at work.
+    /// Gives the [number](Estate::floor_number) of the estate's floor, if that node has it.
     fn delegate(&self, writer: Incarnation) -> impl Future<Output = Option<u64>> + Send;
     /// Gives living coordinators time to decide these, so that we need not force their records.
     fn consult(&self, txns: &[TxnId]) -> impl Future<Output = ()> + Send;
+    /// How many logs the cluster may be winding up together.
+    fn deaths(&self) -> usize;
 }
 
 type Slot = Arc<OnceCell<Arc<Estate>>>;
@@ -91,15 +93,15 @@ pub struct Estates {
     host: Host,
     bucket: Bucket,
     me: Incarnation,
-    verdicts: Arc<Verdicts>,
+    walker: Arc<Walker>,
     known: Mutex<Map<Incarnation, (Slot, Instant)>>,
     moments: AtomicU64,
 }
 
 impl Estates {
-    pub fn new(host: &Host, bucket: &Bucket, me: Incarnation, verdicts: &Arc<Verdicts>) -> Self {
-        let (host, bucket, verdicts) = (host.clone(), bucket.clone(), verdicts.clone());
-        Self { host, bucket, me, verdicts, known: Mutex::default(), moments: AtomicU64::new(0) }
+    pub fn new(host: &Host, bucket: &Bucket, me: Incarnation, walker: &Arc<Walker>) -> Self {
+        let (host, bucket, walker) = (host.clone(), bucket.clone(), walker.clone());
+        Self { host, bucket, me, walker, known: Mutex::default(), moments: AtomicU64::new(0) }
     }
 
     /// Orders floor reads against listings of snapshots, without trusting a clock.
@@ -175,8 +177,8 @@ impl Estates {
     ) -> Result<Option<String>, Corrupt> {
         let indexes =
             try_join_all(floor.rollups.iter().map(|&name| rollup::read_index(&self.bucket, writer, name)));
-        let ((batches, seal), read) =
-            tokio::try_join!(biased; seal(&self.bucket, writer, floor.position, self.me), indexes)?;
+        let sealed = seal(&self.bucket, writer, floor.position, self.me, neighbours.deaths());
+        let ((batches, seal), read) = tokio::try_join!(biased; sealed, indexes)?;
         let (mut rollups, mut indexes) = (floor.rollups.clone(), Vec::new());
         for (name, index) in rollups.iter().zip(read) {
             let Some(index) = index else { return Ok(Some(keys::rollup(writer, name.id))) };
@@ -211,19 +213,19 @@ impl Estates {
         batches: &[Arc<Batch>],
         neighbours: &impl Neighbours,
     ) -> Result<Map<TxnId, Verdict>, Corrupt> {
+        let verdicts = &self.walker.verdicts;
         batches
             .iter()
             .flat_map(|batch| &batch.verdicts)
-            .for_each(|&(txn, verdict)| self.verdicts.learn(txn, verdict));
+            .for_each(|&(txn, verdict)| verdicts.learn(txn, verdict));
         let prepares: Vec<_> =
             batches.iter().flat_map(|batch| &batch.entries).filter_map(|entry| entry.prepare).collect();
-        let in_doubt: Vec<_> =
-            prepares.iter().copied().filter(|&txn| self.verdicts.get(txn).is_none()).collect();
+        let in_doubt: Vec<_> = prepares.iter().copied().filter(|&txn| verdicts.get(txn).is_none()).collect();
         neighbours.consult(&in_doubt).await;
-        for txn in in_doubt.into_iter().filter(|&txn| self.verdicts.get(txn).is_none()) {
-            self.verdicts.note_forced(txn, "it is prepared in a dead node's log");
+        for txn in in_doubt.into_iter().filter(|&txn| verdicts.get(txn).is_none()) {
+            self.walker.note_forced(txn, "it is prepared in a dead node's log");
         }
-        self.verdicts.force(prepares).await
+        self.walker.force(prepares).await
     }
 
     /// Deletes a dead incarnation's log and records. Every one of the estate's
@@ -258,7 +260,7 @@ impl Estates {
         };
         // A summary covers only records that exist, so this fills the gaps with empty ones.
         let rulings =
-            stream::iter(first..=last).map(|number| self.verdicts.ruling(RecordId { coordinator, number }));
+            stream::iter(first..=last).map(|number| self.walker.ruling(RecordId { coordinator, number }));
         let rulings: Vec<_> = rulings.buffered(32).try_collect().await?;
 
         let (mut committed, mut listed, mut not_empty) = (Ranges::default(), Vec::new(), Vec::new());
@@ -274,7 +276,7 @@ impl Estates {
                 }
             }
         }
-        let verdicts = self.verdicts.force(listed.clone()).await?;
+        let verdicts = self.walker.force(listed.clone()).await?;
         listed
             .iter()
             .filter(|txn| verdicts[txn] == Verdict::Commit)

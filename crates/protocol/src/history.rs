@@ -120,6 +120,11 @@ impl<S: Clone> History<S> {
         self.unsettled.front().map_or(self.newest, before)
     }
 
+    /// The prepare that the oldest unsettled version waits for, if any.
+    pub fn held_up_by(&self) -> Option<Outcome> {
+        self.unsettled.iter().find(|version| !version.has_settled())?.tip.follows.clone()
+    }
+
     pub fn newest(&self) -> Version {
         self.newest
     }

@@ -5,8 +5,8 @@
 //!
 //! - [`History`] holds a shard's versions, and says when one may be shown to a client.
 //! - [`Log`] makes entries durable, for all of an incarnation's shards together.
-//! - [`Recorder`] writes the records that decide cross-shard transactions, and [`Verdicts`]
-//!   learns or forces their outcomes.
+//! - [`Recorder`] writes the records that decide cross-shard transactions. [`Verdicts`] learns
+//!   their outcomes, and [`Walker`] forces those that are overdue.
 //! - [`Keeper`] rolls the log up and deletes it, so that a takeover reads little.
 //! - [`Members`] watches heartbeats, [`Estates`] ends the logs of those that stop, and
 //!   [`Takeover`] claims and recovers their shards.
@@ -35,6 +35,8 @@ mod seal;
 mod takeover;
 mod tuning;
 mod verdicts;
+mod walk;
+mod walker;
 
 pub use audit::Audit;
 pub use chains::Listing;
@@ -51,3 +53,4 @@ pub use roster::{Member, Roster};
 pub use takeover::{Acquired, NotAcquired, Opened, Rights, Snapshots, Takeover, Trouble};
 pub use tuning::Tuning;
 pub use verdicts::{Outcome, Verdicts};
+pub use walker::Walker;

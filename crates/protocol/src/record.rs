@@ -43,6 +43,16 @@ pub(crate) enum Ruling {
     Summary(Summary),
 }
 
+impl Ruling {
+    /// What must commit for a transaction to commit. `None` if it has aborted.
+    pub fn follows(&self, serial: u64) -> Option<&[TxnId]> {
+        match self {
+            Self::Record(record) => record.listed.get(&serial).map(Vec::as_slice),
+            Self::Summary(summary) => summary.committed.contains(serial).then_some(&[]),
+        }
+    }
+}
+
 /// Reads a record, creating it empty if it is missing.
 pub(crate) async fn force(bucket: &Bucket, id: RecordId) -> Result<Ruling, Corrupt> {
     if let Some(found) = bucket.get(&keys::record(id)).await {

@@ -166,10 +166,7 @@ impl Recorder {
     }
 
     async fn decide(&self, txn: TxnId, follows: Option<&[Outcome]>, ruling: &Ruling) {
-        let mut commit = match ruling {
-            Ruling::Summary(summary) => summary.committed.contains(txn.serial),
-            Ruling::Record(record) => record.listed.contains_key(&txn.serial),
-        };
+        let mut commit = ruling.follows(txn.serial).is_some();
         for earlier in follows.filter(|_| !broken("listed-is-commit")).unwrap_or_default() {
             commit = commit && earlier.wait().await == Verdict::Commit;
         }

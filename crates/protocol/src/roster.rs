@@ -38,8 +38,8 @@ impl Roster {
     }
 
     /// The node that should wind up and collect a dead one.
-    pub fn executor(&self, dead: Incarnation) -> Option<Incarnation> {
-        self.rendezvous(dead.0, |node| node != dead)
+    pub fn executor(&self, dead: Incarnation, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
+        self.rendezvous(dead.0, |node| node != dead && eligible(node))
     }
 
     /// The candidate that weighs most for `subject`, so a node that comes or goes moves only its own share.

@@ -14,6 +14,8 @@ pub struct Tuning {
     /// Or as soon as there is this much, which bounds the memory that the log takes, too.
     pub roll_up_bytes: usize,
     pub summarize_every: Duration,
+    /// A walk reads this many records before it turns to the teller. A stalled node has a dozen in flight.
+    pub short_walk: usize,
 }
 
 impl Default for Tuning {
@@ -24,6 +26,7 @@ impl Default for Tuning {
             roll_up_every: Duration::from_secs(2),
             roll_up_bytes: 64 << 20,
             summarize_every: Duration::from_secs(15),
+            short_walk: 32,
         }
     }
 }

@@ -1,46 +1,35 @@
-//! A node's one cache of verdicts, and the walk that forces those that are overdue.
+//! A node's one cache of verdicts, and the rule for when one is overdue.
 //!
 //! The verdict is commit if the record lists the transaction and all that it follows have the
-//! verdict commit. Usually the coordinator works that out and tells us. If it does not, we ask the
-//! bucket, creating any missing record empty: the first write wins, so nobody waits out a dead
-//! coordinator's lease.
+//! verdict commit. Usually the coordinator works that out and tells us. If it does not, the
+//! [`Walker`](crate::Walker) asks the bucket.
 //!
 //! A walk reads every undecided record behind a transaction, and when one node stalls, nearly all
 //! transactions soon wait behind it. So we leave alone those that their coordinator has *in hand*:
 //! it has written their record, and is itself waiting for what they follow.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-    sync::Arc,
-    time::Duration,
-};
+use std::{mem, sync::Arc, time::Duration};
 
-use bucket::{Bucket, envelope::Corrupt};
-use futures::{StreamExt, stream};
-use host::{Host, Instant, Map, Set, broken};
+use bucket::Bucket;
+use host::{Host, Instant, Map, broken};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OnceCell, Semaphore, SetOnce};
+use tokio::sync::{Notify, SetOnce};
 
 use crate::{
     Incarnation, RecordId, TxnId, Verdict,
     chains::{Chains, Listing},
     ledger::Ledger,
-    record::{self, Ruling},
+    record::Ruling,
 };
 
 /// Known verdicts are kept between one and two of these. After that, the bucket still has them.
 const REMEMBER: Duration = Duration::from_secs(10);
 /// The same for listings, which come from the whole cluster and help only while a chain is young.
 const REMEMBER_LISTINGS: Duration = Duration::from_secs(1);
-const CHECK_EVERY: Duration = Duration::from_millis(50);
-const RECORDS_AT_ONCE: usize = 256;
-/// Walks mostly cover the same ground, and without a limit they slow each other down for ever.
-const WALKS_AT_ONCE: usize = 4;
 
 /// A transaction's verdict, now or later.
 #[derive(Clone)]
-pub struct Outcome(Arc<(TxnId, SetOnce<Verdict>)>);
+pub struct Outcome(Arc<(TxnId, SetOnce<Verdict>, Instant)>);
 
 impl Outcome {
     pub fn txn(&self) -> TxnId {
@@ -51,6 +40,11 @@ impl Outcome {
         self.0.1.get().copied()
     }
 
+    /// When this node began to wait for it.
+    fn since(&self) -> Instant {
+        self.0.2
+    }
+
     pub async fn wait(&self) -> Verdict {
         *self.0.1.wait().await
     }
@@ -58,10 +52,9 @@ impl Outcome {
 
 struct InDoubt {
     outcome: Outcome,
-    since: Instant,
     /// We are its coordinator, and its record lists it.
     in_hand: bool,
-    /// When its coordinator last had it in hand, or else `since`.
+    /// When its coordinator last had it in hand, or else when we began to wait.
     trusted_at: Instant,
     /// When a walk for it last began.
     forced_at: Option<Instant>,
@@ -77,7 +70,7 @@ impl InDoubt {
 struct Known {
     verdicts: Map<TxnId, Verdict>,
     ledgers: Map<Incarnation, Ledger>,
-    rulings: Map<RecordId, Arc<OnceCell<Arc<Ruling>>>>,
+    rulings: Map<RecordId, Arc<Ruling>>,
 }
 
 impl Known {
@@ -116,33 +109,17 @@ impl State {
     }
 }
 
-/// How many transactions we went to the bucket for, by cause and coordinator.
-type Forced = BTreeMap<(&'static str, Incarnation), u64>;
-
 pub struct Verdicts {
     host: Host,
     bucket: Bucket,
     state: Mutex<State>,
     doubt: Notify,
-    forced: Mutex<Forced>,
 }
 
 impl Verdicts {
-    /// `is_gone` says which coordinators are not worth waiting for.
-    pub fn start(
-        host: &Host,
-        bucket: &Bucket,
-        is_gone: impl Fn(Incarnation) -> bool + Send + 'static,
-    ) -> Arc<Self> {
-        let verdicts = Arc::new(Self {
-            host: host.clone(),
-            bucket: bucket.clone(),
-            state: Mutex::default(),
-            doubt: Notify::new(),
-            forced: Mutex::default(),
-        });
-        host.duty(verdicts.clone().force_overdue(is_gone));
-        verdicts
+    pub fn new(host: &Host, bucket: &Bucket) -> Arc<Self> {
+        let (host, bucket) = (host.clone(), bucket.clone());
+        Arc::new(Self { host, bucket, state: Mutex::default(), doubt: Notify::new() })
     }
 
     /// How long a coordinator waits for votes: a batch window and a few resent PUTs.
@@ -156,6 +133,11 @@ impl Verdicts {
         self.vote_deadline() * 7 / 5
     }
 
+    /// Whether there has been time to force it, twice over, and still it has no verdict.
+    pub fn is_stalled(&self, outcome: &Outcome) -> bool {
+        outcome.get().is_none() && self.host.now() - outcome.since() > 2 * self.force_after()
+    }
+
     /// From now on, this transaction gets a verdict even if nobody tells us one. Also says whether
     /// that is news.
     pub fn watch(&self, txn: TxnId) -> (Outcome, bool) {
@@ -164,12 +146,12 @@ impl Verdicts {
             return (watched.outcome.clone(), false);
         }
         let known = state.get(txn);
-        let outcome = Outcome(Arc::new((txn, SetOnce::new_with(known))));
+        let now = self.host.now();
+        let outcome = Outcome(Arc::new((txn, SetOnce::new_with(known), now)));
         if known.is_none() {
-            let (outcome, since) = (outcome.clone(), self.host.now());
-            state
-                .in_doubt
-                .insert(txn, InDoubt { outcome, since, in_hand: false, trusted_at: since, forced_at: None });
+            let watched =
+                InDoubt { outcome: outcome.clone(), in_hand: false, trusted_at: now, forced_at: None };
+            state.in_doubt.insert(txn, watched);
             if state.in_doubt.len() == 1 {
                 self.doubt.notify_one();
             }
@@ -237,44 +219,21 @@ impl Verdicts {
     /// The transactions without a verdict, and how long we have waited for each.
     pub fn in_doubt(&self) -> Vec<(TxnId, Duration)> {
         let now = self.host.now();
-        self.state.lock().in_doubt.iter().map(|(&txn, watched)| (txn, now - watched.since)).collect()
+        self.state
+            .lock()
+            .in_doubt
+            .iter()
+            .map(|(&txn, watched)| (txn, now - watched.outcome.since()))
+            .collect()
     }
 
-    /// What has been forced since the last call.
-    pub fn take_forced(&self) -> Forced {
-        mem::take(&mut self.forced.lock())
-    }
-
-    pub(crate) fn note_forced(&self, txn: TxnId, cause: &'static str) {
-        *self.forced.lock().entry((cause, txn.record.coordinator)).or_default() += 1;
-    }
-
-    async fn force_overdue(self: Arc<Self>, is_gone: impl Fn(Incarnation) -> bool) {
-        let walks = Arc::new(Semaphore::new(WALKS_AT_ONCE));
-        loop {
-            if self.state.lock().in_doubt.is_empty() {
-                self.doubt.notified().await;
-            }
-            self.host.sleep(CHECK_EVERY).await;
-            let turn = walks.clone().acquire_owned().await;
-            let overdue = self.take_overdue(&is_gone);
-            for &txn in &overdue {
-                let gone = is_gone(txn.record.coordinator);
-                self.note_forced(txn, if gone { "its coordinator is gone" } else { "its record is overdue" });
-            }
-            if !overdue.is_empty() {
-                let verdicts = self.clone();
-                self.host.duty(async move {
-                    if let Err(error) = verdicts.force(overdue).await {
-                        tracing::error!(%error, "transactions stay in doubt");
-                    }
-                    drop(turn);
-                });
-            }
+    pub(crate) async fn some_in_doubt(&self) {
+        if self.state.lock().in_doubt.is_empty() {
+            self.doubt.notified().await;
         }
     }
 
-    fn take_overdue(&self, is_gone: impl Fn(Incarnation) -> bool) -> Vec<TxnId> {
+    pub(crate) fn take_overdue(&self, is_gone: impl Fn(Incarnation) -> bool) -> Vec<TxnId> {
         let (now, patience) = (self.host.now(), self.force_after());
         let mut state = self.state.lock();
         if now - state.rotated_at > REMEMBER {
@@ -295,85 +254,18 @@ impl Verdicts {
             .collect()
     }
 
-    /// Finds the verdicts of `txns` in the bucket alone. The walk is breadth-first and parallel:
-    /// one record at a time would take a minute after a whole cluster dies.
-    pub async fn force(&self, txns: Vec<TxnId>) -> Result<Map<TxnId, Verdict>, Corrupt> {
-        let mut decided = Map::default();
-        let mut listed: Map<TxnId, Vec<TxnId>> = Map::default();
-        let mut rulings: Map<RecordId, Arc<Ruling>> = Map::default();
-        let mut frontier = txns;
-        while !frontier.is_empty() {
-            let mut unread = Vec::new();
-            while let Some(txn) = frontier.pop() {
-                if decided.contains_key(&txn) || listed.contains_key(&txn) {
-                    continue;
-                }
-                let verdict = match (self.get(txn), rulings.get(&txn.record).map(Arc::as_ref)) {
-                    (Some(verdict), _) => verdict,
-                    (None, None) => {
-                        unread.push(txn);
-                        continue;
-                    }
-                    (None, Some(Ruling::Summary(summary))) if summary.committed.contains(txn.serial) => {
-                        Verdict::Commit
-                    }
-                    (None, Some(Ruling::Record(record)))
-                        if let Some(follows) = record.listed.get(&txn.serial) =>
-                    {
-                        frontier.extend(follows);
-                        listed.insert(txn, follows.clone());
-                        continue;
-                    }
-                    (None, Some(_)) => Verdict::Abort,
-                };
-                decided.insert(txn, verdict);
-                self.learn(txn, verdict);
-            }
-            let records: BTreeSet<RecordId> = unread.iter().map(|txn| txn.record).collect();
-            let mut reads = stream::iter(records)
-                .map(|id| async move { self.ruling(id).await.map(|ruling| (id, ruling)) })
-                .buffer_unordered(RECORDS_AT_ONCE);
-            while let Some(read) = reads.next().await {
-                rulings.extend([read?]);
-            }
-            frontier = unread;
-        }
-        for (txn, verdict) in conclude(&listed, &decided) {
-            decided.insert(txn, verdict);
-            self.learn(txn, verdict);
-        }
-        Ok(decided)
+    pub(crate) fn ruling(&self, id: RecordId) -> Option<Arc<Ruling>> {
+        let state = self.state.lock();
+        state.recent.rulings.get(&id).or_else(|| state.older.rulings.get(&id)).cloned()
     }
 
-    /// Reads or forces a record, once for all the walks that want it.
-    pub(crate) async fn ruling(&self, id: RecordId) -> Result<Arc<Ruling>, Corrupt> {
-        let cell = self.state.lock().recent.rulings.entry(id).or_default().clone();
-        let read = async || {
-            let ruling = record::force(&self.bucket, id).await?;
-            if let Ruling::Record(record) = &ruling {
-                self.state.lock().recent.ledgers.entry(id.coordinator).or_default().extend(&record.earlier);
-            }
-            Ok(Arc::new(ruling))
-        };
-        cell.get_or_try_init(read).await.cloned()
+    /// A record also carries its coordinator's earlier verdicts, which is where walks end.
+    pub(crate) fn keep_ruling(&self, id: RecordId, ruling: Ruling) -> Arc<Ruling> {
+        let (ruling, recent) = (Arc::new(ruling), &mut self.state.lock().recent);
+        if let Ruling::Record(record) = &*ruling {
+            recent.ledgers.entry(id.coordinator).or_default().extend(&record.earlier);
+        }
+        recent.rulings.insert(id, ruling.clone());
+        ruling
     }
-}
-
-/// A listed transaction aborts if anything that it follows does, however far back. Locks keep
-/// transactions from following each other in a circle.
-fn conclude(listed: &Map<TxnId, Vec<TxnId>>, decided: &Map<TxnId, Verdict>) -> Vec<(TxnId, Verdict)> {
-    let mut followers: Map<TxnId, Vec<TxnId>> = Map::default();
-    for (&txn, follows) in listed {
-        follows.iter().for_each(|&earlier| followers.entry(earlier).or_default().push(txn));
-    }
-    let mut aborted = Set::default();
-    let mut spreading: Vec<TxnId> =
-        decided.iter().filter(|(_, verdict)| **verdict == Verdict::Abort).map(|(&txn, _)| txn).collect();
-    while let Some(txn) = spreading.pop() {
-        spreading.extend(followers.remove(&txn).into_iter().flatten().filter(|&later| aborted.insert(later)));
-    }
-    listed
-        .keys()
-        .map(|&txn| (txn, if aborted.contains(&txn) { Verdict::Abort } else { Verdict::Commit }))
-        .collect()
 }

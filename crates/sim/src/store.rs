@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use bucket::{Fault, Latency, Listed, MemoryStore, Store};
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use host::{Host, Set};
+use host::{Host, Instant, Set};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -18,6 +18,9 @@ use crate::{
     millis, secs,
     trap::{Event, Side, Traps, Verb},
 };
+
+/// A request that would queue for longer than this fails, as one does that cannot connect.
+const LONGEST_QUEUE: Duration = secs(5);
 
 /// The chance of each mishap, for each request.
 #[derive(Clone, Copy, Debug, Default)]
@@ -58,6 +61,9 @@ pub const KINDS: [&str; 9] =
 struct Conditions {
     weather: Weather,
     unreachable_from: Set<usize>,
+    /// How long a request keeps the bucket from the next, and when the last that has come will be done.
+    effort: Duration,
+    busy_until: Instant,
     census: Census,
 }
 
@@ -84,6 +90,11 @@ impl SimulatedBucket {
 
     pub fn set_weather(&self, weather: Weather) {
         self.conditions.lock().weather = weather;
+    }
+
+    /// From now on requests queue, and take their turn even if their sender has given them up.
+    pub fn limit_rate(&self, per_second: u32) {
+        self.conditions.lock().effort = secs(1) / per_second;
     }
 
     pub fn set_reachable(&self, node: usize, reachable: bool) {
@@ -114,6 +125,16 @@ impl SimulatedBucket {
         } else {
             Fate::Answered { slowly: dice.chance(weather.slow) }
         }
+    }
+
+    /// How long a request waits for its turn, unless there is no room for it.
+    fn enqueue(&self) -> Option<Duration> {
+        let (now, mut conditions) = (self.world.now(), self.conditions.lock());
+        let done_at = conditions.busy_until.max(now) + conditions.effort;
+        (done_at - now <= LONGEST_QUEUE).then(|| {
+            conditions.busy_until = done_at;
+            done_at - now
+        })
     }
 
     fn count(&self, event: Event) {
@@ -166,8 +187,13 @@ impl Access {
             process.running().await;
             keys.iter().for_each(|key| bucket.executor.witness(key.as_bytes()));
 
+            let Some(queued) = bucket.enqueue() else {
+                bucket.world.sleep(LONGEST_QUEUE).await;
+                return Err(Fault::Unknown("the connection timed out".into()));
+            };
             let (fate, dice) = (bucket.draw_fate(node, verb), &bucket.executor.dice);
             let (mut there, mut back) = bucket.latency.draw(dice.bits());
+            there += queued;
             match fate {
                 Fate::Answered { slowly: true } if dice.chance(0.5) => there += dice.up_to(secs(2)),
                 Fate::Answered { slowly: true } => back += dice.up_to(secs(2)),

@@ -104,6 +104,12 @@ pub const VARIANTS: &[Variant] = &variants![
         a_chain_outlasts_every_deadline;
     "no-teller": "in a large cluster, pass verdicts along a chain one message at a time",
         a_long_chain_is_decided_at_once;
+    "all-walk": "every node walks all the undecided records for itself",
+        successors_share_a_weak_bucket;
+    "impatient-heirs": "wind a log up, or walk, for ourselves if the node that it falls to takes 5 s",
+        successors_share_a_weak_bucket;
+    "endless-chains": "go on preparing on a shard that has long been stalled",
+        successors_share_a_weak_bucket;
     "no-lock-order": "each coordinator locks in an order of its own, and waits for ever",
         storm;
     "no-summary-check": "believe an empty record without looking for a summary",

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use bucket::{Bucket, Rehearsal, Store};
-use host::Host;
+use futures::FutureExt;
+use host::{Host, Map};
 use pages::{CacheConfig, Image, PageStore, SnapshotName};
 use protocol::{
-    Estates, Incarnation, Neighbours, NotAcquired, Rights, ShardId, Takeover, Trouble, TxnId, Verdicts,
-    Version, keys,
+    Estates, Incarnation, Neighbours, NotAcquired, Rights, ShardId, Takeover, Trouble, Tuning, TxnId,
+    Verdicts, Version, Walker, keys,
 };
 use tracing::Instrument;
 
@@ -21,7 +22,7 @@ pub struct Inspector {
     pages: Arc<PageStore>,
     estates: Estates,
     /// What we force here is forced in memory only.
-    pub verdicts: Arc<Verdicts>,
+    pub walker: Arc<Walker>,
 }
 
 /// Takes every node for dead.
@@ -32,6 +33,9 @@ impl Neighbours for Alone {
         None
     }
     async fn consult(&self, _: &[TxnId]) {}
+    fn deaths(&self) -> usize {
+        1
+    }
 }
 
 impl Rights for Alone {
@@ -43,13 +47,14 @@ impl Rights for Alone {
 impl Inspector {
     pub fn new(host: &Host, store: Arc<dyn Store>) -> Self {
         let bucket = Bucket::new(host.clone(), Arc::new(Rehearsal::new(host, store)));
-        let verdicts = Verdicts::start(host, &bucket, |_| true);
+        let no_teller = Box::new(|_| async { Map::default() }.boxed());
+        let walker = Walker::new(host, &bucket, &Verdicts::new(host, &bucket), &Tuning::default(), no_teller);
         let caches = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
         Self {
             pages: PageStore::new(host.clone(), bucket.clone(), caches),
-            estates: Estates::new(host, &bucket, Incarnation(host.random()), &verdicts),
+            estates: Estates::new(host, &bucket, Incarnation(host.random()), &walker),
             bucket,
-            verdicts,
+            walker,
         }
     }
 

@@ -76,6 +76,11 @@ impl Life {
         if self.log.lag() > self.verdicts.vote_deadline() * 2 / 3 {
             return Err(Cause::BucketSlow.into());
         }
+        // Each payment that joined the chain would stall another shard, and be one more to walk back through.
+        let held_up_by = shard.state.lock().history.held_up_by();
+        if held_up_by.is_some_and(|it| self.verdicts.is_stalled(&it)) && !broken("endless-chains") {
+            return Err(Cause::BucketSlow.into());
+        }
         let asked_at = self.host.now();
         let (lock, tip, ran) = self.run_locked(shard, &bid.part, bid.goal, bid.patience).await?;
         // A coordinator that has gone quiet may have left a queue of requests, each good for a whole term.

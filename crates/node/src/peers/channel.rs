@@ -20,7 +20,7 @@ use tokio::{
 use crate::message::{Bid, Notice, Patience, Request, Response, Task};
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
-const PREAMBLE: [u8; 8] = *b"BKBPEER\x05";
+const PREAMBLE: [u8; 8] = *b"BKBPEER\x06";
 /// Above the largest result and the largest pipeline.
 const LARGEST_FRAME: usize = 1 << 30;
 /// A buffer that has grown past this is not kept.

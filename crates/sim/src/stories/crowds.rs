@@ -25,6 +25,11 @@ const PROMPT: Duration = secs(1);
 /// More clients than this are refused a lock only if a convoy has formed on it.
 const CONVOY: u32 = 50;
 const FEW_RECORDS: u64 = 100;
+const PILE_UP: Duration = secs(12);
+/// The crowd makes about 450 records a second, and must stop a few seconds into a stall.
+const LARGEST_PILE: usize = 3000;
+/// Requests a second, which is about what the crowd needs when all is well.
+const WEAK: u32 = 1500;
 
 pub fn prepare(setup: &mut Setup) {
     super::watched_trio(setup);
@@ -39,10 +44,15 @@ pub fn prepare_as_if_large(setup: &mut Setup) {
     setup.node.largest_audience = 0;
 }
 
+pub fn prepare_twenty(setup: &mut Setup) {
+    prepare_as_if_large(setup);
+    (setup.running, setup.shape.nodes) = (20, 20);
+}
+
 /// The busiest merchant's owner is killed, which aborts most of the payments in flight.
 pub async fn a_wave_of_aborts_dies_out(cluster: &Cluster) -> Step {
     let kill = async || cluster.owner_of("m0").map(|owner| cluster.kill(owner)).ok_or(Halt::Astray);
-    match pay_through(cluster, kill).await? {
+    match pay_through(cluster, RECOVERY, kill).await? {
         ..=CONVOY => Ok(()),
         busy_locks => Err(Halt::Wrong(format!("{busy_locks} tries were refused a lock"))),
     }
@@ -57,24 +67,42 @@ pub async fn few_go_to_the_bucket_for_a_stall(cluster: &Cluster) -> Step {
         cluster.sleep(secs(2)).await;
         Ok(())
     };
-    pay_through(cluster, stall).await?;
+    pay_through(cluster, RECOVERY, stall).await?;
     match records_read() {
         ..=FEW_RECORDS => Ok(()),
         count => Err(Halt::Wrong(format!("{count} records were read"))),
     }
 }
 
-/// Checks that the crowd gets over a `fault`. Returns how often it was refused a lock.
-async fn pay_through(cluster: &Cluster, fault: impl AsyncFnOnce() -> Step) -> Step<u32> {
+/// Payments pile up behind a record that never arrives. Then every node dies, and their successors
+/// find a bucket with little to spare: enough to read everything once, but not once each.
+pub async fn successors_share_a_weak_bucket(cluster: &Cluster) -> Step {
+    let restart = async || {
+        let _record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/"));
+        cluster.sleep(PILE_UP).await;
+        if let pile @ LARGEST_PILE.. = cluster.bucket.keys("/record/").len() {
+            return Err(Halt::Wrong(format!("{pile} records have piled up")));
+        }
+        cluster.bucket.limit_rate(WEAK);
+        cluster.machines().for_each(|node| cluster.kill(node));
+        cluster.machines().for_each(|node| cluster.start(node));
+        Ok(())
+    };
+    pay_through(cluster, PILE_UP + secs(29), restart).await.map(drop)
+}
+
+/// Checks that the crowd gets over a `fault` in the time for `recovery`. Returns how often it was refused a lock.
+async fn pay_through(cluster: &Cluster, recovery: Duration, fault: impl AsyncFnOnce() -> Step) -> Step<u32> {
     try_join_all((0..MERCHANTS).map(|merchant| open_books(cluster, merchant))).await?;
-    let crowd = Crowd::draw(cluster);
+    let crowd = Crowd::draw(cluster, recovery);
     let clients: FuturesUnordered<_> = (0..CONNECTIONS).map(|_| crowd.pay(Client::new(cluster))).collect();
     let meanwhile = async {
         cluster.sleep(FAULT_AT).await;
         fault().await
     };
     let (busy_locks, ()) = try_join!(clients.try_fold(0, async |sum, count| Ok(sum + count)), meanwhile)?;
-    tracing::info!(late = crowd.late.get(), busy_locks, "the crowd has paid");
+    let took = cluster.world.now() - crowd.began;
+    tracing::info!(late = crowd.late.get(), busy_locks, ?took, "the crowd has paid");
     try_join_all((0..MERCHANTS).map(|merchant| crowd.audit(Client::new(cluster), merchant))).await?;
     Ok(busy_locks)
 }
@@ -92,6 +120,7 @@ async fn open_books(cluster: &Cluster, merchant: usize) -> Step {
 /// An open loop: each payment is due at a fixed time, whatever became of those before it.
 struct Crowd {
     began: Instant,
+    recovery: Duration,
     payments: Vec<[usize; 2]>,
     next: Cell<usize>,
     /// Each merchant's entries are numbered, and no two payments may be told the same number.
@@ -101,7 +130,7 @@ struct Crowd {
 
 impl Crowd {
     /// By Zipf 0.8, so the busiest merchant has a part in one payment in six.
-    fn draw(cluster: &Cluster) -> Self {
+    fn draw(cluster: &Cluster, recovery: Duration) -> Self {
         let add = |sum: &mut f64, rank| {
             *sum += (rank as f64).powf(-0.8);
             Some(*sum)
@@ -114,7 +143,7 @@ impl Crowd {
         let pairs = std::iter::repeat_with(|| [merchant(), merchant()]).filter(|[from, to]| from != to);
         let payments = pairs.take((LOAD * PER_SECOND).as_secs() as usize).collect();
         let (next, told, late) = Default::default();
-        Self { began: cluster.world.now(), payments, next, told, late }
+        Self { began: cluster.world.now(), recovery, payments, next, told, late }
     }
 
     /// Takes payments as they fall due. Returns how often it was refused a lock.
@@ -131,7 +160,7 @@ impl Crowd {
                 )
             };
             world.sleep_until(due).await;
-            let deadline = due.max(self.began + FAULT_AT + RECOVERY) + PROMPT;
+            let deadline = due.max(self.began + FAULT_AT + self.recovery) + PROMPT;
             let answers = client.insist(&merchants.map(leg).concat(), deadline).await?;
             self.late.update(|late| late + u32::from(world.now() - due > PROMPT));
             let numbers = answers.iter().flat_map(|answer| &answer.rows).map(|row| row.integer(0));
@@ -174,6 +203,9 @@ impl<'a> Client<'a> {
             loop {
                 let Some(open) = connection.as_mut().filter(|it| !it.is_broken()) else {
                     *connection = cluster.log_in(cluster.dice.pick(&cluster.alive())).await.ok();
+                    if connection.is_none() {
+                        cluster.sleep(millis(100)).await;
+                    }
                     continue;
                 };
                 match open.query(sql).await {

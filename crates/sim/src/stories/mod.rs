@@ -77,6 +77,7 @@ pub const STORIES: &[Story] = &stories![
     chains::a_coordinator_loses_the_bucket_with_a_payment_in_hand in watched_trio,
     crowds::a_wave_of_aborts_dies_out in crowds::prepare,
     crowds::few_go_to_the_bucket_for_a_stall in crowds::prepare_as_if_large,
+    crowds::successors_share_a_weak_bucket in crowds::prepare_twenty,
     births::a_database_is_created_behind_a_listing in trio,
     births::a_database_is_created_behind_a_savepoint in trio,
     sequences::a_reservation_dies_with_its_owner in trio,
