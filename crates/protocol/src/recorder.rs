@@ -122,7 +122,7 @@ impl Recorder {
     }
 
     async fn write(self: Arc<Self>, id: RecordId) {
-        let closes = self.state.lock().pacer.next_send(self.bucket.is_throttling());
+        let closes = self.state.lock().pacer.next_send(&self.bucket);
         if closes > self.host.now() {
             self.host.sleep_until(closes).await;
         }
