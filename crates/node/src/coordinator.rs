@@ -57,11 +57,11 @@ impl Life {
             return Ok(Reply::Told(merge(plan, &mut locks.held)));
         }
         // A transaction that failed prepares too: its answers must be true of one moment.
-        let keep = plan.goal == Goal::Commit && !has_failed;
+        let goal = if has_failed && plan.goal == Goal::Commit { Goal::Rollback } else { plan.goal };
 
         let ballot = self.recorder.enlist();
         let outcome = ballot.outcome();
-        let voted = self.gather_votes(&mut locks.held, &outcome, keep, plan.goal == Goal::Pin).await;
+        let voted = self.gather_votes(&mut locks.held, &outcome, goal).await;
         locks.used = voted.is_ok();
         // Without its votes the ballot is dropped here, which is an abort.
         let listed = voted.map(|follows| ballot.list(follows));
@@ -69,7 +69,7 @@ impl Life {
         let verdict = self.within_deadline(outcome.wait()).await;
         self.proclaim(outcome, locks.held.iter().map(|locked| locked.node).collect());
         let verdict = verdict.map_err(|cause| {
-            let may_commit = keep && plan.parts.iter().any(|part| part.may_write());
+            let may_commit = goal == Goal::Commit && plan.parts.iter().any(|part| part.may_write());
             if may_commit { Refusal::Unknown(cause) } else { Refusal::Retry(cause) }
         })?;
         let told = merge(plan, &mut locks.held);
@@ -170,13 +170,11 @@ impl Life {
         self: &Arc<Self>,
         held: &mut [Locked],
         outcome: &Outcome,
-        keep: bool,
-        pin: bool,
+        goal: Goal,
     ) -> Result<Vec<Outcome>, Cause> {
         let txn = outcome.txn();
         let vote = async |locked: &mut Locked| -> Result<Option<(TxnId, Incarnation)>, Cause> {
-            let response =
-                self.call(locked.node, Request::Prepare { hold: locked.hold, txn, keep, pin }).await;
+            let response = self.call(locked.node, Request::Prepare { hold: locked.hold, txn, goal }).await;
             match response.map_err(|_| Cause::Unreachable)?.result {
                 Ok(Reply::Vote(Vote { follows, retold })) => {
                     if let Some(told) = retold {

@@ -119,8 +119,8 @@ impl Life {
             Request::Owner { shard, task, creates, insist } => {
                 Box::pin(self.as_owner(shard, task, creates, insist))
             }
-            Request::Prepare { hold, txn, keep, pin } => {
-                Box::pin(async move { plain(self.prepare(hold, txn, keep, pin).await) })
+            Request::Prepare { hold, txn, goal } => {
+                Box::pin(async move { plain(self.prepare(hold, txn, goal).await) })
             }
             Request::Verdict(txn) => Box::pin(async move {
                 let (outcome, _) = self.verdicts.watch(txn);

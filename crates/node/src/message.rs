@@ -194,8 +194,7 @@ pub enum Request {
     Prepare {
         hold: Token,
         txn: TxnId,
-        keep: bool,
-        pin: bool,
+        goal: Goal,
     },
     Verdict(TxnId),
     /// Which of these have you recorded, and are waiting on?

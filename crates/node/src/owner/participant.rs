@@ -126,13 +126,7 @@ impl Life {
 
     /// A participant that keeps nothing still appends an empty prepare. Without it, a transaction
     /// could carry an undecided write from this shard to another without the dependency.
-    pub async fn prepare(
-        self: &Arc<Self>,
-        hold: Token,
-        txn: TxnId,
-        keep: bool,
-        pin: bool,
-    ) -> Result<Reply, Refusal> {
+    pub async fn prepare(self: &Arc<Self>, hold: Token, txn: TxnId, goal: Goal) -> Result<Reply, Refusal> {
         let mut held = self.owner.holds.take(hold).ok_or(Cause::LockBusy)?;
         let (newest, mut retold) = (held.shard.state.lock().history.tip(), None);
         if newest.version < held.tip.version && !broken("no-second-run") {
@@ -141,20 +135,21 @@ impl Life {
         }
         let Hold { lock, shard, tip, ran, turn, .. } = held;
         let (outcome, _) = self.verdicts.watch(txn);
-        let change = if keep { ran.change(&tip.state) } else { None };
+        let change = if goal == Goal::Commit { ran.change(&tip.state) } else { None };
         let (image, delta) = change.unwrap_or_else(|| (tip.state.clone(), Bytes::new()));
         let ticket = match broken("no-empty-prepare") && delta.is_empty() {
             true => tip.read(&self.log),
             false => self.append(&shard, &tip, image, delta, Some(outcome.clone()))?,
         };
         drop((lock, turn));
-        if pin {
+        let pin = (goal == Goal::Pin).then_some(hold);
+        if let Some(pin) = pin {
             // Its token reaches the client's node only if the verdict is commit, which vouches for it.
             let overlay = ran.image.unwrap_or_else(|| tip.state.clone());
             let (epoch, used_at) = (shard.epoch, self.host.now());
-            self.owner.pins.insert(hold, Pin { epoch, base: tip, overlay, vouched: true, used_at });
+            self.owner.pins.insert(pin, Pin { epoch, base: tip, overlay, vouched: true, used_at });
         }
-        self.host.duty(self.clone().await_verdict(shard, outcome, pin.then_some(hold)));
+        self.host.duty(self.clone().await_verdict(shard, outcome, pin));
 
         if !broken("vote-before-durable") && ticket.gate.wait().await != Durability::Durable {
             return Err(Cause::Fenced.into());
