@@ -197,7 +197,9 @@ impl Audit {
         }
     }
 
-    fn add(&mut self, other: &Self) {
+    /// The parts ran side by side, so together they took as long as the slowest.
+    pub(super) fn add(&mut self, other: &Self) {
+        self.seconds = self.seconds.max(other.seconds);
         self.accounts += other.accounts;
         self.acknowledged += other.acknowledged;
         self.refused += other.refused;

@@ -20,12 +20,7 @@ pub fn merge(reports: &[Report]) -> Result<Report> {
     let stage = |index: usize| merge_stage(&Vec::from_iter(reports.iter().map(|it| &it.stages[index])));
     let (mut audit, mut violations) = (Audit::default(), Violations::default());
     for Report { audit: part, violations: found, .. } in reports {
-        audit.seconds = audit.seconds.max(part.seconds);
-        audit.accounts += part.accounts;
-        audit.acknowledged += part.acknowledged;
-        audit.refused += part.refused;
-        audit.unknown += part.unknown;
-        audit.cents_gained += part.cents_gained;
+        audit.add(part);
         violations.count += found.count;
         violations.examples.extend_from_slice(&found.examples);
     }
