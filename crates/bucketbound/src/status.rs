@@ -45,6 +45,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             let entries = nodes.iter().map(|(address, status)| json!({"address": address, "status": status}));
             let dollars: f64 = answering(&nodes).map(|node| node.requests.dollars()).sum();
             println!("{:#}", json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars}));
+        } else if nodes.is_empty() {
+            println!("No node is running.");
         } else {
             show_nodes(&nodes);
             show_busiest(&nodes, args.databases);

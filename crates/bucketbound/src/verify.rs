@@ -275,7 +275,7 @@ fn blame(error: anyhow::Error) -> anyhow::Result<Corrupt> {
 fn print(report: &Report) {
     let Report { objects, bytes, prepares, databases, empty_names, .. } = report;
     println!("Read {objects} objects ({bytes} bytes), and found a verdict for {prepares} prepares.");
-    println!("{databases} databases are sound. {empty_names} names hold no database.");
+    println!("Sound databases: {databases}. Names that hold no database: {empty_names}.");
     report.strays.iter().for_each(|key| println!("not ours: {key}"));
     let mut by_object: BTreeMap<_, Vec<&Problem>> = BTreeMap::new();
     report.problems.iter().for_each(|problem| by_object.entry(&problem.object).or_default().push(problem));

@@ -91,7 +91,7 @@ async fn our_collations_and_functions_are_needed_to_verify_a_database_and_not_to
     assert_eq!(ask::<i64>(&sqlite, "SELECT count(*) FROM sqlite_schema WHERE type = 'index'"), 1);
     sqlite.execute_batch("INSERT INTO rates VALUES ('1', 'New', NULL); VACUUM")?;
     cluster.node(0).kill().await;
-    assert!(printed(&cluster, &["verify"]).await?.contains("1 databases are sound"));
+    assert!(printed(&cluster, &["verify"]).await?.contains("Sound databases: 1."));
 
     // The check can fail: this index now claims to be of another column.
     sqlite.execute_batch(
