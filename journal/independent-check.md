@@ -90,7 +90,7 @@ run had an unknown outcome, and a little under half of those had committed. Afte
 3. A transaction that then failed heard of two different moments, the second as 3D000 (861bc57).
 
 [bugs-found.md](bugs-found.md) has their causes. The two that need no fault were in sequences, where an interactive transaction
-runs a second, hidden one. `crates/bucketbound/tests/interactive.rs` now makes both happen every time.
+runs a second, hidden one. `crates/bucketbound/tests/transactions.rs` now makes both happen every time.
 
 ## Again, on 18b4383
 

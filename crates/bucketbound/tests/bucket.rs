@@ -1,5 +1,7 @@
 //! The `bucket` command keeps what it has acknowledged, however it dies.
 
+mod common;
+
 use std::{
     sync::{
         Arc,
@@ -8,9 +10,9 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Latency, Store};
+use bucket::Store;
 use futures::future::join_all;
-use lab::cluster::{Cluster, Options, Storage};
+use lab::cluster::Cluster;
 use tokio::time::sleep;
 
 /// Each version of an object has its own length and bytes, so that a mixture of two shows.
@@ -21,9 +23,7 @@ fn body(version: usize) -> Vec<u8> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn kill_9_under_load_loses_nothing_and_tears_nothing() -> anyhow::Result<()> {
     let dir = tempfile::tempdir()?;
-    let options = Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir.path(), 0);
-    let cluster =
-        Cluster::start(Options { storage: Storage::Local { latency: Latency::NONE }, ..options }).await?;
+    let cluster = Cluster::start(common::without_latency(dir.path(), 0)).await?;
     let (store, server) = (cluster.store()?, cluster.bucket_process().unwrap());
 
     let mut expected = Vec::new();

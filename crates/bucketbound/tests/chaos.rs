@@ -1,9 +1,11 @@
 //! Every fault of `bucketbound chaos`, on several clusters at once. Only the promises are held
 //! here: recovery times mean little on a busy machine.
 
+mod common;
+
 use std::process::Command;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_bucketbound");
+use common::BINARY;
 
 /// A run that fails leaves its directory behind as evidence.
 fn chaos(seed: u64, flags: &[&str]) {

@@ -1,17 +1,20 @@
 //! Scripted failures of real processes. Each happens under the recorded workload, and ends with the
 //! whole history checked against every promise.
 
+mod common;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bucket::{Bucket, Store, envelope};
+use common::{SECOND, connect, insist, options};
 use futures::future::join_all;
 use host::Host;
 use lab::{
     bucket::{Faults, Outage},
     chaos::{self, Rig},
     client::{Connection, Failure, Login, Row},
-    cluster::{Cache, Options},
+    cluster::Cache,
     history::{History, Outcome, Transaction, check, outages},
 };
 use node::Inspector;
@@ -23,16 +26,13 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-const SECOND: Duration = Duration::from_secs(1);
 const LEASE_TERM: Duration = Duration::from_secs(15);
 
 /// Three nodes under load. If the test fails, their logs stay behind.
 async fn cluster() -> Result<Rig> {
     let dir = tempfile::Builder::new().prefix("bucketbound-failures-").tempdir()?.keep();
     println!("logs are in {}", dir.display());
-    let mut options = Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir, 3);
-    options.nodes.iter_mut().for_each(|node| node.args.push("--collect-eagerly".into()));
-    let rig = Rig::start(options, chaos::shape(3, 9, 40), 1).await?;
+    let rig = Rig::start(options(&dir, 3, &["--collect-eagerly"]), chaos::shape(3, 9, 40), 1).await?;
     sleep(3 * SECOND).await;
     Ok(rig)
 }
@@ -59,34 +59,13 @@ async fn busiest_owner(rig: &Rig) -> Result<(usize, Vec<u32>)> {
         owners = rig.owners().await?;
     }
     let owner = owners[0].expect("the busiest database has an owner");
-    Ok((
-        owner,
-        (0..).zip(&owners).filter(|(_, it)| **it == Some(owner)).map(|(database, _)| database).collect(),
-    ))
-}
-
-async fn connect(rig: &Rig, node: usize) -> Result<Connection> {
-    Ok(Connection::connect(&rig.cluster.node(node).sql.to_string(), &Login::default()).await?)
-}
-
-/// Retries for as long as the answer is 40001, within promise 5.
-async fn insist(connection: &mut Connection, sql: &str) -> Result<Vec<lab::client::Answer>, Failure> {
-    for _ in 0..300 {
-        match connection.query(sql).await {
-            Err(failure) if failure.code() == Some("40001") => sleep(SECOND / 10).await,
-            answered => return answered,
-        }
-    }
-    connection.query(sql).await
+    let owned = (0..).zip(&owners).filter(|(_, it)| **it == Some(owner));
+    Ok((owner, owned.map(|(database, _)| database).collect()))
 }
 
 fn left_a_trace(history: &History, transaction: &Transaction) -> bool {
-    history
-        .read_back
-        .rows
-        .iter()
-        .flat_map(|(_, value)| &value.tail)
-        .any(|write| write.transaction() == transaction.id)
+    let mut writes = history.read_back.rows.iter().flat_map(|(_, value)| &value.tail);
+    writes.any(|write| write.transaction() == transaction.id)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -176,8 +155,8 @@ async fn roster_at_rest(rig: &Rig) -> Result<Option<Roster>> {
         let member = Member { address: row.text(1)?.into(), aside: false, beat_at: Default::default() };
         Some((Incarnation::parse(row.text(0)?)?, member))
     };
-    let live = insist(&mut connect(rig, 0).await?, well).await?[0].rows.iter().filter_map(member).collect();
-    let roster = Roster { live, ..Roster::default() };
+    let answers = insist(&mut connect(&rig.cluster, 0).await?, well).await?;
+    let roster = Roster { live: answers[0].rows.iter().filter_map(member).collect(), ..Roster::default() };
     let is_complete = roster.live.len() == rig.nodes().len();
     Ok((is_complete && rig.owners().await?[0] == Some(home(rig, &roster, "d0").0)).then_some(roster))
 }
@@ -232,7 +211,7 @@ async fn kill_in_mid_payment(rig: &Rig, faults: Faults, verdict: Verdict) -> Res
     // Of two equally busy databases the later name coordinates, and that should be `d0`.
     let mut names = (rig.workload.now().as_micros()..).map(|number| format!("acme{number}"));
     let payee = names.find(|name| home(rig, &roster, name).0 != coordinator).expect("names never run out");
-    let mut client = connect(rig, coordinator).await?;
+    let mut client = connect(&rig.cluster, coordinator).await?;
     insist(&mut client, &format!("CREATE DATABASE {payee}; CREATE TABLE {payee}.received (cents INT)"))
         .await?;
 
@@ -272,7 +251,7 @@ enum Ending {
 
 async fn check_payment(rig: &Rig, node: usize, payee: &str, ending: &Ending) -> Result<()> {
     let sides = format!("SELECT * FROM d0.paid WHERE payee = '{payee}'; SELECT * FROM {payee}.received");
-    let sides = insist(&mut connect(rig, node).await?, &sides).await?;
+    let sides = insist(&mut connect(&rig.cluster, node).await?, &sides).await?;
     let [paid, received] = [&sides[0], &sides[1]].map(|side| side.rows.len());
     let expected = match ending {
         Ending::Caught(Verdict::Commit) | Ending::Answered(Ok(())) => 1,
@@ -289,7 +268,7 @@ async fn check_payment(rig: &Rig, node: usize, payee: &str, ending: &Ending) -> 
 /// after the takeover and again after the loss of every node.
 async fn kill_coordinators(faults: Faults, verdict: Verdict) -> Result<()> {
     let rig = cluster().await?;
-    insist(&mut connect(&rig, 0).await?, "CREATE TABLE d0.paid (payee TEXT)").await?;
+    insist(&mut connect(&rig.cluster, 0).await?, "CREATE TABLE d0.paid (payee TEXT)").await?;
     let mut payments = Vec::new();
     while payments.iter().filter(|(_, ending)| matches!(ending, Ending::Caught(_))).count() < 3 {
         assert!(payments.len() < 12, "the bucket hardly ever implied {verdict:?}: {payments:#?}");
@@ -321,7 +300,7 @@ async fn a_coordinator_killed_after_its_record_leaves_payments_whole() -> Result
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_corrupt_object_is_an_error_that_names_it_and_harms_nobody_else() -> Result<()> {
     let rig = cluster().await?;
-    let mut client = connect(&rig, 0).await?;
+    let mut client = connect(&rig.cluster, 0).await?;
     insist(&mut client, "CREATE DATABASE unlucky").await?;
     insist(&mut client, "CREATE TABLE unlucky.t (id BIGINT); INSERT INTO unlucky.t VALUES (1)").await?;
 
@@ -342,7 +321,8 @@ async fn a_corrupt_object_is_an_error_that_names_it_and_harms_nobody_else() -> R
     rig.revive_all(Cache::Empty).await?;
 
     for node in rig.nodes() {
-        let failure = insist(&mut connect(&rig, node).await?, "SELECT id FROM unlucky.t").await.unwrap_err();
+        let mut client = connect(&rig.cluster, node).await?;
+        let failure = insist(&mut client, "SELECT id FROM unlucky.t").await.unwrap_err();
         assert!(failure.code() == Some("XX001") && failure.to_string().contains(&folder), "{failure}");
     }
     conclude(rig, |_| {}).await
@@ -367,7 +347,7 @@ async fn bad_sql_and_bad_messages_harm_nobody_else() -> Result<()> {
         (&nested, "54001 42601"),
     ];
     for node in rig.nodes() {
-        let mut client = connect(&rig, node).await?;
+        let mut client = connect(&rig.cluster, node).await?;
         for (sql, codes) in mistakes {
             let failure = insist(&mut client, sql).await.unwrap_err();
             assert!(failure.code().is_some_and(|code| codes.contains(code)), "{sql:.80}: {failure}");

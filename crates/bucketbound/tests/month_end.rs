@@ -1,19 +1,12 @@
 //! `bench` and `demo` as a user runs them, on real processes. Speed is not judged here.
 
-use std::process::{Command, Stdio};
+mod common;
 
+use common::{bucketbound, options};
 use lab::{
     bench::{Kind, report::Report},
-    cluster::{Cluster, Options},
+    cluster::Cluster,
 };
-
-fn bucketbound(arguments: &str) -> String {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_bucketbound"));
-    let output = command.args(arguments.split_whitespace()).stdin(Stdio::null()).output().unwrap();
-    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-    assert!(output.status.success(), "{arguments}\n{stdout}\n{stderr}");
-    stdout.into()
-}
 
 fn bench(flags: &str) -> Report {
     let small =
@@ -55,8 +48,7 @@ fn interactive_clients_lose_no_update() {
 #[tokio::test(flavor = "multi_thread")]
 async fn two_generators_and_a_recorder_share_a_running_cluster() -> anyhow::Result<()> {
     let dir = tempfile::tempdir()?;
-    let options = Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir.path().join("cluster"), 3);
-    let cluster = Cluster::start(options).await?;
+    let cluster = Cluster::start(options(&dir.path().join("cluster"), 3, &[])).await?;
     let addresses = cluster.sql_addresses().iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
     let run = |arguments: String| tokio::task::spawn_blocking(move || bucketbound(&arguments));
     let bench =

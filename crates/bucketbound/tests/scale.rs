@@ -1,13 +1,11 @@
 //! The scale benchmarks at toy sizes: their answers are checked, and their timings are not.
 
-use std::process::Command;
+mod common;
 
 fn figures_of(case: &str) -> Vec<String> {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_bucketbound"));
-    command.args(["scale", "--json", "--latency", "2-8ms", "--node-flags=--collect-eagerly"]);
-    let output = command.args(case.split(' ')).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let report =
+        common::bucketbound(&format!("scale --json --latency 2-8ms --node-flags=--collect-eagerly {case}"));
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
     let barred = report["figures"].as_array().unwrap().iter().filter(|figure| figure["at_most"].is_number());
     barred.map(|figure| figure["name"].as_str().unwrap().to_owned()).collect()
 }

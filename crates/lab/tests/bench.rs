@@ -1,27 +1,27 @@
 //! The month-end workload passes on a correct database, and each of its checks can fail.
 
-use std::sync::LazyLock;
-
 use lab::{
     bench::{Bench, Kind, Options, report::Report},
     client::{Connection, Login},
     postgres::{self, Postgres},
 };
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 
 /// One test at a time, since each keeps a few cores busy.
-static TURN: LazyLock<Mutex<()>> = LazyLock::new(Mutex::default);
+static TURN: Mutex<()> = Mutex::const_new(());
 
 struct Rig {
     postgres: Postgres,
     admin: Connection,
+    _turn: MutexGuard<'static, ()>,
 }
 
 impl Rig {
     async fn start() -> Self {
+        let _turn = TURN.lock().await;
         let postgres = Postgres::start(&postgres::Options::default()).unwrap();
         let admin = Connection::connect(&postgres.address(), &Login::default()).await.unwrap();
-        Self { postgres, admin }
+        Self { postgres, admin, _turn }
     }
 
     async fn load(&self, prefix: &str, flags: &str) -> Bench {
@@ -57,7 +57,6 @@ fn assert_caught(report: &Report, complaint: &str) {
 
 #[tokio::test]
 async fn every_kind_of_client_passes_on_postgres() {
-    let _turn = TURN.lock().await;
     let mut rig = Rig::start().await;
     let variants = [
         "--style text --begin --fee",
@@ -70,7 +69,8 @@ async fn every_kind_of_client_passes_on_postgres() {
     for (index, flags) in variants.into_iter().enumerate() {
         let report = rig.run(&format!("v{index}_"), flags, "", "").await;
         assert_right(&report);
-        if let Some(runaway) = &report.stages[0].runaway {
+        if flags.contains("--runaway") {
+            let runaway = report.stages[0].runaway.as_ref().expect("the runaway query ran");
             assert!(runaway.ending.contains("57014"), "{runaway:?}");
             assert_eq!(report.stages[0].latency[&Kind::First].count, 1);
         }
@@ -79,7 +79,6 @@ async fn every_kind_of_client_passes_on_postgres() {
 
 #[tokio::test]
 async fn generators_share_one_load_and_audit_their_own_customers() {
-    let _turn = TURN.lock().await;
     let rig = Rig::start().await;
     rig.load("g", "--seed 7 --generators 2 --load-only").await;
     let generator = async |index| {
@@ -92,7 +91,6 @@ async fn generators_share_one_load_and_audit_their_own_customers() {
 
 #[tokio::test]
 async fn the_audit_catches_tampering() {
-    let _turn = TURN.lock().await;
     let mut rig = Rig::start().await;
     let newest = "(SELECT max(id) FROM @00000.invoices)";
     let cases = [
@@ -125,7 +123,6 @@ async fn the_audit_catches_tampering() {
 
 #[tokio::test]
 async fn wrong_answers_are_caught_as_they_arrive() {
-    let _turn = TURN.lock().await;
     let mut rig = Rig::start().await;
     let no_keys = "ALTER TABLE @00000.payments DROP CONSTRAINT payments_pkey";
     let report = rig.run("a", "--merchants 1 --mix 0/0/100", no_keys, "").await;
@@ -207,7 +204,6 @@ mod liar {
 
 #[tokio::test]
 async fn refused_means_absent_and_unknown_means_whole_or_absent() {
-    let _turn = TURN.lock().await;
     let rig = Rig::start().await;
     let run = async |prefix: &str, code, keep| {
         let address = liar::start(rig.postgres.address(), code, keep).await;

@@ -10,9 +10,7 @@ use lab::{
 };
 use tokio::net::TcpStream;
 
-const TRANSACTIONS: usize = 4_000;
-
-async fn run(isolation: &str, clients: usize) -> Findings {
+async fn run(isolation: &str, clients: usize, transactions: usize) -> Findings {
     let settings = vec![format!("default_transaction_isolation={isolation}"), "deadlock_timeout=10ms".into()];
     let postgres = Postgres::start(&Options { settings, ..Options::default() }).unwrap();
     let shape = Shape {
@@ -37,7 +35,7 @@ async fn run(isolation: &str, clients: usize) -> Findings {
     let workload = Workload::new(&Host::real(), shape, connect, 1);
     workload.create_tables().await.unwrap();
     workload.start();
-    while workload.inspect(<[_]>::len) < TRANSACTIONS * clients.min(2) / 2 {
+    while workload.inspect(<[_]>::len) < transactions {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     let findings = check(&workload.finish().await);
@@ -48,14 +46,14 @@ async fn run(isolation: &str, clients: usize) -> Findings {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_client_at_a_time_is_strictly_serializable() {
-    assert!(run("read committed", 1).await.passed());
+    assert!(run("read committed", 1, 2_000).await.passed());
 }
 
 /// PostgreSQL vouches only for what commits, and checks unique keys outside the snapshot. We ask
 /// more, so cycles through failed statements remain.
 #[tokio::test(flavor = "multi_thread")]
 async fn serializable_loses_nothing_and_shows_nothing_dirty() {
-    let findings = run("serializable", 12).await;
+    let findings = run("serializable", 12, 4_000).await;
     assert!(
         findings.anomalies.keys().all(|anomaly| matches!(anomaly, Anomaly::Cycle | Anomaly::RealTimeCycle))
     );
@@ -63,5 +61,5 @@ async fn serializable_loses_nothing_and_shows_nothing_dirty() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn read_committed_is_caught() {
-    assert!(run("read committed", 12).await.anomalies.contains_key(&Anomaly::Cycle));
+    assert!(run("read committed", 12, 4_000).await.anomalies.contains_key(&Anomaly::Cycle));
 }

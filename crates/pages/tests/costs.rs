@@ -2,19 +2,24 @@
 
 mod common;
 
-use common::{PREFIX, ROUND_TRIP, World, exported, rows, table};
+use common::{Cost, PREFIX, ROUND_TRIP, World, exported, rows, table};
 use host::Host;
-use pages::{Connection, Held, OnMiss, PAGE_SIZE, ReadFailure, Tuning};
+use pages::{Connection, Held, OnMiss, PAGE_SIZE, PageError, ReadFailure, Tuning};
 
 const MIB: usize = 1 << 20;
 
 /// A world whose one shard has been published, and whose every cache is empty.
 async fn loaded(rows: u32, tuning: Tuning) -> World {
     let world = World::new(1, tuning);
-    let mut owner = world.open(&world.node(0), 1).await.unwrap();
-    owner.write(&table(rows)).await;
-    owner.publish().await;
+    world.load(0, rows).await;
     world
+}
+
+/// The cost of a query that succeeds. One that failed could be cheap for the wrong reason.
+async fn cost_of(world: &World, query: impl Future<Output = Result<String, PageError>>) -> Cost {
+    let (answer, cost) = world.cost(query).await;
+    answer.unwrap();
+    cost
 }
 
 #[tokio::test(start_paused = true)]
@@ -22,7 +27,11 @@ async fn a_small_database_is_one_put_to_publish_and_one_get_to_read() {
     let world = World::new(1, Tuning::default());
     let mut owner = world.open(&world.node(MIB), 1).await.unwrap();
     owner.write(&table(2000)).await;
-    let ((), cost) = world.cost(async { (owner.publish().await, owner.collect().await).0 }).await;
+    let publish = async {
+        owner.publish().await;
+        owner.collect().await;
+    };
+    let ((), cost) = world.cost(publish).await;
     assert_eq!((cost.put, cost.get, cost.list), (1, 0, 0));
 
     let read = async { world.open(&world.node(MIB), 2).await?.ask("SELECT count(v) FROM t").await };
@@ -34,7 +43,7 @@ async fn a_small_database_is_one_put_to_publish_and_one_get_to_read() {
 async fn a_megabyte_comes_whole_at_its_first_miss() {
     let world = loaded(6000, Tuning::default()).await;
     let read = async { world.open(&world.node(64 * MIB), 2).await?.ask("PRAGMA integrity_check").await };
-    assert_eq!(world.cost(read).await.1.get, 2);
+    assert_eq!(cost_of(&world, read).await.get, 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -64,7 +73,7 @@ async fn a_cold_shard_appends_without_a_miss_and_looks_up_with_one() {
     let mut owner = owner.unwrap();
     assert_eq!(cost.round_trips, 1);
     assert_eq!(world.cost(owner.write("INSERT INTO t (k, v) VALUES (2000000, 'last')")).await.1.get, 0);
-    assert_eq!(world.cost(owner.ask("SELECT k FROM t WHERE id = 77777")).await.1.round_trips, 1);
+    assert_eq!(cost_of(&world, owner.ask("SELECT k FROM t WHERE id = 77777")).await.round_trips, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -88,7 +97,8 @@ async fn transactions_that_miss_the_same_page_share_one_get() {
     let world = loaded(20_000, Tuning { neighbourhood_pages: 1, ..Tuning::default() }).await;
     let owner = world.open(&world.node(8 * MIB), 2).await.unwrap();
     let lookups = futures::future::join_all((0..50).map(|_| owner.ask("SELECT k FROM t WHERE id = 777")));
-    assert_eq!(world.cost(lookups).await.1.get, 1);
+    let (answers, cost) = world.cost(lookups).await;
+    assert_eq!((answers.iter().flatten().count(), cost.get), (50, 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -97,7 +107,7 @@ async fn a_cache_with_room_is_warmed_around_a_miss() {
     let owner = world.open(&world.node(64 * MIB), 2).await.unwrap();
     owner.ask("SELECT k FROM t WHERE id = 777").await.unwrap();
     world.host.sleep(2 * ROUND_TRIP).await;
-    assert_eq!(world.cost(owner.ask("SELECT k FROM t WHERE id = 12345")).await.1.get, 0);
+    assert_eq!(cost_of(&world, owner.ask("SELECT k FROM t WHERE id = 12345")).await.get, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -108,22 +118,17 @@ async fn steady_updates_keep_bytes_and_objects_bounded() {
     let stored = || world.objects.objects().values().map(|body| body.len()).sum::<usize>();
     let (live, node) = (stored(), world.node(4 * MIB));
     let mut owner = world.open(&node, 2).await.unwrap();
+    let rows = Vec::from_iter(1..200);
     for round in 0..150 {
-        owner
-            .write(&format!(
-                "UPDATE t SET v = replace(v, substr(v, -1), char(97 + {round} % 26))
-            WHERE id IN (SELECT value * ({round} * 2 + 7919) * 104729 % 100000 FROM json_each('{:?}'))",
-                Vec::from_iter(1..200)
-            ))
-            .await;
+        let update = format!(
+            "UPDATE t SET v = replace(v, substr(v, -1), char(97 + {round} % 26))
+             WHERE id IN (SELECT value * ({round} * 2 + 7919) * 104729 % 100000 FROM json_each('{rows:?}'))"
+        );
+        owner.write(&update).await;
         owner.publish().await;
         owner.collect().await;
-        assert!(
-            stored() < 2 * live && world.keys().len() < 64,
-            "{} of {live}, {}",
-            stored(),
-            world.keys().len()
-        );
+        let (bytes, objects) = (stored(), world.keys().len());
+        assert!(bytes < 2 * live && objects < 64, "{bytes} bytes for {live}, in {objects} objects");
     }
     assert!((1..150 * 200 * 2).contains(&node.stats().pages_compacted), "{:?}", node.stats());
     assert!(node.stats().memory_bytes <= 4 * MIB as u64);
@@ -146,9 +151,11 @@ async fn a_scan_larger_than_memory_waits_for_its_pages_and_does_not_flush_a_warm
     large.write(&table(400_000)).await;
     // On a task of its own, as in a node.
     let (mut archive, image) = (large.archive, large.tip);
-    let publish =
-        async move { (archive.publish(&image, "".into()).await.map(drop), archive.garbage().await).0 };
-    tokio::spawn(publish).await.unwrap().unwrap();
+    let publish = async move {
+        archive.publish(&image, "".into()).await.unwrap();
+        archive.garbage().await;
+    };
+    tokio::spawn(publish).await.unwrap();
     let mut warm = world.open_at(&node, "00/shard/warm/", 1).await.unwrap();
     warm.write(&table(15_000)).await;
     warm.publish().await;

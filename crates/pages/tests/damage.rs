@@ -5,7 +5,7 @@ mod common;
 use std::{fs, path::Path, time::Duration};
 
 use bytes::Bytes;
-use common::{Owner, PREFIX, ROUND_TRIP, World, exported, table};
+use common::{Owner, PREFIX, ROUND_TRIP, World, exported};
 use pages::{CacheConfig, Image, PageError, Tuning};
 
 const EVERYTHING: &str = "SELECT sum(length(v)), (SELECT sum(k) FROM t INDEXED BY by_k WHERE k >= 0) FROM t";
@@ -13,9 +13,7 @@ const EVERYTHING: &str = "SELECT sum(length(v)), (SELECT sum(k) FROM t INDEXED B
 /// The owner of a shard with a manifest, sections and page objects, which caches nothing.
 async fn published(seed: u64) -> (World, Owner) {
     let world = World::new(seed, Tuning::tiny());
-    let mut owner = world.open(&world.node(0), 1).await.unwrap();
-    owner.write(&table(300)).await;
-    owner.publish().await;
+    let owner = world.load(0, 300).await;
     (world, owner)
 }
 
@@ -61,11 +59,8 @@ async fn thousands_of_deltas_are_replayed_without_a_read_and_checked_at_the_firs
     let (world, mut owner) = published(1).await;
     let mut deltas = vec![owner.write("UPDATE t SET v = upper(v) WHERE id = 101").await];
     for round in 0..3000 {
-        deltas.push(
-            owner
-                .write(&format!("UPDATE t SET v = {round} || substr(v, 5) WHERE id = 102 + {round} % 3"))
-                .await,
-        );
+        let update = format!("UPDATE t SET v = {round} || substr(v, 5) WHERE id = 102 + {round} % 3");
+        deltas.push(owner.write(&update).await);
     }
     for skipped in [0, 1] {
         let mut successor = world.open(&world.node(0), 2).await.unwrap();
@@ -105,10 +100,8 @@ async fn the_disk_saves_gets_and_whatever_happens_to_it_costs_only_gets() {
     };
     assert!(matches!(gets_with_disk(&world, folder, ample, || ()).await, (1.., 0)));
     assert!(matches!(gets_with_disk(&world, folder, ample, scribble).await, (0, 1..)), "it outlives a node");
-    assert!(matches!(
-        gets_with_disk(&world, folder, ample, || fs::write(&file, "").unwrap()).await,
-        (_, 1..)
-    ));
+    let truncate = || fs::write(&file, "").unwrap();
+    assert!(matches!(gets_with_disk(&world, folder, ample, truncate).await, (_, 1..)));
 
     let (other_cluster, mut owner) = published(2).await;
     owner.write("DELETE FROM t WHERE id % 7 = 0").await;
@@ -149,9 +142,7 @@ async fn needed_by(images: &[&Image]) -> Vec<String> {
 async fn what_a_sleeper_uploads_after_our_first_sweep_goes_in_a_later_one() {
     // Its cache lets it publish even once the snapshot that it stands on is gone.
     let world = World::new(1, Tuning::tiny());
-    let mut sleeper = world.open(&world.node(1 << 20), 1).await.unwrap();
-    sleeper.write(&table(300)).await;
-    sleeper.publish().await;
+    let mut sleeper = world.load(1 << 20, 300).await;
     let mut owner = world.open(&world.node(1 << 20), 2).await.unwrap();
     rewrite(&mut sleeper, 'z').await;
     let mut lists = Vec::new();
@@ -224,9 +215,7 @@ async fn the_objects_of_an_abandoned_manifest_are_spared_since_it_may_have_lande
 async fn an_abandoned_snapshot_is_collected_after_the_next_without_a_sweep() {
     for patience in (0..60).map(|step| step * ROUND_TRIP / 3) {
         let world = World::new(1, Tuning { sweep_snapshots: 100, ..Tuning::tiny() });
-        let mut owner = world.open(&world.node(1 << 20), 1).await.unwrap();
-        owner.write(&table(300)).await;
-        owner.publish().await;
+        let mut owner = world.load(1 << 20, 300).await;
         owner.collect().await;
         rewrite(&mut owner, 'a').await;
         drop(world.host.timeout(patience, owner.archive.publish(&owner.tip, Bytes::new())).await);

@@ -244,10 +244,8 @@ impl Life {
         let successor = self.recover(self.epoch).await;
         self.versions.truncate(1);
         let mut old = std::mem::replace(&mut self.owner, successor);
-        old.tip = std::mem::replace(
-            &mut self.versions[0].image,
-            std::mem::replace(&mut self.owner.tip, Image::empty()),
-        );
+        let recovered = std::mem::replace(&mut self.owner.tip, Image::empty());
+        old.tip = std::mem::replace(&mut self.versions[0].image, recovered);
         self.zombie = deposed.then_some((old, self.log.len()));
         self.pinned.clear();
         self.oracle = self.tip().oracle();
@@ -270,6 +268,7 @@ impl Life {
     }
 }
 
+#[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn live(seed: u64) {
     let mut life = Life::new(seed).await;
     for _ in 0..150 {
@@ -299,14 +298,7 @@ fn every_image_answers_as_sqlite_does_and_recovers_to_the_same_bytes() {
         for _ in 0..8 {
             scope.spawn(|| {
                 for seed in std::iter::from_fn(|| seeds.lock().next()) {
-                    let runtime = tokio::runtime::Builder::new_current_thread()
-                        .enable_time()
-                        .start_paused(true)
-                        .build();
-                    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-                        runtime.unwrap().block_on(live(seed))
-                    }));
-                    assert!(outcome.is_ok(), "seed {seed} failed");
+                    assert!(std::panic::catch_unwind(|| live(seed)).is_ok(), "seed {seed} failed");
                 }
             });
         }

@@ -10,12 +10,13 @@ use std::{
     io::Write,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::mpsc::{self, RecvTimeoutError, Sender},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
+use lab::fuzz;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use sql::RunOptions;
-use support::Database;
+use support::{Database, attempt};
 
 /// For each transaction of a transcript, with each seed.
 const MUTANTS: usize = 100;
@@ -45,12 +46,8 @@ fn check(transcript: &str) {
 
 /// A statement's words, with each bracket and comma as one.
 fn words(text: &str) -> Vec<String> {
-    text.replace('(', " ( ")
-        .replace(')', " ) ")
-        .replace(',', " , ")
-        .split_whitespace()
-        .map(String::from)
-        .collect()
+    let spaced = text.replace('(', " ( ").replace(')', " ) ").replace(',', " , ");
+    spaced.split_whitespace().map(String::from).collect()
 }
 
 /// Runs `work`, and ends the process if that takes so long that it must be hung.
@@ -98,19 +95,15 @@ fn mutate(transcript: &str, seed: u64) -> usize {
                 let donor = donors.choose(&mut random).expect("a transcript has statements");
                 let [(at, cut), (from, taken)] = [&mutant, donor].map(|words| {
                     let start = random.random_range(0..=words.len());
-                    (
-                        start,
-                        [0, 1, 1, 1, 1, 2, 3, 5]
-                            .choose(&mut random)
-                            .map_or(0, |&count| count.min(words.len() - start)),
-                    )
+                    let count = *[0, 1, 1, 1, 1, 2, 3, 5].choose(&mut random).unwrap();
+                    (start, (words.len() - start).min(count))
                 });
                 mutant.splice(at..at + cut, donor[from..from + taken].iter().cloned());
             }
             let mutant = mutant.join(" ");
             let run = watched(&mutant, &watchdog, || {
                 let statements = support::statements(&mutant, 0).ok()?;
-                database.engine.run(&database.image, &statements.iter().collect::<Vec<_>>(), &options).ok()
+                attempt(&database.engine, &database.image, &statements, &options).ok()
             });
             // SQLite turns a panic inside a callback into an error.
             let internal = |error: &values::SqlError| {
@@ -138,19 +131,13 @@ macro_rules! transcripts {
 
 transcripts!(writes, constraints, queries, expressions, definitions, catalogs);
 
-/// Set `BUCKETBOUND_FUZZ_SECONDS` to go on for longer, and `BUCKETBOUND_FUZZ_SEED` to go elsewhere.
 #[test]
 fn mutated_statements_are_answered_or_refused() {
-    let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect("a number"));
-    let until = Instant::now() + Duration::from_secs(setting("BUCKETBOUND_FUZZ_SECONDS").unwrap_or(0));
     let mut mutants = 0;
-    for seed in setting("BUCKETBOUND_FUZZ_SEED").unwrap_or(100).. {
+    for seed in fuzz::rounds(1).map(|round| fuzz::seed(100) + round) {
         mutants += TRANSCRIPTS.iter().map(|transcript| mutate(transcript, seed)).sum::<usize>();
         let peak = peak_memory().unwrap_or(0);
         println!("after seed {seed}: {mutants} mutants, at most {} MiB", peak >> 20);
         assert!(peak < MOST_MEMORY);
-        if Instant::now() >= until {
-            break;
-        }
     }
 }

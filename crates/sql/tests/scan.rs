@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lab::fuzz;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use sql::{
     Effect,
@@ -67,19 +68,14 @@ fn depth_is_bounded() {
     assert_eq!(show(&format!("SELECT {}1", "(".repeat(100_000))), "54001");
 }
 
-/// Set `BUCKETBOUND_FUZZ_SECONDS` to go on for longer, and `BUCKETBOUND_FUZZ_SEED` to go elsewhere.
 #[test]
 fn mutated_text_is_scanned_or_refused() {
     const PIECES: &[&str] = &[
         "'", "\"", "$", "$1", "$$", "(", ")", "[", "]", ".", ",", ";", "--", "/*", "*/", "\\", "E'", "é",
         " ", "::", "1e",
     ];
-    let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect("a number"));
-    let seconds = setting("BUCKETBOUND_FUZZ_SECONDS").unwrap_or(0);
-    let mut random = SmallRng::seed_from_u64(setting("BUCKETBOUND_FUZZ_SEED").unwrap_or(1));
-    let (cases, started) = (cases(), std::time::Instant::now());
-    let mut rounds = 0;
-    while rounds < 200_000 || started.elapsed().as_secs() < seconds {
+    let (cases, mut random) = (cases(), SmallRng::seed_from_u64(fuzz::seed(1)));
+    for _ in fuzz::rounds(200_000) {
         let mut text = cases.choose(&mut random).unwrap().0.to_owned();
         for _ in 0..random.random_range(1..5) {
             let start = text.floor_char_boundary(random.random_range(0..=text.len()));
@@ -96,7 +92,5 @@ fn mutated_text_is_scanned_or_refused() {
                 assert!(scan(&query.template).len() <= 1, "{text:?} became {:?}", query.template);
             }
         }
-        rounds += 1;
     }
-    println!("{rounds} texts");
 }

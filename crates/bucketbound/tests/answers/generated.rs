@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
+use lab::fuzz::setting;
 
 use crate::{
     generator::Generator,
@@ -18,10 +19,6 @@ const STATEMENTS_PER_ROUND: usize = 250;
 
 /// What became of the requests, each kind with its count and examples.
 type Tally = BTreeMap<String, Vec<String>>;
-
-fn setting(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |value| value.parse().expect("a number"))
-}
 
 /// SQL does not say which rows an expression is tried on, or in what order. So whether a division by
 /// zero or the like is met at all, and which of two violations is met first, is up to the plan.
@@ -35,9 +32,9 @@ fn depends_on_plan(ours: &Reply, real: &Reply) -> Option<&'static str> {
     }
 }
 
-async fn round(servers: &Servers, seed: usize) -> Result<Vec<(String, String)>> {
+async fn round(servers: &Servers, seed: u64) -> Result<Vec<(String, String)>> {
     let mut pair = servers.pair(seed).await?;
-    let mut generator = Generator::new(seed as u64);
+    let mut generator = Generator::new(seed);
     let mut outcomes = Vec::new();
     let mut requests = generator.setup();
     while outcomes.len() < STATEMENTS_PER_ROUND {
@@ -51,10 +48,8 @@ async fn round(servers: &Servers, seed: usize) -> Result<Vec<(String, String)>> 
                 }
                 Verdict::Same(reply) => outcomes.push((format!("same error {}", reply.state), String::new())),
                 Verdict::Refused(ours) => {
-                    outcomes.push((
-                        format!("refused: {}", ours.message.split('"').step_by(2).collect::<String>()),
-                        request.sql.clone(),
-                    ));
+                    let without_names: String = ours.message.split('"').step_by(2).collect();
+                    outcomes.push((format!("refused: {without_names}"), request.sql.clone()));
                     pair.roll_back().await?;
                     break;
                 }
@@ -92,19 +87,14 @@ async fn generated_statements_get_postgres_answers() -> Result<()> {
     for (kind, examples) in &mut tally {
         println!("{:7} {kind}", examples.len());
         examples.sort_by_key(String::len);
-        let shown = if kind.starts_with("refused") { 1 } else { setting("EXAMPLES", 3) };
-        examples
-            .iter()
-            .filter(|example| !example.is_empty())
-            .take(shown)
-            .for_each(|example| println!("  {example}"));
+        let shown = if kind.starts_with("refused") { 1 } else { setting("EXAMPLES", 3) as usize };
+        for example in examples.iter().filter(|example| !example.is_empty()).take(shown) {
+            println!("  {example}");
+        }
     }
     let count = |prefix| {
-        tally
-            .iter()
-            .filter(|(kind, _)| kind.starts_with(prefix))
-            .map(|(_, examples)| examples.len())
-            .sum::<usize>()
+        let kinds = tally.iter().filter(|(kind, _)| kind.starts_with(prefix));
+        kinds.map(|(_, examples)| examples.len()).sum::<usize>()
     };
     let total = count("");
     println!("{total} requests");

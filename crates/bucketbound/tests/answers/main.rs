@@ -2,6 +2,8 @@
 //! parameter types, column names and types, rows, command tags, SQLSTATEs and the transaction's status.
 //! The rule is PostgreSQL's answer, or 0A000 with a hint.
 
+#[path = "../common/mod.rs"]
+mod common;
 mod generated;
 mod generator;
 mod pair;

@@ -1,14 +1,16 @@
 //! Both servers, and a session on each.
 
 use anyhow::Result;
-use bucket::Latency;
 use lab::{
-    cluster::{Cluster, Options, Storage},
+    cluster::Cluster,
     postgres::{self, Postgres},
 };
 use tempfile::TempDir;
 
-use crate::wire::{Reply, Request, Wire};
+use crate::{
+    common::without_latency,
+    wire::{Reply, Request, Wire},
+};
 
 pub struct Servers {
     cluster: Cluster,
@@ -20,17 +22,15 @@ impl Servers {
     /// Two nodes, so that about half of the statements and answers cross between them.
     pub async fn start() -> Result<Self> {
         let dir = tempfile::tempdir()?;
-        let options = Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir.path(), 2);
-        let cluster =
-            Cluster::start(Options { storage: Storage::Local { latency: Latency::NONE }, ..options }).await?;
+        let cluster = Cluster::start(without_latency(dir.path(), 2)).await?;
         let postgres =
             Postgres::start(&postgres::Options { settings: vec!["jit=off".into()], ..Default::default() })?;
         Ok(Self { cluster, postgres, _dir: dir })
     }
 
     /// Sessions in a new database of ours, and a new schema of PostgreSQL's.
-    pub async fn pair(&self, number: usize) -> Result<Pair> {
-        let mut ours = Wire::connect(&self.cluster.node(number % 2).sql.to_string()).await?;
+    pub async fn pair(&self, number: u64) -> Result<Pair> {
+        let mut ours = Wire::connect(&self.cluster.node(number as usize % 2).sql.to_string()).await?;
         let mut real = Wire::connect(&self.postgres.address()).await?;
         ours.run(&format!("CREATE DATABASE d{number}")).await?;
         real.run(&format!("CREATE SCHEMA d{number}")).await?;

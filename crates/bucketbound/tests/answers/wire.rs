@@ -130,12 +130,8 @@ impl Wire {
                 }
                 Message::RowDescription(body) => {
                     let columns = body.fields().map(|field| {
-                        Ok(format!(
-                            "{}:{}:{}",
-                            field.name(),
-                            field.type_oid(),
-                            if request.without_modifiers { 0 } else { field.type_modifier() }
-                        ))
+                        let modifier = if request.without_modifiers { 0 } else { field.type_modifier() };
+                        Ok(format!("{}:{}:{modifier}", field.name(), field.type_oid()))
                     });
                     heading.push(format!("columns {}", columns.collect::<Vec<_>>()?.join(" ")));
                 }
@@ -147,11 +143,10 @@ impl Wire {
                     });
                     rows.push(cells.collect::<Vec<_>>()?.join(" "));
                 }
-                Message::CopyData(body) => rows.extend(
-                    body.data()
-                        .split_inclusive(|&byte| byte == b'\n')
-                        .map(|line| line.escape_ascii().to_string()),
-                ),
+                Message::CopyData(body) => {
+                    let lines = body.data().split_inclusive(|&byte| byte == b'\n');
+                    rows.extend(lines.map(|line| line.escape_ascii().to_string()));
+                }
                 Message::CopyInResponse(_) => {
                     let mut output = BytesMut::new();
                     frontend::CopyData::new(request.data.as_bytes())?.write(&mut output);

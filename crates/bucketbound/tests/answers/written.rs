@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// How many requests the case has, and what went wrong.
-async fn play(servers: &Servers, number: usize, case: &str) -> Result<(usize, Vec<String>)> {
+async fn play(servers: &Servers, number: u64, case: &str) -> Result<(usize, Vec<String>)> {
     let mut pair = servers.pair(number).await?;
     let (title, script) = case.split_once('\n').expect("a case has a title");
     let script = script.replace("\n  ", " ");
@@ -41,9 +41,10 @@ async fn written_cases_get_postgres_answers() -> Result<()> {
     for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/answers/cases"))? {
         cases.extend(fs::read_to_string(file?.path())?.split("## ").skip(1).map(str::to_owned));
     }
+    assert!(!cases.is_empty());
     cases.sort();
     let servers = Servers::start().await?;
-    let plays = stream::iter(cases.iter().enumerate()).map(|(number, case)| play(&servers, number, case));
+    let plays = stream::iter((0..).zip(&cases)).map(|(number, case)| play(&servers, number, case));
     let (counts, problems): (Vec<_>, Vec<_>) = plays.buffered(16).try_collect().await?;
     let problems = problems.concat();
     println!("{}\n{} requests in {} cases", problems.join("\n"), counts.iter().sum::<usize>(), cases.len());

@@ -1,5 +1,7 @@
 //! What an operator relies on, on real processes.
 
+#[path = "../common/mod.rs"]
+mod common;
 mod export;
 mod membership;
 mod observing;

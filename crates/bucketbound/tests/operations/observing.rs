@@ -29,11 +29,8 @@ async fn metric(address: SocketAddr, start: &str) -> Result<f64> {
     let samples =
         text.lines().filter(|line| !line.starts_with('#')).map(|line| line.rsplit_once(' ').unwrap());
     let samples: BTreeMap<_, f64> = samples.map(|(name, value)| (name, value.parse().unwrap())).collect();
-    Ok(samples
-        .iter()
-        .filter(|(name, _)| name.starts_with(&format!("bucketbound_{start}")))
-        .map(|(_, value)| value)
-        .sum())
+    let start = format!("bucketbound_{start}");
+    Ok(samples.iter().filter(|(name, _)| name.starts_with(&start)).map(|(_, value)| value).sum())
 }
 
 fn events(cluster: &Cluster, node: usize, message: &str) -> Result<Vec<Value>> {

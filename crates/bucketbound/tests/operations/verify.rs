@@ -3,14 +3,14 @@
 use std::path::Path;
 
 use anyhow::{Result, bail};
-use bucket::{Bucket, Latency};
+use bucket::Bucket;
 use bytes::Bytes;
 use futures::future::join_all;
 use host::Host;
 use lab::{
     bucket::{Faults, Outage},
     chaos::{self, Rig},
-    cluster::{Cluster, Options, Storage},
+    cluster::Cluster,
 };
 use serde_json::Value;
 use tokio::time::sleep;
@@ -43,10 +43,9 @@ async fn wreck(dir: &Path) -> Result<Cluster> {
     rig.await_service().await;
     sleep(6 * SECOND).await;
     // With no new floors, the logs grow long tails.
+    let silence = Faults { outage: Some(Outage::Silent), ..Faults::default() };
     for node in 0..2 {
-        rig.cluster
-            .set_faults_on(node, "/floor/", Faults { outage: Some(Outage::Silent), ..Faults::default() })
-            .await?;
+        rig.cluster.set_faults_on(node, "/floor/", silence).await?;
     }
     sleep(3 * SECOND).await;
     join_all(rig.nodes().map(|node| rig.kill(node))).await;
@@ -54,8 +53,7 @@ async fn wreck(dir: &Path) -> Result<Cluster> {
     sleep(SECOND).await;
     rig.cluster.stop().await;
     drop(rig);
-    Cluster::start(Options { storage: Storage::Local { latency: Latency::NONE }, ..options(dir, 0, &[]) })
-        .await
+    Cluster::start(without_latency(dir, 0)).await
 }
 
 /// The objects that `verify` names, having checked that its exit status agrees.

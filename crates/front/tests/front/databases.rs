@@ -134,14 +134,8 @@ impl Backend for Databases {
 
     async fn databases(&mut self, _: &Cancel) -> Result<Vec<String>, SqlError> {
         self.record("databases", []);
-        Ok(self
-            .0
-            .images
-            .lock()
-            .iter()
-            .filter(|(_, image)| !image.is_empty())
-            .map(|(name, _)| name.to_string())
-            .collect())
+        let images = self.0.images.lock();
+        Ok(images.iter().filter(|(_, image)| !image.is_empty()).map(|(name, _)| name.to_string()).collect())
     }
 }
 
@@ -152,11 +146,8 @@ impl Transaction for Overlay {
 
     async fn describe(&mut self, Routed { database, statement }: Routed) -> Result<Description, SqlError> {
         self.databases.record("describe", [&*database]);
-        self.databases
-            .0
-            .engine
-            .describe(&self.image(&database), &statement, &options(&database))
-            .map_err(stopped)?
+        let engine = &self.databases.0.engine;
+        engine.describe(&self.image(&database), &statement, &options(&database)).map_err(stopped)?
     }
 
     fn savepoint(&mut self) -> usize {

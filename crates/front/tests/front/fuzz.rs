@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use rand::{Rng, seq::IndexedRandom};
+use lab::fuzz;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::io::AsyncWriteExt;
 
 use crate::{
-    Fuzzing, Server,
+    Server,
     wire::{encode, startup},
 };
 
@@ -30,9 +31,8 @@ async fn mutated_messages() {
     let options = "-c statement_timeout=1s";
     let greeting = startup(&["user", "postgres", "database", "m1", "options", options]);
 
-    let mut fuzzing = Fuzzing::new(10_000);
-    while fuzzing.goes_on() {
-        let random = &mut fuzzing.random;
+    let random = &mut SmallRng::seed_from_u64(fuzz::seed(1));
+    for _ in fuzz::rounds(10_000) {
         let first = random.random_range(0..corpus.len());
         let mut parts = vec![greeting.clone()];
         parts.extend(corpus.iter().cycle().skip(first).take(random.random_range(1..12)).cloned());

@@ -45,29 +45,3 @@ impl Server {
         (server, wire)
     }
 }
-
-/// How long and from which seed the tests that make up their input run.
-struct Fuzzing {
-    random: rand::rngs::SmallRng,
-    until: std::time::Instant,
-    least_rounds: u64,
-    rounds: u64,
-}
-
-impl Fuzzing {
-    fn new(least_rounds: u64) -> Self {
-        let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect("a number"));
-        let duration = std::time::Duration::from_secs(setting("BUCKETBOUND_FUZZ_SECONDS").unwrap_or(0));
-        let random = rand::SeedableRng::seed_from_u64(setting("BUCKETBOUND_FUZZ_SEED").unwrap_or(1));
-        Self { random, until: std::time::Instant::now() + duration, least_rounds, rounds: 0 }
-    }
-
-    fn goes_on(&mut self) -> bool {
-        let goes_on = self.rounds < self.least_rounds || std::time::Instant::now() < self.until;
-        match goes_on {
-            true => self.rounds += 1,
-            false => println!("{} rounds", self.rounds),
-        }
-        goes_on
-    }
-}

@@ -1,11 +1,11 @@
 //! Conversations that must go the same way with us and with PostgreSQL.
 
 use front::Config;
-use lab::postgres::Postgres;
-use rand::{Rng, seq::IndexedRandom};
+use lab::{fuzz, postgres::Postgres};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::net::TcpStream;
 
-use crate::{Fuzzing, Server, wire::Wire};
+use crate::{Server, wire::Wire};
 
 const SET_UP: &str = "Q CREATE SCHEMA m1; CREATE SCHEMA m2; CREATE TABLE m1.t (a int PRIMARY KEY); \
                       CREATE TABLE m2.t (a int PRIMARY KEY); SET search_path = m1";
@@ -99,11 +99,11 @@ fn request(random: &mut impl Rng) -> String {
 #[tokio::test]
 async fn generated_conversations() {
     let (server, _postgres, [mut ours, mut theirs]) = both().await;
-    let mut fuzzing = Fuzzing::new(5000);
+    let random = &mut SmallRng::seed_from_u64(fuzz::seed(1));
     let mut recent = std::collections::VecDeque::new();
-    while fuzzing.goes_on() {
-        let count = fuzzing.random.random_range(1..=3);
-        let requests = Vec::from_iter((0..count).map(|_| request(&mut fuzzing.random))).join(" | ");
+    for _ in fuzz::rounds(5000) {
+        let count = random.random_range(1..=3);
+        let requests = Vec::from_iter((0..count).map(|_| request(random))).join(" | ");
         ours.send(&requests).await;
         theirs.send(&requests).await;
         // PostgreSQL warns of SET LOCAL outside a block in some cases, and we never do.

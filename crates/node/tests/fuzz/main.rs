@@ -1,14 +1,11 @@
 //! Real nodes, given mutated messages and mutated objects. They may refuse, and may be misled, but
 //! must not panic, hang or allocate without bound.
 //!
-//! Each round has a seed of its own. `BUCKETBOUND_FUZZ_SEED` is the first, and
-//! `BUCKETBOUND_FUZZ_SECONDS` goes on for longer than the few that the test suite runs.
+//! Each round has a seed of its own. [`lab::fuzz`] says how to run more of them.
 
 mod objects;
 mod peers;
 mod world;
-
-use std::time::{Duration, Instant};
 
 use lab::cluster::Usage;
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
@@ -18,21 +15,19 @@ const MOST_MEMORY: u64 = 2 << 30;
 
 /// Runs rounds, each of which says how many mutations it tried or what went wrong.
 fn fuzz(least_rounds: u64, round: impl Fn(u64) -> Result<u64, String>) {
-    let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect("a number"));
-    let until = Instant::now() + Duration::from_secs(setting("BUCKETBOUND_FUZZ_SECONDS").unwrap_or(0));
-    let first = setting("BUCKETBOUND_FUZZ_SEED").unwrap_or(1);
-    let (mut rounds, mut mutations, mut failures) = (0, 0, Vec::new());
-    while (rounds < least_rounds || Instant::now() < until) && failures.len() < 20 {
-        let seed = first + rounds;
+    let (first, mut mutations, mut failures) = (lab::fuzz::seed(1), 0, Vec::new());
+    for seed in lab::fuzz::rounds(least_rounds).map(|round| first + round) {
         match round(seed) {
             Ok(tried) => mutations += tried,
             Err(failure) => failures.push(format!("seed {seed}: {failure}")),
         }
         let resident = Usage::of(std::process::id()).unwrap_or_default().resident_bytes;
         assert!(resident < MOST_MEMORY, "seed {seed} left {resident} bytes in use");
-        rounds += 1;
+        if failures.len() == 20 {
+            break;
+        }
     }
-    println!("{rounds} rounds, {mutations} mutations");
+    println!("{mutations} mutations");
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(mutations > 0);
 }

@@ -109,11 +109,9 @@ async fn round(world: &Arc<World>, mut objects: Objects) -> Result<(), String> {
     let use_all =
         async |database| node.insist(&[format!("UPDATE m{database}.t SET cents = 0 WHERE id % 9 = 0")]).await;
     for _ in 0..2 {
-        let answers = join_all((0..DATABASES).map(use_all)).await;
-        answers
-            .into_iter()
-            .try_for_each(|answer| answer.map(drop))
-            .map_err(|hang| format!("{key}: {hang}"))?;
+        if let Some(hang) = join_all((0..DATABASES).map(use_all)).await.into_iter().find_map(Result::err) {
+            return Err(format!("{key}: {hang}"));
+        }
         sleep(4 * SECOND).await;
     }
     Ok(())

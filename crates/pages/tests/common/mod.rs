@@ -49,11 +49,8 @@ impl World {
     }
 
     pub fn listed(&self, prefix: &str) -> Vec<SnapshotName> {
-        self.keys()
-            .iter()
-            .filter(|key| key.starts_with(prefix))
-            .filter_map(|key| SnapshotName::from_key(key))
-            .collect()
+        let keys = self.keys().into_iter().filter(|key| key.starts_with(prefix));
+        keys.filter_map(|key| SnapshotName::from_key(&key)).collect()
     }
 
     pub async fn open(&self, node: &Arc<PageStore>, epoch: u64) -> Result<Owner, PageError> {
@@ -65,16 +62,22 @@ impl World {
         Ok(Owner { archive, tip, note, connection: Connection::open().unwrap(), bucket: self.bucket.clone() })
     }
 
+    /// A first owner with this much cache, once it has published a [`table`] of `rows`.
+    pub async fn load(&self, memory_bytes: usize, rows: u32) -> Owner {
+        let mut owner = self.open(&self.node(memory_bytes), 1).await.unwrap();
+        owner.write(&table(rows)).await;
+        owner.publish().await;
+        owner
+    }
+
     /// The requests that `work` makes, and how many round trips it lasts.
     pub async fn cost<T>(&self, work: impl Future<Output = T>) -> (T, Cost) {
         let (before, start) = (self.bucket.counts(), self.host.now());
         let outcome = work.await;
         let Counts { get, put, list, .. } = self.bucket.counts();
         let round_trips = (self.host.now() - start).div_duration_f64(ROUND_TRIP) as u64;
-        (
-            outcome,
-            Cost { get: get - before.get, put: put - before.put, list: list - before.list, round_trips },
-        )
+        let (get, put, list) = (get - before.get, put - before.put, list - before.list);
+        (outcome, Cost { get, put, list, round_trips })
     }
 }
 

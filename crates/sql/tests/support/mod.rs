@@ -2,7 +2,7 @@
 
 use pages::Image;
 use sql::{
-    Answer, Engine, Run, RunOptions, Statement,
+    Answer, Engine, Run, RunOptions, Statement, Stop,
     scan::{Scanned, Scanner},
 };
 use values::SqlError;
@@ -29,6 +29,10 @@ pub fn statements(text: &str, moment: i64) -> Result<Vec<Statement>, SqlError> {
     scanned.into_iter().enumerate().map(statement).collect()
 }
 
+pub fn attempt(engine: &Engine, image: &Image, all: &[Statement], options: &RunOptions) -> Result<Run, Stop> {
+    engine.run(image, &all.iter().collect::<Vec<_>>(), options)
+}
+
 pub struct Database {
     pub engine: Engine,
     pub image: Image,
@@ -45,14 +49,10 @@ impl Database {
     /// Runs a transaction, and returns what psql would print.
     pub fn run(&mut self, text: &str) -> String {
         self.moment += 1;
-        let run = statements(text, self.moment).map_or_else(
-            |error| Run { answers: Vec::new(), result: Err(error) },
-            |all| {
-                self.engine
-                    .run(&self.image, &all.iter().collect::<Vec<_>>(), &options(true))
-                    .expect("nothing stops it")
-            },
-        );
+        let run = match statements(text, self.moment) {
+            Ok(all) => attempt(&self.engine, &self.image, &all, &options(true)).expect("nothing stops it"),
+            Err(error) => Run { answers: Vec::new(), result: Err(error) },
+        };
         if let Ok(image) = &run.result {
             self.image = image.clone();
         }
@@ -70,23 +70,15 @@ pub fn show(run: &Run) -> String {
 
 fn lines(answer: &Answer) -> Vec<String> {
     let mut lines = Vec::new();
-    lines.extend(
-        answer
-            .columns
-            .as_ref()
-            .map(|columns| columns.iter().map(|column| &*column.name).collect::<Vec<_>>().join("|")),
-    );
-    for row in answer.rows() {
-        lines.push(
-            row.fields()
-                .map(|field| String::from_utf8_lossy(field.unwrap_or(b"NULL")))
-                .collect::<Vec<_>>()
-                .join("|"),
-        );
+    if let Some(columns) = &answer.columns {
+        lines.push(Vec::from_iter(columns.iter().map(|column| &*column.name)).join("|"));
     }
-    lines.extend(
-        (answer.command != sql::Command::Select || answer.columns.is_none())
-            .then(|| answer.tag().to_string()),
-    );
+    for row in answer.rows() {
+        let fields = row.fields().map(|field| String::from_utf8_lossy(field.unwrap_or(b"NULL")));
+        lines.push(Vec::from_iter(fields).join("|"));
+    }
+    if answer.command != sql::Command::Select || answer.columns.is_none() {
+        lines.push(answer.tag().to_string());
+    }
     lines
 }

@@ -18,8 +18,17 @@ use crate::{
 const UNREPEATABLE: &str = "now transaction_timestamp statement_timestamp random gen_random_uuid";
 const MAX_ROWS: usize = 20;
 
-/// One of PostgreSQL's overloads: its name, and the oids of its arguments.
-struct Signature(String, Vec<u32>);
+// The oids of PostgreSQL's polymorphic types, and of the one in which it takes a path.
+const ANY: u32 = 2276;
+const ANY_ELEMENT: [u32; 3] = [2283, 2776, 5077];
+const ANY_ARRAY: [u32; 2] = [2277, 5078];
+const TEXT_ARRAY: u32 = 1009;
+
+/// One of PostgreSQL's overloads.
+struct Signature {
+    name: String,
+    oids: Vec<u32>,
+}
 
 async fn signatures(oracle: &Oracle) -> Vec<Signature> {
     let sql = "SELECT proname, array_to_string(proargtypes[0:n - 1], ' ')
@@ -28,7 +37,7 @@ async fn signatures(oracle: &Oracle) -> Vec<Signature> {
                UNION SELECT oprname, concat_ws(' ', nullif(oprleft, 0), oprright) FROM pg_operator ORDER BY 1, 2";
     let signature = |row: Vec<Option<String>>| {
         let oids = row[1].as_ref().unwrap().split_whitespace().map(|oid| oid.parse().unwrap());
-        Signature(row[0].clone().unwrap(), oids.collect())
+        Signature { name: row[0].clone().unwrap(), oids: oids.collect() }
     };
     oracle.ask(sql).await.unwrap().into_iter().map(signature).collect()
 }
@@ -39,17 +48,16 @@ impl Signature {
         let scalars: Vec<_> = types().into_iter().filter(|ty| !ty.is_array()).collect();
         let element = *scalars.choose(random).unwrap();
         let concrete = |&oid| match oid {
-            2276 => Some(
-                (0..random.random_range(1..=if self.1.len() > 1 && is_aggregate(&self.0) { 1 } else { 4 }))
-                    .map(|_| *types().choose(random).unwrap())
-                    .collect(),
-            ),
-            2283 | 2776 | 5077 => Some(vec![element]),
-            2277 | 5078 => Some(vec![element.array()?]),
-            1009 if self.0.contains("extract_path") => Some(vec![Type::Text; 2]),
+            ANY => {
+                let most = if self.oids.len() > 1 && is_aggregate(&self.name) { 1 } else { 4 };
+                Some((0..random.random_range(1..=most)).map(|_| *types().choose(random).unwrap()).collect())
+            }
+            _ if ANY_ELEMENT.contains(&oid) => Some(vec![element]),
+            _ if ANY_ARRAY.contains(&oid) => Some(vec![element.array()?]),
+            TEXT_ARRAY if self.name.contains("extract_path") => Some(vec![Type::Text; 2]),
             _ => Some(vec![Type::from_oid(oid)?]),
         };
-        self.1.iter().map(concrete).collect::<Option<Vec<Vec<_>>>>().map(|parts| parts.concat())
+        self.oids.iter().map(concrete).collect::<Option<Vec<Vec<_>>>>().map(|parts| parts.concat())
     }
 }
 
@@ -76,7 +84,7 @@ async fn every_overload_gives_postgres_answers() {
     let signatures = signatures(&oracle).await;
     for zone in ZONES {
         oracle.set_zone(zone).await;
-        for signature @ Signature(name, oids) in &signatures {
+        for signature @ Signature { name, oids } in &signatures {
             if UNREPEATABLE.split(' ').any(|other| other == name)
                 || name == "age" && oids.len() == 1
                 || is_aggregate(name)
@@ -105,12 +113,8 @@ async fn every_overload_gives_postgres_answers() {
                         Ok((found.result, vec![found.call(&values, env)?]))
                     }),
                 };
-                let kind = format!("{name}{oids:?}");
-                oracle.claim_rows(
-                    &kind,
-                    &format!("SELECT {} x LIMIT {MAX_ROWS}", call_sql(name, &sql)),
-                    ours,
-                );
+                let query = format!("SELECT {} x LIMIT {MAX_ROWS}", call_sql(name, &sql));
+                oracle.claim_rows(&format!("{name}{oids:?}"), &query, ours);
             }
         }
     }
@@ -120,8 +124,8 @@ async fn every_overload_gives_postgres_answers() {
 #[tokio::test]
 async fn aggregates_give_postgres_answers_over_groups_and_moving_frames() {
     let (mut oracle, mut random) = (Oracle::start().await, random());
-    for signature @ Signature(name, oids) in
-        signatures(&oracle).await.iter().filter(|signature| is_aggregate(&signature.0))
+    for signature @ Signature { name, oids } in
+        signatures(&oracle).await.iter().filter(|signature| is_aggregate(&signature.name))
     {
         for round in scaled(100) {
             let Some(Ok(found)) = signature.instance(&mut random).map(|types| aggregate(name, &types)) else {
@@ -140,7 +144,7 @@ async fn aggregates_give_postgres_answers_over_groups_and_moving_frames() {
                 }
                 found.step(
                     &mut accumulator,
-                    &row.iter().map(|arg| arg.value.clone()).collect::<Vec<_>>(),
+                    &Vec::from_iter(row.iter().map(|arg| arg.value.clone())),
                     env,
                 )?;
                 if moving || at + 1 == rows.len() {
@@ -172,7 +176,7 @@ async fn overloads_are_picked_as_postgres_picks_them() {
     pool.extend([Type::Int4, Type::Int8, Type::Text].map(|ty| ty.array().unwrap()));
     let mut calls = Vec::new();
     let mut covered = BTreeSet::new();
-    for signature @ Signature(name, _) in &signatures(&oracle).await {
+    for signature @ Signature { name, .. } in &signatures(&oracle).await {
         let Some(types) = signature.instance(&mut random).filter(|types| resolve(name, types).is_ok()) else {
             continue;
         };
@@ -204,11 +208,8 @@ async fn overloads_are_picked_as_postgres_picks_them() {
             .collect();
         let types = [first, **near.choose(&mut random).unwrap(), **near.choose(&mut random).unwrap()];
         let ours = common_type("COALESCE", &types).map(|ty| (ty, Value::Null));
-        oracle.claim(
-            "coalesce",
-            &format!("coalesce({})", types.map(|ty| literal(None, ty)).join(", ")),
-            ours,
-        );
+        let nulls = types.map(|ty| literal(None, ty)).join(", ");
+        oracle.claim("coalesce", &format!("coalesce({nulls})"), ours);
     }
     oracle.finish().await;
 }

@@ -39,8 +39,8 @@ async fn text_is_read_and_written_as_postgres_does() {
 async fn binary_is_read_and_written_as_postgres_does() {
     let (mut oracle, mut random) = (Oracle::start().await, random());
     for ty in types() {
-        let send =
-            oracle.ask(&format!("SELECT typsend FROM pg_type WHERE oid = {}", ty.oid())).await.unwrap();
+        let found = oracle.ask(&format!("SELECT typsend FROM pg_type WHERE oid = {}", ty.oid())).await;
+        let send = found.unwrap()[0][0].clone().unwrap();
         for _ in scaled(200) {
             let Argument { value, sql } = Argument::of(&mut random, ty, &oracle.env);
             let mut bytes = Vec::new();
@@ -48,11 +48,7 @@ async fn binary_is_read_and_written_as_postgres_does() {
             if !value.is_null() {
                 let back = ty.read_binary(&bytes, &oracle.env).unwrap();
                 assert_eq!(format!("{back:?}"), format!("{value:?}"));
-                oracle.claim(
-                    ty.name(),
-                    &format!("{}({sql})", send[0][0].as_ref().unwrap()),
-                    Ok((Type::Bytea, bytes.into())),
-                );
+                oracle.claim(ty.name(), &format!("{send}({sql})"), Ok((Type::Bytea, bytes.into())));
             }
         }
     }
@@ -113,11 +109,8 @@ async fn casts_give_postgres_answers() {
     let modified = modified.split(' ').map(|sql| {
         let [name, numbers, brackets] = sql.split(['(', ')']).collect::<Vec<_>>()[..] else { unreachable!() };
         let ty = Type::from_name(&format!("{name}{brackets}")).unwrap();
-        (
-            sql.to_owned(),
-            ty,
-            ty.typmod(&numbers.split(',').map(|n| n.parse().unwrap()).collect::<Vec<_>>()).unwrap(),
-        )
+        let numbers: Vec<_> = numbers.split(',').map(|number| number.parse().unwrap()).collect();
+        (sql.to_owned(), ty, ty.typmod(&numbers).unwrap())
     });
     let targets = types().into_iter().map(|ty| (type_name(ty), ty, Typmod::NONE)).chain(modified);
     for (table, (target, to, typmod)) in targets.enumerate() {
@@ -135,20 +128,14 @@ async fn casts_give_postgres_answers() {
                     Ok((to, vec![result]))
                 };
                 let kind = format!("{from} to {target}");
-                oracle.claim_rows(
-                    &kind,
-                    &format!("SELECT {sql}::{target} x"),
-                    run(Coercion::Explicit, &oracle.env),
-                );
+                let explicit = run(Coercion::Explicit, &oracle.env);
+                oracle.claim_rows(&kind, &format!("SELECT {sql}::{target} x"), explicit);
                 let assigned = match can_cast(from, to, Coercion::Assignment) {
                     true => run(Coercion::Assignment, &oracle.env),
                     false => Err(SqlError::new(SqlState::DATATYPE_MISMATCH, "")),
                 };
-                oracle.claim_rows(
-                    &kind,
-                    &format!("INSERT INTO t{table} VALUES ({sql}) RETURNING x"),
-                    assigned,
-                );
+                let insert = format!("INSERT INTO t{table} VALUES ({sql}) RETURNING x");
+                oracle.claim_rows(&kind, &insert, assigned);
             }
         }
     }

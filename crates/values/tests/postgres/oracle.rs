@@ -3,17 +3,16 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
-use lab::postgres::{Options, Postgres};
+use lab::{
+    fuzz::setting,
+    postgres::{Options, Postgres},
+};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 use values::{Env, Result, SqlState, Type, Value, Zone};
 
 pub const ZONES: [&str; 5] =
     ["UTC", "America/New_York", "Australia/Lord_Howe", "America/Sao_Paulo", "GMT-05:30"];
-
-fn setting(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |value| value.parse().expect("a number"))
-}
 
 pub fn random() -> StdRng {
     StdRng::seed_from_u64(setting("SEED", 1))
@@ -52,14 +51,13 @@ impl Oracle {
         let server = Postgres::start(&Options::default()).unwrap();
         let (client, connection) = tokio_postgres::connect(&server.url(), NoTls).await.unwrap();
         tokio::spawn(connection);
-        let differences = BTreeMap::new();
         Self {
             client,
             env: Env::default(),
             pending: Vec::new(),
             agreed: 0,
             refused: 0,
-            differences,
+            differences: BTreeMap::new(),
             _server: server,
         }
     }

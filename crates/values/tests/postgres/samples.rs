@@ -3,6 +3,8 @@
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 use values::{Env, Type, Value};
 
+use crate::oracle::literal;
+
 /// Ways to write a value of the type, good and bad, between semicolons.
 pub fn edges(ty: Type) -> &'static str {
     match ty {
@@ -87,7 +89,7 @@ fn meaningful(name: &str, at: usize) -> Option<&'static str> {
     })
 }
 
-pub fn pick(random: &mut StdRng, choices: &str) -> String {
+fn pick(random: &mut StdRng, choices: &str) -> String {
     choices.split(';').collect::<Vec<_>>().choose(random).unwrap().to_string()
 }
 
@@ -174,7 +176,7 @@ impl Argument {
 
     pub fn for_call(random: &mut StdRng, ty: Type, env: &Env, name: &str, at: usize) -> Self {
         if random.random_ratio(1, 25) {
-            return Self { value: Value::Null, sql: crate::oracle::literal(None, ty) };
+            return Self { value: Value::Null, sql: literal(None, ty) };
         }
         loop {
             let text = match meaningful(name, at) {
@@ -185,7 +187,7 @@ impl Argument {
             let sizes = matches!(name, "repeat" | "lpad" | "rpad") && ty == Type::Int4;
             match ty.parse_text(&text, env) {
                 Ok(value) if !sizes || value.int() < 1000 => {
-                    return Self { value, sql: crate::oracle::literal(Some(&text), ty) };
+                    return Self { value, sql: literal(Some(&text), ty) };
                 }
                 _ => {}
             }

@@ -54,12 +54,8 @@ impl Generator {
     }
 
     pub(super) fn literal_text(&mut self, kind: Kind) -> &'static str {
-        grammar::literals(kind)
-            .1
-            .split(';')
-            .collect::<Vec<_>>()
-            .choose(&mut self.values)
-            .expect("every kind has literals")
+        let (_, literals) = grammar::literals(kind);
+        Vec::from_iter(literals.split(';')).choose(&mut self.values).expect("every kind has literals")
     }
 
     pub(super) fn literal(&mut self, kind: Kind) -> String {

@@ -88,6 +88,12 @@ pub const TESTS: &str = "# < #; # = #; NOT # = #; # BETWEEN # AND #; # IN (#, #)
     true = # IN (#); true = # BETWEEN # AND #; 'a' || # LIKE 'a' || #; # = ANY (ARRAY[#]); (true IS DISTINCT FROM # < #)";
 pub const SUFFIXES: &str = ";;;;IS TRUE;IS NOT NULL;ISNULL";
 
+/// For windows: their frames, and the functions that fetch a value from another row.
+pub const FRAMES: &str = ";;ROWS 2 PRECEDING;ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING;
+    ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING;ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING;GROUPS 1 PRECEDING";
+pub const NEIGHBOURS: &str =
+    "lag(#_);lead(#_, 2);lag(#_, 1, #_);first_value(#_);last_value(#_);nth_value(#_, 2)";
+
 /// In an aggregate, `#=` is an expression of its own kind with one spelling, and `#>` a total order.
 pub fn aggregates(kind: Kind) -> &'static str {
     match kind {

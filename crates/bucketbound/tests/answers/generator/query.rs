@@ -1,5 +1,7 @@
 //! Queries. Each takes the kinds of its result's columns, and names them `c1`, `c2` and so on.
 
+use std::collections::BTreeSet;
+
 use rand::Rng;
 
 use super::{Column, Generator, Kind, TABLES, grammar};
@@ -60,12 +62,8 @@ impl Generator {
     }
 
     fn outputs(&mut self, kinds: &[Kind], mut make: impl FnMut(&mut Self, Kind) -> String) -> String {
-        kinds
-            .iter()
-            .zip(1..)
-            .map(|(&kind, at)| format!("{} AS c{at}", make(self, kind)))
-            .collect::<Vec<_>>()
-            .join(", ")
+        let outputs = kinds.iter().zip(1..).map(|(&kind, at)| format!("{} AS c{at}", make(self, kind)));
+        Vec::from_iter(outputs).join(", ")
     }
 
     pub(super) fn filter(&mut self, percent: u32, depth: usize) -> String {
@@ -75,7 +73,8 @@ impl Generator {
     /// `alike` if equal rows will be merged or sorted.
     pub(super) fn plain(&mut self, kinds: &[Kind], depth: usize, alike: bool) -> String {
         self.scoped(|generator| {
-            let (from, distinct) = (generator.from(depth), generator.maybe(15, |_| "DISTINCT ".into()));
+            let from = generator.joins(depth, false);
+            let distinct = generator.maybe(15, |_| "DISTINCT ".into());
             let make = if alike || !distinct.is_empty() { Self::spelt_alike } else { Self::expression };
             let outputs = generator.outputs(kinds, |generator, kind| make(generator, kind, depth));
             format!("SELECT {distinct}{outputs} FROM {from}{}", generator.filter(60, depth))
@@ -114,12 +113,8 @@ impl Generator {
             if window.is_some() { form.replace("#>", "").replace("DISTINCT", "") } else { form.into() };
         Some(self.scoped(|generator| {
             generator.scope = own.to_vec();
-            let order = own
-                .iter()
-                .filter(|column| form.contains("#>") && column.sql.ends_with(".id"))
-                .map(|column| column.sql.as_str());
-            let order =
-                order.collect::<std::collections::BTreeSet<_>>().into_iter().collect::<Vec<_>>().join(", ");
+            let keys = own.iter().map(|column| column.sql.as_str()).filter(|sql| sql.ends_with(".id"));
+            let order = Vec::from_iter(BTreeSet::from_iter(keys)).join(", ");
             let call = generator.fill(&form, kind, 1, &order);
             let filter =
                 generator.maybe(15, |generator| format!(" FILTER (WHERE {})", generator.condition(1)));
@@ -183,35 +178,33 @@ impl Generator {
             let outer = generator.scope.len();
             let (from, total) = generator.table_and_order();
             let own = generator.scope[outer..].to_vec();
-            let outputs = generator.outputs(kinds, |generator, kind| {
-                let partition = generator.maybe(50, |generator| format!("PARTITION BY {} ", generator.pick(&own).sql));
-                let frame = generator.one_of(
-                    ";;ROWS 2 PRECEDING;ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING;ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING;
-                     ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING;GROUPS 1 PRECEDING",
-                );
-                let window = format!("{partition}ORDER BY {total} {frame}");
-                if "in".contains(kind) && generator.chance(40) {
-                    // These give the same answer whatever the order among peers.
-                    let form = generator.one_of(if kind == 'i' { "rank();dense_rank();count(*)" } else { "sum(#n);avg(#i);cume_dist()" });
-                    let call = generator.fill(form, kind, 0, "");
-                    let call = format!("{call} OVER ({partition}ORDER BY {} {})", generator.pick(&own).sql, generator.direction());
-                    return if kind == 'n' { call + "::numeric" } else { call };
-                }
-                let aggregate = if generator.chance(50) { generator.aggregate(kind, &own, Some(&window)) } else { None };
-                aggregate.unwrap_or_else(|| {
-                    let form = match kind == 'i' && generator.chance(50) {
-                        true => generator.one_of("row_number();ntile(3)"),
-                        false => generator.one_of("lag(#_);lead(#_, 2);lag(#_, 1, #_);first_value(#_);last_value(#_);nth_value(#_, 2)"),
-                    };
-                    format!("{} OVER ({window})", generator.fill(form, kind, depth.min(1), ""))
-                })
-            });
+            let call = |generator: &mut Self, kind| generator.window_call(kind, depth, &own, &total);
+            let outputs = generator.outputs(kinds, call);
             format!("SELECT {outputs} FROM {from}{}", generator.filter(30, depth))
         })
     }
 
-    fn from(&mut self, depth: usize) -> String {
-        self.joins(depth, false)
+    /// A call over a window of the columns in `own`, of which `total` is a total order.
+    fn window_call(&mut self, kind: Kind, depth: usize, own: &[Column], total: &str) -> String {
+        let partition = self.maybe(50, |generator| format!("PARTITION BY {} ", generator.pick(own).sql));
+        let window = format!("{partition}ORDER BY {total} {}", self.one_of(grammar::FRAMES));
+        if "in".contains(kind) && self.chance(40) {
+            // These give the same answer whatever the order among peers.
+            let forms =
+                if kind == 'i' { "rank();dense_rank();count(*)" } else { "sum(#n);avg(#i);cume_dist()" };
+            let form = self.one_of(forms);
+            let call = self.fill(form, kind, 0, "");
+            let call =
+                format!("{call} OVER ({partition}ORDER BY {} {})", self.pick(own).sql, self.direction());
+            return if kind == 'n' { call + "::numeric" } else { call };
+        }
+        let aggregate = if self.chance(50) { self.aggregate(kind, own, Some(&window)) } else { None };
+        aggregate.unwrap_or_else(|| {
+            let forms =
+                if kind == 'i' && self.chance(50) { "row_number();ntile(3)" } else { grammar::NEIGHBOURS };
+            let form = self.one_of(forms);
+            format!("{} OVER ({window})", self.fill(form, kind, depth.min(1), ""))
+        })
     }
 
     fn joins(&mut self, depth: usize, only_tables: bool) -> String {
@@ -289,11 +282,9 @@ impl Generator {
     }
 
     fn derived(&mut self, sql: &str, alias: &str, kinds: &[Kind]) -> String {
-        self.scope
-            .extend(kinds.iter().zip(1..).map(|(&kind, at)| Column { sql: format!("{alias}.x{at}"), kind }));
-        format!(
-            "{sql} {alias}({})",
-            (1..=kinds.len()).map(|at| format!("x{at}")).collect::<Vec<_>>().join(", ")
-        )
+        let names = Vec::from_iter((1..=kinds.len()).map(|at| format!("x{at}")));
+        let column = |(name, &kind)| Column { sql: format!("{alias}.{name}"), kind };
+        self.scope.extend(names.iter().zip(kinds).map(column));
+        format!("{sql} {alias}({})", names.join(", "))
     }
 }

@@ -1,17 +1,17 @@
-//! What others do under an interactive transaction.
+//! What others do under an interactive transaction, and a transaction that could never commit.
+
+mod common;
 
 use std::path::Path;
 
 use anyhow::Result;
-use lab::{
-    client::{Connection, Login},
-    cluster::{Cluster, Options},
-};
+use common::{connect, options};
+use lab::{client::Connection, cluster::Cluster};
 
 async fn node_with_two_clients(dir: &Path) -> Result<(Cluster, Connection, Connection)> {
-    let cluster = Cluster::start(Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir, 1)).await?;
-    let (address, login) = (cluster.node(0).sql.to_string(), Login::default());
-    Ok((cluster, Connection::connect(&address, &login).await?, Connection::connect(&address, &login).await?))
+    let cluster = Cluster::start(options(dir, 1, &[])).await?;
+    let (first, second) = (connect(&cluster, 0).await?, connect(&cluster, 0).await?);
+    Ok((cluster, first, second))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -48,5 +48,24 @@ async fn a_first_read_after_a_write_is_of_the_newest_version_that_bears_its_coun
     slow.query("BEGIN; INSERT INTO shop.keys VALUES (3)").await?;
     other.query("INSERT INTO shop.keys VALUES (3)").await?;
     assert_eq!(slow.query("TABLE shop.keys").await.unwrap_err().code(), Some("40001"));
+    Ok(())
+}
+
+/// It must not be told to retry.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_too_large_to_prepare_is_refused_and_leaves_nothing() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &[])).await?;
+    let mut client = connect(&cluster, 0).await?;
+    for name in ["a", "b"] {
+        client.query(&format!("CREATE DATABASE {name}; CREATE TABLE {name}.t (x TEXT UNIQUE)")).await?;
+    }
+
+    let small = "INSERT INTO a.t VALUES ('once')";
+    let large = "INSERT INTO b.t SELECT n || repeat('x', 1000000) FROM generate_series(1, 40) n";
+    assert_eq!(client.query(&format!("{small}; {large}")).await.unwrap_err().code(), Some("54000"));
+    client.query(small).await?;
+    // A retry must hear that it is one, whatever else is wrong with it.
+    assert_eq!(client.query(&format!("{small}; {large}")).await.unwrap_err().code(), Some("23505"));
     Ok(())
 }

@@ -1,0 +1,120 @@
+//! What an engine keeps between runs never shows, and a run that is stopped leaves no trace.
+
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
+
+use bucket::{Bucket, MemoryStore};
+use host::Host;
+use pages::{CacheConfig, Held, Image, PageStore};
+use sql::{Engine, RunOptions, Stop, schema_fingerprint};
+
+use crate::{billing, run, support::*};
+
+#[test]
+fn a_warm_engine_writes_the_bytes_that_a_new_one_does() {
+    let Database { engine: warm, mut image, .. } = billing(2000);
+    for text in [
+        "CREATE INDEX ON invoices (key, cents); UPDATE invoices SET cents = 1 + 1000 * random() WHERE id % 3 = 0",
+        "INSERT INTO invoices (key, cents) SELECT gen_random_uuid(), cents FROM invoices RETURNING id, key, now()",
+        "ALTER TABLE invoices ALTER cents TYPE numeric; DELETE FROM invoices WHERE cents > 900",
+        "INSERT INTO invoices (key, cents) SELECT 'k' || n, n FROM generate_series(1, 500) n",
+        "DROP TABLE invoices CASCADE; CREATE TABLE invoices AS SELECT 1 AS id",
+    ] {
+        let (first, again) = (run(&warm, &image, text), run(&Engine::default(), &image, text));
+        assert_eq!(first.answers, again.answers, "{text}");
+        let (first, again) = (first.result.unwrap(), again.result.unwrap());
+        assert!(first.delta_from(&image) == again.delta_from(&image), "{text}");
+        image = first;
+    }
+}
+
+#[test]
+fn the_same_definitions_give_the_same_fingerprint_whatever_data_came_between() {
+    let [mut small, mut large] = [billing(1), billing(5000)];
+    let before = schema_fingerprint(&small.image);
+    for database in [&mut small, &mut large] {
+        database.run("CREATE TABLE refunds (id int PRIMARY KEY); CREATE INDEX ON invoices (cents, key); DROP TABLE lines");
+    }
+    assert_eq!(schema_fingerprint(&small.image), schema_fingerprint(&large.image));
+    assert_ne!(schema_fingerprint(&small.image), before);
+}
+
+/// More schemas than there are connections, all with the same names, and all descending from one image.
+#[test]
+fn databases_that_share_an_engine_see_only_their_own() {
+    let Database { engine, image: blank, .. } = Database::new();
+    let make = |n: usize| {
+        let padding: String = (0..n % 40).map(|at| format!("CREATE TABLE other{at} (a int);")).collect();
+        let text =
+            format!("{padding} CREATE TABLE t (a bigint DEFAULT {n}, b int); INSERT INTO t (b) VALUES ({n})");
+        assert!(run(&engine, &blank, &format!("{text}; SELECT 1 / 0")).result.is_err());
+        run(&engine, &blank, &text).result.unwrap()
+    };
+    let images: Vec<_> = (0..160).map(make).collect();
+    let text = "INSERT INTO t DEFAULT VALUES; SELECT sum(a) AS a, sum(b) AS b FROM t";
+    for n in (0..400).map(|turn| turn * 37 % 160) {
+        assert_eq!(show(&run(&engine, &images[n], text)), format!("INSERT 0 1\na|b\n{}|{n}", n * 2));
+    }
+}
+
+#[test]
+fn a_plan_that_rests_on_a_literal_serves_that_value_only() {
+    let mut database = billing(6);
+    for _ in 0..2 {
+        for (modulus, groups) in [(2, "3\n3"), (3, "2\n2\n2"), (1, "6")] {
+            let text = format!(
+                "SELECT count(*) FROM invoices GROUP BY cents % {modulus} ORDER BY cents % {modulus}"
+            );
+            assert_eq!(database.run(&text), format!("count\n{groups}"));
+        }
+    }
+}
+
+#[test]
+fn a_stopped_run_leaves_the_engine_as_it_was() {
+    let Database { engine, image, .. } = billing(1000);
+    let endless = [
+        "DELETE FROM invoices; WITH RECURSIVE n (n) AS (SELECT 1 UNION ALL SELECT n FROM n) SELECT count(*) FROM n",
+        "CREATE TABLE t (a int); INSERT INTO t SELECT generate_series(1, 2000000000)",
+        "UPDATE invoices SET cents = (SELECT count(*) FROM invoices a, invoices b, invoices c WHERE a.id < c.cents)",
+    ];
+    for text in endless {
+        let all = statements(text, 0).unwrap();
+        let limited = RunOptions { budget: Some(100_000), ..options(true) };
+        assert!(matches!(attempt(&engine, &image, &all, &limited), Err(Stop::OverBudget)), "{text}");
+        let canceled = RunOptions { cancel: Some(Arc::new(AtomicBool::new(true))), ..options(true) };
+        assert!(matches!(attempt(&engine, &image, &all, &canceled), Err(Stop::Canceled)), "{text}");
+        assert_eq!(
+            show(&run(&engine, &image, "SELECT sum(cents) FROM invoices; TABLE t")),
+            "sum\n500500\nERROR 42P01"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_run_that_misses_pages_ends_as_one_that_does_not() {
+    let Database { engine, image: warm, .. } = billing(100_000);
+    let host = Host::real();
+    let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new(host.clone(), Duration::ZERO)));
+    let store =
+        || PageStore::new(host.clone(), bucket.clone(), CacheConfig { memory_bytes: 64 << 20, disk: None });
+    let (mut archive, mut image, _) = store().open("shop/", &[], 1).await.unwrap();
+    image.apply(&warm.delta_from(&Image::empty())).unwrap();
+    let name = archive.publish(&image, Default::default()).await.unwrap().name();
+
+    let text = "UPDATE invoices SET cents = cents + 1 WHERE id % 1000 = 0; DELETE FROM invoices WHERE cents < 3000;
+                CREATE INDEX ON invoices (key, id); SELECT sum(cents) FROM invoices; INSERT INTO invoices (key) VALUES (md5('19999'))";
+    let (_archive, cold, _) = store().open("shop/", &[name], 2).await.unwrap();
+    let (cold_engine, mut held, mut misses) = (Engine::default(), Held::default(), 0);
+    let finished = loop {
+        match attempt(&cold_engine, &cold, &statements(text, 1000).unwrap(), &options(true)) {
+            Err(Stop::Miss(miss)) => cold.fetch(miss, &mut held).await.unwrap(),
+            other => break other.unwrap(),
+        }
+        misses += 1;
+    };
+    assert!(misses > 1, "the image was not cold");
+    assert_eq!(show(&finished), show(&run(&engine, &warm, text)));
+}

@@ -1,0 +1,121 @@
+//! Statements use the indexes that could serve them. Steps are counted, not time.
+
+use sql::{Format, Run, RunOptions, Statement, Stop};
+
+use crate::support::*;
+
+/// A scan of any table here would take many times this budget.
+fn frugally(database: &Database, statements: &[Statement]) -> Result<Run, Stop> {
+    let frugal = RunOptions { budget: Some(10_000), ..options(true) };
+    attempt(&database.engine, &database.image, statements, &frugal)
+}
+
+fn is_quick(database: &Database, statements: &[Statement]) -> bool {
+    frugally(database, statements).is_ok_and(|run| run.result.is_ok())
+}
+
+#[track_caller]
+fn assert_quick(database: &Database, texts: &[&str]) {
+    let slow: Vec<_> =
+        texts.iter().filter(|text| !is_quick(database, &statements(text, 0).unwrap())).collect();
+    assert!(slow.is_empty(), "{slow:#?}");
+}
+
+#[test]
+fn what_an_index_could_answer_an_index_does() {
+    let mut database = Database::new();
+    let loaded = database.run(
+        "CREATE TABLE t (id int PRIMARY KEY, code varchar(9) UNIQUE, amount numeric, day date, state text, data jsonb);
+         CREATE TABLE pairs (a bigint REFERENCES t, b text, c uuid, PRIMARY KEY (a, b));
+         CREATE INDEX ON t (amount); CREATE INDEX ON t (day, id); CREATE INDEX ON pairs (c);
+         CREATE INDEX ON t (id) WHERE state = 'open'; CREATE INDEX ON t (lower(code)); CREATE INDEX ON t ((data ->> 'k'));
+         CREATE VIEW joined AS SELECT * FROM t JOIN pairs ON a = id;
+         INSERT INTO t SELECT n, 'c' || n, n * 1.5, DATE '2000-01-01' + n, 'paid', jsonb_build_object('k', n) FROM generate_series(1, 20000) n;
+         INSERT INTO pairs SELECT id, code, md5(code)::uuid FROM t WHERE id > 1",
+    );
+    assert!(loaded.ends_with("INSERT 0 19999"), "{loaded}");
+    let scan = statements("SELECT * FROM t WHERE id + 0 = 7", 0).unwrap();
+    assert!(matches!(frugally(&database, &scan), Err(Stop::OverBudget)));
+    let texts = [
+        "SELECT * FROM t WHERE id = 7::bigint OR code = 'c9' ",
+        "SELECT * FROM t WHERE id IN (1, 2) UNION SELECT * FROM t WHERE code IN ('c1', 'c2')",
+        "SELECT * FROM t WHERE id = ANY (ARRAY[1, 2]) AND code = ANY ('{c1}')",
+        "SELECT * FROM t WHERE code = ANY ('{c1}')",
+        "SELECT * FROM t WHERE amount BETWEEN 10 AND 20.5",
+        "SELECT * FROM t WHERE (day, id) > ('2020-01-01', 5) ORDER BY day, id LIMIT 3",
+        "SELECT * FROM t ORDER BY amount DESC LIMIT 3",
+        "SELECT * FROM t ORDER BY code LIMIT 3",
+        "SELECT * FROM t WHERE day > current_date - 1 AND day < current_date + 9",
+        "SELECT * FROM t WHERE day > now() - INTERVAL '1 day' AND TIMESTAMP '2027-02-09' >= day",
+        "SELECT * FROM t WHERE code LIKE '%7' ORDER BY id LIMIT 3",
+        "SELECT * FROM t WHERE code LIKE 'c1234%' ORDER BY id LIMIT 3",
+        "SELECT * FROM t WHERE code LIKE 'c1234' || '%'",
+        "SELECT * FROM t WHERE state = 'open'",
+        "SELECT * FROM t WHERE lower(code) = 'c7'",
+        "SELECT * FROM t WHERE data ->> 'k' = '7'",
+        "SELECT * FROM pairs WHERE c = md5('c7')::uuid",
+        "SELECT * FROM pairs WHERE (a, b) IN ((7, 'c7'), (8, 'c8'))",
+        "SELECT * FROM joined WHERE code = 'c7'",
+        "SELECT * FROM t LEFT JOIN LATERAL (SELECT * FROM pairs WHERE a = id LIMIT 1) p ON true WHERE id < 3",
+        "WITH later AS (SELECT * FROM t) SELECT * FROM later WHERE id = 7 AND EXISTS (SELECT FROM pairs WHERE a = id)",
+        "UPDATE t SET amount = v.n FROM (VALUES (1, 5), (2, 6)) v (id, n) WHERE t.id = v.id",
+        "UPDATE t SET amount = 1 FROM unnest(ARRAY['c1']) u WHERE code = u",
+        "UPDATE pairs SET a = 1 WHERE a = 7 AND b = 'c7'",
+        "DELETE FROM t WHERE id = 1",
+        "DELETE FROM pairs USING t WHERE a = id AND code = 'c7'",
+        "INSERT INTO t (id, code) VALUES (0, 'c7') ON CONFLICT (code) DO UPDATE SET amount = 0",
+        "ALTER TABLE t ADD flag boolean NOT NULL DEFAULT false, ADD at timestamptz DEFAULT now()",
+    ];
+    assert_quick(&database, &texts);
+}
+
+/// SQLite has no statistics, and is told which columns look like categories.
+#[test]
+fn an_index_on_a_status_is_the_last_resort() {
+    let mut database = Database::new();
+    let load = "CREATE TABLE bills (id int PRIMARY KEY, payer int, stage text CHECK (stage IN ('new', 'open', 'paid')),
+                             due int, owed numeric(9, 2), sent boolean);
+         CREATE INDEX ON bills (payer, due); CREATE INDEX ON bills (due) WHERE stage = 'open';
+         CREATE INDEX ON bills (owed); CREATE INDEX ON bills (id) WHERE owed > 0 AND due < 9;
+         CREATE INDEX ON bills (stage, id); CREATE INDEX ON bills (sent);
+         INSERT INTO bills SELECT n, n, CASE n % 2 WHEN 0 THEN 'open' ELSE 'paid' END, n, n, true FROM generate_series(1, 20000) n";
+    assert!(database.run(load).ends_with("INSERT 0 20000"));
+    let texts = [
+        "SELECT * FROM bills WHERE stage = 'paid' AND payer = 7",
+        "SELECT * FROM bills WHERE sent = true AND payer = 7",
+        "SELECT * FROM bills WHERE stage = 'paid' AND owed BETWEEN 5 AND 9",
+        "SELECT * FROM bills WHERE stage = 'new' ORDER BY id LIMIT 10",
+        "SELECT * FROM bills WHERE stage = 'new' AND owed > 5",
+        "SELECT * FROM bills WHERE stage = ANY ('{new}') AND owed > 5 ORDER BY id",
+        "SELECT * FROM bills WHERE stage = ANY ('{open,paid}') AND payer = 7",
+        // The plan for the first must not be taken for the second.
+        "SELECT * FROM bills WHERE stage = 'new' AND due < 500 ORDER BY due LIMIT 10",
+        "SELECT * FROM bills WHERE stage = 'open' AND due < 500 ORDER BY due LIMIT 10",
+        "SELECT min(due) FROM bills WHERE stage = 'open'",
+        "SELECT * FROM bills WHERE owed > 0 AND due < 9 ORDER BY id",
+        "SELECT max(owed) FROM bills",
+    ];
+    assert_quick(&database, &texts);
+
+    for stage in [None, Some(&b"new"[..]), Some(b"open")] {
+        let mut prepared = statements("SELECT min(due) FROM bills WHERE stage = $1", 0).unwrap();
+        prepared[0].arguments.push_parameter(0, Format::Text, stage);
+        assert!(is_quick(&database, &prepared), "{stage:?}");
+    }
+}
+
+/// Only SQLite can see that a number sent as a parameter fits the index, and only if it plans again.
+#[test]
+fn a_partial_index_still_serves_after_its_drop_is_undone() {
+    let mut database = Database::new();
+    database.run(
+        "CREATE TABLE jobs (id int PRIMARY KEY, tries int); CREATE INDEX fresh ON jobs (id) WHERE tries = 0;
+         INSERT INTO jobs SELECT n, n % 20000 FROM generate_series(1, 20000) n",
+    );
+    let mut query = statements("SELECT id FROM jobs WHERE tries = $1", 0).unwrap();
+    query[0].arguments.push_parameter(0, Format::Text, Some(b"0"));
+    for _ in 0..2 {
+        assert_eq!(show(&frugally(&database, &query).unwrap()), "id\n20000");
+        assert_eq!(database.run("DROP INDEX fresh; SELECT 1 / 0"), "DROP INDEX\nERROR 22012");
+    }
+}

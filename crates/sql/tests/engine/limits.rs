@@ -1,0 +1,63 @@
+//! Hostile statements get errors.
+
+use crate::support::Database;
+
+#[test]
+fn a_result_that_is_too_large_is_refused() {
+    let mut database = Database::new();
+    assert_eq!(database.run("SELECT repeat('x', 1000000) FROM generate_series(1, 1000000)"), "ERROR 54000");
+    assert_eq!(
+        database.run("SELECT max(n) FROM (SELECT generate_series(1, 2000000000) AS n) rows"),
+        "ERROR 54000"
+    );
+    let gathered = "SELECT string_agg(repeat('x', 1000), '') IS NULL FROM generate_series(1, 2000000000)";
+    assert_eq!(database.run(gathered), "ERROR 54000");
+    // This reads its own table, so its rows are all held before the first is found to have no id.
+    database.run("CREATE TABLE t (id int NOT NULL, huge numeric DEFAULT 1e131071)");
+    let held = "INSERT INTO t SELECT NULL FROM generate_series(1, 3000) WHERE NOT EXISTS (SELECT FROM t)";
+    assert_eq!(database.run(held), "ERROR 54000");
+}
+
+/// Each shape at every size up to the largest that is taken, and then far beyond.
+#[test]
+fn no_nesting_overflows_a_small_stack() {
+    let shapes = [
+        ("SELECT ", "(", "1", ")", ""),
+        ("SELECT ", "", "1", " + 1", ""),
+        ("SELECT ", "", "1", "::int", ""),
+        ("SELECT ", "NOT ", "true", "", ""),
+        ("SELECT ", "", "true", " OR true", ""),
+        ("SELECT ", "", "true", " IS NULL", ""),
+        ("SELECT ", "", "true", " BETWEEN true AND true", ""),
+        ("SELECT ", "abs(", "1", ")", ""),
+        ("SELECT ", "CASE WHEN true THEN ", "1", " END", ""),
+        ("SELECT ", "(SELECT ", "1", ")", ""),
+        ("SELECT ", "", "1", " UNION SELECT 1", ""),
+        ("SELECT 1::int", "", "", "[]", ""),
+        ("SELECT 1::int", "", "", " ARRAY", ""),
+        ("CREATE VIEW v AS SELECT ", "", "1", " UNION SELECT 1", "; DROP VIEW v"),
+        ("CREATE TABLE t (a int DEFAULT ", "", "1", " + 1", "); DROP TABLE t"),
+        ("EXPLAIN SELECT ", "", "1", " + 1", ""),
+        ("", "SELECT * FROM (", "SELECT 1", ") t", ""),
+        ("", "WITH t AS (", "SELECT 1", ") SELECT 1 FROM t a, t b", ""),
+        ("", "SELECT a + a + a - a - a AS a FROM (", "SELECT 1 AS a", ") t", ""),
+        ("SELECT 1 FROM ", "(", "pg_am", ")", ""),
+        ("CREATE TABLE t (a int CHECK (0 < ", "", "a", " + 1", ")); INSERT INTO t VALUES (1); DROP TABLE t"),
+        ("CREATE TABLE t (a bool CHECK (", "", "a", " OR a", ")); INSERT INTO t VALUES (true); DROP TABLE t"),
+        ("CREATE VIEW v AS SELECT ", "", "true", " OR true", "; TABLE v; DROP VIEW v"),
+        ("SELECT 1 FROM ", "", "pg_am PIVOT (sum(1", " + 1", ") FOR a IN (1))"),
+    ];
+    let test = move || {
+        let mut database = Database::new();
+        for (before, open, middle, close, after) in shapes {
+            for depth in [2, 8, 20, 35, 45, 55, 110, 245, 490, 990, 2400, 4900, 9900, 100_000] {
+                let (opening, closing) = (open.repeat(depth), close.repeat(depth));
+                let answer = database.run(&format!("{before}{opening}{middle}{closing}{after}"));
+                assert!(!answer.contains("ERROR XX"), "{before}{open}{middle}{close} at {depth}: {answer}");
+            }
+        }
+        assert_eq!(database.run(&format!("SELECT 1{}", " + 1".repeat(200))), "?column?\n201");
+    };
+    // Half of what a thread has by default, to leave room for its callers.
+    std::thread::Builder::new().stack_size(1 << 20).spawn(test).unwrap().join().unwrap();
+}
