@@ -231,7 +231,7 @@ impl Log {
                     !state.ended && state.open.demand > 0 && state.flights.len() < positions_in_flight;
                 (ready, state.open.bytes >= LARGE_BATCH)
             };
-            let (now, due) = (self.host.now(), pacer.next_send(&self.bucket));
+            let (now, due) = (self.host.now(), pacer.next_send(self.bucket.is_throttling(), self.lag()));
             if !ready {
                 self.work.notified().await;
             } else if now < due && !large {

@@ -2,19 +2,18 @@
 //!
 //! A lone request is sent at once. Under load, the gap is the batch window if that fills batches,
 //! and up to three windows if it does not: 200 lightly loaded nodes would otherwise pay
-//! for a PUT every other transaction. A bucket that is slow, or says so, is sent fewer still.
+//! for a PUT every other transaction.
 
 use std::time::Duration;
 
-use bucket::Bucket;
 use host::Instant;
 
 /// Batches smaller than this are worth waiting longer for.
 const WORTHWHILE: f64 = 12.0;
 const WIDEST: f64 = 3.0;
 const WHEN_THROTTLED: u32 = 4;
-/// A quarter of what a round trip takes beyond this is the least gap.
-const USUAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// A PUT that has been copied once has been answered by now.
+const USUAL_LAG: Duration = Duration::from_millis(150);
 
 pub(crate) struct Pacer {
     window: Duration,
@@ -28,11 +27,12 @@ impl Pacer {
         Self { window, last: None, load: 0.0 }
     }
 
-    pub fn next_send(&self, bucket: &Bucket) -> Instant {
+    /// `lag` is how long the PUT that this one must wait for has been in flight. Hurrying to join it
+    /// gains little, and a bucket that is slow for want of capacity needs fewer requests.
+    pub fn next_send(&self, throttled: bool, lag: Duration) -> Instant {
         let gap = self.window.mul_f64((WORTHWHILE / self.load.max(1.0)).clamp(1.0, WIDEST));
-        let gap = if bucket.is_throttling() { gap * WHEN_THROTTLED } else { gap };
-        let gap = gap.max(bucket.round_trip().saturating_sub(USUAL_ROUND_TRIP) / 4);
-        self.last.map_or(Instant::default(), |last| last + gap)
+        let gap = if throttled { gap * WHEN_THROTTLED } else { gap };
+        self.last.map_or(Instant::default(), |last| last + gap.max(lag.saturating_sub(USUAL_LAG) / 3))
     }
 
     pub fn sent(&mut self, now: Instant, items: usize) {

@@ -5,7 +5,7 @@
 //! one payment per round trip. A record needs no fence, since every write that it commits was
 //! fenced when its prepare entered a log.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -122,7 +122,7 @@ impl Recorder {
     }
 
     async fn write(self: Arc<Self>, id: RecordId) {
-        let closes = self.state.lock().pacer.next_send(&self.bucket);
+        let closes = self.state.lock().pacer.next_send(self.bucket.is_throttling(), Duration::ZERO);
         if closes > self.host.now() {
             self.host.sleep_until(closes).await;
         }
