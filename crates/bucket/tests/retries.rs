@@ -145,6 +145,19 @@ async fn a_request_that_is_only_slow_finishes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_bucket_that_takes_reads_and_no_writes_is_not_answering() {
+    let (host, bucket, _) = scripted(|number, _| if number == 0 { Cue::Hang } else { Cue::Answer });
+    let bucket = bucket.with_resends(false);
+    assert!(host.timeout(millis(500), bucket.put("key", BODY)).await.is_none());
+    assert!(bucket.is_answering());
+    host.sleep(millis(500)).await;
+    bucket.get("key").await;
+    assert!(!bucket.is_answering());
+    bucket.put("key", BODY).await;
+    assert!(bucket.is_answering());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_healthy_bucket_is_hardly_ever_sent_a_copy() {
     let (host, bucket, _) = scripted(|_, _| Cue::Answer);
     write(&host, &bucket, 8, 2500).await;

@@ -34,7 +34,7 @@ impl Sought {
 pub(crate) struct Walk {
     verdicts: Arc<Verdicts>,
     sought: Map<TxnId, Sought>,
-    /// Sought, and not yet [visited](Walk::visit).
+    /// Sought, and not yet looked at.
     frontier: Vec<TxnId>,
     /// The records that are being read, and who waits for each.
     unread: Map<RecordId, Vec<TxnId>>,
@@ -130,5 +130,64 @@ impl Walk {
             }
             ending.extend(followers);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bucket::{Bucket, Latency, MemoryStore};
+    use host::Host;
+
+    use super::*;
+    use crate::{Incarnation, record::Record};
+
+    /// Each has a record to itself.
+    fn txn(number: u64) -> TxnId {
+        TxnId { record: RecordId { coordinator: Incarnation(1), number }, serial: number }
+    }
+
+    fn new_walk() -> Walk {
+        let host = Host::real();
+        let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new(host.clone(), Latency::NONE)));
+        Walk::new(Verdicts::new(&host, &bucket))
+    }
+
+    fn read(walk: &mut Walk, number: u64, follows: Result<Option<&[u64]>, Corrupt>) {
+        for stopped_at in walk.advance() {
+            walk.await_record(stopped_at);
+        }
+        let ruling = follows.map(|follows| {
+            let listed = follows.map(|follows| (number, follows.iter().copied().map(txn).collect()));
+            Arc::new(Ruling::Record(Record { listed: listed.into_iter().collect(), ..Record::default() }))
+        });
+        walk.take_record(txn(number).record, ruling);
+    }
+
+    #[tokio::test]
+    async fn a_commit_waits_for_all_that_it_follows_and_an_abort_for_one() {
+        let mut walk = new_walk();
+        let [committed, aborted] = [10, 11].map(|number| walk.seek(txn(number)));
+        read(&mut walk, 10, Ok(Some(&[1, 2, 2])));
+        read(&mut walk, 11, Ok(Some(&[1, 3])));
+        read(&mut walk, 2, Ok(Some(&[])));
+        read(&mut walk, 3, Ok(None));
+        assert_eq!((committed.get(), aborted.get()), (None, Some(&Ok(Verdict::Abort))));
+        read(&mut walk, 1, Ok(Some(&[2])));
+        assert_eq!(walk.advance(), []);
+        assert_eq!(committed.get(), Some(&Ok(Verdict::Commit)));
+        assert!(walk.is_over());
+    }
+
+    #[tokio::test]
+    async fn a_search_that_begins_again_does_not_count_a_commit_twice() {
+        let (mut walk, corrupt) = (new_walk(), Corrupt::new("2", "it is damaged"));
+        let first = walk.seek(txn(10));
+        read(&mut walk, 10, Ok(Some(&[1, 2])));
+        read(&mut walk, 2, Err(corrupt.clone()));
+        assert_eq!(first.get(), Some(&Err(corrupt)));
+        let second = walk.seek(txn(10));
+        read(&mut walk, 10, Ok(Some(&[1, 2])));
+        read(&mut walk, 1, Ok(Some(&[])));
+        assert_eq!(second.get(), None);
     }
 }

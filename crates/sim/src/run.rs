@@ -119,6 +119,7 @@ impl Story {
 async fn calm(cluster: &Cluster) -> Result<(), String> {
     tracing::info!("the calm begins");
     cluster.bucket.set_weather(Weather::default());
+    cluster.bucket.limit_rate(u32::MAX);
     for node in cluster.machines() {
         cluster.bucket.set_reachable(node, true);
         cluster.set_isolated(node, false);

@@ -78,6 +78,12 @@ enum Blow {
 /// As in a large cluster, if the story's setup says so.
 pub use storm as storm_with_a_teller;
 
+/// The bucket has little to spare, so that the work that nodes leave to each other takes long.
+pub async fn storm_of_errands(cluster: &Cluster) -> Result<(), Halt> {
+    cluster.bucket.limit_rate(cluster.dice.pick(&[100, 300, 1000, 100_000]));
+    storm(cluster).await
+}
+
 pub async fn storm(cluster: &Cluster) -> Result<(), Halt> {
     let (dice, length) = (&cluster.dice, cluster.setup.storm);
     let climate = Weather::draw(dice, dice.pick(&[0.0, 0.02, 0.15]));

@@ -48,6 +48,7 @@ fn the_promises_hold_in_a_long_storm() {
         ("storm_of_delays", 600),
         ("storm_of_aborts", 100),
         ("storm_with_a_teller", 200),
+        ("storm_of_errands", 200),
     ] {
         holds(Story::named(story).unwrap(), 1000..1000 + seeds_per_core * cores() as u64);
     }

@@ -35,6 +35,7 @@ macro_rules! stories {
 pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
     storm::storm_with_a_teller in |setup| setup.node.largest_audience = 0,
+    storm::storm_of_errands in |setup| setup.node.protocol.short_walk = 0,
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
     delays::storm_of_delays in delays::prepare,
     aborts::storm_of_aborts in aborts::prepare,
