@@ -83,7 +83,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 async fn copy(visitor: &Visitor, inspector: &Inspector, shard: &ShardId, path: &Path) -> anyhow::Result<()> {
     let write = async |image: Image| {
         if image.is_empty() {
-            ensure!(&*shard.0 != sql::ALWAYS_THERE, "database \"{shard}\" is empty");
             bail!("database \"{shard}\" does not exist");
         }
         let bar = progress::bar("Exporting", "bytes", u64::from(image.page_count()) * PAGE_SIZE as u64);
