@@ -12,8 +12,8 @@ use host::Instant;
 const WORTHWHILE: f64 = 12.0;
 const WIDEST: f64 = 3.0;
 const WHEN_THROTTLED: u32 = 4;
-/// A PUT that has been copied once has been answered by now.
-const USUAL_LAG: Duration = Duration::from_millis(150);
+/// Even a PUT that had to be copied twice has been answered by now.
+const USUAL_LAG: Duration = Duration::from_millis(250);
 
 pub(crate) struct Pacer {
     window: Duration,
