@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::{
     Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Reply, Store,
     pace::{self, Pace},
+    window::Window,
 };
 
 /// Attempts at one request that may be in flight together.
@@ -25,6 +26,7 @@ const KEYS_PER_DELETE: usize = 100;
 const BYTES_PER_KEY: usize = 2 << 10;
 /// Bounds the time allowed for a range such as `0..u64::MAX`.
 const MOST_RANGE_BYTES: u64 = 64 << 20;
+const PROMPT: Duration = Duration::from_millis(180);
 const WARN_EVERY: Duration = Duration::from_secs(5);
 
 /// A store that answers in the end. Callers bound their wait by dropping the future.
@@ -34,6 +36,7 @@ pub struct Bucket {
     pub(crate) store: Arc<dyn Store>,
     seen: Arc<Mutex<Seen>>,
     resends: bool,
+    window: Option<Arc<Window>>,
 }
 
 #[derive(Default)]
@@ -80,7 +83,7 @@ struct Attempt<T> {
 
 impl Bucket {
     pub fn new(host: Host, store: Arc<dyn Store>) -> Self {
-        Self { host, store, seen: Arc::default(), resends: true }
+        Self { host, store, seen: Arc::default(), resends: true, window: None }
     }
 
     /// Without resends, a request is repeated only when it fails or is silent for a second.
@@ -88,13 +91,18 @@ impl Bucket {
         Self { resends, ..self }
     }
 
+    /// A handle whose reads, however many, leave the bucket able to serve everyone else.
+    pub fn yielding(&self) -> Self {
+        Self { window: Some(Arc::default()), ..self.clone() }
+    }
+
     pub async fn get(&self, key: &str) -> Option<Bytes> {
-        self.insist(key, 0, Verb::Get, || self.store.get(key, None)).await
+        self.read(key, 0, Verb::Get, || self.store.get(key, None)).await
     }
 
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
         let bytes = range.end.saturating_sub(range.start).min(MOST_RANGE_BYTES) as usize;
-        self.insist(key, bytes, Verb::Get, || self.store.get(key, Some(range.clone()))).await
+        self.read(key, bytes, Verb::Get, || self.store.get(key, Some(range.clone()))).await
     }
 
     pub async fn put(&self, key: &str, body: Bytes) {
@@ -137,7 +145,7 @@ impl Bucket {
             let after = found.last().map(|last| last.key.as_str()).or(after);
             let wanted = KEYS_PER_REQUEST.min(limit - found.len());
             let send = || self.store.list(prefix, after, wanted);
-            let page = self.insist(prefix, wanted * BYTES_PER_KEY, Verb::List, send).await;
+            let page = self.read(prefix, wanted * BYTES_PER_KEY, Verb::List, send).await;
             let is_last = page.len() < wanted;
             found.extend(page);
             if is_last {
@@ -157,10 +165,22 @@ impl Bucket {
         self.seen.lock().pace.is_throttling(self.host.now())
     }
 
-    /// Whether some reads and some writes are getting through, however slowly, if any are being sent.
-    pub fn is_answering(&self) -> bool {
+    /// How long we have gone without an answer to any read, or to any write, since asking for one.
+    /// It is a fraction of the silence that a slow bucket would explain.
+    pub fn silence(&self) -> f64 {
         let (now, seen) = (self.host.now(), self.seen.lock());
-        seen.awaited_since.iter().flatten().all(|&since| now - since < seen.pace.lost_after(0))
+        let since = seen.awaited_since.into_iter().flatten().min();
+        since.map_or(0.0, |since| (now - since).div_duration_f64(seen.pace.patience()))
+    }
+
+    /// Whether reads and writes are getting through, however slowly.
+    pub fn is_answering(&self) -> bool {
+        self.silence() < 1.0
+    }
+
+    /// Whether it has room for more: round trips are under twice S3's usual, and it has not said 503.
+    pub fn is_prompt(&self) -> bool {
+        self.round_trip() < PROMPT && !self.is_throttling()
     }
 
     pub fn counts(&self) -> Counts {
@@ -170,6 +190,13 @@ impl Bucket {
     /// For telling a person why there is no answer.
     pub fn last_fault(&self) -> Option<Fault> {
         self.seen.lock().last_fault.clone()
+    }
+
+    async fn read<T>(&self, key: &str, bytes: usize, verb: Verb, send: impl Fn() -> Reply<T>) -> T {
+        match &self.window {
+            Some(window) => window.admit(&self.host, self.insist(key, bytes, verb, send)).await,
+            None => self.insist(key, bytes, verb, send).await,
+        }
     }
 
     /// Sends a request of about `bytes` until one attempt at it is answered.

@@ -15,6 +15,7 @@ mod probe;
 mod rehearsal;
 mod s3;
 mod striped;
+mod window;
 
 use std::ops::Range;
 

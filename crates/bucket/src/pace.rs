@@ -25,6 +25,7 @@ const BYTES_PER_SECOND: f64 = 50e6;
 const COPY_PRICE: u32 = 5;
 const MOST_CREDIT: u32 = 32 * COPY_PRICE;
 const WAIT_WITHOUT_CREDIT: Duration = Duration::from_secs(1);
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const THROTTLE_MEMORY: Duration = Duration::from_secs(1);
 
 pub struct Pace {
@@ -95,6 +96,12 @@ impl Pace {
             self.credit -= COPY_PRICE;
         }
         allowed
+    }
+
+    /// The silence that a queue would not explain. The estimate lags behind one that is growing.
+    pub fn patience(&self) -> Duration {
+        let last = self.latencies.back().copied().unwrap_or_default();
+        LEAST_PATIENCE.max(4 * self.round_trip).max(2 * last)
     }
 
     /// The silence after which a request is repeated, credit or not.

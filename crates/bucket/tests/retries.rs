@@ -148,13 +148,35 @@ async fn a_request_that_is_only_slow_finishes() {
 async fn a_bucket_that_takes_reads_and_no_writes_is_not_answering() {
     let (host, bucket, _) = scripted(|number, _| if number == 0 { Cue::Hang } else { Cue::Answer });
     let bucket = bucket.with_resends(false);
-    assert!(host.timeout(millis(500), bucket.put("key", BODY)).await.is_none());
+    assert!(host.timeout(millis(250), bucket.put("key", BODY)).await.is_none());
     assert!(bucket.is_answering());
-    host.sleep(millis(500)).await;
+    host.sleep(millis(250)).await;
     bucket.get("key").await;
     assert!(!bucket.is_answering());
     bucket.put("key", BODY).await;
     assert!(bucket.is_answering());
+}
+
+/// How long 5,000 reads take through a yielding handle, and the longest queue that they make.
+async fn recover(per_second: u32) -> (Duration, Duration) {
+    let queue = Arc::new(parking_lot::Mutex::new((host::Instant::default(), Duration::ZERO)));
+    let shared = queue.clone();
+    let (host, bucket, _) = scripted(move |_, host| {
+        let (now, (busy_until, longest)) = (host.now(), &mut *shared.lock());
+        *busy_until = now.max(*busy_until) + millis(1000) / per_second;
+        *longest = (*busy_until - now).max(*longest);
+        Cue::Delay(*busy_until - now)
+    });
+    let (bucket, began) = (bucket.yielding(), host.now());
+    join_all((0..5000).map(|_| bucket.get("key"))).await;
+    (host.now() - began, queue.lock().1)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_fills_a_strong_bucket_and_spares_a_weak_one() {
+    let ((took, _), (weak_took, longest_queue)) = (recover(100_000).await, recover(200).await);
+    assert!(took < millis(1000), "{took:?}");
+    assert!(weak_took < millis(32_000) && longest_queue < millis(1500), "{weak_took:?} {longest_queue:?}");
 }
 
 #[tokio::test(start_paused = true)]

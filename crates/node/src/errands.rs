@@ -1,13 +1,14 @@
 //! Work on the bucket whose result many nodes need, and which one does for all.
 //!
 //! Anyone may do it, and those who race agree. But the time when it is slow is the worst time for
-//! everyone to start: so a node is waited for as long as the bucket answers it, and when it must be
-//! passed over, all pass to the same one.
+//! everyone to start: so the slower the bucket, the longer a node is waited for, and when it must be
+//! passed over, all pass to the same one. Whoever is asked does the work itself, so waits never circle.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
-use host::{Map, Set, broken};
-use protocol::{Incarnation, Roster, TxnId, Verdict};
+use host::{Instant, Map, Set, broken};
+use parking_lot::Mutex;
+use protocol::{Incarnation, Roster, TxnId, Verdict, keys};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -18,10 +19,21 @@ use crate::{
 };
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// For one that is stuck though it answers us, and the bucket answers it.
-const LONGEST_WAIT: Duration = Duration::from_secs(15);
+/// For one that may be stuck, though it answers us and the bucket answers it. It doubles for each next.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// A second node at the same work would only slow a bucket that has no room.
+const WHEN_SLOW: u32 = 6;
+
+/// The errands that peers are waiting for, by [subject](Errand::subject), and how many times.
+#[derive(Default)]
+pub struct Errands(Mutex<Map<Option<Incarnation>, usize>>);
 
 impl Errand {
+    /// All walks are one piece of work.
+    fn subject(&self) -> Option<Incarnation> {
+        if let Self::WindUp(dead) = self { Some(*dead) } else { None }
+    }
+
     fn falls_to(&self, roster: &Roster, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
         match self {
             Self::WindUp(dead) => roster.executor(*dead, eligible),
@@ -32,15 +44,22 @@ impl Errand {
 
 impl Life {
     /// The reply of the first in line who can do it, unless that is us.
-    async fn leave_to_others(self: &Arc<Self>, errand: Errand) -> Option<Reply> {
-        let mut passed_over = Set::default();
+    async fn leave_to_others(
+        self: &Arc<Self>,
+        errand: Errand,
+        mut passed_over: Set<Incarnation>,
+    ) -> Option<Reply> {
+        let mut patience = PATIENCE;
+        let is_ours = || self.errands.0.lock().contains_key(&errand.subject());
         loop {
             let first = errand.falls_to(&self.members.roster(), |node| !passed_over.contains(&node));
-            let node = first.filter(|&node| node != self.me)?;
-            let patience = if broken("impatient-heirs") { LONGEST_WAIT / 3 } else { LONGEST_WAIT };
-            let deadline = self.host.now() + patience;
+            let node = first.filter(|&node| node != self.me && !is_ours())?;
+            let began = self.host.now();
+            let is_overdue = || self.is_overdue(began, patience);
             let response = self.call_peer(node, Request::Errand(errand.clone()));
-            match self.unless(|| self.is_silent(node) || self.host.now() > deadline, response).await {
+            let response = self.unless(|| is_ours() || self.is_silent(node) || is_overdue(), response).await;
+            patience *= 1 + u32::from(is_overdue());
+            match response {
                 Some(Ok(Response { result: Ok(reply), .. })) => return Some(reply),
                 _ if broken("impatient-heirs") => return None,
                 _ if self.bucket.is_answering() => drop(passed_over.insert(node)),
@@ -50,9 +69,22 @@ impl Life {
         }
     }
 
+    fn is_overdue(&self, began: Instant, patience: Duration) -> bool {
+        let is_slow = !self.bucket.is_prompt() && !broken("impatient-heirs");
+        self.host.now() - began > patience * if is_slow { WHEN_SLOW } else { 1 }
+    }
+
+    /// Passes ourselves over as executor if we are stuck, since there may be nobody else waiting who would.
+    pub async fn call_for_help(self: &Arc<Self>, dead: Incarnation) -> Infallible {
+        let began = self.host.now();
+        self.unless(|| self.is_overdue(began, PATIENCE), pending::<()>()).await;
+        self.leave_to_others(Errand::WindUp(dead), Set::from_iter([self.me])).await;
+        pending().await
+    }
+
     /// Gives the number of the dead node's last floor, if another node has found it for us.
     pub async fn delegate(self: &Arc<Self>, dead: Incarnation) -> Option<u64> {
-        match self.leave_to_others(Errand::WindUp(dead)).await? {
+        match self.leave_to_others(Errand::WindUp(dead), Set::default()).await? {
             Reply::WoundUp { floor } => Some(floor),
             _ => None,
         }
@@ -60,7 +92,7 @@ impl Life {
 
     /// Gives the verdicts, if another node has found them for us.
     pub async fn refer(self: Arc<Self>, txns: Vec<TxnId>) -> Map<TxnId, Verdict> {
-        match self.leave_to_others(Errand::Force(txns)).await {
+        match self.leave_to_others(Errand::Force(txns), Set::default()).await {
             Some(Reply::Forced(verdicts)) => verdicts,
             _ => Map::default(),
         }
@@ -68,9 +100,14 @@ impl Life {
 
     /// If an object is corrupt we reply `Done`, and the peer will find out why for itself.
     pub async fn run_errand(self: &Arc<Self>, errand: Errand) -> Result<Reply, Refusal> {
+        if !self.bucket.is_answering() {
+            return Err(Cause::BucketSlow.into());
+        }
         let (life, (done, reply)) = (self.clone(), oneshot::channel());
         // It goes on though we stop waiting, or the next to ask would have it begun again.
         self.host.duty(async move {
+            let subject = errand.subject();
+            *life.errands.0.lock().entry(subject).or_default() += 1;
             let result = match errand {
                 Errand::WindUp(dead) => {
                     life.members.declare_gone(dead, "a peer says so");
@@ -79,10 +116,27 @@ impl Life {
                 }
                 Errand::Force(txns) => life.walker.force(txns).await.map(Reply::Forced),
             };
+            life.errands.0.lock().retain(|&errand, askers| {
+                *askers -= usize::from(errand == subject);
+                *askers > 0
+            });
             let _ = done.send(result.unwrap_or(Reply::Done));
         });
         let reply = self.unless(|| !self.bucket.is_answering(), reply).await.ok_or(Cause::BucketSlow)?;
         Ok(reply.map_err(|_| Cause::Fenced)?)
+    }
+
+    /// To a quiet node, one key that hangs looks like the loss of the bucket. So we try some others.
+    pub async fn sound_bucket(self: Arc<Self>) {
+        loop {
+            self.host.sleep(CHECK_EVERY).await;
+            let it_matters = self.walker.is_walking() || !self.errands.0.lock().is_empty();
+            if it_matters && self.bucket.silence() > 0.5 && !broken("no-sounding") {
+                let key = keys::probe(self.host.random());
+                let sounding = async { tokio::join!(biased; self.bucket.get(&key), self.confirm()) };
+                self.host.timeout(4 * self.bucket.round_trip(), sounding).await;
+            }
+        }
     }
 
     async fn unless<T>(&self, is_in_vain: impl Fn() -> bool, wait: impl Future<Output = T>) -> Option<T> {

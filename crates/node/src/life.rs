@@ -13,6 +13,7 @@ use protocol::{Estates, Incarnation, Keeper, Log, Members, Recorder, Settlement,
 use crate::{
     Shared,
     admission::Admission,
+    errands::Errands,
     message::{Cause, Notice, Refusal, Reply, Request, Response, Token},
     news::News,
     owner::{LOG_STUCK, Owner},
@@ -41,6 +42,7 @@ pub struct Life {
     pub owner: Owner,
     pub admission: Admission,
     pub news: News,
+    pub errands: Errands,
 }
 
 impl Life {
@@ -75,6 +77,7 @@ impl Life {
                 owner: Owner::new(&shared.budget),
                 admission: Admission::default(),
                 news: News::default(),
+                errands: Errands::default(),
                 host,
                 bucket,
                 me,
@@ -93,6 +96,7 @@ impl Life {
         life.host.duty(life.clone().keep_snapshots());
         life.host.duty(life.clone().sweep());
         life.host.duty(life.clone().chase_verdicts());
+        life.host.duty(life.clone().sound_bucket());
         life.host.duty(life.clone().balance());
         life.host.duty(life.clone().keep_doors());
         life.greet_peers().await;

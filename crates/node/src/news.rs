@@ -13,7 +13,7 @@ use protocol::{Incarnation, Listing, Outcome, ShardId, TxnId, Verdict};
 
 use crate::{
     life::Life,
-    message::{Notice, Refusal, Reply, Request, Response},
+    message::{Cause, Notice, Refusal, Reply, Request, Response},
 };
 
 const CHASE_EVERY: Duration = Duration::from_millis(100);
@@ -85,14 +85,13 @@ impl Life {
         outcome
     }
 
-    /// Again and again: were it left to forcing, each link of a chain would wait out its own time.
+    /// Again and again, or a connection that was reset would leave it to be forced.
     async fn ask_verdict(self: &Arc<Self>, node: Incarnation, outcome: &Outcome) {
         while outcome.get().is_none() {
             match self.call_peer(node, Request::Verdict(outcome.txn())).await {
                 Ok(Response { result: Ok(Reply::Verdict(verdict)), .. }) => {
                     self.verdicts.learn(outcome.txn(), verdict)
                 }
-                _ if broken("ask-once") => return,
                 _ => self.host.sleep(CHASE_EVERY).await,
             }
         }
@@ -118,6 +117,9 @@ impl Life {
     pub async fn in_hand(&self, txns: Vec<TxnId>) -> Result<Reply, Refusal> {
         if !broken("unconfirmed-in-hand") {
             self.confirm().await?;
+            if !self.bucket.is_answering() && !broken("unread-in-hand") {
+                return Err(Cause::BucketSlow.into());
+            }
         }
         Ok(Reply::InHand(self.verdicts.in_hand(txns)))
     }

@@ -32,10 +32,6 @@ impl Neighbours for Neighbourhood<'_> {
         let outcomes: Vec<_> = txns.iter().map(|&txn| self.0.inquire(txn, None)).collect();
         let _ = self.0.within_deadline(join_all(outcomes.iter().map(|outcome| outcome.wait()))).await;
     }
-
-    fn deaths(&self) -> usize {
-        self.0.members.roster().gone.len()
-    }
 }
 
 impl Rights for Neighbourhood<'_> {
@@ -79,8 +75,14 @@ impl Life {
 
     async fn execute_estate(self: &Arc<Self>, dead: Incarnation) -> Result<(), bucket::envelope::Corrupt> {
         let neighbours = Neighbourhood(self);
-        let (estate, ()) =
-            tokio::join!(biased; self.estates.wind_up(dead, &neighbours), self.members.announce_gone(dead));
+        let wind_up = async {
+            tokio::select! {
+                biased;
+                estate = self.estates.wind_up(dead, &neighbours) => estate,
+                never = self.call_for_help(dead) => match never {},
+            }
+        };
+        let (estate, ()) = tokio::join!(biased; wind_up, self.members.announce_gone(dead));
         let estate = estate?;
         let mut waiting: Vec<_> = estate.shards().map(|(shard, epoch)| (shard.clone(), epoch)).collect();
         loop {

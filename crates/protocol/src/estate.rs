@@ -35,6 +35,7 @@ use crate::{
 };
 
 const FORGET_AFTER: Duration = Duration::from_secs(120);
+const LOOK_UP_EVERY: Duration = Duration::from_secs(3);
 
 /// A sealed log, as its last floor describes it.
 pub struct Estate {
@@ -83,15 +84,14 @@ pub trait Neighbours: Send + Sync {
     fn delegate(&self, writer: Incarnation) -> impl Future<Output = Option<u64>> + Send;
     /// Gives living coordinators time to decide these, so that we need not force their records.
     fn consult(&self, txns: &[TxnId]) -> impl Future<Output = ()> + Send;
-    /// How many logs the cluster may be winding up together.
-    fn deaths(&self) -> usize;
 }
 
 type Slot = Arc<OnceCell<Arc<Estate>>>;
 
 pub struct Estates {
     host: Host,
-    bucket: Bucket,
+    /// For all the reads of a recovery.
+    pub(crate) bucket: Bucket,
     me: Incarnation,
     walker: Arc<Walker>,
     known: Mutex<Map<Incarnation, (Slot, Instant)>>,
@@ -100,7 +100,7 @@ pub struct Estates {
 
 impl Estates {
     pub fn new(host: &Host, bucket: &Bucket, me: Incarnation, walker: &Arc<Walker>) -> Self {
-        let (host, bucket, walker) = (host.clone(), bucket.clone(), walker.clone());
+        let (host, bucket, walker) = (host.clone(), bucket.yielding(), walker.clone());
         Self { host, bucket, me, walker, known: Mutex::default(), moments: AtomicU64::new(0) }
     }
 
@@ -152,12 +152,26 @@ impl Estates {
             if let Some((key, _)) = missing.filter(|(_, named_by)| *named_by == floor.number) {
                 return Err(Corrupt::new(&key, "it is missing"));
             }
-            missing = self.close(writer, &floor, neighbours).await?.map(|key| (key, floor.number));
+            missing = tokio::select! {
+                biased;
+                closed = self.close(writer, &floor, neighbours) => closed?.map(|key| (key, floor.number)),
+                overtaken = self.overtaken(writer) => overtaken.map(|()| None)?,
+            };
             floor = if broken("no-floor-recheck") {
                 floor::read(&self.bucket, &keys::floor(writer, floor.number + 1)).await?.unwrap_or(floor)
             } else {
                 floor::newest(&self.bucket, writer).await?
             };
+        }
+    }
+
+    /// Returns once someone else has published a last floor. If we are slow or stuck, someone will.
+    async fn overtaken(&self, writer: Incarnation) -> Result<(), Corrupt> {
+        loop {
+            self.host.sleep(LOOK_UP_EVERY).await;
+            if floor::newest(&self.bucket, writer).await?.estate.is_some() {
+                return Ok(());
+            }
         }
     }
 
@@ -177,8 +191,8 @@ impl Estates {
     ) -> Result<Option<String>, Corrupt> {
         let indexes =
             try_join_all(floor.rollups.iter().map(|&name| rollup::read_index(&self.bucket, writer, name)));
-        let sealed = seal(&self.bucket, writer, floor.position, self.me, neighbours.deaths());
-        let ((batches, seal), read) = tokio::try_join!(biased; sealed, indexes)?;
+        let ((batches, seal), read) =
+            tokio::try_join!(biased; seal(&self.bucket, writer, floor.position, self.me), indexes)?;
         let (mut rollups, mut indexes) = (floor.rollups.clone(), Vec::new());
         for (name, index) in rollups.iter().zip(read) {
             let Some(index) = index else { return Ok(Some(keys::rollup(writer, name.id))) };
@@ -261,7 +275,7 @@ impl Estates {
         // A summary covers only records that exist, so this fills the gaps with empty ones.
         let rulings =
             stream::iter(first..=last).map(|number| self.walker.ruling(RecordId { coordinator, number }));
-        let rulings: Vec<_> = rulings.buffered(32).try_collect().await?;
+        let rulings: Vec<_> = rulings.buffered(8).try_collect().await?;
 
         let (mut committed, mut listed, mut not_empty) = (Ranges::default(), Vec::new(), Vec::new());
         for (number, ruling) in (first..).zip(&rulings) {

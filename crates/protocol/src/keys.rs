@@ -85,6 +85,11 @@ pub(crate) fn summary(coordinator: Incarnation, last: u64) -> String {
     numbered(summaries(coordinator), last)
 }
 
+/// A key that is never written, under any prefix.
+pub fn probe(random: u64) -> String {
+    format!("{}/probe/absent", spread(random.to_le_bytes()))
+}
+
 /// Holds a shard's snapshots and then its leases, so that one short LIST finds the newest of each.
 pub fn shard(shard: &ShardId) -> String {
     format!("{}/db/{}/", spread(shard.0.as_bytes()), escape(&shard.0))

@@ -19,33 +19,28 @@ use crate::{
     keys,
 };
 
-/// Reads in flight for all the dead logs of a cluster, and for one. Each needs a connection.
-const CLUSTER_READS: usize = 3200;
-const MOST_READS: usize = 256;
+const READS_AT_ONCE: usize = 256;
 /// A writer that is still alive takes ten positions per round trip, so we must reach further.
 const LEAP: u64 = 32;
 
 /// The batches from `floor` to the seal, and the seal's position. They mean nothing unless
 /// `floor` was the newest throughout: below a newer one, we may have sealed a deleted position.
-/// `deaths` is how many logs may be being read now.
 pub(crate) async fn seal(
     bucket: &Bucket,
     writer: Incarnation,
     floor: Position,
     by: Incarnation,
-    deaths: usize,
 ) -> Result<(Vec<Arc<Batch>>, Position), Corrupt> {
     let after = floor.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
     let listed = bucket.list(&keys::log(writer), after.as_deref()).await;
     let listed: Set<u64> = listed.iter().filter_map(|object| keys::number(&object.key)).collect();
     let first_free = (floor.0..).find(|position| !listed.contains(position)).expect("a listing is finite");
 
-    let at_once = (CLUSTER_READS / deaths.max(1)).clamp(LEAP as usize, MOST_READS);
     let (mut batches, mut reach) = (Vec::new(), floor.0..first_free + 1);
     loop {
         let mut occupants = stream::iter(reach.clone())
             .map(|position| occupy(bucket, writer, Position(position), by, listed.contains(&position)))
-            .buffered(at_once)
+            .buffered(READS_AT_ONCE)
             .zip(stream::iter(reach.clone()));
         while let Some((occupant, position)) = occupants.next().await {
             match occupant? {

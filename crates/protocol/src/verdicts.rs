@@ -98,6 +98,12 @@ impl State {
         told.or_else(|| self.chains.has_committed(txn).then_some(Verdict::Commit))
     }
 
+    fn age(&mut self, now: Instant) {
+        if now - self.rotated_at > REMEMBER {
+            (self.older, self.rotated_at) = (mem::take(&mut self.recent), now);
+        }
+    }
+
     /// Returns the commits that follow from these listings, and the doubts that they end.
     fn conclude(&mut self, listings: Vec<Listing>) -> (Vec<TxnId>, Vec<InDoubt>) {
         let Self { chains, recent, older, in_doubt, .. } = self;
@@ -190,10 +196,13 @@ impl Verdicts {
         txns.for_each(|txn| _ = state.in_doubt.entry(txn).and_modify(|watched| watched.in_hand = true));
     }
 
-    /// Those of `txns` that we coordinate and have in hand.
+    /// Those of `txns` that we coordinate and have in hand. But not for ever: the trouble may be ours.
     pub fn in_hand(&self, mut txns: Vec<TxnId>) -> Vec<TxnId> {
-        let state = self.state.lock();
-        txns.retain(|txn| state.in_doubt.get(txn).is_some_and(|watched| watched.in_hand));
+        let (now, longest, state) = (self.host.now(), 3 * self.force_after(), self.state.lock());
+        let is_fresh = |it: &InDoubt| now - it.outcome.since() < longest || broken("endless-trust");
+        txns.retain(|txn| {
+            state.in_doubt.get(txn).is_some_and(|watched| watched.in_hand && is_fresh(watched))
+        });
         txns
     }
 
@@ -236,10 +245,7 @@ impl Verdicts {
     pub(crate) fn take_overdue(&self, is_gone: impl Fn(Incarnation) -> bool) -> Vec<TxnId> {
         let (now, patience) = (self.host.now(), self.force_after());
         let mut state = self.state.lock();
-        if now - state.rotated_at > REMEMBER {
-            state.older = mem::take(&mut state.recent);
-            state.rotated_at = now;
-        }
+        state.age(now);
         let due = |txn: &TxnId, watched: &InDoubt| match watched.forced_at {
             Some(forced_at) => now - forced_at > REMEMBER,
             None if watched.in_hand => false,
@@ -261,7 +267,9 @@ impl Verdicts {
 
     /// A record also carries its coordinator's earlier verdicts, which is where walks end.
     pub(crate) fn keep_ruling(&self, id: RecordId, ruling: Ruling) -> Arc<Ruling> {
-        let (ruling, recent) = (Arc::new(ruling), &mut self.state.lock().recent);
+        let (ruling, mut state) = (Arc::new(ruling), self.state.lock());
+        state.age(self.host.now());
+        let recent = &mut state.recent;
         if let Ruling::Record(record) = &*ruling {
             recent.ledgers.entry(id.coordinator).or_default().extend(&record.earlier);
         }

@@ -79,6 +79,10 @@ impl Walker {
         Ok(found)
     }
 
+    pub fn is_walking(&self) -> bool {
+        !self.state.lock().walk.is_over()
+    }
+
     /// Changes the walk, and sends for whatever it then needs.
     fn step<T>(self: &Arc<Self>, change: impl FnOnce(&mut Walk) -> T) -> T {
         let State { walk, length } = &mut *self.state.lock();

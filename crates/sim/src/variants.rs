@@ -100,16 +100,20 @@ pub const VARIANTS: &[Variant] = &variants![
         few_go_to_the_bucket_for_a_stall;
     "unconfirmed-in-hand": "say that a transaction is in hand without showing that we reach the bucket",
         a_coordinator_loses_the_bucket_with_a_payment_in_hand;
-    "ask-once": "ask for a verdict only once, and then wait to force it",
-        a_chain_outlasts_every_deadline;
     "no-teller": "in a large cluster, pass verdicts along a chain one message at a time",
         a_long_chain_is_decided_at_once;
     "all-walk": "every node walks all the undecided records for itself",
         successors_share_a_weak_bucket;
-    "impatient-heirs": "wind a log up, or walk, for ourselves if the node that it falls to takes 5 s",
-        successors_share_a_weak_bucket;
+    "impatient-heirs": "do an errand ourselves if it takes 5 s, however slow the bucket",
+        successors_share_a_weaker_bucket;
     "endless-chains": "go on preparing on a shard that has long been stalled",
         successors_share_a_weak_bucket;
+    "unread-in-hand": "say that a transaction is in hand though our reads are not answered",
+        a_coordinator_cannot_read;
+    "no-sounding": "take one key that hangs for the loss of the bucket",
+        successors_share_a_weak_bucket;
+    "endless-trust": "go on saying that a transaction is in hand, however long it has stalled",
+        a_coordinator_cannot_read_records;
     "no-lock-order": "each coordinator locks in an order of its own, and waits for ever",
         storm;
     "no-summary-check": "believe an empty record without looking for a summary",

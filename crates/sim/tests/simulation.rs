@@ -5,7 +5,8 @@ use std::{
     ops::{ControlFlow, Range},
 };
 
-use sim::{Census, Failure, STORIES, Story, VARIANTS, Verb};
+use parking_lot::Mutex;
+use sim::{Census, Executor, Failure, STORIES, Setup, Story, VARIANTS, Verb};
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -49,6 +50,8 @@ fn the_promises_hold_in_a_long_storm() {
         ("storm_of_aborts", 100),
         ("storm_with_a_teller", 200),
         ("storm_of_errands", 200),
+        ("aborts_of_referrals", 25),
+        ("delays_of_referrals", 100),
     ] {
         holds(Story::named(story).unwrap(), 1000..1000 + seeds_per_core * cores() as u64);
     }
@@ -57,7 +60,10 @@ fn the_promises_hold_in_a_long_storm() {
 #[test]
 fn the_promises_hold_in_every_story() {
     for &story in STORIES {
-        holds(story, 0..60);
+        let mut setup = Setup::draw(&Executor::new(0).dice);
+        (story.prepare)(&mut setup);
+        // A crowd on twenty nodes takes twenty seconds.
+        holds(story, if setup.running < 20 { 0..60 } else { 0..16 });
     }
 }
 
@@ -76,7 +82,13 @@ fn every_deliberate_mistake_is_caught() {
         // It must be the mistake that fails the run.
         caught_by.map(|seed| holds(story, seed..seed + 1)).is_none()
     };
-    let escaped: Vec<_> = VARIANTS.iter().filter(escapes).map(|variant| variant.name).collect();
+    let (untried, escaped) = (Mutex::new(VARIANTS.iter()), Mutex::new(Vec::new()));
+    let hunt = || {
+        let variants = std::iter::from_fn(|| untried.lock().next());
+        variants.filter(escapes).for_each(|variant| escaped.lock().push(variant.name));
+    };
+    std::thread::scope(|scope| (0..cores().div_ceil(4)).for_each(|_| _ = scope.spawn(hunt)));
+    let escaped = escaped.into_inner();
     assert!(escaped.is_empty(), "no run noticed {escaped:?}");
 }
 

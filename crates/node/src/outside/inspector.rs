@@ -33,9 +33,6 @@ impl Neighbours for Alone {
         None
     }
     async fn consult(&self, _: &[TxnId]) {}
-    fn deaths(&self) -> usize {
-        1
-    }
 }
 
 impl Rights for Alone {
@@ -60,8 +57,8 @@ impl Inspector {
 
     /// What the shard's next owner would serve. A name that has never had a lease is empty.
     pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Trouble> {
-        let (bucket, estates, snapshots) = (&self.bucket, &self.estates, &Snapshotted(&self.pages));
-        match (Takeover { bucket, estates, snapshots, rights: &Alone, shard })
+        let (estates, snapshots) = (&self.estates, &Snapshotted(&self.pages));
+        match (Takeover { estates, snapshots, rights: &Alone, shard })
             .inspect()
             .instrument(tracing::info_span!("in_memory_only"))
             .await

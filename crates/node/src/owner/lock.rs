@@ -21,7 +21,8 @@ const MOST_OVERTAKERS: usize = 32;
 /// In the order in which they are served.
 #[derive(Clone, Copy)]
 pub enum Queue {
-    /// For those who hold other locks, and so keep others waiting in turn.
+    /// For those who hold other locks, and so keep others waiting in turn. They too may hold this one
+    /// for a round trip, so they take turns with brief waiters.
     Urgent,
     /// For a write to this shard alone, which is usually done in microseconds.
     Brief,
@@ -35,6 +36,7 @@ pub struct Lock {
     held: AtomicBool,
     queues: [Waiters; 3],
     overtakers: AtomicUsize,
+    is_briefs_turn: AtomicBool,
 }
 
 #[derive(Default)]
@@ -75,6 +77,7 @@ impl Lock {
         let has_waited_enough =
             || self.overtakers.fetch_add(1, Ordering::Relaxed) % (MOST_OVERTAKERS + 1) == MOST_OVERTAKERS;
         let next = match (urgent, brief, lengthy) {
+            (true, true, _) if self.is_briefs_turn.fetch_not(Ordering::Relaxed) => Queue::Brief,
             (true, ..) => Queue::Urgent,
             (_, true, true) if has_waited_enough() => Queue::Lengthy,
             (_, true, _) => Queue::Brief,

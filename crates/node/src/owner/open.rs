@@ -13,10 +13,7 @@ use protocol::{
 use tokio::sync::SetOnce;
 use values::SqlState;
 
-use super::{
-    Shard,
-    throttle::{Throttle, is_prompt},
-};
+use super::{Shard, throttle::Throttle};
 use crate::{
     life::Life,
     message::{Cause, Refusal},
@@ -106,7 +103,7 @@ impl Life {
 
     async fn take_over(self: Arc<Self>, id: ShardId, creates: bool, opening: Opening) {
         let (nodes, throttle) = (self.members.roster().live.len(), &self.owner.shards.throttle);
-        let result = throttle.run(nodes, || is_prompt(&self.bucket), self.acquire(&id, creates)).await;
+        let result = throttle.run(nodes, || self.bucket.is_prompt(), self.acquire(&id, creates)).await;
         match &result {
             Err(Refusal::Failed(_)) => {
                 let _ = opening.set(result);
@@ -121,7 +118,6 @@ impl Life {
 
     async fn acquire(self: &Arc<Self>, id: &ShardId, creates: bool) -> Result<Arc<Shard>, Refusal> {
         let takeover = Takeover {
-            bucket: &self.bucket,
             estates: &self.estates,
             snapshots: &Snapshotted(&self.shared.pages),
             rights: &Neighbourhood(self),

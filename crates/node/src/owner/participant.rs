@@ -72,13 +72,7 @@ impl Holds {
 
 impl Life {
     pub(super) async fn lock(&self, shard: &Arc<Shard>, bid: Bid) -> Result<Reply, Refusal> {
-        // Our vote would come too late, and the abort would rewind healthy shards.
-        if self.log.lag() > self.verdicts.vote_deadline() * 2 / 3 {
-            return Err(Cause::BucketSlow.into());
-        }
-        // Each payment that joined the chain would stall another shard, and be one more to walk back through.
-        let held_up_by = shard.state.lock().history.held_up_by();
-        if held_up_by.is_some_and(|it| self.verdicts.is_stalled(&it)) && !broken("endless-chains") {
+        if self.would_spread_trouble(shard) {
             return Err(Cause::BucketSlow.into());
         }
         let asked_at = self.host.now();
@@ -99,6 +93,15 @@ impl Life {
         let held = Hold { lock: Some(lock), shard, bid, tip, ran, turn, renewed_at };
         self.owner.holds.held.lock().insert(held.bid.hold, held);
         Ok(Reply::Told(told))
+    }
+
+    fn would_spread_trouble(&self, shard: &Shard) -> bool {
+        // Our vote would come too late, and the abort would rewind healthy shards.
+        let is_late = self.log.lag() > self.verdicts.vote_deadline() * 2 / 3;
+        // Each payment that joined the chain would stall another shard, and be one more to walk back through.
+        let held_up_by = shard.state.lock().history.held_up_by();
+        let is_stalled = |outcome| self.verdicts.is_stalled(&outcome) || !self.bucket.is_answering();
+        is_late || (held_up_by.is_some_and(is_stalled) && !broken("endless-chains"))
     }
 
     /// Runs a part again on the tip that its shard was rewound to under its lock. Returns the new answers.

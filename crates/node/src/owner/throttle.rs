@@ -4,9 +4,6 @@
 //! slow for the logs and heartbeats too. So each node starts from a share that any bucket can bear.
 //! While takeovers are queueing and the bucket stays prompt, each one that ends makes room for two.
 
-use std::time::Duration;
-
-use bucket::Bucket;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -16,8 +13,6 @@ const CLUSTER_SHARE: usize = 1600;
 const SHARED_BY: (usize, usize) = (8, 100);
 /// With 200 nodes that is 64 each, and about 2,000 requests a second on each of 256 prefixes.
 const MOST_EXTRA: usize = 3 * CLUSTER_SHARE;
-/// About twice S3's usual.
-const PROMPT: Duration = Duration::from_millis(180);
 
 /// A takeover takes a permit for each node in the cluster.
 pub struct Throttle {
@@ -54,13 +49,9 @@ impl Throttle {
     }
 }
 
-pub fn is_prompt(bucket: &Bucket) -> bool {
-    bucket.round_trip() < PROMPT && !bucket.is_throttling()
-}
-
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::{cell::Cell, time::Duration};
 
     use super::*;
 

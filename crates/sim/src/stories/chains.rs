@@ -67,6 +67,6 @@ async fn time_to_serve(cluster: &Cluster, node: usize, database: u32) -> Duratio
     cluster.world.now() - began
 }
 
-fn within(bar: Duration, took: Duration) -> Step {
+pub(super) fn within(bar: Duration, took: Duration) -> Step {
     if took <= bar { Ok(()) } else { Err(Halt::Wrong(format!("it took {took:?}, and may take {bar:?}"))) }
 }

@@ -7,11 +7,17 @@ use std::{
     time::Duration,
 };
 
-use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered, try_join};
+use futures::{
+    TryStreamExt,
+    future::{join_all, try_join_all},
+    join,
+    stream::FuturesUnordered,
+    try_join,
+};
 use host::{Instant, Stream};
 use lab::client::{Answer, Connection};
 
-use super::Step;
+use super::{LONGEST_STALL, Step, chains::within};
 use crate::{Cluster, Halt, Point, Setup, Verb, millis, secs};
 
 const MERCHANTS: usize = 500;
@@ -60,7 +66,6 @@ pub async fn a_wave_of_aborts_dies_out(cluster: &Cluster) -> Step {
 
 /// One record never arrives. Nearly every payment soon waits behind it, and few need to look for it.
 pub async fn few_go_to_the_bucket_for_a_stall(cluster: &Cluster) -> Step {
-    let records_read = || cluster.bucket.census().get(&(Verb::Get, "/record/")).copied().unwrap_or(0);
     let stall = async || {
         let busiest = cluster.owner_of("m0").ok_or(Halt::Astray)?;
         let _record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(busiest));
@@ -68,14 +73,11 @@ pub async fn few_go_to_the_bucket_for_a_stall(cluster: &Cluster) -> Step {
         Ok(())
     };
     pay_through(cluster, RECOVERY, stall).await?;
-    match records_read() {
-        ..=FEW_RECORDS => Ok(()),
-        count => Err(Halt::Wrong(format!("{count} records were read"))),
-    }
+    read_at_most(cluster, "/record/", FEW_RECORDS)
 }
 
-/// Payments pile up behind a record that never arrives. Then every node dies, and their successors
-/// find a bucket with little to spare: enough to read everything once, but not once each.
+/// Payments pile up behind a record that is held up. Then every node dies, and their successors find
+/// a bucket with little to spare: enough to read everything once, but not once each.
 pub async fn successors_share_a_weak_bucket(cluster: &Cluster) -> Step {
     let restart = async || {
         let _record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/"));
@@ -83,16 +85,81 @@ pub async fn successors_share_a_weak_bucket(cluster: &Cluster) -> Step {
         if let pile @ LARGEST_PILE.. = cluster.bucket.keys("/record/").len() {
             return Err(Halt::Wrong(format!("{pile} records have piled up")));
         }
-        cluster.bucket.limit_rate(WEAK);
-        cluster.machines().for_each(|node| cluster.kill(node));
-        cluster.machines().for_each(|node| cluster.start(node));
+        restart_all(cluster, WEAK);
         Ok(())
     };
-    pay_through(cluster, PILE_UP + secs(29), restart).await.map(drop)
+    pay_through(cluster, PILE_UP + secs(29), restart).await?;
+    read_at_most(cluster, "/record/", 3 * LARGEST_PILE as u64)
+}
+
+/// With half as much bucket it takes longer, but the logs must not be read many times over.
+pub async fn successors_share_a_weaker_bucket(cluster: &Cluster) -> Step {
+    let most = Cell::new(0);
+    let restart = async || {
+        let _record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/"));
+        cluster.sleep(PILE_UP).await;
+        most.set(reads(cluster, "/log/") + 3 * cluster.bucket.keys("/log/").len() as u64);
+        restart_all(cluster, 800);
+        Ok(())
+    };
+    pay_through(cluster, secs(200), restart).await?;
+    read_at_most(cluster, "/log/", most.get())
+}
+
+/// Payments that all touch two busy databases hold one of the two locks for a round trip, as urgent waiters.
+pub async fn plain_writes_pass_three_way_payments(cluster: &Cluster) -> Step {
+    const PAYERS: usize = 40;
+    let mut admin = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    for it in 0..PAYERS + 2 {
+        admin.query(&format!("CREATE DATABASE m{it}")).await.map_err(|_| Halt::Astray)?;
+        let tables = format!("CREATE TABLE m{it}.books (entries BIGINT); INSERT INTO m{it}.books VALUES (0)");
+        admin.query(&tables).await.map_err(|_| Halt::Astray)?;
+    }
+    let ends = cluster.world.now() + secs(12);
+    let add = |it: usize| format!("UPDATE m{it}.books SET entries = entries + 1;");
+    let repeat = async |sql: String, after| {
+        cluster.sleep(after).await;
+        let mut connection = cluster.log_in(cluster.dice.pick(&cluster.alive())).await.ok()?;
+        let (mut served_at, mut longest) = (cluster.world.now(), Duration::ZERO);
+        while cluster.world.now() < ends {
+            let is_served = connection.query(&sql).await.is_ok();
+            longest = longest.max(cluster.world.now() - served_at);
+            if is_served {
+                served_at = cluster.world.now();
+            } else {
+                cluster.sleep(cluster.dice.up_to(millis(20))).await;
+            }
+        }
+        Some(longest)
+    };
+    let payments = join_all((2..PAYERS + 2).map(|payer| repeat([payer, 0, 1].map(add).concat(), millis(0))));
+    let (_, plain) = join!(payments, join_all([0, 1].map(|it| repeat(add(it), secs(2)))));
+    within(LONGEST_STALL, plain.into_iter().flatten().max().ok_or(Halt::Astray)?)
+}
+
+fn restart_all(cluster: &Cluster, requests_per_second: u32) {
+    cluster.bucket.limit_rate(requests_per_second);
+    cluster.machines().for_each(|node| cluster.kill(node));
+    cluster.machines().for_each(|node| cluster.start(node));
+}
+
+fn reads(cluster: &Cluster, kind: &'static str) -> u64 {
+    cluster.bucket.census().get(&(Verb::Get, kind)).copied().unwrap_or(0)
+}
+
+fn read_at_most(cluster: &Cluster, kind: &'static str, most: u64) -> Step {
+    match reads(cluster, kind) {
+        count if count <= most => Ok(()),
+        count => Err(Halt::Wrong(format!("{count} reads under {kind}, where {most} would do"))),
+    }
 }
 
 /// Checks that the crowd gets over a `fault` in the time for `recovery`. Returns how often it was refused a lock.
-async fn pay_through(cluster: &Cluster, recovery: Duration, fault: impl AsyncFnOnce() -> Step) -> Step<u32> {
+pub(super) async fn pay_through(
+    cluster: &Cluster,
+    recovery: Duration,
+    fault: impl AsyncFnOnce() -> Step,
+) -> Step<u32> {
     try_join_all((0..MERCHANTS).map(|merchant| open_books(cluster, merchant))).await?;
     let crowd = Crowd::draw(cluster, recovery);
     let clients: FuturesUnordered<_> = (0..CONNECTIONS).map(|_| crowd.pay(Client::new(cluster))).collect();

@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use lab::history::{Action, Outcome, outages};
 
-use super::Step;
+use super::{LONGEST_STALL, Step};
 use crate::{Cluster, Halt, cluster::list, secs};
 
 const AFTER_A_CRASH: Duration = secs(5);
 const AFTER_SILENCE: Duration = secs(20);
-/// For databases on healthy nodes, even those in mid-payment with the lost one.
-const LONGEST_STALL: Duration = secs(2);
 
 pub async fn an_owner_is_killed(cluster: &Cluster) -> Step {
     recovers_within(cluster, AFTER_A_CRASH, |owner| cluster.kill(owner)).await

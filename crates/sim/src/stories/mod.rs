@@ -8,6 +8,7 @@ mod births;
 mod chains;
 mod collection;
 mod crowds;
+mod errands;
 mod failover;
 mod handovers;
 mod payments;
@@ -36,6 +37,8 @@ pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
     storm::storm_with_a_teller in |setup| setup.node.largest_audience = 0,
     storm::storm_of_errands in |setup| setup.node.protocol.short_walk = 0,
+    errands::aborts_of_referrals in errands::refer_aborts,
+    errands::delays_of_referrals in errands::refer_delays,
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
     delays::storm_of_delays in delays::prepare,
     aborts::storm_of_aborts in aborts::prepare,
@@ -79,6 +82,14 @@ pub const STORIES: &[Story] = &stories![
     crowds::a_wave_of_aborts_dies_out in crowds::prepare,
     crowds::few_go_to_the_bucket_for_a_stall in crowds::prepare_as_if_large,
     crowds::successors_share_a_weak_bucket in crowds::prepare_twenty,
+    errands::an_executor_is_stuck in errands::eight,
+    errands::the_executor_of_a_sleeper_is_stuck in errands::eight,
+    errands::a_teller_shuts_down_during_a_walk in crowds::prepare_twenty,
+    errands::a_teller_is_slow_to_say_that_it_leaves in crowds::prepare_twenty,
+    errands::a_coordinator_cannot_read_records in crowds::prepare_twenty,
+    errands::a_coordinator_cannot_read in crowds::prepare_twenty,
+    crowds::successors_share_a_weaker_bucket in crowds::prepare_twenty,
+    crowds::plain_writes_pass_three_way_payments in crowds::prepare,
     births::a_database_is_created_behind_a_listing in trio,
     births::a_database_is_created_behind_a_savepoint in trio,
     sequences::a_reservation_dies_with_its_owner in trio,
@@ -136,6 +147,8 @@ fn loner_and_spare(setup: &mut Setup) {
     (setup.running, setup.shape.nodes, setup.shape.pause) = (1, 2, millis(200));
 }
 
+/// For databases on healthy nodes, even those in mid-payment with a lost one.
+const LONGEST_STALL: Duration = secs(2);
 /// Longer than any step of a story takes, and shorter than a lease.
 const STEP_LIMIT: Duration = secs(10);
 
