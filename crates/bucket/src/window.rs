@@ -15,7 +15,7 @@ const LEAST: usize = 4;
 /// It goes back to this as it empties, since nothing says that the next recovery will find as much room.
 const FIRST: usize = 32;
 const MOST: usize = 1024;
-const SLOW: Duration = Duration::from_millis(500);
+const SLOW: Duration = Duration::from_secs(1);
 /// A read that hangs gives its turn up, or one sick prefix would stop the reads of all the others.
 const LONGEST_TURN: Duration = Duration::from_secs(3);
 

@@ -176,7 +176,7 @@ async fn recover(per_second: u32) -> (Duration, Duration) {
 async fn a_recovery_fills_a_strong_bucket_and_spares_a_weak_one() {
     let ((took, _), (weak_took, longest_queue)) = (recover(100_000).await, recover(200).await);
     assert!(took < millis(1000), "{took:?}");
-    assert!(weak_took < millis(32_000) && longest_queue < millis(1500), "{weak_took:?} {longest_queue:?}");
+    assert!(weak_took < millis(32_000) && longest_queue < millis(2500), "{weak_took:?} {longest_queue:?}");
 }
 
 #[tokio::test(start_paused = true)]
