@@ -18,6 +18,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [One node winds a dead log up for everyone](winding-up-a-log.md)
 - [Recovering while the claim is made](cold-takeovers.md)
 - [How many takeovers at once](many-takeovers-at-once.md)
+- [A slow recovery must not make more work](recovering-on-a-weak-bucket.md)
 - [Two nodes that are cut from each other talk through a third](detours.md)
 - [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md)
 

@@ -37,7 +37,7 @@ On 200 nodes, ten to a machine, with three bucket servers and three generators, 
 | All three off | 85,803 | 9,388 | 3,051 | 4,745 |
 | Only the teller off | 87,764 | 10,002 | 20,148 | 258 |
 
-So the collapse does not come every time: with everything off it did not recur. With them on, a [different one](#what-is-left) came. A ladder of rates with and without the teller
+So the collapse does not come every time: with everything off it did not recur. With them on, a [different one](#what-this-did-not-cure) came. A ladder of rates with and without the teller
 showed no difference beyond that noise, and so its gain is shown only in the simulator.
 
 ## What a second reader found
@@ -48,13 +48,9 @@ Both came of trusting a coordinator, both are fixed, and each has a story.
 - **After a stall of over 5 s, a chain was decided at one link a second,** for up to 48 s. Clients and questions had timed out, so nobody passed verdicts on, and each link was in hand until the one before it had been forced.
   Now a verdict is told however late, and asked for until it comes.
 
-Left as they are: a coordinator whose clock runs at a tenth of the rate can hold others for about 4 s, and four walks that hang on one key keep a node from forcing anything else.
+Left as it is: a coordinator whose clock runs at a tenth of the rate can hold others for about 4 s.
 
-## What is left
+## What this did not cure
 
-**Successors can still storm a weak bucket.** In [one run of the six faults](../docs/fleet.md#the-run-that-collapsed) at `ce5be55`, and for 50 s in one at `e128c29`, many nodes died at once while a bucket
-server was slow. Winding up a dead log forces its prepares by a walk of its own, which none of the rules above limits. So up to 200 nodes read the same records, their requests time out, their heartbeats
-are late, and they are fenced and start again. That is our reading of the logs. The rules above may even make it worse, by letting chains grow longer before their nodes die: we do not know.
-
-Nothing has been tried. The simulator's bucket has no limit on its rate, so it cannot show this, and giving it one is the first step. Then: one limit on a node's reads of records that shrinks when the bucket is
-slow, as [takeovers'](many-takeovers-at-once.md) does; or one node that walks for all, as one [winds up a log](winding-up-a-log.md) for all.
+Successors could still storm a weak bucket, and [one run](../docs/fleet.md#the-run-that-collapsed) never recovered. [recovering-on-a-weak-bucket.md](recovering-on-a-weak-bucket.md) has that.
+It also replaced the limit of four walks, and put an end to how long a transaction may be in hand.

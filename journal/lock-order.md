@@ -69,3 +69,6 @@ payments, but the shard's plain writes, some twenty times as many (modelled), st
 
 Now there are three queues: those who hold other locks, then plain writes, then first locks, which still get every 33rd turn. Finer heat also leaves fewer payments with a busy shard first. With both, the next run
 caught up within 15 s of the split's end. **That is no fair comparison:** it also had more machines, and steadier ones. No test shows the gain, only the order.
+
+A review then found that the first queue could starve the second: the middle lock of a payment among three databases is held for a round trip too. In `plain_writes_pass_three_way_payments`,
+plain writes were refused for all of 10 s. Those two queues now take turns.

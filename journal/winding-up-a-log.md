@@ -38,3 +38,5 @@ read an old floor can "seal" a position that was merely deleted. That seal is vo
   seal in the freed key. Found by rereading. A reader of a last floor now lists once more.
 - **Sealing one position at a time never catches a living writer**, which takes about ten positions
   per round trip. After one miss the sealer tries the next 32 at once, and the lowest seal wins.
+- **Waiting only 5 s for the executor brought option 1 back,** just when the bucket could least bear it.
+  See [recovering-on-a-weak-bucket.md](recovering-on-a-weak-bucket.md).

@@ -1,0 +1,80 @@
+# A slow recovery must not make more work
+
+## The problem
+
+[On 200 nodes](../docs/fleet.md#the-run-that-collapsed), a split came while one bucket server was starved, and the cluster never recovered, not even when the load had ended
+and the server had its processors back.
+
+**Our first reading was half of it.** We blamed walks: each of 200 executors reads the same undecided records. But a third of the failed requests late in that run were for *logs*, and each log
+is meant to be read [once, by its executor](winding-up-a-log.md). The code showed why. A node waited 5 s for the executor, and then did the work itself. So once a wind-up took 5 s, up to 200 nodes
+began each of 200 logs, 256 reads at a time. Two bucket servers spent the rest of the run in the kernel, with cores to spare, which looks like connections. Our copy of the logs had cut the errors short.
+
+We then made it happen, in two ways.
+
+- **Simulated:** the bucket got a limit on its rate, and a queue. In `successors_share_a_weak_bucket`, 2,000 payments a second pile up behind one record, and then all 20 nodes die.
+- **On real processes:** `scale restart --sick` silences a sixteenth of the bucket before the kill, and `--starved` pauses its process for most of each 100 ms afterwards.
+  The old build collapsed at the first try, with the bucket out of files and the nodes out of ports. A starved bucket alone, with nothing in doubt, had not been enough.
+
+## What we changed
+
+1. **An errand is waited for longer the slower the bucket is:** 5 s if it is prompt, 30 s if not. Then everyone passes to the *same* next in line, and waits twice as long for that one.
+   A node that the bucket does not answer says so at once. (`node/src/errands.rs`)
+2. **A walk of more than 32 records is the teller's errand.** Shorter ones stay local, so the usual stall depends on no other node. All of a node's searches share one graph, so
+   the teller reads each record once for 200 askers. That also ended the limit of four walks, which one hung key could use up. (`protocol/src/walk.rs`)
+3. **A shard that has been stalled for 1.7 s refuses prepares,** so the pile stops growing.
+4. **A recovery's reads go through a window** that grows while they take under a second, and shrinks when they do not. (`bucket/src/window.rs`)
+5. **A log that lags by over 250 ms writes less often.** Nothing behind the slow position could be durable anyway.
+
+## Measured
+
+Simulated, two seeds each, while we built it. We edited the story's constants for each column. The figure is seconds from the restart until the whole backlog was paid; a dash is a jam at the story's deadline.
+
+| | Pile of 3 s, 2,000 requests/s | 7 s, 3,000 | 7 s, 1,500 | 12 s, 1,500 | Records read, at 7 s and 1,500 |
+|---|---|---|---|---|---|
+| Before (`d5c5bc6`) | – | – | – | Not run | 26,600 and unfinished |
+| 1 and 2 | 7, 7 | 7, 6 | 15, 14 | 18, 17 | 1,800 |
+| 1, 2 and 3 (`1bdc2ba`) | Not run | Not run | 14, 14 | 16, 18 | 900 |
+| The same without 1 | Not run | Not run | 14, – | –, – | |
+| The same without 2 | Not run | Not run | 20, 21 | –, – | 12,000 |
+
+So it takes both 1 and 2. Change 3 halves a walk here, and matters more the longer a stall lasts.
+
+On real processes, one run each, on 24 to 28 shared cores:
+
+```sh
+bucketbound scale restart --nodes 100 --merchants 20000 --rate 15000 --askers 2000 --warm-up 8s \
+    --sick 10s --starved 85 --node-flags "--bucket-connections 4096"
+```
+
+| Build | Until all 20,000 have answered | PUTs to logs meanwhile |
+|---|---:|---:|
+| Before (`ce5be55`) | **Never:** under 20 tx/s after a minute, 23 nodes fenced | |
+| 1 to 3 | 47 s | 57,900 |
+| And a gap that follows the round trip (`fbd4068`) | 42 s | 18,500 |
+| And instead one that follows the log's lag, from 150 ms (`8907855`) | 42, 45, 38 s | 21,000 |
+| And the window, aiming at half a second (`d34db45`) | 61 s | 60,900 |
+| The window aiming at a second (`61b2eab`) | 39 s | 23,600 |
+
+The two gaps gain the same. We kept the lag, because the estimate of a round trip remembers a hiccup for 128 requests, and a wider gap makes those come more slowly still.
+We then moved its start to 250 ms, so that it cannot touch a run that meets its bar. With a window at half a second, logs hardly lagged, and so took the capacity that the recovery had left.
+At a second, the window gains nothing here. It is for a bucket weaker still, where a fixed number of reads is a queue of many seconds.
+
+**This bucket is too weak for 30 s,** whatever we do: it has 15% of its time, and 20,000 takeovers need some 130,000 requests. What changed is that the work gets done.
+
+## What we got wrong
+
+The first version passed its story in 60 seeds of 60. An unrelated change of one byte in a message made seed 9 jam, and a second reader then reproduced five stalls. Each has a story now.
+
+| Mistake | Cost, simulated | Now |
+|---|---|---|
+| We sized reads by the number of deaths, not by the bucket. At half the capacity the queue outgrew every timeout, and logs were read eight times over | 115 s | The window |
+| A teller that began to shut down passed its walk to the next in line, who was waiting for it | 15 s | Whoever is asked does the work itself |
+| The next in line waited out a stuck executor all over again | 90 s | The same. And an executor that is stuck calls for help, and looks out for another's last floor |
+| A node that could write but not read went on saying that it had payments in hand | As long as the fault | It says no, and takes no more prepares on shards that are waiting. Nothing stays in hand for over 2.5 s |
+| Waiters that hold other locks could keep a shard's plain writes out for ever (older) | As long as the load | The two take turns |
+
+Two of the fixes were wrong at first too.
+
+- **To a quiet node, one hung key looks like a lost bucket.** Tellers refused one after another, and 15 of 20 nodes walked. So a node that is walking tests its silence with other requests.
+  Doing that always told deposed owners of their seal early, and four deliberate mistakes went uncaught, which is how we noticed.
+- **Ending trust after 1.7 s** sent everyone to the bucket in a 2 s stall, and failed `few_go_to_the_bucket_for_a_stall`.
