@@ -92,6 +92,7 @@ impl Life {
                 Ok(Response { result: Ok(Reply::Verdict(verdict)), .. }) => {
                     self.verdicts.learn(outcome.txn(), verdict)
                 }
+                _ if broken("ask-once") => return,
                 _ => self.host.sleep(CHASE_EVERY).await,
             }
         }

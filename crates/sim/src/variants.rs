@@ -100,6 +100,8 @@ pub const VARIANTS: &[Variant] = &variants![
         few_go_to_the_bucket_for_a_stall;
     "unconfirmed-in-hand": "say that a transaction is in hand without showing that we reach the bucket",
         a_coordinator_loses_the_bucket_with_a_payment_in_hand;
+    "ask-once": "ask for a verdict only once, and then wait to force it",
+        connections_are_reset_under_a_chain;
     "no-teller": "in a large cluster, pass verdicts along a chain one message at a time",
         a_long_chain_is_decided_at_once;
     "all-walk": "every node walks all the undecided records for itself",

@@ -20,6 +20,16 @@ pub async fn a_chain_outlasts_every_deadline(cluster: &Cluster) -> Step {
     within(secs(2), time_to_serve(cluster, 0, 0).await)
 }
 
+/// Every question about a verdict is lost, and the teller has forgotten the chain when the record arrives.
+pub async fn connections_are_reset_under_a_chain(cluster: &Cluster) -> Step {
+    let reset = async {
+        cluster.sleep(millis(1200)).await;
+        [(0, 1), (0, 2), (1, 2)].into_iter().for_each(|(one, other)| cluster.wires.reset(one, other));
+    };
+    let (ends_after, ()) = join!(hold_up_a_chain(cluster, 22, millis(2300)), reset);
+    within(millis(500), ends_after?)
+}
+
 /// A coordinator's second record is stored and its first in flight, when it loses the bucket. It must
 /// not go on saying that it has the second in hand.
 pub async fn a_coordinator_loses_the_bucket_with_a_payment_in_hand(cluster: &Cluster) -> Step {

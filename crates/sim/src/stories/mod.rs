@@ -76,6 +76,7 @@ pub const STORIES: &[Story] = &stories![
     payments::a_debit_outlives_its_funds in trio,
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
     payments::each_part_is_larger_than_the_cache in trio,
+    chains::connections_are_reset_under_a_chain in distant_trio,
     chains::a_long_chain_is_decided_at_once in distant_trio,
     chains::a_chain_outlasts_every_deadline in watched_trio,
     chains::a_coordinator_loses_the_bucket_with_a_payment_in_hand in watched_trio,
