@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use bucket::Latency;
 use futures::{future::join_all, join};
 use protocol::{Incarnation, Member, Roster, ShardId};
 
@@ -13,6 +14,29 @@ const PROMISE: Duration = secs(30);
 pub fn eight(setup: &mut Setup) {
     super::watched_trio(setup);
     (setup.running, setup.shape.nodes, setup.shape.databases) = (8, 8, 16);
+}
+
+/// Logs are written nearly as often as they may be, so that their tails are long.
+pub fn busy(setup: &mut Setup) {
+    super::watched_trio(setup);
+    (setup.shape.databases, setup.shape.clients, setup.shape.pause) = (30, 120, millis(10));
+}
+
+pub fn busy_four(setup: &mut Setup) {
+    busy(setup);
+    (setup.running, setup.shape.nodes, setup.shape.clients) = (4, 4, 250);
+}
+
+pub fn distant_eight(setup: &mut Setup) {
+    eight(setup);
+    setup.bucket_latency = Latency::millis(100, 200);
+}
+
+/// It takes any number of requests at once.
+pub fn many_on_a_slow_bucket(setup: &mut Setup) {
+    super::watched_trio(setup);
+    (setup.shape.databases, setup.shape.probe_interval) = (400, secs(1000));
+    setup.bucket_latency = Latency::millis(510, 600);
 }
 
 /// Small clusters seldom walk far enough to turn to the teller.
@@ -41,6 +65,48 @@ pub async fn an_executor_is_stuck(cluster: &Cluster) -> Step {
 
 pub async fn the_executor_of_a_sleeper_is_stuck(cluster: &Cluster) -> Step {
     outlast_a_stuck_executor(cluster, |owner| cluster.pause(owner)).await
+}
+
+pub async fn an_executor_is_stuck_on_a_distant_bucket(cluster: &Cluster) -> Step {
+    an_executor_is_stuck(cluster).await
+}
+
+/// Another node winds the log up, and the executor must still get to read the result.
+pub async fn an_executor_cannot_read_a_log(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    cluster.sleep(cluster.dice.up_to(secs(4))).await;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let executor = cluster.executor_of(owner)?;
+    let log = format!("/log/{}/", cluster.incarnation(owner)?);
+    let _log = cluster.traps.stall(Point::before(Verb::Get, log).by(executor));
+    successors_serve(cluster, owner, executor).await
+}
+
+/// Nobody can read one dead node's log. The databases of the next to die have no need of it.
+pub async fn one_log_hangs_and_another_node_dies(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    cluster.sleep(cluster.dice.up_to(secs(4))).await;
+    let _log = cluster.traps.stall(Point::before(Verb::Get, format!("/log/{}/", cluster.incarnation(0)?)));
+    cluster.kill(0);
+    cluster.sleep(secs(8)).await;
+    successors_serve(cluster, 1, 2).await
+}
+
+pub async fn an_owner_of_many_dies_on_a_slow_bucket(cluster: &Cluster) -> Step {
+    successors_serve(cluster, 0, 1).await
+}
+
+/// Kills `owner`, and asks `node` for each of its databases.
+async fn successors_serve(cluster: &Cluster, owner: usize, node: usize) -> Step {
+    let owned: Vec<_> = cluster.databases().filter(|&it| cluster.owner(it) == Some(owner)).collect();
+    cluster.kill(owner);
+    let began = cluster.world.now();
+    let serves = |database| cluster.until(secs(150), async move || cluster.serves(node, database).await);
+    let served = async {
+        join_all(owned.into_iter().map(serves)).await;
+        cluster.world.now() - began
+    };
+    within(PROMISE, join!(served, cluster.workload.stop()).0)
 }
 
 async fn outlast_a_stuck_executor(cluster: &Cluster, harm: impl FnOnce(usize)) -> Step {
