@@ -91,7 +91,7 @@ impl Bucket {
         Self { resends, ..self }
     }
 
-    /// A handle whose reads, however many, leave the bucket able to serve everyone else.
+    /// A handle for one task, whose reads, however many, leave the bucket able to serve everyone else.
     pub fn yielding(&self) -> Self {
         Self { window: Some(Arc::default()), ..self.clone() }
     }
@@ -165,8 +165,13 @@ impl Bucket {
         self.seen.lock().pace.is_throttling(self.host.now())
     }
 
+    /// The longest silence that the bucket's present speed would explain: half a second at 20-80 ms.
+    pub fn patience(&self) -> Duration {
+        self.seen.lock().pace.patience()
+    }
+
     /// How long we have gone without an answer to any read, or to any write, since asking for one.
-    /// It is a fraction of the silence that a slow bucket would explain.
+    /// It is a fraction of our [patience](Self::patience).
     pub fn silence(&self) -> f64 {
         let (now, seen) = (self.host.now(), self.seen.lock());
         let since = seen.awaited_since.into_iter().flatten().min();

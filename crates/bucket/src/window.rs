@@ -1,23 +1,20 @@
-//! How many of a recovery's reads a node has in flight.
+//! How many of a great number of reads are in flight.
 //!
-//! A recovery would take all that the bucket can give. If that is little, a fixed number of reads
-//! from each node makes a queue in which logs and heartbeats are late, and requests time out and are
+//! After many deaths, every node has a log to read. If the bucket has little to give, a fixed number
+//! of reads from each makes a queue in which heartbeats are late, and requests time out and are
 //! repeated. So each prompt answer makes room for two reads, and each slow one for none. Whatever the
 //! bucket's capacity and the cluster's size, that holds the queue at about [`SLOW`].
 
-use std::{pin::pin, time::Duration};
+use std::time::Duration;
 
 use host::Host;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-const LEAST: usize = 4;
-/// It goes back to this as it empties, since nothing says that the next recovery will find as much room.
+const LEAST: usize = 8;
 const FIRST: usize = 32;
-const MOST: usize = 1024;
+/// Long enough that logs lag, and so write less often, too.
 const SLOW: Duration = Duration::from_secs(1);
-/// A read that hangs gives its turn up, or one sick prefix would stop the reads of all the others.
-const LONGEST_TURN: Duration = Duration::from_secs(3);
 
 pub struct Window {
     turns: Semaphore,
@@ -33,27 +30,16 @@ impl Default for Window {
 impl Window {
     pub async fn admit<T>(&self, host: &Host, read: impl Future<Output = T>) -> T {
         let turn = self.turns.acquire().await.expect("never closed");
-        let (mut read, began) = (pin!(read), host.now());
-        let answer = host.timeout(LONGEST_TURN, &mut read).await;
-        let wanted = match (host.now() - began < SLOW, self.turns.available_permits()) {
-            (true, 0) => MOST,
-            (true, _) => FIRST,
-            (false, _) => LEAST,
-        };
-        {
-            let mut size = self.size.lock();
-            if *size > wanted {
-                *size -= 1;
-                turn.forget();
-            } else {
-                self.turns.add_permits(usize::from(*size < wanted));
-                *size = wanted.min(*size + 1);
-                drop(turn);
-            }
+        let began = host.now();
+        let answer = read.await;
+        let (is_slow, mut size) = (host.now() - began > SLOW, self.size.lock());
+        if is_slow && *size > LEAST {
+            *size -= 1;
+            turn.forget();
+        } else if !is_slow && self.turns.available_permits() == 0 {
+            *size += 1;
+            self.turns.add_permits(1);
         }
-        match answer {
-            Some(answer) => answer,
-            None => read.await,
-        }
+        answer
     }
 }

@@ -19,10 +19,9 @@ use crate::{
 };
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// For one that may be stuck, though it answers us and the bucket answers it. It doubles for each next.
-const PATIENCE: Duration = Duration::from_secs(5);
-/// A second node at the same work would only slow a bucket that has no room.
-const WHEN_SLOW: u32 = 6;
+/// For one that may be stuck, though it answers us and the bucket answers it. It is counted in the
+/// bucket's [patience](bucket::Bucket::patience), so 5 s on a healthy one, and doubles for each next.
+const PATIENCE: u32 = 10;
 
 /// The errands that peers are waiting for, by [subject](Errand::subject), and how many times.
 #[derive(Default)]
@@ -58,7 +57,7 @@ impl Life {
             let is_overdue = || self.is_overdue(began, patience);
             let response = self.call_peer(node, Request::Errand(errand.clone()));
             let response = self.unless(|| is_ours() || self.is_silent(node) || is_overdue(), response).await;
-            patience *= 1 + u32::from(is_overdue());
+            patience = patience.saturating_mul(1 + u32::from(is_overdue()));
             match response {
                 Some(Ok(Response { result: Ok(reply), .. })) => return Some(reply),
                 _ if broken("impatient-heirs") => return None,
@@ -69,9 +68,10 @@ impl Life {
         }
     }
 
-    fn is_overdue(&self, began: Instant, patience: Duration) -> bool {
-        let is_slow = !self.bucket.is_prompt() && !broken("impatient-heirs");
-        self.host.now() - began > patience * if is_slow { WHEN_SLOW } else { 1 }
+    fn is_overdue(&self, began: Instant, patience: u32) -> bool {
+        let unit =
+            if broken("impatient-heirs") { Duration::from_millis(500) } else { self.bucket.patience() };
+        self.host.now() - began > unit * patience
     }
 
     /// Passes ourselves over as executor if we are stuck, since there may be nobody else waiting who would.

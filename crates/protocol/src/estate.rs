@@ -90,7 +90,6 @@ type Slot = Arc<OnceCell<Arc<Estate>>>;
 
 pub struct Estates {
     host: Host,
-    /// For all the reads of a recovery.
     pub(crate) bucket: Bucket,
     me: Incarnation,
     walker: Arc<Walker>,
@@ -100,7 +99,7 @@ pub struct Estates {
 
 impl Estates {
     pub fn new(host: &Host, bucket: &Bucket, me: Incarnation, walker: &Arc<Walker>) -> Self {
-        let (host, bucket, walker) = (host.clone(), bucket.yielding(), walker.clone());
+        let (host, bucket, walker) = (host.clone(), bucket.clone(), walker.clone());
         Self { host, bucket, me, walker, known: Mutex::default(), moments: AtomicU64::new(0) }
     }
 

@@ -55,6 +55,7 @@ fn the_promises_hold_in_a_long_storm() {
     ] {
         holds(Story::named(story).unwrap(), 1000..1000 + seeds_per_core * cores() as u64);
     }
+    holds(Story::named("successors_share_a_weak_bucket").unwrap(), 16..60);
 }
 
 #[test]
