@@ -13,6 +13,7 @@ import itertools
 import json
 import math
 
+from mass_death import LONG_WALK
 from workload import CELLS, DATABASES, GUARD, OPENING_CENTS, TENANTS, pad
 
 CHECKS = [
@@ -21,7 +22,7 @@ CHECKS = [
 ]  # fmt: skip
 CASES = [
     "committed", "absent", "unknown, present", "unknown, not present", "answers", "refusals",
-    "values kept without a commit", "shed",
+    "values kept without a commit",
 ]  # fmt: skip
 PROMPT = 5  # Seconds. The documents give no figure for a refusal under overload.
 NO_TENANT, TENANT_EXISTS = ("42P01", "3F000", "3D000"), ("42P04", "42P06")
@@ -86,7 +87,9 @@ class Checker:
         self.check_recovery()
         self.check_overload()
         self.found["processes"] += self.record["troubles"]
-        for needed in CASES:
+        walks = [event["records"] for event in self.record["events"] if event["kind"] == "walks"]
+        self.counts["long walks"] = sum(max(lengths, default=0) > LONG_WALK for lengths in walks)
+        for needed in [*CASES, "long walks" if walks else "shed"]:  # A run has mass deaths or an overload.
             if not self.counts[needed]:
                 self.fail("coverage", f"the run has no case of: {needed}")
         return self

@@ -25,7 +25,7 @@ class Node:
         self.peers = Proxy(f"{cluster.host}:{7300 + number}", peer, cluster.caller)
         self.bucket = Proxy(f"{cluster.host}:{7400 + number}", cluster.bucket_address)
         self.cache, self.log = Path(described["cache_dir"]), cluster.directory / f"audited-{number}.log"
-        self.argv = [*described["argv"], "--advertise", self.peers.address]
+        self.argv = [*described["argv"], "--advertise", self.peers.address if cluster.proxies_peers else peer]
         self.argv[self.argv.index("--listen") + 1] = self.sql
         self.argv[self.argv.index("--peer-listen") + 1] = peer
         self.env = {**os.environ, **described["env"], "AWS_ENDPOINT_URL": f"http://{self.bucket.address}"}
@@ -67,8 +67,8 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, binary, directory):
-        self.binary, self.directory = binary, directory
+    def __init__(self, binary, directory, proxies_peers):
+        self.binary, self.directory, self.proxies_peers = binary, directory, proxies_peers
         self.nodes, self.troubles, self.dev, self.bucket = [], [], None, None
         # An address of our own, so that nobody else takes a port while its node is down.
         self.host = f"127.77.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"

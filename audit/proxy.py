@@ -13,6 +13,7 @@ class Proxy:
         self.address, self.target, self.identify = address, target, identify
         self.server, self.links = None, set()
         self.holds = []  # (direction, source): "in" is toward the target, and a source of None is everyone
+        self.gate = None  # Awaited with whatever goes to the target, and says whether it held that back.
 
     async def listen(self):
         if not self.server:
@@ -60,6 +61,8 @@ class Proxy:
                     await asyncio.sleep(0.05)
                 if not data:
                     break
+                if self.gate and direction == "in":
+                    was_held |= await self.gate(data)
                 writer.write(data)
                 await writer.drain()
         if was_held:

@@ -17,9 +17,11 @@ import doctor
 from client import Client, crowd
 from cluster import Cluster
 from faults import Director
+from mass_death import Undertaker, payers
 from workload import DATABASES, TENANTS, plain, schema
 
 NODES, CROWDS, CROWD_SIZE = 4, 3, 28
+MASS_DEATH_NODES, PAYING_CROWD_SIZE = 8, 150
 
 
 async def insist(address, sql, acceptable=()):
@@ -49,17 +51,18 @@ async def read_back(address, db):
 
 
 async def make_record(options, cluster, directory):
-    await cluster.start(NODES, options.node_flags)
+    await cluster.start(MASS_DEATH_NODES if options.mass_death else NODES, options.node_flags)
     addresses = [node.sql for node in cluster.nodes]
     await asyncio.gather(*(insist(addresses[0], schema(db)) for db in DATABASES))
     spawn = multiprocessing.get_context("spawn")
     stop, crowds = spawn.Event(), []
     for number in range(CROWDS):
-        arguments = (number, CROWD_SIZE, options.seed, addresses, directory / f"clients-{number}.jsonl", stop)
-        crowds.append(spawn.Process(target=crowd, args=arguments, daemon=True))
+        clients, size = (payers, PAYING_CROWD_SIZE) if options.mass_death and number else (crowd, CROWD_SIZE)
+        arguments = (number, size, options.seed, addresses, directory / f"clients-{number}.jsonl", stop)
+        crowds.append(spawn.Process(target=clients, args=arguments, daemon=True))
         crowds[-1].start()
     with open(directory / "clients-probes.jsonl", "w") as record:
-        director = Director(cluster, options.seed, record)
+        director = (Undertaker if options.mass_death else Director)(cluster, options.seed, record)
         await director.run(options.seconds)
 
     director.note("kill every node under load, wipe every disk, and read back")
@@ -105,6 +108,7 @@ def main():
     parser.add_argument(
         "--dir", type=Path, help="where the record and the logs go (default: a new temporary directory)"
     )
+    parser.add_argument("--mass-death", action="store_true", help="instead, kill many nodes on a weak bucket")
     parser.add_argument("--recheck", action="store_true", help="only check the record that is already in --dir")
     parser.add_argument(
         "--doctor", action="store_true", help="then forge the record, to prove that each check can fail"
@@ -115,7 +119,7 @@ def main():
     if not options.recheck:
         print(f"seed {options.seed}, record in {directory}", flush=True)
         (directory / "cluster").mkdir(parents=True)
-        cluster = Cluster(options.binary.resolve(), directory / "cluster")
+        cluster = Cluster(options.binary.resolve(), directory / "cluster", proxies_peers=not options.mass_death)
         try:
             asyncio.run(make_record(options, cluster, directory))
         finally:

@@ -35,6 +35,7 @@ It found four bugs. None lost or doubled a commit. Every figure here is measured
 | 25 | Restarting the nodes in turn loses nothing | `lost`, `recovery` |
 | 26 | After 40003, the rest of a block and its COMMIT say 40003 again | `error` |
 | 27 | Payments too resume within 30 s, after waves of aborts and while a coordinator is cut from the bucket | `recovery` |
+| 28 | When many nodes die on a weak bucket with payments in doubt, all the above hold, and the 30 s run from its mending | all, with `--mass-death` |
 
 Promised but not checked here: wrong clocks (promise 4), damaged objects in the bucket, speed and cost, the breadth of SQL,
 `export`, TLS, limits, and a revoke's 4 s. The load is a few hundred transactions a second, not month-end's.
@@ -264,6 +265,59 @@ Not covered, besides the gaps listed above:
 - The SQL answers that changed since 564378d, such as `statement_timestamp` in a transaction that runs twice.
 - A pipeline with a Sync after each statement did conflict: 190 of the 3,276 such payments in the waves of seed 22667, and none of the
   13,072 sent as a string or with one Sync. libpq sends at each Sync, so those need not have arrived whole.
+
+## Mass deaths on a weak bucket, on 5e29a43
+
+Since ce5be55, [logs are wound up and verdicts forced](recovering-on-a-weak-bucket.md) by one node for all. Someone who wrote none of that
+listed the promises again. Rows 1 to 27 still agree with the documents. 28 is new, and no earlier check was loosened.
+
+`--mass-death` has eight nodes, 42 of the usual clients, and 300 who pay among twelve databases. One coordinator's records hang, sometimes with a
+sixteenth of the bucket. After 1 to 4 s, half or all of the nodes are killed and wiped. For 14 s the bucket then answers only 150, 300 or 600
+requests a second, and for the first 4 to 9 s of those the keys still hang. In six rounds of eight, the first node that is seen to read over
+32 records is killed, paused or cut from the bucket. A run with no such walk fails `coverage`, as a forged record showed. The faults were aimed
+by reading the walker's code, but the checks are the old ones.
+
+Every seed was drawn at random and ran once, on a release build without LTO, at most three at a time on 10 to 20 cores each.
+
+```sh
+audit/run.py --seed 12758
+audit/run.py --seed 52560 -- --collect-eagerly
+audit/run.py --seed 83559                          # After --mass-death was added. The two above ran before.
+audit/run.py --seed 12027 --mass-death -- --threads 2
+audit/run.py --seed 11660 --mass-death -- --threads 2 --collect-eagerly
+audit/isolation.py
+bucketbound chaos --seed 14481 --duration 300s --threads 2
+bucketbound chaos --seed 56022 --duration 300s --threads 2
+bucketbound chaos --seed 83649 --duration 180s --threads 2 --nodes 36 --databases 72 --promises-only
+```
+
+| Seed | Sent | Committed | Slowest recovery | After a kill | Cut pair | Slowest refusal | Load | Result |
+|---|---|---|---|---|---|---|---|---|
+| 12758 | 155,617 | 70,394 | 18.8 s | 1.0 s | 2.1 s | 4.1 s | 11 | Holds |
+| 52560, eager | 159,354 | 67,829 | 16.7 s | 1.1 s | 5.5 s | 4.0 s | 11 | Holds |
+| 83559 | 156,402 | 71,158 | 17.8 s | 1.2 s | 5.5 s | 2.8 s | 7 | Holds |
+
+| `--mass-death` seed | Sent | Committed | Unknown writes, of which committed | Rounds with a long walk | Most records read by a node | After the mending | Result |
+|---|---|---|---|---|---|---|---|
+| 12027 | 128,011 | 58,989 | 5,779, 3,173 | 7 of 8 | 128 | 1.3 s | Holds |
+| 11660, eager | 116,178 | 54,024 | 6,625, 3,789 | 8 of 8 | 141 | 1.4 s | Holds |
+
+| `chaos` seed | Nodes | Committed | Unknown | Slowest timed recovery | Result |
+|---|---|---|---|---|---|
+| 14481 | 4 | 101,133 | 1,034 | 12.4 s | All five promises kept |
+| 56022 | 4 | 111,406 | 1,087 | 4.6 s | All five promises kept |
+| 83649 | 36 | 221,994 | 802 | 16.1 s | All five promises kept |
+
+All twelve strikes at a walker found one. None of the 115 routes in `isolation.py` told the two cases apart. `--doctor` was not repeated.
+
+Not covered, besides the gaps listed above:
+
+- **Progress while the bucket stays weak.** It is not promised, and not checked. In the four rounds at 150 requests a second, and one of the six at 300,
+  at most two transactions committed in the 14 s. In the others, 295 to 2,247 did.
+- **The collapse itself.** Eight nodes and walks of 141 records cannot show that 200 nodes no longer swamp a bucket. Mending also empties
+  the bucket's queue at once, which is kinder than a real server.
+- The record does not say why a node read what it did, so the struck walker need not have been the teller. No fault is aimed at an executor,
+  at a shard's refusal of prepares, or at the turns in a lock's queue.
 
 ## Where the audit was wrong
 
