@@ -9,6 +9,7 @@ pub mod envelope;
 mod format;
 mod latency;
 mod limited;
+mod lingering;
 mod memory;
 mod pace;
 mod probe;
