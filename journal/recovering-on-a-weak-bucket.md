@@ -17,13 +17,14 @@ We then made it happen, in two ways.
 
 ## What we changed
 
-1. **An errand is waited for longer the slower the bucket is:** 5 s if it is prompt, 30 s if not. Then everyone passes to the *same* next in line, and waits twice as long for that one.
+1. **An errand is waited for longer the slower the bucket is:** 5 s at 20-80 ms, and 40 round trips beyond that. Then everyone passes to the *same* next in line, and waits twice as long for that one.
    A node that the bucket does not answer says so at once. (`node/src/errands.rs`)
 2. **A walk of more than 32 records is the teller's errand.** Shorter ones stay local, so the usual stall depends on no other node. All of a node's searches share one graph, so
    the teller reads each record once for 200 askers. That also ended the limit of four walks, which one hung key could use up. (`protocol/src/walk.rs`)
 3. **A shard that has been stalled for 1.7 s refuses prepares,** so the pile stops growing.
-4. **A recovery's reads go through a window** that grows while they take under a second, and shrinks when they do not. (`bucket/src/window.rs`)
+4. **The reads of each dead log go through a window** that grows while they take under a second, and shrinks when they do not. (`bucket/src/window.rs`)
 5. **A log that lags by over 250 ms writes less often.** Nothing behind the slow position could be durable anyway.
+6. **A request that has lost its race runs on,** so that its connection is not closed. See [Ports](#ports).
 
 ## Measured
 
@@ -54,12 +55,32 @@ bucketbound scale restart --nodes 100 --merchants 20000 --rate 15000 --askers 20
 | And instead one that follows the log's lag, from 150 ms (`8907855`) | 42, 45, 38 s | 21,000 |
 | And the window, aiming at half a second (`d34db45`) | 61 s | 60,900 |
 | The window aiming at a second (`61b2eab`) | 39 s | 23,600 |
+| A window for each log, and none for takeovers (`5e29a43`) | 34 s | 24,800 |
 
 The two gaps gain the same. We kept the lag, because the estimate of a round trip remembers a hiccup for 128 requests, and a wider gap makes those come more slowly still.
 We then moved its start to 250 ms, so that it cannot touch a run that meets its bar. With a window at half a second, logs hardly lagged, and so took the capacity that the recovery had left.
 At a second, the window gains nothing here. It is for a bucket weaker still, where a fixed number of reads is a queue of many seconds.
 
-**This bucket is too weak for 30 s,** whatever we do: it has 15% of its time, and 20,000 takeovers need some 130,000 requests. What changed is that the work gets done.
+Then alternately, three runs each, on 32 cores of an otherwise idle AMD EPYC. The old build has only the two flags added.
+
+| | Old (`86446e3`) | New (`5e29a43`) |
+|---|---|---|
+| The command above: until all have answered | Never, in all three | **35, 40, 39 s** |
+| The same: nodes fenced | 8, 6, 11 | None |
+| `bench --nodes 8 --warm-up 3s --duration 15s --patience 2s`, worst p99 at `--rate 60000` | 180, 180, 180 ms | 180, 180, 179 ms |
+| The same at 120,000 | 198, 192, 202 ms | 192, **275**, 190 ms |
+
+In the run at 275 ms the processors waited 49 s for their host, against 5 to 8 s in the old build's runs, but so they did for 42 s in the run at 190.
+
+**That still misses 30 s.** The bucket has 15% of its time, and 20,000 takeovers need some 130,000 requests. What changed is that the work gets done.
+
+## Ports
+
+On [separate machines](../docs/fleet.md#after-the-cure), `5e29a43` did not collapse, but 13 databases were out for up to 36 s. The nodes' requests were failing for want of a port, 25 nodes to a machine, and live nodes lost their leases.
+HTTP/1 abandons a request by closing its connection, whose port then rests for a minute, and on an uneven bucket up to a fifth of requests are copied. That is our reading; we did not count ports there.
+
+Now a loser has 3 s to finish. With `bench --nodes 8 --merchants 400 --rate 20000 --connections 2000 --slow-tail 10 --duration 12s --warm-up 1s`, the machine opened 4,817 connections where it had opened 9,547,
+by `/proc/net/snmp`, one run each. Both counts include the clients' 2,000 or more.
 
 ## What we got wrong
 
@@ -73,8 +94,12 @@ The first version passed its story in 60 seeds of 60. An unrelated change of one
 | A node that could write but not read went on saying that it had payments in hand | As long as the fault | It says no, and takes no more prepares on shards that are waiting. Nothing stays in hand for over 2.5 s |
 | Waiters that hold other locks could keep a shard's plain writes out for ever (older) | As long as the load | The two take turns |
 
-Two of the fixes were wrong at first too.
+Four of the fixes were wrong at first too. Another reader found the last two.
 
 - **To a quiet node, one hung key looks like a lost bucket.** Tellers refused one after another, and 15 of 20 nodes walked. So a node that is walking tests its silence with other requests.
   Doing that always told deposed owners of their seal early, and four deliberate mistakes went uncaught, which is how we noticed.
 - **Ending trust after 1.7 s** sent everyone to the bucket in a 2 s stall, and failed `few_go_to_the_bucket_for_a_stall`.
+- **One window for all of a node's recoveries** let a log that hung hold up every takeover, for up to 97 s, and throttled a bucket that was only far away.
+- **Waiting 30 s on any bucket that was not prompt** used up all of promise 5, at only 100-200 ms.
+
+Left, and only reasoned: the teller answers a batch when all of it is decided, so one hung record delays the rest; 256 hung records stop its reading; and an executor that refuses once is passed over while it goes on working.
