@@ -319,6 +319,29 @@ Not covered, besides the gaps listed above:
 - The record does not say why a node read what it did, so the struck walker need not have been the teller. No fault is aimed at an executor,
   at a shard's refusal of prepares, or at the turns in a lock's queue.
 
+## With requests that linger, on a663cdd
+
+Since 5e29a43, a bucket request whose caller has gone runs on for up to 3 s. Someone who wrote none of the code listed the promises again,
+and rows 1 to 28 still agree with the documents. Four random seeds ran at the same time, once each, on eight cores each, on a release build without LTO.
+
+```sh
+audit/run.py --seed 48407
+audit/run.py --seed 63361 -- --collect-eagerly
+audit/run.py --seed 38769 --mass-death -- --threads 2
+bucketbound chaos --seed 60855 --duration 300s --threads 2
+```
+
+| Seed | Committed | Slowest timed recovery | Slowest refusal | Result |
+|---|---|---|---|---|
+| 48407 | 67,169 | 17.8 s | 3.4 s | Holds |
+| 63361, eager | 75,452 | 16.7 s | 4.0 s | Holds |
+| 38769, mass death | 52,821 | 2.2 s after the mending | | Holds |
+| 60855, `chaos` | 109,985 | 14.2 s | | All five promises kept |
+
+By reading, `lingering.rs` is safe: its answer goes to nobody, and any request could already take effect after its sender gave up.
+But **`--bucket-connections` is no longer a strict bound.** `Limited` frees a request's turn when its caller goes, so one that lingers holds a
+connection uncounted. That was not measured, and no run here aims at it. `isolation.py`, `--doctor` and the run on 36 nodes were not repeated.
+
 ## Where the audit was wrong
 
 Both corrections were tried on the records that had failed, without running again.
