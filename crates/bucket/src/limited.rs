@@ -1,4 +1,4 @@
-//! A store with a bound on the requests in flight, and so on its connections.
+//! A store with a bound on the requests that are waited for, and so on all but its lingering connections.
 //!
 //! When a bucket slows down, requests and their copies pile up, and each opens a connection, until
 //! ports or files run out. Here they wait their turn instead, and a copy that is no longer needed is

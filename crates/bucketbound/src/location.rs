@@ -18,7 +18,7 @@ pub struct Location {
     /// Several local buckets that share the keys, for clusters that outgrow one. The same list for all, for ever
     #[arg(long, hide = true, env = "BUCKETBOUND_BUCKET_SERVERS", value_delimiter = ',')]
     bucket_servers: Vec<String>,
-    /// The most requests to have in flight, each on a connection. Half are for reads
+    /// The most requests to be waiting for, each on a connection. Half are for reads
     #[arg(long, env = "BUCKETBOUND_BUCKET_CONNECTIONS", default_value_t = 4096, value_name = "N")]
     bucket_connections: usize,
 }
