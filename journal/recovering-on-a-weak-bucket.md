@@ -80,7 +80,8 @@ On [separate machines](../docs/fleet.md#after-the-cure), `5e29a43` did not colla
 HTTP/1 abandons a request by closing its connection, whose port then rests for a minute, and on an uneven bucket up to a fifth of requests are copied. That is our reading; we did not count ports there.
 
 Now a loser has 3 s to finish. With `bench --nodes 8 --merchants 400 --rate 20000 --connections 2000 --slow-tail 10 --duration 12s --warm-up 1s`, the machine opened 4,817 connections where it had opened 9,547,
-by `/proc/net/snmp`, one run each. Both counts include the clients' 2,000 or more.
+by `/proc/net/snmp`, one run each. Both counts include the clients' 2,000 or more. Run again on separate machines, the nodes logged no want of ports where they had logged it 231 times.
+The margin is thin: a machine still had up to 19,900 closed connections resting, and Linux has 28,000 ports for one address. Those count connections to peers too.
 
 ## What we got wrong
 
