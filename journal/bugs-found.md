@@ -27,7 +27,7 @@ What each was, what found it, and the fix.
 | Three of 800 databases were out for 31-32 s, while a machine that had lost over half its time to its host kept dropping out | `chaos --addresses` on 200 nodes, at `875ec2f`: promise 5 | **None aimed at it.** We did not establish that they were on that machine |
 | After a full restart, 115 of 800 databases were out for up to 48 s, while a bucket of three servers left requests unanswered | The same, at `e128c29` | **None.** With six servers it was 9 s. See [docs/fleet.md](../docs/fleet.md#faults) |
 | **200 nodes never recovered from a split, while one bucket server was starved** | The same, at `ce5be55` | Slow work is no longer repeated by everyone: [recovering-on-a-weak-bucket.md](recovering-on-a-weak-bucket.md), which also lists the stalls found in its reviews |
-| After a machine was destroyed, 13 of 800 databases were out for up to 36 s, while machines had no ports left for a starved bucket | The same on 100 nodes, at `5e29a43`: promise 5 | Requests that lose a race [keep their connections](recovering-on-a-weak-bucket.md#ports). Run again, the longest outage was 20 s, but the checker was stopped before it had finished |
+| After a machine was destroyed, 13 of 800 databases were out for up to 36 s, while machines had no ports left for a starved bucket | The same on 100 nodes, at `5e29a43`: promise 5 | Requests that lose a race [keep their connections](recovering-on-a-weak-bucket.md#ports). Of two more runs, one was stopped before the checker had finished, and one passed, with an unexplained 27.8 s in the split |
 
 ## Found by the simulation
 
