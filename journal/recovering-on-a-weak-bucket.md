@@ -5,7 +5,7 @@
 [On 200 nodes](../docs/fleet.md#the-run-that-collapsed), a split came while one bucket server was starved, and the cluster never recovered, not even when the load had ended
 and the server had its processors back.
 
-**Our first reading was half of it.** We blamed walks: each of 200 executors reads the same undecided records. But a third of the failed requests late in that run were for *logs*, and each log
+**Our first reading was half of it.** We blamed walks: each of 200 executors reads the same undecided records. But over a quarter of the failures logged late in that run were for *logs*, and each log
 is meant to be read [once, by its executor](winding-up-a-log.md). The code showed why. A node waited 5 s for the executor, and then did the work itself. So once a wind-up took 5 s, up to 200 nodes
 began each of 200 logs, 256 reads at a time. Two bucket servers spent the rest of the run in the kernel, with cores to spare, which looks like connections. Our copy of the logs had cut the errors short.
 
@@ -13,7 +13,7 @@ We then made it happen, in two ways.
 
 - **Simulated:** the bucket got a limit on its rate, and a queue. In `successors_share_a_weak_bucket`, 2,000 payments a second pile up behind one record, and then all 20 nodes die.
 - **On real processes:** `scale restart --sick` silences a sixteenth of the bucket before the kill, and `--starved` pauses its process for most of each 100 ms afterwards.
-  The old build collapsed at the first try, with the bucket out of files and the nodes out of ports. A starved bucket alone, with nothing in doubt, had not been enough.
+  The old build collapsed at the first try, with the bucket out of files and the nodes out of ports. A starved bucket alone, with nothing in doubt, had not been enough to collapse it, though on 200 nodes the load saw an outage of 36 s.
 
 ## What we changed
 
@@ -67,10 +67,14 @@ Then alternately, three runs each, on 32 cores of an otherwise idle AMD EPYC. Th
 |---|---|---|
 | The command above: until all have answered | Never, in all three | **35, 40, 39 s** |
 | The same: nodes fenced | 8, 6, 11 | None |
+| The same: the load's longest outage, with the 10 s of sickness and its own queue | No end | **59, 62, 63 s** |
+| The same: transactions given up | Not counted | 162,000, 235,000, 206,000 |
 | `bench --nodes 8 --warm-up 3s --duration 15s --patience 2s`, worst p99 at `--rate 60000` | 180, 180, 180 ms | 180, 180, 179 ms |
 | The same at 120,000 | 198, 192, 202 ms | 192, **275**, 190 ms |
 
 In the run at 275 ms the processors waited 49 s for their host, against 5 to 8 s in the old build's runs, but so they did for 42 s in the run at 190.
+An earlier comparison with `9673336`, without LTO and for 20 s, had both builds miss 120,000: 1,652, 502 and 214 ms for the old, and 1,535, 2,024 and 496 for the new.
+With `--slow-tail 0.5` at 60,000 they had 303, 278 and 268 ms, against 279, 283 and 281.
 
 **That still misses 30 s.** The bucket has 15% of its time, and 20,000 takeovers need some 130,000 requests. What changed is that the work gets done.
 
@@ -97,7 +101,7 @@ The first version passed its story in 60 seeds of 60. An unrelated change of one
 
 Four of the fixes were wrong at first too. Another reader found the last two.
 
-- **To a quiet node, one hung key looks like a lost bucket.** Tellers refused one after another, and 15 of 20 nodes walked. So a node that is walking tests its silence with other requests.
+- **To a quiet node, one hung key looks like a lost bucket.** Tellers refused one after another, and 13 of 20 nodes walked. So a node that is walking tests its silence with other requests.
   Doing that always told deposed owners of their seal early, and four deliberate mistakes went uncaught, which is how we noticed.
 - **Ending trust after 1.7 s** sent everyone to the bucket in a 2 s stall, and failed `few_go_to_the_bucket_for_a_stall`.
 - **One window for all of a node's recoveries** let a log that hung hold up every takeover, for up to 97 s, and throttled a bucket that was only far away.
