@@ -8,12 +8,13 @@ use std::sync::{
     atomic::{AtomicBool, AtomicUsize, Ordering},
 };
 
+use account::{Account, Pool, Terms};
 use pages::{Image, Miss, OnMiss, PageError};
 use parking_lot::Mutex;
 use values::{SqlError, SqlState};
 
 use crate::{
-    Answer, Arguments, Description, Effect, Shortage, Statement,
+    Answer, Arguments, Description, Effect, Limits, Shortage, Statement,
     database::{self, Management},
     syntax,
     worker::Worker,
@@ -21,6 +22,8 @@ use crate::{
 
 /// Threads beyond this many take turns with the same workers.
 const SEATS: usize = 64;
+/// For an engine outside a node.
+const DEFAULT_POOL_BYTES: usize = 1 << 30;
 
 pub struct RunOptions<'a> {
     /// The database's name, for error messages and `current_database()`.
@@ -30,17 +33,30 @@ pub struct RunOptions<'a> {
     /// Must be a new one whenever versions of the database may have been lost. Sequences then skip
     /// the values that those versions may have granted.
     pub era: u64,
-    /// Stop with [`Stop::OverBudget`] after about this many SQLite VM steps (some 20 ns each).
+    /// Stop with [`Stop::OverBudget`] after about this many steps (some 20 ns each), or on needing more
+    /// than a few MiB. Such a run never touches the pool.
     pub budget: Option<u64>,
     pub on_miss: OnMiss,
     /// Polled while running. Once set, the run stops with [`Stop::Canceled`].
     pub cancel: Option<Arc<AtomicBool>>,
+    pub limits: Limits,
+    /// Whose share of the pool the run draws from, if not the database's.
+    pub payer: Option<&'a str>,
 }
 
 impl<'a> RunOptions<'a> {
     /// For statements that end their transaction, and stop only at a missing page.
     pub fn new(database: &'a str) -> Self {
-        Self { database, last: true, era: 0, budget: None, on_miss: OnMiss::Stop, cancel: None }
+        Self {
+            database,
+            last: true,
+            era: 0,
+            budget: None,
+            on_miss: OnMiss::Stop,
+            cancel: None,
+            limits: Limits::default(),
+            payer: None,
+        }
     }
 }
 
@@ -60,6 +76,10 @@ pub enum Stop {
     Unreadable(PageError),
     OverBudget,
     Canceled,
+    /// It needs more than it may have, and this is the error for its client. That depends on the node
+    /// and on what else is running, so unlike an error in a [`Run`] it is no answer to be compared
+    /// with a replay's.
+    OverLimit(Box<SqlError>),
     /// The statement at this index needs a grant.
     Short(usize, Shortage),
 }
@@ -68,6 +88,7 @@ pub enum Stop {
 /// schema share. Nothing in it belongs to one database, and no result depends on what it caches.
 pub struct Engine {
     seats: Box<[Seat]>,
+    pool: Arc<Pool>,
 }
 
 /// Empty while its worker is out. Aligned so that no two share a cache line.
@@ -77,15 +98,25 @@ struct Seat(Mutex<Option<Box<Worker>>>);
 
 impl Default for Engine {
     fn default() -> Self {
-        Self { seats: (0..SEATS).map(|_| Seat::default()).collect() }
+        Self::new(Arc::new(Pool::new(DEFAULT_POOL_BYTES)))
     }
 }
 
 impl Engine {
+    /// Its runs draw their memory, scratch files and written pages from `pool`.
+    pub fn new(pool: Arc<Pool>) -> Self {
+        Self { seats: (0..SEATS).map(|_| Seat::default()).collect(), pool }
+    }
+
+    pub fn pool(&self) -> &Arc<Pool> {
+        &self.pool
+    }
+
     /// An empty image is a database that does not exist, except for `postgres`, which always does.
     pub fn run(&self, image: &Image, statements: &[&Statement], options: &RunOptions) -> Result<Run, Stop> {
         let mut answers = Vec::with_capacity(statements.len());
-        let result = self.with_worker(|worker| run(worker, image, statements, options, &mut answers))?;
+        let result =
+            self.with_account(options, |worker| run(worker, image, statements, options, &mut answers))?;
         Ok(Run { answers, result })
     }
 
@@ -104,9 +135,29 @@ impl Engine {
             Ok(image) => image,
             Err(error) => return Ok(Err(error)),
         };
-        let described =
-            self.with_worker(|worker| worker.transact(&image, options, |open| open.describe(statement)))?;
+        let described = self.with_account(options, |worker| {
+            worker.transact(&image, options, |open| open.describe(statement))
+        })?;
         Ok(described.map(|(description, _)| description))
+    }
+
+    fn with_account<T>(
+        &self,
+        options: &RunOptions,
+        work: impl FnOnce(&mut Worker) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
+        let bytes = |limit: Option<u64>| limit.unwrap_or(Limits::default_bytes(&self.pool)) as usize;
+        let payer = options.payer.unwrap_or(options.database);
+        let account = Account::open(Terms {
+            steps: options.budget,
+            stop: options.cancel.clone(),
+            memory_bytes: bytes(options.limits.statement_memory),
+            scratch_bytes: bytes(options.limits.temp_file_limit),
+            reservation: options.budget.is_none().then(|| self.pool.reservation(payer)),
+        });
+        let done = self.with_worker(work);
+        account.close()?;
+        done
     }
 
     fn with_worker<T>(&self, work: impl FnOnce(&mut Worker) -> T) -> T {

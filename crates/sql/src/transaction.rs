@@ -35,7 +35,7 @@ impl<'a> Transaction<'a> {
     }
 
     fn plan(&mut self, statement: &Statement) -> Result<Arc<Cached>> {
-        self.caches.plan(&self.schema, statement, &mut self.connection.context().meter)
+        self.caches.plan(&self.schema, statement)
     }
 
     pub fn describe(&mut self, statement: &Statement) -> Result<Description> {
@@ -56,8 +56,8 @@ impl<'a> Transaction<'a> {
             let answer = self.statement(statement, answer_bytes);
             let mut context = self.connection.context();
             if let Some(shortage) = context.counters.shortage.take() {
-                context.meter.stop.get_or_insert(Stop::Short(answers.len(), shortage));
-                context.meter.spend(0)?;
+                context.stop = Some(Stop::Short(answers.len(), shortage));
+                fail!(CANCELED, "the run was stopped");
             }
             answer_bytes += answers.push_mut(answer?).size_in_bytes();
         }
@@ -123,7 +123,7 @@ impl<'a> Transaction<'a> {
         if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {
             context.catalog = self.schema.catalog.clone();
         }
-        context.meter.spend(statement.arguments.size_in_bytes() as u64 / 4)?;
+        account::spend(statement.arguments.size_in_bytes() / 4)?;
 
         let wanted = plan.parameters.len();
         let mut values = Vec::with_capacity(wanted);

@@ -18,10 +18,7 @@ use crate::{
     catalog::Catalog,
     plan::Plan,
     schema::{self, Schema, schema_fingerprint},
-    sqlite::{
-        Connection,
-        context::{Meter, Shelf},
-    },
+    sqlite::{Connection, context::Shelf},
     syntax::{self, Tree},
     transaction::Transaction,
 };
@@ -34,7 +31,7 @@ const BYTES_PER_TREE_BYTE: usize = 100;
 const BYTES_PER_PLAN_BYTE: usize = 20;
 const BYTES_PER_CATALOG_BYTE: usize = 30;
 /// Parsing and typing take about this many of SQLite's steps for each byte.
-const STEPS_PER_TEMPLATE_BYTE: u64 = 10;
+const STEPS_PER_TEMPLATE_BYTE: usize = 10;
 
 #[derive(Default)]
 pub struct Worker {
@@ -89,7 +86,6 @@ impl Worker {
         let mut context = pooled.connection.context();
         options.database.clone_into(&mut context.database);
         context.counters.era = options.era;
-        context.meter = Meter { budget: options.budget, cancel: options.cancel.clone(), stop: None };
         drop(context);
 
         let mut defined = false;
@@ -98,14 +94,14 @@ impl Worker {
         });
 
         let mut context = pooled.connection.context();
-        let (meter, cause) = (std::mem::take(&mut context.meter), context.error.take());
+        let (stop, cause) = (context.stop.take(), context.error.take());
         context.shelf = Shelf::default();
         drop(context);
         let detached = pooled.connection.file.detach();
         if !defined || pooled.forget_definitions().is_ok() {
             self.connections.push(pooled);
         }
-        match (detached, meter.stop) {
+        match (detached, stop) {
             (Err(ReadFailure::Miss(miss)), _) => Err(Stop::Miss(miss)),
             (Err(ReadFailure::Failed(error)), _) => Err(Stop::Unreadable(error)),
             (Ok(_), Some(stop)) => Err(stop),
@@ -194,7 +190,7 @@ impl Caches {
         Ok(schema)
     }
 
-    pub fn plan(&mut self, schema: &Schema, statement: &Statement, meter: &mut Meter) -> Result<Arc<Cached>> {
+    pub fn plan(&mut self, schema: &Schema, statement: &Statement) -> Result<Arc<Cached>> {
         let template = &statement.template;
         let mut hasher = FxHasher::default();
         (&schema.digest.as_bytes()[..8], template).hash(&mut hasher);
@@ -218,7 +214,7 @@ impl Caches {
             return Ok(cached);
         }
 
-        meter.spend(template.len() as u64 * STEPS_PER_TEMPLATE_BYTE)?;
+        account::spend(template.len() * STEPS_PER_TEMPLATE_BYTE)?;
         let plan = bind::plan(schema, &self.tree(template)?, &planned(statement).collect::<Vec<_>>())?;
         let signature = signature(statement).collect();
         let bytes_per_byte = if plan.holds_tree() { BYTES_PER_TREE_BYTE } else { BYTES_PER_PLAN_BYTE };

@@ -1,5 +1,6 @@
 //! Errors as a PostgreSQL client sees them, and those that several families of functions share.
 
+use account::Refusal;
 use serde::{Deserialize, Serialize};
 
 /// PostgreSQL's five-character error code.
@@ -87,7 +88,10 @@ impl SqlState {
     pub const INVALID_OBJECT_DEFINITION: Self = Self(*b"42P17");
     pub const INDETERMINATE_DATATYPE: Self = Self(*b"42P18");
     pub const WINDOWING_ERROR: Self = Self(*b"42P20");
+    pub const DISK_FULL: Self = Self(*b"53100");
+    pub const OUT_OF_MEMORY: Self = Self(*b"53200");
     pub const TOO_MANY_CONNECTIONS: Self = Self(*b"53300");
+    pub const CONFIGURATION_LIMIT_EXCEEDED: Self = Self(*b"53400");
     pub const TOO_COMPLEX: Self = Self(*b"54001");
     pub const TOO_MANY_COLUMNS: Self = Self(*b"54011");
     pub const TOO_MANY_ARGUMENTS: Self = Self(*b"54023");
@@ -172,6 +176,30 @@ impl SqlError {
 
     pub fn not_utf8() -> Self {
         Self::new(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"")
+    }
+}
+
+impl From<Refusal> for SqlError {
+    #[cold]
+    fn from(refusal: Refusal) -> Self {
+        let (state, message) = match refusal {
+            Refusal::Stopped | Refusal::Budget => {
+                return Self::new(SqlState::CANCELED, "the run was stopped");
+            }
+            Refusal::Memory(limit) => (
+                SqlState::OUT_OF_MEMORY,
+                format!("out of memory: statement exceeds bucketbound.statement_memory ({}kB)", limit >> 10),
+            ),
+            Refusal::Scratch(limit) => (
+                SqlState::CONFIGURATION_LIMIT_EXCEEDED,
+                format!("temporary file size exceeds temp_file_limit ({}kB)", limit >> 10),
+            ),
+            Refusal::Share => (
+                SqlState::OUT_OF_MEMORY,
+                "out of memory: this database's statements exceed its share of the node's --memory".into(),
+            ),
+        };
+        Self::new(state, message).with_hint("Work in batches, with LIMIT or a range of keys.")
     }
 }
 

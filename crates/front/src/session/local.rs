@@ -24,7 +24,10 @@ fn options(budget: Option<u64>, cancel: Option<Arc<AtomicBool>>) -> RunOptions<'
 }
 
 fn stopped(stop: &Stop) -> SqlError {
-    SqlError::new(SqlState::INTERNAL, format!("a statement without a database stopped: {stop:?}"))
+    match stop {
+        Stop::OverLimit(error) => (**error).clone(),
+        _ => SqlError::new(SqlState::INTERNAL, format!("a statement without a database stopped: {stop:?}")),
+    }
 }
 
 impl<B: Backend> Session<'_, B> {

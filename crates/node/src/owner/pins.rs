@@ -118,6 +118,7 @@ impl Life {
                 Ok(described) => break described,
                 Err(Stop::Miss(miss)) => self.fetch(shard, image, miss, &mut effort).await?,
                 Err(Stop::Unreadable(error)) => return Err(self.blame(shard, error).await),
+                Err(Stop::OverLimit(error)) => return Err(Refusal::Failed(error)),
                 Err(Stop::OverBudget | Stop::Canceled | Stop::Short(..)) => return Err(Refusal::Canceled),
             }
         };

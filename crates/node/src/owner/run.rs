@@ -210,6 +210,7 @@ impl Life {
                     return Err(Box::pin(self.blame(shard, error)).await);
                 }
                 Err(Halt::Stopped(Stop::Canceled)) => return Err(Refusal::Canceled),
+                Err(Halt::Stopped(Stop::OverLimit(error))) => return Err(Refusal::Failed(error)),
                 Err(Halt::Stopped(Stop::Short(index, shortage))) => {
                     return Err(Refusal::Short(index, Box::new(shortage)));
                 }

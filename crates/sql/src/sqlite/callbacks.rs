@@ -116,7 +116,7 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         scalar!(name, flags, |call, context| {
             let function = functions.get(call.get_raw(0))?;
             let value = function.call(&arguments(call, 1, &function.args)?, &context.env)?;
-            context.meter.spend_on(value.size())?;
+            account::spend_on(value.size())?;
             Ok(Bound(function.result, value))
         });
     }
@@ -155,15 +155,14 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     sqlite.create_aggregate_function(names::ONLY, 1, steady, Only(shared()))?;
     sqlite.create_aggregate_function(names::COLLECT, -1, volatile, Collect(shared()))?;
 
-    let context = context.clone();
-    let poll = move || context.lock().meter.spend(STEPS_BETWEEN_POLLS.into()).is_err();
+    let poll = || account::spend(STEPS_BETWEEN_POLLS.into()).is_err();
     sqlite.progress_handler(STEPS_BETWEEN_POLLS.into(), Some(poll))
 }
 
 fn quantify(operator: &Function, call: &Call, context: &mut Context) -> Result<Option<bool>> {
     let array_type = Type::try_from(call.get_raw(2).as_i64().unwrap_or_default() as u32)?;
     let Value::Array(elements) = read(array_type, call.get_raw(3))? else { return Ok(None) };
-    context.meter.spend(elements.len() as u64)?;
+    account::spend(elements.len())?;
     let decisive = call.get_raw(4) == ValueRef::Integer(1);
     let mut operands = [read(operator.args[0], call.get_raw(1))?, Value::Null];
     let mut answer = Some(!decisive);
@@ -207,7 +206,7 @@ struct Group {
     aggregate: Arc<Aggregate>,
     accumulator: Accumulator,
     previous: Option<Vec<Value>>,
-    rows: u64,
+    rows: usize,
 }
 
 /// A panic ends the process, so nobody sees a state that it left half changed.
@@ -258,7 +257,7 @@ impl WindowAggregate<Folding, Bound<Value>> for Fold {
         group.accumulator.remove_oldest();
         group.rows -= 1;
         // The rows that are left will be folded again.
-        self.shared.with(|context| context.meter.spend(group.rows))
+        self.shared.with(|_| Ok(account::spend(group.rows)?))
     }
 }
 

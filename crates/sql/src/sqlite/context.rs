@@ -1,24 +1,16 @@
 //! What a running statement shares with the functions that SQLite calls.
 
-use std::{
-    fmt::Write,
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::{fmt::Write, ops::Range, sync::Arc};
 
 use rusqlite::types::Value as Held;
-use values::{Cell, Env, Result, SqlError, SqlState, Type, Value, fail};
+use values::{Cell, Env, Result, SqlError, SqlState, Type, Value};
 
 use crate::{Settings, Stop, catalog::Catalog, sequence::Counters};
 
 /// The most that one statement may hold in rows at once, its result included.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// Handling a row ourselves takes about as long as this many of SQLite's steps.
-const STEPS_PER_ROW: u64 = 10;
-const BYTES_PER_STEP: usize = 64;
+const STEPS_PER_ROW: usize = 10;
 
 #[derive(Default)]
 pub struct Context {
@@ -29,7 +21,7 @@ pub struct Context {
     pub roles: Option<Arc<[(String, bool)]>>,
     pub catalog: Arc<Catalog>,
     pub counters: Counters,
-    pub meter: Meter,
+    pub stop: Option<Stop>,
     pub shelf: Shelf,
     /// Why a callback failed. SQLite would pass on only the message.
     pub error: Option<SqlError>,
@@ -42,7 +34,7 @@ impl Context {
 
     /// Accounts for a row that stays in memory until the statement ends.
     pub fn hold(&mut self, bytes: usize) -> Result<()> {
-        self.meter.spend(STEPS_PER_ROW + (bytes / BYTES_PER_STEP) as u64)?;
+        account::spend(STEPS_PER_ROW + bytes / account::BYTES_PER_STEP)?;
         self.shelf.bytes += bytes;
         if self.shelf.bytes > MAX_HELD_BYTES {
             let message = format!("statement needs over {} MiB for its rows", MAX_HELD_BYTES >> 20);
@@ -103,34 +95,4 @@ pub fn list(handles: impl IntoIterator<Item = usize>) -> String {
         write!(list, "{comma}{handle}").expect("a string takes any text");
     }
     list + "]"
-}
-
-/// Stops a run that is over its budget or canceled.
-#[derive(Default)]
-pub struct Meter {
-    pub budget: Option<u64>,
-    pub cancel: Option<Arc<AtomicBool>>,
-    pub stop: Option<Stop>,
-}
-
-impl Meter {
-    /// For making a value of this size.
-    pub fn spend_on(&mut self, bytes: usize) -> Result<()> {
-        if bytes < BYTES_PER_STEP { Ok(()) } else { self.spend((bytes / BYTES_PER_STEP) as u64) }
-    }
-
-    pub fn spend(&mut self, steps: u64) -> Result<()> {
-        if self.cancel.as_ref().is_some_and(|cancel| cancel.load(Ordering::Relaxed)) {
-            self.stop = Some(Stop::Canceled);
-        } else if let Some(budget) = &mut self.budget {
-            match budget.checked_sub(steps) {
-                Some(left) => *budget = left,
-                None => self.stop = Some(Stop::OverBudget),
-            }
-        }
-        if self.stop.is_some() {
-            fail!(CANCELED, "the run was stopped");
-        }
-        Ok(())
-    }
 }

@@ -1,0 +1,101 @@
+//! The memory that all of a node's statements share.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::Refusal;
+
+/// A payer may hold this many times what it leaves free. One alone gets three quarters of the pool,
+/// a second gets three quarters of the rest, and there is always something left for a third.
+const HELD_PER_FREE_BYTE: usize = 3;
+
+pub struct Pool {
+    bytes: usize,
+    held: Mutex<Held>,
+}
+
+#[derive(Default)]
+struct Held {
+    total: usize,
+    by_payer: FxHashMap<Box<str>, usize>,
+}
+
+impl Pool {
+    pub fn new(bytes: usize) -> Self {
+        Self { bytes, held: Mutex::default() }
+    }
+
+    pub fn size_in_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn bytes_held(&self) -> usize {
+        self.held.lock().total
+    }
+
+    /// A reservation of no bytes yet. The payer is usually a database's name.
+    pub fn reservation(self: &Arc<Self>, payer: &str) -> Reservation {
+        Reservation { pool: self.clone(), payer: payer.into(), bytes: 0 }
+    }
+}
+
+/// Bytes of a [`Pool`] that one payer holds, until this is dropped.
+pub struct Reservation {
+    pool: Arc<Pool>,
+    payer: Box<str>,
+    bytes: usize,
+}
+
+impl Reservation {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Shrinking always succeeds. After a refusal the reservation is as it was.
+    pub fn resize(&mut self, bytes: usize) -> Result<(), Refusal> {
+        if bytes == self.bytes {
+            return Ok(());
+        }
+        let mut held = self.pool.held.lock();
+        let total = (held.total - self.bytes).saturating_add(bytes);
+        let own = (held.by_payer.get(&self.payer).unwrap_or(&0) - self.bytes).saturating_add(bytes);
+        let free = self.pool.bytes.saturating_sub(total);
+        if bytes > self.bytes && own > free.saturating_mul(HELD_PER_FREE_BYTE) {
+            return Err(Refusal::Share);
+        }
+        match own {
+            0 => held.by_payer.remove(&self.payer),
+            _ => held.by_payer.insert(self.payer.clone(), own),
+        };
+        (held.total, self.bytes) = (total, bytes);
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0).expect("a reservation can always shrink");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_payer_can_take_all_that_is_left() {
+        let pool = Arc::new(Pool::new(1600));
+        let [mut first, mut again, mut second] = ["a", "a", "b"].map(|payer| pool.reservation(payer));
+        assert_eq!(first.resize(1201), Err(Refusal::Share));
+        assert_eq!(first.resize(1200), Ok(()));
+        assert_eq!(again.resize(1), Err(Refusal::Share), "a payer's reservations count together");
+        assert_eq!(second.resize(301), Err(Refusal::Share));
+        assert_eq!(second.resize(300), Ok(()));
+        assert_eq!(first.resize(1199), Ok(()), "it is now over its share, and may still shrink");
+        drop((first, second));
+        assert_eq!(pool.bytes_held(), 0);
+        assert!(pool.held.lock().by_payer.is_empty());
+    }
+}
