@@ -6,8 +6,8 @@
 //! does. If a statement then turns out to have failed, the session goes back to that message and
 //! carries on from there as PostgreSQL would have. No reply leaves while a gap is open.
 //!
-//! [`pending`] has the gaps and the going back, [`transaction`] the backend calls, [`extended`] the
-//! messages from Parse to Close, and [`control`] the statements that the session answers itself.
+//! [`pending`] has the gaps, [`rewind`] the going back, [`transaction`] the backend calls, [`extended`]
+//! the messages from Parse to Close, and [`control`] the statements that the session answers itself.
 
 mod catalog;
 mod control;
@@ -18,6 +18,7 @@ mod local;
 mod named;
 mod pending;
 mod prepared;
+mod rewind;
 mod savepoint;
 mod transaction;
 
@@ -33,6 +34,7 @@ use self::{
     copying::CopyIn,
     pending::{Describe, Pending, Reply},
     prepared::{Portals, Statements},
+    rewind::InDoubt,
     transaction::{Block, Status},
 };
 use crate::{
@@ -58,6 +60,8 @@ struct Position {
     /// The start of the next message.
     next: usize,
     origin: Origin,
+    /// How many requests have been ended with ReadyForQuery.
+    request: u64,
 }
 
 /// The kind of message being handled, which decides what follows an error.
@@ -94,6 +98,7 @@ struct Session<'a, B: Backend> {
     position: Position,
     /// An error has made us drop messages up to the next Sync.
     skipping: bool,
+    in_doubt: Option<Box<InDoubt>>,
     pending: Pending,
     replies: Replies,
     /// The backend has answered since replies were last sent.
@@ -137,6 +142,7 @@ impl<'a, B: Backend> Session<'a, B> {
             catalog_in_use: None,
             position: Position::default(),
             skipping: false,
+            in_doubt: None,
             pending: Pending::default(),
             replies: Replies::default(),
             waited: false,
@@ -221,9 +227,12 @@ impl<'a, B: Backend> Session<'a, B> {
         loop {
             let handled = match Frame::first(&input[self.position.next..]) {
                 Some(frame) => {
-                    self.position =
-                        Position { next: self.position.next + frame.size(), origin: Origin::Extended };
-                    self.handle(frame, Frame::first(&input[self.position.next..])).await
+                    self.position.next += frame.size();
+                    self.position.origin = Origin::Extended;
+                    match self.in_doubt.take() {
+                        Some(doubt) => self.answer_in_doubt(doubt, frame),
+                        None => self.handle(frame, Frame::first(&input[self.position.next..])).await,
+                    }
                 }
                 None if self.pending.is_empty() => return self.position.next,
                 None => self.run_pending().await,
@@ -328,6 +337,7 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     fn ready(&mut self) {
+        self.position.request += 1;
         self.settings.current.report(&mut self.told, &mut self.replies);
         self.replies.ready(match self.block.status {
             Status::Idle => b'I',

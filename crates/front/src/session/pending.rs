@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 use sql::{Answer, Formats, scan::CopyOptions};
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Position, Session, prepared::Prepared, savepoint::Savepoint, transaction::Status};
-use crate::{Backend, Outcome, Routed, copy, roles, settings::Values};
+use super::{Session, prepared::Prepared, rewind::Mark, savepoint::Savepoint};
+use crate::{Backend, Outcome, Routed, copy, roles};
 
 /// Each takes some 300 bytes here besides its text and arguments.
 const MAX_STATEMENTS: usize = 250_000;
@@ -50,15 +50,6 @@ struct Gap {
     at: usize,
     reply: Reply,
     mark: Mark,
-}
-
-/// Settings are not here: an error takes them back further, to a savepoint or to BEGIN.
-struct Mark {
-    position: Position,
-    explicit: bool,
-    savepoint: Option<Arc<Savepoint>>,
-    changes_to_statements: usize,
-    told: Option<Values>,
 }
 
 /// Statements that go to the backend together.
@@ -129,13 +120,7 @@ impl<B: Backend> Session<'_, B> {
             pending.batch.statements.reserve(8);
             self.statements.note_changes();
         }
-        let mark = Mark {
-            position: self.position,
-            explicit: matches!(self.block.status, Status::Open),
-            savepoint: self.block.savepoint.clone(),
-            changes_to_statements: self.statements.changes(),
-            told: self.told.clone(),
-        };
+        let (mark, pending) = (self.mark(), &mut self.pending);
         pending.batch.time_limit = pending.batch.time_limit.into_iter().chain(time_limit).min();
         pending.batch.statements.push(routed);
         pending.gaps.push(Gap { at: self.replies.0.len(), reply, mark });
@@ -153,10 +138,10 @@ impl<B: Backend> Session<'_, B> {
             self.replies.0.extend_from_slice(&ran_ahead[copied..gap.at - first]);
             copied = gap.at - first;
             let Some(answer) = answers.next() else {
-                self.go_back(gap.mark);
                 let error = outcome.error.unwrap_or_else(|| {
                     SqlError::new(SqlState::OUTCOME_UNKNOWN, "a database's owner left a statement unanswered")
                 });
+                self.rewind(gap.mark, &error);
                 return Err(if let Reply::Role(role) = gap.reply {
                     roles::explain(error, &role)
                 } else {
@@ -171,13 +156,6 @@ impl<B: Backend> Session<'_, B> {
             self.pending.gaps = gaps;
         }
         Ok(outcome.error)
-    }
-
-    fn go_back(&mut self, mark: Mark) {
-        self.position = mark.position;
-        self.block.status = if mark.explicit { Status::Open } else { Status::Idle };
-        self.statements.undo_changes_after(mark.changes_to_statements);
-        (self.block.savepoint, self.told) = (mark.savepoint, mark.told);
     }
 
     pub(super) fn answer(&mut self, reply: Reply, mut answer: Answer) {

@@ -104,7 +104,7 @@ impl<B: Backend> Session<'_, B> {
         ));
         let outcome = self.watch.limit(time_limit, &self.cancel, run.as_mut()).await;
         drop(run);
-        self.take_outcome(outcome)?.map_or(Ok(()), Err)
+        self.take_outcome(uncommitted(outcome))?.map_or(Ok(()), Err)
     }
 
     /// Gets true answers for the pending statements, which an error is about to undo.
@@ -125,6 +125,9 @@ impl<B: Backend> Session<'_, B> {
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
             self.watch.limit(time_limit, &self.cancel, whole).await
         };
+        if ending == Ending::Rollback {
+            outcome = uncommitted(outcome);
+        }
         // A simple query's last statement is not reported complete unless it is committed.
         if outcome.error.is_some() && self.position.origin == Origin::Query && !self.block.is_begun() {
             outcome.answers.truncate(self.pending.len() - 1);
@@ -179,7 +182,7 @@ impl<B: Backend> Session<'_, B> {
         refused.map_or(Ok(()), Err)
     }
 
-    fn forget_transaction(&mut self, committed: bool) {
+    pub(super) fn forget_transaction(&mut self, committed: bool) {
         self.block = Block::default();
         self.portals.clear();
         self.settings.end_transaction(committed);
@@ -255,6 +258,15 @@ impl<B: Backend> Session<'_, B> {
     fn warn(&mut self, state: SqlState, message: &str) {
         self.replies.error(Severity::Warning, &SqlError::new(state, message));
     }
+}
+
+/// The outcome of a call that could not have committed is never unknown.
+fn uncommitted(mut outcome: Outcome) -> Outcome {
+    if outcome.error.as_ref().is_some_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
+        let message = "the transaction was not committed: a database's owner did not answer";
+        outcome.error = Some(SqlError::new(SqlState::RETRY, message).with_hint("Run it again."));
+    }
+    outcome
 }
 
 /// One call for each stretch of statements in which no new savepoint begins.

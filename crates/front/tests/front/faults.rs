@@ -32,6 +32,27 @@ async fn an_unknown_outcome_is_never_called_a_rollback() {
 }
 
 #[tokio::test]
+async fn no_part_of_a_failed_transaction_runs_again_by_itself() {
+    const BEGUN_LATE: &str = "Q INSERT INTO t VALUES (1); BEGIN | Q UPDATE t SET a = a + 1 | Q COMMIT";
+    let (server, mut wire) = Server::with_table().await;
+    server.databases.fail_next(Fault::Refuse(SqlState::OUTCOME_UNKNOWN));
+    wire.check(BEGUN_LATE, "E(40003) Z(E) E(40003) Z(E) E(40003) Z(I)").await;
+    assert_eq!(server.databases.take_calls(), "whole(m1,m1)");
+
+    server.databases.fail_next(Fault::Refuse(SqlState::RETRY));
+    wire.check(BEGUN_LATE, "E(40001) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)").await;
+    assert_eq!(server.databases.take_calls(), "whole(m1,m1)");
+
+    // On a second reading `p` would still be the ROLLBACK, and the UPDATE would be outside any block.
+    wire.check("P p ROLLBACK | S", "1 Z(I)").await;
+    server.databases.fail_next(Fault::Refuse(SqlState::OUTCOME_UNKNOWN));
+    let renamed = "Q BEGIN; DELETE FROM t; DEALLOCATE p | P p SELECT 1 | S | B - p | E - | S | \
+                   Q UPDATE t SET a = a + 1 | P - COMMIT | B - - | E - | S";
+    wire.check(renamed, &format!("C(BEGIN) {}E(40003) Z(I)", "E(40003) Z(E) ".repeat(4))).await;
+    assert_eq!(server.databases.take_calls(), "whole(m1,m1)");
+}
+
+#[tokio::test]
 async fn a_failed_commit_ends_the_transaction_and_undoes_its_settings() {
     let (server, mut wire) = Server::with_table().await;
     wire.check("Q BEGIN; DELETE FROM t; SET search_path = m2", "C(BEGIN) C(DELETE 0) C(SET) Z(T)").await;
