@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, path::PathBuf};
 use anyhow::Context;
 use bucket::Latency;
 use futures::future::join_all;
-use lab::cluster::{Cluster, Manifest, NodeOptions, Options, Storage};
+use lab::{
+    bucket::Capacity,
+    cluster::{Cluster, Manifest, NodeOptions, Options, Storage},
+};
 
 use crate::process::stop_signal;
 
@@ -23,6 +26,8 @@ pub struct Args {
     /// How long each bucket request takes; 0 for no delay
     #[arg(long, env = "BUCKETBOUND_LATENCY", default_value = "20-80ms")]
     latency: Latency,
+    #[command(flatten)]
+    capacity: Capacity,
     /// More flags for every node, such as `-- --memory 1GiB`
     #[arg(last = true, value_name = "NODE_FLAGS")]
     node_flags: Vec<String>,
@@ -64,7 +69,7 @@ impl Args {
         Ok(Options {
             binary: std::env::current_exe()?,
             dir: self.dir.clone(),
-            storage: Storage::Local { latency: self.latency },
+            storage: Storage::Local { latency: self.latency, capacity: self.capacity },
             nodes: (self.port..=last_port)
                 .map(|port| NodeOptions { sql_port: Some(port), ..node.clone() })
                 .collect(),

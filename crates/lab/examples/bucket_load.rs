@@ -17,7 +17,7 @@ use clap::Parser;
 use futures::future::try_join_all;
 use host::Host;
 use lab::{
-    bucket::Faults,
+    bucket::{Capacity, Faults},
     cluster::{Cluster, Options, Storage, Usage},
     units,
 };
@@ -39,6 +39,8 @@ struct Args {
     bytes: u64,
     #[arg(long, default_value = "20-80ms")]
     latency: Latency,
+    #[command(flatten)]
+    capacity: Capacity,
     /// The share of requests that take up to a second longer
     #[arg(long, default_value_t = 0.0)]
     slow: f64,
@@ -51,7 +53,7 @@ struct Args {
 #[tokio::main(worker_threads = 12)]
 async fn main() -> anyhow::Result<()> {
     let (args, dir) = (Args::parse(), tempfile::tempdir()?);
-    let storage = Storage::Local { latency: args.latency };
+    let storage = Storage::Local { latency: args.latency, capacity: args.capacity };
     let cluster = Cluster::start(Options { storage, ..Options::new(&args.binary, dir.path(), 0) }).await?;
     cluster.set_faults(None, Faults { slow: args.slow, ..Faults::default() }).await?;
     let server = cluster.bucket_process().expect("the bucket is local");

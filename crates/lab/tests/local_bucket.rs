@@ -38,6 +38,12 @@ impl Rig {
         rig
     }
 
+    /// The totals, without those of the link.
+    async fn requests_and_objects(&self) -> Stats {
+        let stats = self.server.control().stats().await.unwrap();
+        Stats { bytes_received: 0, bytes_sent: 0, connections: 0, peak_connections: 0, ..stats }
+    }
+
     async fn holds(&self, key: &str) -> bool {
         self.witness.get(key, None).await.unwrap().is_some()
     }
@@ -99,10 +105,7 @@ async fn each_prefix_has_its_own_limit_and_each_deleted_key_counts() {
     let replies = join_all([0; 16].map(delete)).await;
     let throttled = replies.iter().filter(|reply| matches!(reply, Err(Fault::Throttled))).count() as u64;
     assert!((1..=13).contains(&throttled), "{replies:?}");
-    assert_eq!(
-        rig.server.control().stats().await.unwrap(),
-        Stats { delete: 32_000, throttled, ..Stats::default() }
-    );
+    assert_eq!(rig.requests_and_objects().await, Stats { delete: 32_000, throttled, ..Stats::default() });
 }
 
 #[tokio::test]
@@ -116,8 +119,9 @@ async fn requests_are_delayed_and_counted() {
     rig.victim.list("", None, 10).await.unwrap();
     rig.victim.delete(vec!["two".into(), "three".into()]).await.unwrap();
     assert!(started.elapsed() >= 6 * Latency::S3.least);
-    let expected = Stats { put: 3, get: 1, list: 1, delete: 2, throttled: 0, objects: 1, bytes: 6 };
-    assert_eq!(rig.server.control().stats().await.unwrap(), expected);
+    let expected =
+        Stats { put: 3, get: 1, list: 1, delete: 2, throttled: 0, objects: 1, bytes: 6, ..Stats::default() };
+    assert_eq!(rig.requests_and_objects().await, expected);
 }
 
 #[tokio::test]

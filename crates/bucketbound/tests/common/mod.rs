@@ -36,7 +36,10 @@ pub fn options(dir: &Path, nodes: usize, flags: &[&str]) -> Options {
 
 /// Plain nodes, over a bucket that answers at once.
 pub fn without_latency(dir: &Path, nodes: usize) -> Options {
-    Options { storage: Storage::Local { latency: Latency::NONE }, ..options(dir, nodes, &[]) }
+    Options {
+        storage: Storage::Local { latency: Latency::NONE, capacity: Default::default() },
+        ..options(dir, nodes, &[])
+    }
 }
 
 pub async fn connect(cluster: &Cluster, node: usize) -> Result<Connection> {

@@ -5,7 +5,11 @@ use std::{ffi::OsString, path::PathBuf, str::FromStr, time::Duration};
 use clap::{Args, Parser, ValueEnum, value_parser};
 
 use super::faults::Fault;
-use crate::{bucket::Latency, client::Style, units::duration};
+use crate::{
+    bucket::{Capacity, Latency},
+    client::Style,
+    units::duration,
+};
 
 #[derive(Clone, Debug, Parser)]
 #[command(args_override_self = true, about = None, long_about = None)]
@@ -60,12 +64,17 @@ pub struct TargetOptions {
     /// How long the local bucket takes to answer
     #[arg(long, env = "BUCKETBOUND_LATENCY", default_value = "20-80ms")]
     pub latency: Latency,
+    #[command(flatten)]
+    pub capacity: Capacity,
     /// More flags for the local nodes, such as "--memory 2GiB"
     #[arg(long, env = "BUCKETBOUND_NODE_FLAGS", allow_hyphen_values = true, value_name = "FLAGS")]
     pub node_flags: Option<String>,
-    /// Take the local nodes from another build [default: this one]
+    /// Take the local nodes and bucket from another build [default: this one]
     #[arg(long, env = "BUCKETBOUND_BINARY", value_name = "PATH")]
     pub binary: Option<PathBuf>,
+    /// Take the local nodes, but not the bucket, from another build
+    #[arg(long, env = "BUCKETBOUND_NODE_BINARY", value_name = "PATH")]
+    pub node_binary: Option<PathBuf>,
     /// Keep the local cluster's data and logs here [default: a temporary directory]
     #[arg(long, env = "BUCKETBOUND_DIR")]
     pub dir: Option<PathBuf>,

@@ -122,8 +122,9 @@ async fn start_cluster(target: &TargetOptions, nodes: usize) -> Result<(Cluster,
     };
     let binary = target.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let mut options = cluster::Options::new(binary, path, nodes);
-    options.storage = Storage::Local { latency: target.latency };
+    options.storage = Storage::Local { latency: target.latency, capacity: target.capacity };
     for node in &mut options.nodes {
+        node.binary.clone_from(&target.node_binary);
         node.args =
             target.node_flags.iter().flat_map(|flags| flags.split_whitespace()).map(Into::into).collect();
         node.env.extend(target.password.clone().map(|password| ("BUCKETBOUND_PASSWORD".into(), password)));

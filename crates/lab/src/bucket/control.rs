@@ -6,10 +6,11 @@ use anyhow::Context;
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
 
-use super::{Census, Faults};
+use super::{Capacity, Census, Faults};
 
 /// Requests received since the server started, whatever came of them, and what it holds now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Stats {
     pub put: u64,
     pub get: u64,
@@ -19,6 +20,14 @@ pub struct Stats {
     pub throttled: u64,
     pub objects: u64,
     pub bytes: u64,
+    /// All that crossed the link, headers and abandoned requests included. A census has only the
+    /// bodies that arrived whole, and none of the figures below.
+    pub bytes_received: u64,
+    pub bytes_sent: u64,
+    /// Open now. A connection counts from its first byte.
+    pub connections: u64,
+    pub peak_connections: u64,
+    pub refused_connections: u64,
 }
 
 impl Stats {
@@ -34,6 +43,9 @@ impl Stats {
             list: self.list - earlier.list,
             delete: self.delete - earlier.delete,
             throttled: self.throttled - earlier.throttled,
+            bytes_received: self.bytes_received - earlier.bytes_received,
+            bytes_sent: self.bytes_sent - earlier.bytes_sent,
+            refused_connections: self.refused_connections - earlier.refused_connections,
             ..self
         }
     }
@@ -49,19 +61,27 @@ impl std::iter::Sum for Stats {
             throttled: sum.throttled + part.throttled,
             objects: sum.objects + part.objects,
             bytes: sum.bytes + part.bytes,
+            bytes_received: sum.bytes_received + part.bytes_received,
+            bytes_sent: sum.bytes_sent + part.bytes_sent,
+            connections: sum.connections + part.connections,
+            peak_connections: sum.peak_connections + part.peak_connections,
+            refused_connections: sum.refused_connections + part.refused_connections,
         })
     }
 }
 
-/// The body of `PUT /_faults`.
-#[derive(Serialize, Deserialize)]
+/// The body of `PUT /_faults`. What it leaves out stays as it is.
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Switch {
     pub client: Option<String>,
-    pub faults: Faults,
+    pub faults: Option<Faults>,
     /// Narrows a client's faults to the keys that contain this.
     #[serde(default)]
     pub keys: String,
+    /// For the whole bucket, whatever `client` says.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub capacity: Option<Capacity>,
 }
 
 #[derive(Clone)]
@@ -91,19 +111,26 @@ impl Control {
     /// Replaces the faults of one access key id, or with `None` those that everyone suffers.
     /// A client gets the worse of the two.
     pub async fn set_faults(&self, client: Option<&str>, faults: Faults) -> anyhow::Result<()> {
-        self.switch(Switch { client: client.map(str::to_owned), faults, keys: String::new() }).await
+        self.switch(Switch { client: client.map(str::to_owned), faults: Some(faults), ..Switch::default() })
+            .await
     }
 
     /// Replaces the faults of one access key id with some that strike only keys containing `keys`.
     pub async fn set_faults_on(&self, client: &str, keys: &str, faults: Faults) -> anyhow::Result<()> {
-        self.switch(Switch { client: Some(client.to_owned()), faults, keys: keys.to_owned() }).await
+        let (client, keys) = (Some(client.to_owned()), keys.to_owned());
+        self.switch(Switch { client, faults: Some(faults), keys, capacity: None }).await
+    }
+
+    /// Any limit that is absent goes back to what the bucket was started with.
+    pub async fn set_capacity(&self, capacity: Capacity) -> anyhow::Result<()> {
+        self.switch(Switch { capacity: Some(capacity), ..Switch::default() }).await
     }
 
     async fn switch(&self, switch: Switch) -> anyhow::Result<()> {
         self.call(Method::PUT, "_faults", serde_json::to_vec(&switch)?).await.map(drop)
     }
 
-    /// Ends all faults, for everyone. Late writes that are on their way still land.
+    /// Ends all faults, for everyone, and restores the capacity. Late writes that are on their way still land.
     pub async fn clear_faults(&self) -> anyhow::Result<()> {
         self.call(Method::DELETE, "_faults", Vec::new()).await.map(drop)
     }

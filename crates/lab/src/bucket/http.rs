@@ -12,21 +12,35 @@ use s3s::{
     Body,
     service::{S3Service, S3ServiceBuilder},
 };
-use tokio::{net::TcpListener, task::JoinSet};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+};
 
 use super::{
-    State,
+    Capacity, State,
     control::Switch,
     s3::{Client, HANG_UP, Operations},
 };
 
 /// Two hundred recovering nodes connect all at once. The kernel lowers this to its own limit.
 const BACKLOG: u32 = 65_535;
+/// The first connections get buffers that suit large bodies. The rest get small ones, so that a
+/// crowd needs tens of kilobytes each, and not hundreds.
+const ROOMY_CONNECTIONS: usize = 256;
+const SMALL_BUFFER_BYTES: usize = 32 << 10;
 
-pub async fn listen(address: &str) -> io::Result<TcpListener> {
+pub async fn listen(address: &str, capacity: Capacity) -> io::Result<TcpListener> {
     let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
     let socket = host::bind(address)?;
     socket.set_nodelay(true)?;
+    if capacity.bandwidth.is_some_and(|bandwidth| bandwidth > 0) {
+        // The kernel sizes a sender's buffer in packets, and loopback's are of 64 KiB. It would take
+        // megabytes from each client at once, and deliver them even if the client then gave up.
+        socket2::SockRef::from(&socket).set_tcp_mss(1460)?;
+        socket.set_recv_buffer_size(64 << 10)?;
+    }
     socket.listen(BACKLOG)
 }
 
@@ -37,9 +51,11 @@ pub async fn serve(listener: TcpListener, state: Arc<State>) {
         while connections.try_join_next().is_some() {}
         match listener.accept().await {
             Ok((stream, _)) => {
-                let (s3, state) = (s3.clone(), state.clone());
-                let service = service_fn(move |request| route(s3.clone(), state.clone(), request));
-                connections.spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+                let mut http = http1::Builder::new();
+                if connections.len() >= ROOMY_CONNECTIONS {
+                    http.max_buf_size(SMALL_BUFFER_BYTES);
+                }
+                connections.spawn(attend(stream, http, s3.clone(), state.clone()));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -47,6 +63,29 @@ pub async fn serve(listener: TcpListener, state: Arc<State>) {
             }
         }
     }
+}
+
+/// A connection that begins with one of our own paths goes round the link, so that a bucket can be
+/// watched and healed however crowded it is.
+async fn attend(stream: TcpStream, http: http1::Builder, s3: S3Service, state: Arc<State>) {
+    let mut start = [0; "DELETE /_".len()];
+    let Ok(1..) = stream.peek(&mut start).await else { return };
+    if start.windows(3).any(|bytes| bytes == b" /_") {
+        converse(stream, http, s3, state).await;
+    } else if let Some(connection) = state.link.admit(stream) {
+        converse(connection, http, s3, state).await;
+    }
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    http: http1::Builder,
+    s3: S3Service,
+    state: Arc<State>,
+) {
+    let service = service_fn(move |request| route(s3.clone(), state.clone(), request));
+    // Clients hang up all the time, and so do we.
+    let _ = http.serve_connection(TokioIo::new(stream), service).await;
 }
 
 /// An error closes the connection without a reply.
@@ -61,17 +100,28 @@ async fn route(
         (&Method::PUT, "/_faults") => {
             let body = Limited::new(request.into_body(), 64 << 10).collect().await;
             match serde_json::from_slice(&body.map_err(anyhow::Error::from_boxed)?.to_bytes()) {
-                Ok(Switch { client: None, faults, .. }) => state.faults.write().everyone = faults,
-                Ok(Switch { client: Some(id), faults, keys }) => {
-                    state.faults.write().clients.insert(id, (faults, keys));
-                }
+                Ok(switch) => apply(&state, switch),
                 Err(error) => return refusal(StatusCode::BAD_REQUEST, error),
             }
         }
-        (&Method::DELETE, "/_faults") => *state.faults.write() = Default::default(),
+        (&Method::DELETE, "/_faults") => {
+            *state.faults.write() = Default::default();
+            state.resize(Capacity::default());
+        }
         _ => return call_s3(s3, request).await,
     }
     Ok(Response::new(Body::empty()))
+}
+
+fn apply(state: &State, Switch { client, faults, keys, capacity }: Switch) {
+    match (client, faults) {
+        (None, Some(faults)) => state.faults.write().everyone = faults,
+        (Some(id), Some(faults)) => drop(state.faults.write().clients.insert(id, (faults, keys))),
+        (_, None) => {}
+    }
+    if let Some(capacity) = capacity {
+        state.resize(capacity);
+    }
 }
 
 async fn call_s3(s3: S3Service, mut request: Request<Incoming>) -> anyhow::Result<Response<Body>> {

@@ -1,14 +1,18 @@
-//! The local bucket: an S3-compatible server that is as slow as S3, and fails on request.
+//! The local bucket: an S3-compatible server that is as slow as S3, as narrow as its
+//! [`Capacity`] says, and fails on request.
 //!
 //! Nodes reach it exactly as they would reach S3. Every bucket name exists, and any credentials
 //! are accepted: the access key id only tells clients apart, so that one can be given [`Faults`].
 //! Beside S3's paths it serves `GET /_stats` and `/_census`, and `PUT` and `DELETE /_faults`; see [`Control`].
 
+mod bodies;
+mod capacity;
 mod census;
 mod control;
 mod faults;
 mod http;
 mod limits;
+mod link;
 mod objects;
 mod s3;
 mod segment;
@@ -23,13 +27,20 @@ use std::{
 
 pub use ::bucket::Latency;
 use anyhow::Context;
+pub use capacity::Capacity;
 pub use census::Census;
 pub use control::{Control, Stats};
 pub use faults::{Faults, Outage};
 use parking_lot::{Mutex, RwLock};
 use tokio::task::JoinSet;
 
-use self::{faults::Switchboard, limits::Limits, objects::Objects};
+use self::{
+    bodies::Budget,
+    faults::Switchboard,
+    limits::{Limits, RequestLimit},
+    link::Link,
+    objects::Objects,
+};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -42,6 +53,8 @@ pub struct Args {
     /// How long each request takes; 0 for no delay
     #[arg(long, env = "BUCKETBOUND_LATENCY", default_value = "20-80ms")]
     pub latency: Latency,
+    #[command(flatten)]
+    pub capacity: Capacity,
     /// Path segments in the cluster's prefix. Request limits apply to each segment below them
     #[arg(long, env = "BUCKETBOUND_PREFIX_DEPTH", default_value_t = 1, value_name = "SEGMENTS")]
     pub prefix_depth: usize,
@@ -53,7 +66,14 @@ pub struct Args {
 impl Args {
     /// A bucket on any free port of this machine.
     pub fn new(dir: impl Into<PathBuf>, latency: Latency) -> Self {
-        Self { listen: "127.0.0.1:0".into(), dir: dir.into(), latency, prefix_depth: 1, no_limits: false }
+        Self {
+            listen: "127.0.0.1:0".into(),
+            dir: dir.into(),
+            latency,
+            capacity: Capacity::default(),
+            prefix_depth: 1,
+            no_limits: false,
+        }
     }
 }
 
@@ -76,6 +96,11 @@ struct State {
     objects: Objects,
     latency: Latency,
     limits: Option<Limits>,
+    /// As it was at the start.
+    capacity: Capacity,
+    link: Arc<Link>,
+    request_limit: RequestLimit,
+    budget: Budget,
     faults: RwLock<Switchboard>,
     prefix_depth: usize,
     /// By kind of object.
@@ -85,7 +110,18 @@ struct State {
 impl State {
     fn stats(&self) -> Stats {
         let (objects, bytes) = self.objects.totals();
-        Stats { objects, bytes, ..self.requests.lock().values().copied().sum() }
+        self.link.describe(Stats { objects, bytes, ..self.requests.lock().values().copied().sum() })
+    }
+
+    fn count(&self, path: &str, change: impl FnOnce(&mut Stats)) {
+        let kind = census::kind_of(path, self.prefix_depth);
+        change(self.requests.lock().entry(kind).or_default());
+    }
+
+    fn resize(&self, capacity: Capacity) {
+        let capacity = capacity.or(self.capacity);
+        self.link.resize(capacity);
+        self.request_limit.set(capacity.request_limit);
     }
 
     /// Visits every object.
@@ -102,16 +138,22 @@ impl State {
 
 impl Server {
     pub async fn start(args: Args) -> anyhow::Result<Self> {
-        let Args { listen, dir, latency, prefix_depth, no_limits } = args;
+        let Args { listen, dir, latency, capacity, prefix_depth, no_limits } = args;
         let state = Arc::new(State {
             objects: Objects::open(&dir).with_context(|| format!("cannot open {}", dir.display()))?,
             latency,
             limits: (!no_limits).then(|| Limits::new(prefix_depth)),
+            capacity,
+            link: Arc::default(),
+            request_limit: RequestLimit::default(),
+            budget: Budget::default(),
             faults: RwLock::default(),
             prefix_depth,
             requests: Mutex::default(),
         });
-        let listener = http::listen(&listen).await.with_context(|| format!("cannot listen on {listen}"))?;
+        state.resize(capacity);
+        let listener =
+            http::listen(&listen, capacity).await.with_context(|| format!("cannot listen on {listen}"))?;
         let address = listener.local_addr()?;
         let mut tasks = JoinSet::new();
         tasks.spawn(http::serve(listener, state.clone()));

@@ -13,11 +13,13 @@ use std::{
     time::SystemTime,
 };
 
-use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::segment::{Facts, Record, Segment};
+use super::{
+    bodies::Upload,
+    segment::{Facts, Record, Segment},
+};
 
 const LANES: usize = 256;
 const SEGMENT_BYTES: u64 = 32 << 20;
@@ -25,7 +27,7 @@ const SEGMENT_BYTES: u64 = 32 << 20;
 const LARGE_BYTES: u64 = 8 << 20;
 
 pub struct Objects {
-    dir: PathBuf,
+    pub dir: PathBuf,
     index: RwLock<Index>,
     lanes: [Mutex<()>; LANES],
     shelf: Mutex<Shelf>,
@@ -102,17 +104,14 @@ impl Objects {
         matching.take(limit).map(|(path, record)| (path.to_string(), record.facts)).collect()
     }
 
-    /// `None` if the path had to be free, and was not. The body is in the pieces that it arrived in.
-    pub fn put(&self, path: &str, body: &[Bytes], only_if_absent: bool) -> io::Result<Option<Facts>> {
+    /// `None` if the path had to be free, and was not.
+    pub fn put(&self, path: &str, body: &Upload, only_if_absent: bool) -> io::Result<Option<Facts>> {
         // A resend usually finds its own first copy, and need not be written to learn that.
         if only_if_absent && self.find(path).is_some() {
             return Ok(None);
         }
         let modified = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
-        let mut hasher = Xxh3Default::new();
-        body.iter().for_each(|piece| hasher.update(piece));
-        let size = body.iter().map(|piece| piece.len() as u64).sum();
-        let facts = Facts { size, digest: hasher.digest128(), modified };
+        let facts = Facts { size: body.size(), digest: body.digest()?, modified };
         let stored = self.store(path, facts, body, |current| !only_if_absent || current.is_none())?;
         Ok(stored.then_some(facts))
     }
@@ -134,8 +133,8 @@ impl Objects {
             self.shelf.lock().full.iter().filter(|full| full.is_mostly_dead()).cloned().collect();
         for segment in sparse {
             for (path, record) in segment.scan()? {
-                let body = record.read(0..record.facts.size)?;
-                self.store(&path, record.facts, &[body], |current| current.is_some_and(|it| it.is(&record)))?;
+                let body = record.read(0..record.facts.size)?.into();
+                self.store(&path, record.facts, &body, |current| current.is_some_and(|it| it.is(&record)))?;
             }
             fs::remove_file(&segment.path)?;
             self.shelf.lock().full.retain(|full| !Arc::ptr_eq(full, &segment));
@@ -156,7 +155,7 @@ impl Objects {
         &self,
         path: &str,
         facts: Facts,
-        body: &[Bytes],
+        body: &Upload,
         may_replace: impl FnOnce(Option<Record>) -> bool,
     ) -> io::Result<bool> {
         let is_large = facts.size >= LARGE_BYTES;
@@ -220,9 +219,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let file = dir.path().join("00000000.segment");
         let objects = Objects::open(dir.path()).unwrap();
-        objects.put("key", &["old".into()], false).unwrap();
+        objects.put("key", &"old".into(), false).unwrap();
         let before = fs::read(&file).unwrap();
-        objects.put("key", &["new".into(), "er".into()], false).unwrap();
+        objects.put("key", &"newer".into(), false).unwrap();
         let appended = fs::read(&file).unwrap().split_off(before.len());
         drop(objects);
 
@@ -241,13 +240,13 @@ mod tests {
     fn a_create_that_lost_stays_lost_after_a_restart() {
         let dir = tempfile::tempdir().unwrap();
         let objects = Objects::open(dir.path()).unwrap();
-        let facts = objects.put("key", &["first".into()], true).unwrap().unwrap();
+        let facts = objects.put("key", &"first".into(), true).unwrap().unwrap();
         let written = || fs::metadata(dir.path().join("00000000.segment")).unwrap().len();
         let before = written();
-        assert!(objects.put("key", &["second".into()], true).unwrap().is_none());
+        assert!(objects.put("key", &"second".into(), true).unwrap().is_none());
         assert_eq!(written(), before, "it had lost before it began");
         // One that found the key free, and lost while its body was being written.
-        assert!(!objects.store("key", facts, &["third".into()], |current| current.is_none()).unwrap());
+        assert!(!objects.store("key", facts, &"third".into(), |current| current.is_none()).unwrap());
         drop(objects);
         assert_eq!(contents(&Objects::open(dir.path()).unwrap()), [("key".to_owned(), b"first".to_vec())]);
     }
@@ -257,7 +256,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let objects = Objects::open(dir.path()).unwrap();
         for number in 0..1000 {
-            objects.put(&number.to_string(), &[vec![number as u8; 1000].into()], true).unwrap();
+            objects.put(&number.to_string(), &vec![number as u8; 1000].into(), true).unwrap();
         }
         (0..1000)
             .filter(|number| number % 10 != 0)

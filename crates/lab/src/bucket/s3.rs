@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{
     State,
+    bodies::{self, Upload},
     faults::{Fate, Reply, Verb},
     objects::Objects,
     segment::Facts,
@@ -75,42 +76,54 @@ impl Operations {
 
     fn admit(&self, client: &str, verb: Verb, paths: &[String]) -> Fate {
         let mut fate = self.0.faults.read().draw(client, verb, paths);
-        if fate.takes_effect
-            && self.0.limits.as_ref().is_some_and(|limits| !limits.admit(paths, verb.writes()))
-        {
+        let within_limits = || {
+            self.0.request_limit.admit()
+                && self.0.limits.as_ref().is_none_or(|limits| limits.admit(paths, verb.writes()))
+        };
+        if fate.takes_effect && !within_limits() {
             fate = Fate::refusal(Reply::SlowDown);
         }
-        let kind = super::census::kind_of(paths.first().map_or("", String::as_str), self.0.prefix_depth);
-        let mut kinds = self.0.requests.lock();
-        let requests = kinds.entry(kind).or_default();
-        requests.throttled += u64::from(fate.reply == Reply::SlowDown);
-        match verb {
-            Verb::Get => requests.get += 1,
-            Verb::List => requests.list += 1,
-            Verb::Put | Verb::Create => requests.put += 1,
-            Verb::Delete => requests.delete += paths.len() as u64,
-        }
+        self.0.count(paths.first().map_or("", String::as_str), |requests| {
+            requests.throttled += u64::from(fate.reply == Reply::SlowDown);
+            match verb {
+                Verb::Get => requests.get += 1,
+                Verb::List => requests.list += 1,
+                Verb::Put | Verb::Create => requests.put += 1,
+                Verb::Delete => requests.delete += paths.len() as u64,
+            }
+        });
         fate
+    }
+
+    async fn receive(&self, body: Body, length: Option<i64>) -> S3Result<Upload> {
+        let room = length.and_then(|length| self.0.budget.reserve(length.try_into().ok()?));
+        let mut upload = Upload::new(room, &self.0.objects.dir).map_err(disk_failure)?;
+        let mut pieces = Limited::new(body, MOST_OBJECT_BYTES).into_data_stream();
+        while let Some(piece) =
+            pieces.try_next().await.map_err(|error| s3_error!(IncompleteBody, "{error}"))?
+        {
+            upload.push(piece).map_err(disk_failure)?;
+        }
+        Ok(upload)
     }
 }
 
 #[async_trait::async_trait]
 impl S3 for Operations {
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> S3Result<S3Response<PutObjectOutput>> {
-        let PutObjectInput { bucket, key, body, if_match, if_none_match, .. } = request.input;
+        let PutObjectInput { bucket, key, body, content_length, if_match, if_none_match, .. } = request.input;
         let verb = match (if_match, if_none_match) {
             (None, None) => Verb::Put,
             (None, Some(ETagCondition::Any)) => Verb::Create,
             _ => return Err(s3_error!(NotImplemented, "the only condition served is If-None-Match: *")),
         };
-        // Left in pieces: joining those of a large body would hold up this thread's other requests.
-        let body = Limited::new(body.map_or_else(Body::empty, Body::from), MOST_OBJECT_BYTES);
-        let body = body.into_data_stream().try_collect::<Vec<_>>().await;
-        let body = body.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+        let path = path(&bucket, &key);
+        let body = self.receive(body.map_or_else(Body::empty, Body::from), content_length).await?;
+        self.0.count(&path, |stats| stats.bytes_received += body.size());
 
-        self.request(&request.extensions, verb, vec![path(&bucket, &key)], async move |state, paths| {
-            let bytes = body.iter().map(|piece| piece.len() as u64).sum();
-            let stored = on_disk(bytes, move || state.objects.put(&paths[0], &body, verb == Verb::Create));
+        self.request(&request.extensions, verb, vec![path], async move |state, paths| {
+            let stored =
+                on_disk(body.size(), move || state.objects.put(&paths[0], &body, verb == Verb::Create));
             let facts = stored.await?.ok_or_else(|| s3_error!(PreconditionFailed))?;
             Ok(PutObjectOutput { e_tag: etag(facts), ..Default::default() })
         })
@@ -126,11 +139,15 @@ impl S3 for Operations {
             let content_range =
                 part.as_ref().map(|part| format!("bytes {}-{}/{}", part.start, part.end - 1, facts.size));
             let part = part.unwrap_or(0..facts.size);
-            let body = on_disk(part.end - part.start, move || record.read(part)).await?;
+            let length = part.end - part.start;
+            let body = match state.budget.reserve(length) {
+                Some(room) => Body::from(room.fill(on_disk(length, move || record.read(part)).await?)).into(),
+                None => StreamingBlob::wrap(bodies::download(record, part)),
+            };
             Ok(GetObjectOutput {
-                content_length: Some(body.len() as i64),
+                content_length: Some(length as i64),
                 content_range,
-                body: Some(Body::from(body).into()),
+                body: Some(body),
                 e_tag: etag(facts),
                 last_modified: modified(facts),
                 ..Default::default()
@@ -285,5 +302,9 @@ async fn on_disk<T: Send + 'static>(
         ..=INLINE_BYTES => work(),
         _ => tokio::task::spawn_blocking(work).await.map_err(S3Error::internal_error)?,
     };
-    outcome.map_err(|error| s3_error!(InternalError, "the bucket's disk failed: {error}"))
+    outcome.map_err(disk_failure)
+}
+
+fn disk_failure(error: io::Error) -> S3Error {
+    s3_error!(InternalError, "the bucket's disk failed: {error}")
 }

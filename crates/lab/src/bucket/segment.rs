@@ -19,6 +19,8 @@ use std::{
 
 use bytes::{Buf, BufMut, Bytes};
 
+use super::bodies::Upload;
+
 const LIVE: u8 = b'+';
 const DEAD: u8 = b'-';
 /// A mark, the lengths of path and body, the digest and the time. The path and the body follow.
@@ -64,7 +66,7 @@ impl Segment {
     }
 
     /// The record is dead until it is [made live](Record::make_live).
-    pub fn append(self: &Arc<Self>, path: &str, facts: Facts, body: &[Bytes]) -> io::Result<Record> {
+    pub fn append(self: &Arc<Self>, path: &str, facts: Facts, body: &Upload) -> io::Result<Record> {
         let mut head = Vec::with_capacity(HEADER + path.len());
         head.put_u8(DEAD);
         head.put_u16(path.len().try_into().map_err(|_| ErrorKind::InvalidInput)?);
@@ -75,11 +77,13 @@ impl Segment {
 
         let start = self.length();
         let record = Record { segment: self.clone(), start, body_start: start + head.len() as u64, facts };
-        let mut end = start;
-        for piece in [&head[..]].into_iter().chain(body.iter().map(|piece| &piece[..])) {
+        self.file.write_all_at(&head, start)?;
+        let mut end = record.body_start;
+        body.for_each_piece(|piece| {
             self.file.write_all_at(piece, end)?;
             end += piece.len() as u64;
-        }
+            Ok(())
+        })?;
         self.length.store(end, Relaxed);
         Ok(record)
     }

@@ -30,7 +30,7 @@ pub use wires::Wires;
 
 use self::episode::Episode;
 use crate::{
-    bucket::Latency,
+    bucket::{Capacity, Latency},
     client::Login,
     cluster::{NodeOptions, Options, Storage},
     history::{History, Shape},
@@ -63,6 +63,8 @@ pub struct Args {
     /// How long each request to the local bucket takes
     #[arg(long, env = "BUCKETBOUND_LATENCY", default_value = "20-80ms")]
     latency: Latency,
+    #[command(flatten)]
+    capacity: Capacity,
     /// Use this versitygw executable as the bucket
     #[arg(long, env = "BUCKETBOUND_VERSITYGW", value_name = "PATH", conflicts_with = "bucket")]
     versitygw: Option<PathBuf>,
@@ -214,7 +216,7 @@ impl Args {
                 url: format!("{}/chaos-{:016x}", url.trim_end_matches('/'), rand::random::<u64>()),
                 variables: std::env::vars().filter(|(name, _)| name.starts_with("AWS_")).collect(),
             },
-            (None, None) => Storage::Local { latency: self.latency },
+            (None, None) => Storage::Local { latency: self.latency, capacity: self.capacity },
         }
     }
 

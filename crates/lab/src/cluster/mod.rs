@@ -29,7 +29,7 @@ pub use process::{Launch, Process, Usage};
 pub use storage::Storage;
 
 use self::{process::Family, storage::OpenStorage};
-use crate::bucket::{Control, Faults, Latency, Stats};
+use crate::bucket::{Capacity, Control, Faults, Latency, Stats};
 
 /// How long nodes get to finish their work when the whole cluster stops.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
@@ -51,7 +51,7 @@ impl Options {
         Self {
             binary: binary.into(),
             dir: dir.into(),
-            storage: Storage::Local { latency: Latency::S3 },
+            storage: Storage::Local { latency: Latency::S3, capacity: Capacity::default() },
             nodes: vec![NodeOptions::default(); nodes],
         }
     }
@@ -60,6 +60,8 @@ impl Options {
 /// Addresses that are not given are chosen, on 127.0.0.1.
 #[derive(Clone, Debug, Default)]
 pub struct NodeOptions {
+    /// Another build than the cluster's.
+    pub binary: Option<PathBuf>,
     pub sql_port: Option<u16>,
     /// Reserve its port with [`Port`].
     pub peer: Option<SocketAddr>,
@@ -154,7 +156,8 @@ impl Cluster {
         let (sql, peer) = (sql_port.address(), options.peer.unwrap_or(peer_port.address()));
         let cache_dir = self.dir().join(node_name(index));
 
-        let mut argv = words(&[&self.options.binary.display(), &"node", &"--bucket", &self.location()]);
+        let binary = options.binary.as_ref().unwrap_or(&self.options.binary);
+        let mut argv = words(&[&binary.display(), &"node", &"--bucket", &self.location()]);
         argv.extend(words(&[
             &"--listen",
             &sql,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use super::{Launch, Options, Port, Process, cores, process::Family, words};
-use crate::bucket::{self, Latency};
+use crate::bucket::{self, Capacity, Latency};
 
 const NAME: &str = "bucketbound";
 const PREFIX: &str = "local";
@@ -13,7 +13,7 @@ const VERSITYGW_CLIENT: &str = "bucketbound";
 #[derive(Clone, Debug)]
 pub enum Storage {
     /// Our own server, which alone has totals and faults.
-    Local { latency: Latency },
+    Local { latency: Latency, capacity: Capacity },
     /// Someone else's S3 server, started from its executable.
     Versitygw { binary: PathBuf },
     /// `s3://NAME/PREFIX`, and the `AWS_*` variables that reach it.
@@ -33,10 +33,11 @@ impl OpenStorage {
         let address = port.address();
         let (argv, env) = match &kind {
             Storage::External { .. } => return Ok(Self { kind, server: None }),
-            Storage::Local { latency } => {
+            Storage::Local { latency, capacity } => {
                 let (binary, dir, threads) = (options.binary.display(), dir.display(), (cores() / 4).max(2));
                 let argv = words(&[&binary, &"bucket", &"--listen", &address, &"--dir", &dir]);
-                ([argv, words(&[&"--latency", latency, &"--threads", &threads])].concat(), BTreeMap::new())
+                let pace = words(&[&"--latency", latency, &"--threads", &threads]);
+                ([argv, pace, capacity.flags()].concat(), BTreeMap::new())
             }
             Storage::Versitygw { binary } => {
                 std::fs::create_dir_all(dir.join(NAME))?;

@@ -13,7 +13,7 @@ use crate::{
         options::Isolation,
         pool::{Pool, Servers},
     },
-    bucket::{Census, Latency},
+    bucket::{Capacity, Census, Latency},
     client::Login,
     cluster::{self, Cache, Cluster, Storage},
 };
@@ -28,6 +28,11 @@ pub struct Options {
     /// How long the local bucket takes to answer
     #[arg(long, global = true, env = "BUCKETBOUND_LATENCY", default_value = "20-80ms")]
     latency: Latency,
+    #[command(flatten)]
+    capacity: Capacity,
+    /// Take the nodes, but not the bucket, from another build
+    #[arg(long, global = true, env = "BUCKETBOUND_NODE_BINARY", value_name = "PATH")]
+    node_binary: Option<PathBuf>,
     /// More flags for the nodes, such as "--memory 2GiB"
     #[arg(
         long,
@@ -60,12 +65,12 @@ impl Site {
     /// Its caches start empty, whatever ran here before.
     pub async fn cluster(&self, nodes: usize, flags: &str) -> Result<Cluster> {
         let mut options = cluster::Options::new(std::env::current_exe()?, &self.dir, nodes);
-        options.storage = Storage::Local { latency: self.options.latency };
+        options.storage = Storage::Local { latency: self.options.latency, capacity: self.options.capacity };
         let flags = [flags, self.options.node_flags.as_deref().unwrap_or_default()].join(" ");
-        options
-            .nodes
-            .iter_mut()
-            .for_each(|node| node.args = flags.split_whitespace().map(Into::into).collect());
+        for node in &mut options.nodes {
+            node.args = flags.split_whitespace().map(Into::into).collect();
+            node.binary.clone_from(&self.options.node_binary);
+        }
         for entry in std::fs::read_dir(&self.dir).into_iter().flatten().flatten() {
             if entry.file_name().to_string_lossy().starts_with("node-") && entry.path().is_dir() {
                 std::fs::remove_dir_all(entry.path())?;
@@ -79,6 +84,8 @@ impl Site {
         let mut options = bench::Options::from_flags(flags)?;
         options.target.dir = Some(self.dir.clone());
         options.target.latency = self.options.latency;
+        options.target.capacity = self.options.capacity.or(options.target.capacity);
+        options.target.node_binary.clone_from(&self.options.node_binary);
         options.target.node_flags.clone_from(&self.options.node_flags);
         Bench::start(options).await
     }

@@ -1,0 +1,43 @@
+//! How much the local bucket can carry, for all its clients together.
+
+use serde::{Deserialize, Serialize};
+
+use crate::units;
+
+/// A limit that is absent or zero is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields)]
+#[group(skip)]
+pub struct Capacity {
+    /// Bytes a second that the local bucket's link carries each way, such as 80MB. Its connections
+    /// share them evenly. 0 for no limit
+    #[arg(long, global = true, env = "BUCKETBOUND_BANDWIDTH", value_parser = units::bandwidth, value_name = "BYTES")]
+    pub bandwidth: Option<u64>,
+    /// Requests a second that the local bucket serves. The rest get 503 SlowDown
+    #[arg(long, global = true, env = "BUCKETBOUND_REQUEST_LIMIT", value_name = "PER_SECOND")]
+    pub request_limit: Option<u64>,
+    /// Connections that the local bucket keeps open. Any more are closed without an answer
+    #[arg(long, global = true, env = "BUCKETBOUND_CONNECTION_LIMIT", value_name = "COUNT")]
+    pub connection_limit: Option<u64>,
+}
+
+impl Capacity {
+    /// These limits, and `other`'s in place of any that are absent.
+    pub fn or(self, other: Self) -> Self {
+        Self {
+            bandwidth: self.bandwidth.or(other.bandwidth),
+            request_limit: self.request_limit.or(other.request_limit),
+            connection_limit: self.connection_limit.or(other.connection_limit),
+        }
+    }
+
+    /// The flags that give `bucketbound bucket` these limits.
+    pub fn flags(self) -> Vec<String> {
+        let flags = [
+            ("bandwidth", self.bandwidth),
+            ("request-limit", self.request_limit),
+            ("connection-limit", self.connection_limit),
+        ];
+        flags.into_iter().filter_map(|(name, limit)| Some(format!("--{name}={}", limit?))).collect()
+    }
+}
