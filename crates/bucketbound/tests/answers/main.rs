@@ -7,5 +7,7 @@ mod common;
 mod generated;
 mod generator;
 mod pair;
+mod psql;
+mod scripts;
 mod wire;
 mod written;

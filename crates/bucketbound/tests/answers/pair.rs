@@ -39,16 +39,37 @@ impl Servers {
         }
         Ok(Pair { ours, real })
     }
+
+    /// Sessions that are connected to a new database on each side.
+    pub async fn in_new_databases(&self, number: u64) -> Result<Pair> {
+        self.run_on_both(&format!("CREATE DATABASE d{number}")).await?;
+        self.in_databases(number).await
+    }
+
+    pub async fn in_databases(&self, number: u64) -> Result<Pair> {
+        let (node, name) = (self.cluster.node(number as usize % 2).sql.to_string(), format!("d{number}"));
+        let ours = Wire::connect_to(&node, &name).await?;
+        Ok(Pair { ours, real: Wire::connect_to(&self.postgres.address(), &name).await? })
+    }
+
+    pub async fn drop_databases(&self, number: u64) -> Result<()> {
+        self.run_on_both(&format!("DROP DATABASE d{number} WITH (FORCE)")).await
+    }
+
+    async fn run_on_both(&self, sql: &str) -> Result<()> {
+        Wire::connect(&self.postgres.address()).await?.run(sql).await?;
+        Wire::connect(&self.cluster.node(0).sql.to_string()).await?.run(sql).await
+    }
 }
 
 pub struct Pair {
-    ours: Wire,
-    real: Wire,
+    pub ours: Wire,
+    pub real: Wire,
 }
 
 pub enum Verdict {
     Same(Reply),
-    /// With 0A000, or with 40001 on a busy machine. PostgreSQL was not asked, so the two still hold the same data.
+    /// PostgreSQL was not asked, so the two still hold the same data.
     Refused(Reply),
     Different {
         ours: Reply,
@@ -65,7 +86,7 @@ impl Pair {
 
     pub async fn compare(&mut self, request: &Request) -> Result<Verdict> {
         let ours = self.ours.send(request).await?;
-        if ours.state == "0A000" && ours.has_hint || ours.state == "40001" {
+        if ours.is_refusal() {
             return Ok(Verdict::Refused(ours));
         }
         let real = self.real.send(request).await?;

@@ -52,6 +52,13 @@ pub struct Reply {
     pub has_hint: bool,
 }
 
+impl Reply {
+    /// With 0A000, or with 40001 on a busy machine.
+    pub fn is_refusal(&self) -> bool {
+        self.state == "0A000" && self.has_hint || self.state == "40001"
+    }
+}
+
 pub struct Wire {
     stream: TcpStream,
     input: BytesMut,
@@ -60,6 +67,10 @@ pub struct Wire {
 
 impl Wire {
     pub async fn connect(address: &str) -> Result<Self> {
+        Self::connect_to(address, "postgres").await
+    }
+
+    pub async fn connect_to(address: &str, database: &str) -> Result<Self> {
         let mut wire = Self {
             stream: TcpStream::connect(address).await?,
             input: BytesMut::new(),
@@ -67,11 +78,15 @@ impl Wire {
         };
         wire.stream.set_nodelay(true)?;
         let mut output = BytesMut::new();
-        frontend::startup_message([("user", "postgres"), ("database", "postgres")], &mut output)?;
+        frontend::startup_message([("user", "postgres"), ("database", database)], &mut output)?;
         wire.stream.write_all(&output).await?;
         let reply = wire.receive(&Request::default()).await?;
         ensure!(reply.state.is_empty(), "cannot connect: {}", reply.message);
         Ok(wire)
+    }
+
+    pub fn in_transaction(&self) -> bool {
+        self.in_transaction
     }
 
     /// For a statement that must work.
@@ -188,6 +203,7 @@ impl Wire {
 
 /// Whether there is an ORDER BY outside all brackets.
 fn is_ordered(sql: &str) -> bool {
-    sql.match_indices("ORDER BY")
+    sql.to_ascii_uppercase()
+        .match_indices("ORDER BY")
         .any(|(at, _)| sql[..at].matches('(').count() == sql[..at].matches(')').count())
 }
