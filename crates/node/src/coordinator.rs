@@ -8,7 +8,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
 use host::broken;
-use protocol::{Incarnation, Outcome, ShardId, TxnId, Verdict};
+use protocol::{Incarnation, Outcome, ShardId, TxnId};
 
 use crate::{
     life::Life,
@@ -16,6 +16,7 @@ use crate::{
         Bid, Cause, Goal, Heat, Notice, Part, Patience, Plan, Refusal, Reply, Request, Task, Token, Told,
         Vote,
     },
+    proof::{Proof, Proven},
 };
 
 const RENEW_EVERY: Duration = Duration::from_millis(150);
@@ -53,8 +54,10 @@ impl Life {
         }
         let mut locks = self.lock_all(plan).await?;
         let has_failed = locks.held.iter().any(|locked| locked.told.error.is_some());
-        if broken("error-does-not-wait") && has_failed {
-            return Ok(Reply::Told(merge(plan, &mut locks.held)));
+        if has_failed
+            && let Some(told) = Proven::forged("error-does-not-wait", || merge(plan, &mut locks.held))
+        {
+            return Ok(Reply::Told(told));
         }
         // A transaction that failed prepares too: its answers must be true of one moment.
         let goal = if has_failed && plan.goal == Goal::Commit { Goal::Rollback } else { plan.goal };
@@ -67,19 +70,20 @@ impl Life {
         let listed = voted.map(|follows| ballot.list(follows));
 
         let verdict = self.within_deadline(outcome.wait()).await;
+        let proof = Proof::of_commit(&outcome);
         self.proclaim(outcome, locks.held.iter().map(|locked| locked.node).collect());
-        let verdict = verdict.map_err(|cause| {
+        verdict.map_err(|cause| {
             let may_commit = goal == Goal::Commit && plan.parts.iter().any(|part| part.may_write());
             if may_commit { Refusal::Unknown(cause) } else { Refusal::Retry(cause) }
         })?;
         let told = merge(plan, &mut locks.held);
-        match (verdict, plan.goal) {
-            (Verdict::Abort, _) => Err(listed.err().unwrap_or(Cause::Rewound).into()),
-            (Verdict::Commit, Goal::Pin) => {
+        match (proof, plan.goal) {
+            (None, _) => Err(listed.err().unwrap_or(Cause::Rewound).into()),
+            (Some(proof), Goal::Pin) => {
                 locks.held.sort_by_key(|locked| locked.part);
-                Ok(Reply::Pinned(told, locks.held.iter().map(|locked| locked.hold).collect()))
+                Ok(Reply::Pinned(proof.covers(told), locks.held.iter().map(|locked| locked.hold).collect()))
             }
-            (Verdict::Commit, _) => Ok(Reply::Told(told)),
+            (Some(proof), _) => Ok(Reply::Told(proof.covers(told))),
         }
     }
 
@@ -159,7 +163,7 @@ impl Life {
                 locks.held.iter().for_each(|locked| self.tell(locked.node, Notice::Renew(locked.hold)));
                 renew_at = self.host.now() + RENEW_EVERY;
             };
-            let Reply::Told(told) = reply else { return Err(Refusal::unexpected(reply)) };
+            let Reply::Locked(told) = reply else { return Err(Refusal::unexpected(reply)) };
             locks.held.push(Locked { part: *index, node, hold, told });
         }
         Ok(locks)

@@ -21,6 +21,7 @@ mod outside;
 mod owner;
 mod peers;
 mod placement;
+mod proof;
 mod routes;
 mod status;
 mod succession;

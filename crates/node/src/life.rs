@@ -8,7 +8,7 @@ use std::{
 use bucket::Bucket;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
-use protocol::{Estates, Incarnation, Keeper, Log, Members, Recorder, Settlement, Ticket, Verdicts, Walker};
+use protocol::{Estates, Incarnation, Keeper, Log, Members, Recorder, Ticket, Verdicts, Walker};
 
 use crate::{
     Shared,
@@ -179,17 +179,6 @@ impl Life {
 
     /// Waits for a log write first sent after now, which shows that we reach the bucket and are not fenced.
     pub async fn confirm(&self) -> Result<(), Refusal> {
-        self.settle(Ticket { gate: self.log.confirm(), follows: None }, false).await
-    }
-
-    /// Waits until an answer may be given. If it `appended` an entry, giving up is an unknown outcome.
-    pub async fn settle(&self, ticket: Ticket, appended: bool) -> Result<(), Refusal> {
-        let doubt = match self.within_deadline(ticket.wait()).await {
-            Ok(Settlement::Settled) => return Ok(()),
-            Ok(Settlement::Dropped) => return Err(Cause::Rewound.into()),
-            Ok(Settlement::Unknown) => Cause::Fenced,
-            Err(cause) => cause,
-        };
-        Err(if appended { Refusal::Unknown(doubt) } else { Refusal::Retry(doubt) })
+        self.settle(Ticket { gate: self.log.confirm(), follows: None }, false).await.map(drop)
     }
 }

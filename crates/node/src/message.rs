@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Shortage, Statement};
 use values::{SqlError, SqlState};
 
-use crate::NodeStatus;
+use crate::{
+    NodeStatus,
+    proof::{Counts, Proven},
+};
 
 /// Names a held lock, a pinned version or a running transaction. Drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -154,6 +157,8 @@ pub enum Task {
     Describe {
         statement: Arc<Statement>,
         pin: Option<Token>,
+        /// Whether a [`Reply::Forecast`] will do.
+        early: bool,
     },
     Exists,
     /// Publish a snapshot in the current epoch. If `fresh`, one with every commit so far.
@@ -240,19 +245,29 @@ pub struct Told {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Told(Told),
+    Told(Proven<Told>),
     /// With the pin of each part.
-    Pinned(Told, Vec<Token>),
+    Pinned(Proven<Told>, Vec<Token>),
+    Described(Proven<Result<Description, SqlError>>),
+    Exists(Proven<bool>),
+
+    // What a client may hear without a proof.
     /// Only counts, which nothing vouches for yet.
-    Early(Told),
+    Early(Counts),
+    /// The types of a statement that an interactive transaction is about to run. Running it checks them.
+    Forecast(Description),
+    /// Values of a sequence that nobody else will get, whatever becomes of this version.
+    Reserved(Answer),
+
+    // What no client hears.
+    /// What a part gave under its lock. The coordinator's verdict will be the proof.
+    Locked(Told),
     /// The answers would reveal a second shard.
     Withheld,
     Vote(Vote),
     Verdict(Verdict),
     InHand(Vec<TxnId>),
     Forced(Map<TxnId, Verdict>),
-    Described(Result<Description, SqlError>),
-    Exists(bool),
     Snapshot(Epoch),
     WoundUp {
         floor: u64,

@@ -132,10 +132,10 @@ impl Interactive {
         let reveal = Reveal { early_counts, when_settled: touched.revealed || alone };
         if reveal.when_settled || (early_counts && statements.iter().all(Statement::may_write)) {
             match self.step(index, statements, reveal, cancel).await? {
-                Reply::Early(told) => return Ok(told),
+                Reply::Early(counts) => return Ok(counts.into_inner()),
                 Reply::Told(told) => {
                     self.touched[index].revealed = true;
-                    return Ok(told);
+                    return Ok(told.into_inner());
                 }
                 Reply::Withheld => {}
                 reply => return Err(Refusal::unexpected(reply)),
@@ -221,7 +221,7 @@ impl Interactive {
                     let touched = &mut self.touched[index];
                     (touched.pin, touched.footing, touched.revealed) = (pin, Footing::Overlay, true);
                 }
-                Ok(told)
+                Ok(told.into_inner())
             }
             reply => Err(Refusal::unexpected(reply)),
         }
@@ -239,14 +239,14 @@ impl Interactive {
         let part = Arc::new(self.part(index, Vec::new(), &[shortage.reservation()]));
         let task = Task::Reserve(part.clone(), Box::new(shortage.clone()));
         match self.client.ask_cancellably(&part, task, cancel).await? {
-            Reply::Told(Told { error: Some(error), .. }) if error.state == SqlState::SEQUENCE_EXHAUSTED => {
-                Err(Refusal::Failed(Box::new(error)))
-            }
-            // Any other error says that the sequence has gone, which is not true of our moment.
-            Reply::Told(Told { answers, .. }) => Ok(answers
-                .first()
-                .and_then(|reserved| statement.grant(shortage, reserved))
-                .ok_or(Cause::Conflict)?),
+            Reply::Reserved(reserved) => Ok(statement.grant(shortage, &reserved).ok_or(Cause::Conflict)?),
+            Reply::Told(told) => match told.into_inner().error {
+                Some(error) if error.state == SqlState::SEQUENCE_EXHAUSTED => {
+                    Err(Refusal::Failed(Box::new(error)))
+                }
+                // Any other error says that the sequence has gone, which is not true of our moment.
+                _ => Err(Cause::Conflict.into()),
+            },
             reply => Err(Refusal::unexpected(reply)),
         }
     }
@@ -292,7 +292,7 @@ impl Transaction for Interactive {
             self.step(index, &[], reveal, &Cancel::default()).await.map_err(Refusal::into_error)?;
             self.touched[index].footing = Footing::Overlay;
         }
-        self.client.describe_on(routed, written.map(|index| self.touched[index].pin)).await
+        self.client.describe_on(routed, written.map(|index| self.touched[index].pin), true).await
     }
 
     fn savepoint(&mut self) -> usize {

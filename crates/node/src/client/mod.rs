@@ -14,12 +14,14 @@ use parking_lot::Mutex;
 use protocol::ShardId;
 use sql::{ALWAYS_THERE, Answer, Description, RunOptions};
 use values::SqlError;
+pub use views::Observed;
 
 use crate::{
     Node, Shared,
     admission::Door,
     life::Life,
     message::{Cause, Footing, Goal, Notice, Part, Plan, Refusal, Reply, Task, Token, Told},
+    proof::Proven,
 };
 
 /// We retry for this long before we leave it to the client. It outlasts a handover.
@@ -135,7 +137,7 @@ impl Client {
 
     async fn submit(&self, plan: &Arc<Plan>, cancel: &Cancel) -> Result<Reply, Refusal> {
         match &plan.parts[..] {
-            [] => Ok(Reply::Told(Told::default())),
+            [] => Ok(Reply::Told(Proven::silence())),
             [only] if plan.goal != Goal::Pin => {
                 self.ask_cancellably(only, Task::Run(only.clone(), plan.goal), cancel).await
             }
@@ -157,6 +159,7 @@ impl Client {
         loop {
             match self.submit(&plan, cancel).await {
                 Ok(Reply::Told(told)) => {
+                    let told = told.into_inner();
                     let Some((shard, error)) = missing.take().filter(|_| told.error.is_none()) else {
                         return Ok(told);
                     };
@@ -215,11 +218,17 @@ impl Client {
         self.node.shared.engine.run(&Image::empty(), &first, &options).ok()?.result.err()
     }
 
-    async fn describe_on(&self, routed: Routed, pin: Option<Token>) -> Result<Description, SqlError> {
+    async fn describe_on(
+        &self,
+        routed: Routed,
+        pin: Option<Token>,
+        early: bool,
+    ) -> Result<Description, SqlError> {
         let (shard, statement) = (ShardId(routed.database), Arc::new(routed.statement));
-        let task = Task::Describe { statement: statement.clone(), pin };
+        let task = Task::Describe { statement: statement.clone(), pin, early };
         match self.ask(&shard, task, *shard.0 == *ALWAYS_THERE).await {
-            Ok(Reply::Described(described)) => described,
+            Ok(Reply::Described(described)) => described.into_inner(),
+            Ok(Reply::Forecast(description)) if early => Ok(description),
             Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
             Err(Refusal::NoSuchShard(shard)) => {
                 let options = RunOptions { last: false, ..RunOptions::new(&shard.0) };
@@ -246,7 +255,7 @@ impl Backend for Client {
     }
 
     async fn describe(&mut self, statement: Routed) -> Result<Description, SqlError> {
-        self.describe_on(statement, None).await
+        self.describe_on(statement, None, false).await
     }
 
     async fn exists(&mut self, database: &str) -> Result<bool, SqlError> {
@@ -254,7 +263,7 @@ impl Backend for Client {
             return Ok(true);
         }
         match self.ask(&ShardId(database.into()), Task::Exists, false).await {
-            Ok(Reply::Exists(exists)) => Ok(exists),
+            Ok(Reply::Exists(exists)) => Ok(exists.into_inner()),
             Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
             Err(Refusal::NoSuchShard(_)) => Ok(false),
             Err(refusal) => Err(refusal.into_error()),

@@ -15,6 +15,7 @@ use crate::{
     NodeStatus,
     life::Life,
     message::{Refusal, Reply, Request, Response, Task, Told},
+    proof::Proven,
 };
 
 pub const DATABASE: &str = "pg_cluster";
@@ -34,6 +35,13 @@ const BUDGET: u64 = 500_000_000;
 /// A node's address, and its status if it answered.
 type Statuses = Vec<(Arc<str>, Option<NodeStatus>)>;
 
+/// Only this file can make one, so only these views are excused from a proof.
+pub struct Observed(());
+
+fn observed<T>(answer: T) -> Proven<T> {
+    Proven::observation(Observed(()), answer)
+}
+
 /// Whether the task is for [`Life::consult_views`] and not for an owner.
 pub fn concern(shard: &protocol::ShardId, task: &Task) -> bool {
     match task {
@@ -46,11 +54,11 @@ impl Life {
     pub async fn consult_views(self: &Arc<Self>, task: Task) -> Result<Reply, Refusal> {
         let shared = self.shared.clone();
         let part = match task {
-            Task::Exists => return Ok(Reply::Exists(true)),
+            Task::Exists => return Ok(Reply::Exists(observed(true))),
             Task::Describe { statement, .. } => {
                 let described =
                     shared.engine.describe(&fill(&shared.engine, &Vec::new())?, &statement, &options());
-                return described.map(Reply::Described).map_err(|_| too_long());
+                return described.map(observed).map(Reply::Described).map_err(|_| too_long());
             }
             // What earlier statements were told is not checked again: it would never be the same.
             Task::Run(part, _) | Task::Step { part, .. } => part,
@@ -67,7 +75,7 @@ impl Life {
             let (image, statements) = (fill(&shared.engine, &statuses)?, Vec::from_iter(&part.statements));
             let Run { answers, result } =
                 shared.engine.run(&image, &statements, &options()).map_err(|_| too_long())?;
-            Ok(Reply::Told(Told { answers, error: result.err() }))
+            Ok(Reply::Told(observed(Told { answers, error: result.err() })))
         };
         self.host.offload(query).await
     }

@@ -97,7 +97,9 @@ impl Life {
                 Box::pin(self.step(&shard, &part, pin, footing, reveal)).await
             }
             Task::Reserve(part, shortage) => Box::pin(self.reserve(&shard, &part, &shortage)).await,
-            Task::Describe { statement, pin } => Box::pin(self.describe(&shard, &statement, pin)).await,
+            Task::Describe { statement, pin, early } => {
+                Box::pin(self.describe(&shard, &statement, pin, early)).await
+            }
             Task::Exists => Box::pin(self.exists(&shard)).await,
             Task::Snapshot { fresh } => Box::pin(self.snapshot_on_request(&shard, fresh)).await,
         };
@@ -140,11 +142,11 @@ impl Life {
         drop(self.finish_turn(&part, goal));
         // Freed now, its memory is reused while still in the processor's cache.
         drop(part);
-        self.settle(ticket, appended).await?;
+        let proof = self.settle(ticket, appended).await?;
         if appended {
             shard.advance();
         }
-        Ok(Reply::Told(told))
+        Ok(Reply::Told(proof.covers(told)))
     }
 
     /// Makes `image` the shard's tip. The caller holds its lock.
@@ -170,14 +172,9 @@ impl Life {
         Ok(Reply::Done)
     }
 
-    /// A database that exists both settled and at the tip is reported without a round trip: each
-    /// statement will check again.
     async fn exists(&self, shard: &Shard) -> Result<Reply, Refusal> {
         let tip = shard.tip(self.host.now())?;
-        if tip.state.is_empty() || shard.settled().state.is_empty() {
-            self.settle(tip.read(&self.log), false).await?;
-        }
-        Ok(Reply::Exists(!tip.state.is_empty()))
+        Ok(Reply::Exists(self.settle(tip.read(&self.log), false).await?.covers(!tip.state.is_empty())))
     }
 
     /// Lets go of the locks and pins of those who have gone quiet, and logs what has happened.

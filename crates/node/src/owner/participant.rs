@@ -16,7 +16,7 @@ use values::{SqlError, SqlState};
 use super::{
     Shard,
     lock::Guard,
-    pins::Pin,
+    pins::{Basis, Pin},
     run::{Effort, QUEUE_PATIENCE, Ran},
     turns::Turn,
 };
@@ -92,7 +92,7 @@ impl Life {
         let turn = self.finish_turn(&bid.part, bid.goal);
         let held = Hold { lock: Some(lock), shard, bid, tip, ran, turn, renewed_at };
         self.owner.holds.held.lock().insert(held.bid.hold, held);
-        Ok(Reply::Told(told))
+        Ok(Reply::Locked(told))
     }
 
     fn would_spread_trouble(&self, shard: &Shard) -> bool {
@@ -147,10 +147,12 @@ impl Life {
         drop((lock, turn));
         let pin = (goal == Goal::Pin).then_some(hold);
         if let Some(pin) = pin {
-            // Its token reaches the client's node only if the verdict is commit, which vouches for it.
             let overlay = ran.image.unwrap_or_else(|| tip.state.clone());
             let (epoch, used_at) = (shard.epoch, self.host.now());
-            self.owner.pins.insert(pin, Pin { epoch, base: tip, overlay, vouched: true, used_at });
+            self.owner.pins.insert(
+                pin,
+                Pin { epoch, base: tip, overlay, basis: Basis::Verdict(outcome.clone()), used_at },
+            );
         }
         self.host.duty(self.clone().await_verdict(shard, outcome, pin));
 

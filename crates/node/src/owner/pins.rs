@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 use host::{Instant, Map};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::{Epoch, Tip};
-use sql::{Answer, Statement, Stop, schema_fingerprint};
+use protocol::{Epoch, Outcome, Tip};
+use sql::{Statement, Stop, schema_fingerprint};
 
 use super::{
     Shard,
@@ -18,6 +18,7 @@ use super::{
 use crate::{
     life::Life,
     message::{Cause, Footing, Goal, Part, Refusal, Reply, Reveal, Token},
+    proof::{Counts, Proof},
 };
 
 /// A pin keeps old pages in memory and in the bucket, so a forgotten one must end.
@@ -28,9 +29,17 @@ pub struct Pin {
     pub epoch: Epoch,
     pub base: Tip<Image>,
     pub overlay: Image,
-    /// Whether `base` is known to be settled and confirmed.
-    pub vouched: bool,
+    pub basis: Basis,
     pub used_at: Instant,
+}
+
+/// What shows that a pinned version is settled and confirmed.
+#[derive(Clone)]
+pub enum Basis {
+    Nothing,
+    Proof(Proof),
+    /// It is part of this joint snapshot.
+    Verdict(Outcome),
 }
 
 #[derive(Default)]
@@ -74,7 +83,7 @@ impl Life {
                 epoch: shard.epoch,
                 overlay: base.state.clone(),
                 base,
-                vouched: false,
+                basis: Basis::Nothing,
                 used_at: now,
             })?,
             Footing::Pinned | Footing::Overlay => self.owner.pins.get(token, shard)?,
@@ -82,28 +91,44 @@ impl Life {
         let image = if footing == Footing::Overlay { &pin.overlay } else { &pin.base.state };
         let ran = self.run_unlocked(shard, image, part, Goal::Pin, Effort::default()).await?;
 
-        let only_counts = ran.told.error.is_none() && ran.told.answers.iter().all(Answer::is_nonzero_count);
-        let early = !pin.vouched && only_counts && reveal.early_counts;
-        if !pin.vouched && !early {
-            if !reveal.when_settled {
-                return Ok(Reply::Withheld);
+        let reply = match (self.proof_of(&pin).await?, Counts::of(ran.told)) {
+            (None, Ok(counts)) if reveal.early_counts => Reply::Early(counts),
+            (None, _) if !reveal.when_settled => return Ok(Reply::Withheld),
+            (proof, told) => {
+                let proof = match proof {
+                    Some(proof) => proof,
+                    None => self.settle(pin.base.read(&self.log), false).await?,
+                };
+                pin.basis = Basis::Proof(proof);
+                Reply::Told(proof.covers(told.map_or_else(|told| *told, Counts::into_inner)))
             }
-            self.settle(pin.base.read(&self.log), false).await?;
-            pin.vouched = true;
-        }
+        };
         pin.used_at = now;
         pin.overlay = ran.image.unwrap_or(pin.overlay);
         self.owner.pins.insert(token, pin);
-        Ok(if early { Reply::Early(ran.told) } else { Reply::Told(ran.told) })
+        Ok(reply)
     }
 
-    /// Types that the settled schema gives are told at once, since running the statement checks
-    /// them again. An error, or a schema that may yet be rewound, waits like any other answer.
+    async fn proof_of(&self, pin: &Pin) -> Result<Option<Proof>, Cause> {
+        match &pin.basis {
+            Basis::Nothing => Ok(None),
+            Basis::Proof(proof) => Ok(Some(*proof)),
+            // The coordinator has said that it committed, but its word to us may still be on the way.
+            Basis::Verdict(outcome) => {
+                self.within_deadline(outcome.wait()).await?;
+                Proof::of_commit(outcome).ok_or(Cause::PinLost).map(Some)
+            }
+        }
+    }
+
+    /// Inside an interactive transaction, types that the settled schema gives are told `early`. Anything
+    /// else waits like any other answer.
     pub(super) async fn describe(
         &self,
         shard: &Shard,
         statement: &Statement,
         pin: Option<Token>,
+        early: bool,
     ) -> Result<Reply, Refusal> {
         let tip = shard.tip(self.host.now())?;
         let pin = pin.map(|token| self.owner.pins.get(token, shard)).transpose()?;
@@ -123,9 +148,17 @@ impl Life {
             }
         };
         let is_settled = || schema_fingerprint(image) == schema_fingerprint(&shard.settled().state);
-        if own_schema.is_none() && (described.is_err() || !is_settled()) {
-            self.settle(tip.read(&self.log), false).await?;
-        }
-        Ok(Reply::Described(described))
+        let proof = match (&own_schema, described.as_ref()) {
+            (Some(pin), _) => self.proof_of(pin).await?,
+            (None, Ok(description)) if early && is_settled() => {
+                return Ok(Reply::Forecast(description.clone()));
+            }
+            (None, _) => None,
+        };
+        let proof = match proof {
+            Some(proof) => proof,
+            None => self.settle(own_schema.map_or(tip, |pin| pin.base).read(&self.log), false).await?,
+        };
+        Ok(Reply::Described(proof.covers(described)))
     }
 }

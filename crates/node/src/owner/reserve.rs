@@ -10,10 +10,13 @@ use host::broken;
 use pages::Image;
 use sql::Shortage;
 
-use super::{Shard, run::inline};
+use super::{
+    Shard,
+    run::{Ran, inline},
+};
 use crate::{
     life::Life,
-    message::{Goal, Part, Patience, Refusal, Reply, Told},
+    message::{Cause, Goal, Part, Patience, Refusal, Reply, Told},
 };
 
 impl Life {
@@ -34,11 +37,15 @@ impl Life {
         if let Some(stall) = self.shared.config.tuning.stall_after_reserving {
             self.host.sleep(stall).await;
         }
-        if !self.is_covered(shard, &settled, shortage, &ran.told) && !broken("grant-above-ceiling") {
+        let Ran { mut told, .. } = ran;
+        if !self.is_covered(shard, &settled, shortage, &told) && !broken("grant-above-ceiling") {
             // If it is in doubt, then at worst the sequence has a gap.
-            self.settle(ticket, false).await?;
+            let proof = self.settle(ticket, false).await?;
+            if told.error.is_some() {
+                return Ok(Reply::Told(proof.covers(told)));
+            }
         }
-        Ok(Reply::Told(ran.told))
+        Ok(Reply::Reserved(told.answers.pop().ok_or(Cause::Conflict)?))
     }
 
     fn is_covered(&self, shard: &Shard, settled: &Image, shortage: &Shortage, told: &Told) -> bool {

@@ -1,0 +1,96 @@
+//! The proof that an answer may be given.
+//!
+//! An owner runs statements on its newest version, which may yet be rewound, and it may have been
+//! replaced without knowing. So whatever it finds in its memory is only a guess until that version
+//! is *settled*, and the owner is *confirmed* to have been the owner when it looked.
+//!
+//! Every [`Reply`](crate::message::Reply) that carries an answer to a client wraps it in [`Proven`],
+//! and only this file can build one. A new kind of answer therefore does not compile until it has
+//! waited. The few things that a client may hear sooner have replies of their own, whose comments
+//! say why, and `docs/guarantees.md` lists them.
+
+use protocol::{Outcome, Settlement, Ticket, Verdict};
+use serde::{Deserialize, Serialize};
+use sql::Answer;
+
+use crate::{
+    client::Observed,
+    life::Life,
+    message::{Cause, Refusal, Told},
+};
+
+/// Some version is settled and confirmed. It stays so, and the holder may keep this beside that version.
+#[derive(Clone, Copy)]
+pub struct Proof(());
+
+impl Proof {
+    /// A transaction across shards commits only once every prepare is durable, which confirms each
+    /// owner, and all that those follow has committed, which settles what they ran on.
+    pub fn of_commit(outcome: &Outcome) -> Option<Self> {
+        (outcome.get() == Some(Verdict::Commit)).then_some(Self(()))
+    }
+
+    /// For an answer that came from the version that this is the proof of.
+    pub fn covers<T>(self, answer: T) -> Proven<T> {
+        Proven(answer)
+    }
+}
+
+/// An answer that a client may be given. One from a peer was proven there.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Proven<T>(T);
+
+impl<T> Proven<T> {
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+
+    /// What the nodes say of themselves in `pg_cluster`. It comes from no database, and is in no order.
+    pub fn observation(_: Observed, answer: T) -> Self {
+        Self(answer)
+    }
+
+    /// For the simulator's deliberate mistakes. A release build has no such way round.
+    pub fn forged(mistake: &'static str, answer: impl FnOnce() -> T) -> Option<Self> {
+        host::broken(mistake).then(|| Self(answer()))
+    }
+}
+
+impl Proven<Told> {
+    /// What no statements give.
+    pub fn silence() -> Self {
+        Self(Told::default())
+    }
+}
+
+/// Row counts of writes, none of them zero. An interactive transaction's client may hear these at once:
+/// they promise nothing until COMMIT has run the writes again and found the same.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Counts(Told);
+
+impl Counts {
+    /// Gives the answers back if they say anything more.
+    pub fn of(told: Told) -> Result<Self, Box<Told>> {
+        match told.error.is_none() && told.answers.iter().all(Answer::is_nonzero_count) {
+            true => Ok(Self(told)),
+            false => Err(Box::new(told)),
+        }
+    }
+
+    pub fn into_inner(self) -> Told {
+        self.0
+    }
+}
+
+impl Life {
+    /// Waits until an answer may be given. If it `appended` an entry, giving up is an unknown outcome.
+    pub async fn settle(&self, ticket: Ticket, appended: bool) -> Result<Proof, Refusal> {
+        let doubt = match self.within_deadline(ticket.wait()).await {
+            Ok(Settlement::Settled) => return Ok(Proof(())),
+            Ok(Settlement::Dropped) => return Err(Cause::Rewound.into()),
+            Ok(Settlement::Unknown) => Cause::Fenced,
+            Err(cause) => cause,
+        };
+        Err(if appended { Refusal::Unknown(doubt) } else { Refusal::Retry(doubt) })
+    }
+}
