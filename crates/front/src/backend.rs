@@ -2,15 +2,33 @@
 
 use std::sync::Arc;
 
-use sql::{Answer, Description, Statement};
-use tokio::sync::SetOnce;
+use serde::{Deserialize, Serialize};
+use sql::{Answer, Description, Limits, Statement};
 use values::SqlError;
+
+use crate::Cancel;
 
 /// A statement and the one database that it touches.
 #[derive(Clone, Debug)]
 pub struct Routed {
     pub database: Arc<str>,
     pub statement: Statement,
+    pub terms: Terms,
+}
+
+/// Whose work a statement is, and how much it may use. They travel with it to its database's owner.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Terms {
+    /// The role that sent it. `None` for one that acts for every merchant, such as the administrator.
+    pub tenant: Option<Arc<str>>,
+    pub limits: Limits,
+}
+
+impl Terms {
+    /// Whose share of a node the work draws on. A merchant has one share however many databases it has.
+    pub fn tenant_or<'a>(&'a self, database: &'a Arc<str>) -> &'a Arc<str> {
+        self.tenant.as_ref().unwrap_or(database)
+    }
 }
 
 /// What the client may now be told.
@@ -28,10 +46,6 @@ pub enum Ending {
     /// Give true answers, and keep nothing.
     Rollback,
 }
-
-/// Set by a cancel request or a timeout, to the error that the client should get. The backend
-/// still answers, and reports that error only if the transaction can never commit.
-pub type Cancel = Arc<SetOnce<SqlError>>;
 
 /// One client connection's view of the cluster. Its futures must be awaited to their end.
 pub trait Backend: Send + 'static {

@@ -5,6 +5,7 @@
 //! one, for a transaction that arrived whole. Nothing here knows shards, logs or the bucket.
 
 mod backend;
+mod cancel;
 mod copy;
 mod link;
 mod registry;
@@ -19,7 +20,8 @@ mod wire;
 
 use std::{sync::Arc, time::Duration};
 
-pub use backend::{Backend, Cancel, Ending, Outcome, Routed, Transaction};
+pub use backend::{Backend, Ending, Outcome, Routed, Terms, Transaction};
+pub use cancel::{Cancel, Interrupt};
 use host::Host;
 pub use tls::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};

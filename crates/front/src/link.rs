@@ -44,6 +44,8 @@ fn bad_length() -> Closed {
 pub struct Link<'a> {
     stream: Box<dyn Stream + 'a>,
     input: BytesMut,
+    /// What came while the session was at work on `input`.
+    ahead: Vec<u8>,
     /// Whole messages end here.
     framed: usize,
     /// Messages that should be answered now end here.
@@ -53,7 +55,7 @@ pub struct Link<'a> {
 
 impl<'a> Link<'a> {
     pub fn new(stream: Box<dyn Stream + 'a>) -> Self {
-        Self { stream, input: BytesMut::new(), framed: 0, due: 0, grown: false }
+        Self { stream, input: BytesMut::new(), ahead: Vec::new(), framed: 0, due: 0, grown: false }
     }
 
     /// For TLS. Nothing is buffered, because startup reads no further than each message's end: no
@@ -78,15 +80,31 @@ impl<'a> Link<'a> {
         Ok(body)
     }
 
-    /// Whole messages, of which the last is one that the client may be waiting on.
-    pub fn due(&self) -> &[u8] {
-        &self.input[..self.due]
+    /// Whole messages, of which the last is one that the client may be waiting on, and a future that
+    /// ends if the client hangs up. That is hidden behind whatever it sent first, so we read on a little.
+    pub fn due_and_hang_up(&mut self) -> (&[u8], impl Future<Output = ()>) {
+        let Self { stream, input, ahead, due, .. } = self;
+        let hang_up = async {
+            while ahead.len() < KEPT_BYTES {
+                // A byte first, since a client rarely sends anything and a buffer would be wasted.
+                let Ok(byte) = stream.read_u8().await else { return };
+                ahead.push(byte);
+                ahead.reserve(USUAL_BYTES);
+                if let Some(Ok(0) | Err(_)) = stream.read_buf(ahead).now_or_never() {
+                    return;
+                }
+            }
+            std::future::pending().await
+        };
+        (&input[..*due], hang_up)
     }
 
     pub fn consume(&mut self, bytes: usize) {
         self.input.advance(bytes);
         self.framed -= bytes;
         self.due -= bytes;
+        self.input.extend_from_slice(&std::mem::take(&mut self.ahead));
+        self.grown |= self.input.len() > KEPT_BYTES;
         if self.grown && self.input.is_empty() {
             (self.input, self.grown) = (BytesMut::new(), false);
         }

@@ -14,7 +14,7 @@ use sql::{
 };
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
 
-use crate::{Backend, Cancel, Ending, Routed, scram::Verifier};
+use crate::{Backend, Cancel, Ending, Routed, Terms, scram::Verifier};
 
 pub const ADMINISTRATOR: &str = "postgres";
 pub const ROLES_DATABASE: &str = "pg_access";
@@ -59,6 +59,14 @@ impl Access {
             fail!(INSUFFICIENT_PRIVILEGE, "permission denied for database {database}");
         }
         Ok(())
+    }
+
+    /// See [`Terms::tenant`].
+    pub fn tenant(&self) -> Option<Arc<str>> {
+        match self {
+            Self::Role(role) if !role.grants.contains_key(ALL) => Some(role.name.as_str().into()),
+            _ => None,
+        }
     }
 
     /// The databases that it has grants on. `None` if it may read all.
@@ -207,7 +215,8 @@ fn statement(effect: Effect, template: &str, parameters: &[&str]) -> Routed {
     for parameter in parameters {
         arguments.push_parameter(0, Format::Text, Some(parameter.as_bytes()));
     }
-    Routed { database: ROLES_DATABASE.into(), statement: Statement::new(template.into(), arguments, effect) }
+    let statement = Statement::new(template.into(), arguments, effect);
+    Routed { database: ROLES_DATABASE.into(), statement, terms: Terms::default() }
 }
 
 fn write(template: &str, parameters: &[&str]) -> Routed {

@@ -5,9 +5,8 @@ use std::{pin::Pin, time::Duration};
 
 use futures::future::BoxFuture;
 use host::{Host, Instant};
-use values::{SqlError, SqlState};
 
-use crate::Cancel;
+use crate::{Cancel, cancel::timed_out};
 
 /// One timer for all of a connection's deadlines. A deadline later than the one that it is set for
 /// waits for that one to pass, so a busy connection sets it once a minute, not once a transaction.
@@ -44,13 +43,16 @@ impl Watch {
         cancel: &Cancel,
         mut work: Pin<&mut impl Future<Output = T>>,
     ) -> T {
-        let deadline = limit.map(|limit| self.host.now() + limit);
-        tokio::select! {
+        let deadline = cancel.allow(&self.host, limit);
+        let done = tokio::select! {
             biased;
-            done = &mut work => return done,
-            () = self.until(deadline) => {}
-        }
-        cancel.set(SqlError::new(SqlState::CANCELED, "canceling statement due to statement timeout")).ok();
-        work.await
+            done = &mut work => done,
+            () = self.until(deadline) => {
+                cancel.set(timed_out()).ok();
+                work.await
+            }
+        };
+        cancel.allow(&self.host, None);
+        done
     }
 }

@@ -6,6 +6,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+use front::Cancel;
 use futures::future::{join_all, try_join_all};
 use host::broken;
 use protocol::{Incarnation, Outcome, ShardId, TxnId};
@@ -48,11 +49,12 @@ impl Drop for Locks<'_> {
 }
 
 impl Life {
-    pub async fn coordinate(self: &Arc<Self>, plan: &Plan) -> Result<Reply, Refusal> {
+    pub async fn coordinate(self: &Arc<Self>, plan: &Plan, cancel: &Cancel) -> Result<Reply, Refusal> {
         if plan.order.iter().any(|&part| part >= plan.parts.len()) {
             return Err(Refusal::unexpected(Reply::Done));
         }
-        let mut locks = self.lock_all(plan).await?;
+        // From here on it is not canceled: once a prepare is appended, only a verdict can say what happened.
+        let mut locks = self.lock_all(plan, cancel).await?;
         let has_failed = locks.held.iter().any(|locked| locked.told.error.is_some());
         if has_failed
             && let Some(told) = Proven::forged("error-does-not-wait", || merge(plan, &mut locks.held))
@@ -87,14 +89,14 @@ impl Life {
         }
     }
 
-    async fn lock_all<'a>(self: &'a Arc<Self>, plan: &Plan) -> Result<Locks<'a>, Refusal> {
+    async fn lock_all<'a>(self: &'a Arc<Self>, plan: &Plan, cancel: &Cancel) -> Result<Locks<'a>, Refusal> {
         let (mut deadline, mut warmed) = (self.host.now() + LOCKING_LIMIT, false);
         for _ in 0..ATTEMPTS {
             let mut order: Vec<usize> = (0..plan.parts.len()).collect();
             order.sort_by_cached_key(|&index| {
                 (broken("no-lock-order").then(|| self.token().0), self.rank(&plan.parts[index].shard))
             });
-            match self.lock_in_order(plan, &order, warmed).await {
+            match self.lock_in_order(plan, &order, warmed, cancel).await {
                 // Each reply has told us its shard's heat, so the next order is a better one.
                 Err(Refusal::Retry(Cause::LockBusy)) => {
                     let busiest = &self.busiest(plan).shard;
@@ -103,10 +105,9 @@ impl Life {
                     }
                 }
                 Err(Refusal::Cold) => {
-                    let warm = plan
-                        .parts
-                        .iter()
-                        .map(|part| self.ask_owner(&part.shard, Task::Warm(part.clone()), part.creates));
+                    let warm = plan.parts.iter().map(|part| {
+                        self.ask_owner(&part.shard, Task::Warm(part.clone()), part.creates, cancel)
+                    });
                     join_all(warm).await.into_iter().try_for_each(|reply| reply.map(drop))?;
                     if !warmed {
                         (deadline, warmed) = (self.host.now() + LOCKING_LIMIT, true);
@@ -114,7 +115,9 @@ impl Life {
                 }
                 result => return result,
             }
-            if self.host.now() >= deadline {
+            if cancel.reason(&self.host).is_some() {
+                return Err(Refusal::Canceled);
+            } else if self.host.now() >= deadline {
                 break;
             }
         }
@@ -136,6 +139,7 @@ impl Life {
         plan: &Plan,
         order: &[usize],
         warmed: bool,
+        cancel: &Cancel,
     ) -> Result<Locks<'a>, Refusal> {
         let unreachable = |index: &usize| self.is_silent(self.route(&plan.parts[*index].shard).node);
         if order.iter().any(unreachable) {
@@ -153,7 +157,7 @@ impl Life {
             let last = order.last().filter(|&last| last != index);
             let last = last.map(|&last| self.routes.heat(&plan.parts[last].shard));
             let bid = Bid { part: part.clone(), goal: plan.goal, hold, patience, coordinator: self.me, last };
-            let mut asking = pin!(self.ask_owner(&part.shard, Task::Lock(bid), part.creates));
+            let mut asking = pin!(self.ask_owner(&part.shard, Task::Lock(bid), part.creates, cancel));
             let (node, reply) = loop {
                 if let Some(answered) = self.host.timeout(renew_at - self.host.now(), &mut asking).await {
                     break answered?;

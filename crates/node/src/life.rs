@@ -6,6 +6,7 @@ use std::{
 };
 
 use bucket::Bucket;
+use front::Cancel;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
 use protocol::{Estates, Incarnation, Keeper, Log, Members, Recorder, Ticket, Verdicts, Walker};
@@ -109,7 +110,24 @@ impl Life {
     }
 
     pub async fn call(self: &Arc<Self>, node: Incarnation, request: Request) -> Result<Response, CallError> {
-        if node == self.me { Ok(self.handle(request).await) } else { self.call_peer(node, request).await }
+        match node == self.me {
+            true => Ok(self.handle(request, None).await),
+            false => self.call_peer(node, request).await,
+        }
+    }
+
+    /// The callee is told the deadline, and told to stop once `cancel` is set. It replies all the same,
+    /// because only it knows whether a commit is already in flight.
+    pub async fn call_cancellably(
+        self: &Arc<Self>,
+        node: Incarnation,
+        request: Request,
+        cancel: &Cancel,
+    ) -> Result<Response, CallError> {
+        match node == self.me {
+            true => Ok(self.handle(request, Some(cancel.clone())).await),
+            false => self.call_peer_with(node, request, Some(cancel)).await,
+        }
     }
 
     pub fn tell(&self, node: Incarnation, notice: Notice) {
@@ -117,11 +135,11 @@ impl Life {
     }
 
     /// Boxed, because a coordinator calls its own node.
-    pub fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'_, Response> {
+    pub fn handle(self: &Arc<Self>, request: Request, cancel: Option<Cancel>) -> BoxFuture<'_, Response> {
         let plain = |result| Response { result, heat: None };
         match request {
             Request::Owner { shard, task, creates, insist } => {
-                Box::pin(self.as_owner(shard, task, creates, insist))
+                Box::pin(self.as_owner(shard, task, creates, insist, cancel.unwrap_or_default()))
             }
             Request::Prepare { hold, txn, goal } => {
                 Box::pin(async move { plain(self.prepare(hold, txn, goal).await) })
@@ -151,10 +169,31 @@ impl Life {
                 self.owner.pins.remove(pin);
                 ended.inspect(|&transaction| self.owner.turns.waste(transaction));
             }
-            Notice::Cancel(token) => self.owner.long_runs.cancel(token),
             Notice::Decided(txn, verdict) => self.verdicts.learn(txn, verdict),
             Notice::Listed(listings) => drop(self.verdicts.consider(listings)),
             Notice::Tally(listings) => self.tally(listings),
+        }
+    }
+
+    /// Drops `work` where it stands once its caller has given up, so it must not append anything.
+    /// Work that is ready at once is never refused, and costs no timer.
+    pub async fn unless_canceled<T>(
+        &self,
+        cancel: &Cancel,
+        work: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        tokio::select! {
+            biased;
+            done = work => done,
+            refusal = async { Box::pin(self.until_canceled(cancel)).await } => Err(refusal),
+        }
+    }
+
+    async fn until_canceled(&self, cancel: &Cancel) -> Refusal {
+        tokio::select! {
+            biased;
+            () = cancel.due(&self.host) => Refusal::Canceled,
+            () = self.host.stopped() => Cause::Fenced.into(),
         }
     }
 

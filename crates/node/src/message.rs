@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use front::Terms;
 use host::Map;
 use protocol::{Epoch, Incarnation, Listing, ShardId, TxnId, Verdict};
 use serde::{Deserialize, Serialize};
@@ -41,17 +42,20 @@ pub struct Part {
     pub statements: Vec<Statement>,
     /// Whether it may claim a shard that has never had a lease.
     pub creates: bool,
-    /// For cancelling it.
-    pub token: Token,
+    pub terms: Terms,
     /// The interactive transaction that it belongs to.
     pub interactive: Option<Token>,
 }
 
 impl Part {
     /// With nothing to do yet.
-    pub fn new(shard: ShardId, token: Token) -> Self {
-        let (earlier, statements) = Default::default();
-        Self { shard, earlier, depth: 0, statements, creates: false, token, interactive: None }
+    pub fn new(shard: ShardId) -> Self {
+        let (earlier, statements, terms) = Default::default();
+        Self { shard, earlier, depth: 0, statements, creates: false, terms, interactive: None }
+    }
+
+    pub fn tenant(&self) -> &Arc<str> {
+        self.terms.tenant_or(&self.shard.0)
     }
 
     pub fn all_statements(&self) -> impl Iterator<Item = &Statement> {
@@ -156,6 +160,7 @@ pub enum Task {
     },
     Describe {
         statement: Arc<Statement>,
+        terms: Terms,
         pin: Option<Token>,
         /// Whether a [`Reply::Forecast`] will do.
         early: bool,
@@ -228,7 +233,6 @@ pub enum Notice {
     Release(Token),
     /// With the transaction, if that has ended.
     Unpin(Token, Option<Token>),
-    Cancel(Token),
     Decided(TxnId, Verdict),
     /// One of the sender's records is in the bucket.
     Listed(Vec<Listing>),
@@ -294,6 +298,7 @@ pub enum Refusal {
     Busier(ShardId, Heat),
     /// The part's statement at this index needs values from a sequence.
     Short(usize, Box<Shortage>),
+    /// Its caller gave up, or its time ran out, before anything was appended.
     Canceled,
     Failed(Box<SqlError>),
     Retry(Cause),
@@ -312,6 +317,8 @@ pub enum Cause {
     Moving,
     #[error("a database's owner cannot be reached")]
     Unreachable,
+    #[error("a node was lost while it had the request")]
+    Lost,
     #[error("a node lost its lease")]
     Fenced,
     #[error("the bucket is not answering in time")]

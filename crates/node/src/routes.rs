@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use front::Cancel;
 use host::Map;
 use parking_lot::RwLock;
 use protocol::{Incarnation, ShardId};
@@ -88,14 +89,17 @@ impl Life {
         shard: &ShardId,
         task: Task,
         creates: bool,
+        cancel: &Cancel,
     ) -> Result<(Incarnation, Reply), Refusal> {
         let Route { mut node, mut insist } = self.route(shard);
         for _ in 0..REDIRECTS {
             let request = Request::Owner { shard: shard.clone(), task: task.clone(), creates, insist };
-            let response = self.call(node, request).await.map_err(|error| match error {
-                CallError::Lost if task.may_commit() => Refusal::Unknown(Cause::Unreachable),
-                _ => Refusal::Retry(Cause::Unreachable),
-            })?;
+            let response =
+                self.call_cancellably(node, request, cancel).await.map_err(|error| match error {
+                    CallError::Lost if task.may_commit() => Refusal::Unknown(Cause::Lost),
+                    CallError::Lost => Refusal::Retry(Cause::Lost),
+                    CallError::NotSent => Refusal::Retry(Cause::Unreachable),
+                })?;
             response.heat.inspect(|&heat| self.routes.set_heat(shard, heat));
             match response.result {
                 Err(Refusal::Elsewhere(holder)) => {

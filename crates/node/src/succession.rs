@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use front::Cancel;
 use futures::{StreamExt, future::join_all, stream};
 use host::{Instant, Set};
 use parking_lot::Mutex;
@@ -109,7 +110,7 @@ impl Life {
 
     /// Has a shard taken over and snapshotted in an epoch after `epoch`, or gives it back to try later.
     async fn secure(self: &Arc<Self>, shard: ShardId, epoch: Epoch) -> Option<(ShardId, Epoch)> {
-        match self.ask_owner(&shard, Task::Snapshot { fresh: false }, false).await {
+        match self.ask_owner(&shard, Task::Snapshot { fresh: false }, false, &Cancel::default()).await {
             Ok((_, Reply::Snapshot(snapshotted))) if snapshotted > epoch => None,
             _ => Some((shard, epoch)),
         }

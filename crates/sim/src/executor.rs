@@ -64,6 +64,8 @@ struct Tenant {
     clock: Clock,
     wall_offset: i64,
     paused: bool,
+    /// Added to the time that work on another thread takes.
+    long_work: Duration,
     /// By what its own clock must read.
     timers: BTreeMap<(Duration, u64), Waker>,
     tasks: Map<u64, BoxFuture<'static, ()>>,
@@ -129,9 +131,11 @@ impl Executor {
 
     fn admit(&self, id: usize, node: Option<usize>) {
         let mut state = self.state.lock();
-        let (timers, tasks, parked) = Default::default();
+        let (long_work, timers, tasks, parked) = Default::default();
         let (clock, wall_offset) = (Clock::starting_at(state.now), state.now.as_micros() as i64);
-        state.living.insert(id, Tenant { node, clock, wall_offset, paused: false, timers, tasks, parked });
+        state
+            .living
+            .insert(id, Tenant { node, clock, wall_offset, paused: false, long_work, timers, tasks, parked });
     }
 
     /// Polls then take no time. Otherwise the whole cluster is as fast as one processor.
@@ -305,6 +309,11 @@ impl Process {
         drop(tenant);
     }
 
+    /// A statement takes no simulated time, so this stands in for a slow one.
+    pub fn set_long_work(&self, time: Duration) {
+        self.executor.with(self.id, |tenant, _| tenant.long_work = time);
+    }
+
     pub fn set_clock_speed(&self, percent: u64) {
         self.executor.with(self.id, |tenant, now| tenant.clock.set_speed(now, percent));
     }
@@ -340,7 +349,8 @@ impl Machine for Process {
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        let delay = self.sleep(self.executor.dice.any_scale(micros(10), millis(20)));
+        let long_work = self.executor.with(self.id, |tenant, _| tenant.long_work).unwrap_or_default();
+        let delay = self.sleep(long_work + self.executor.dice.any_scale(micros(10), millis(20)));
         self.spawn(Box::pin(async move {
             delay.await;
             work();

@@ -7,4 +7,5 @@ mod membership;
 mod observing;
 mod strangers;
 mod support;
+mod tenants;
 mod verify;

@@ -10,7 +10,7 @@ use values::{Result, SqlError, fail};
 
 use super::{Origin, Session, TEXT, pending::Reply};
 use crate::{
-    Backend, Routed,
+    Backend,
     copy::{Reader, field_format},
     wire::Frame,
 };
@@ -74,7 +74,7 @@ impl<B: Backend> Session<'_, B> {
         let (batches, rows) = copy.reader.finish()?;
         for fields in batches {
             let statement = self.statement(&copy.query, fields, TEXT);
-            self.defer(Routed { database: copy.database.clone(), statement }, Reply::Silent)?;
+            self.defer(self.routed(copy.database.clone(), statement), Reply::Silent)?;
         }
         self.replies.command_complete(format_args!("COPY {rows}"));
         if copy.origin == Origin::Query { self.finish_request().await } else { Ok(()) }

@@ -18,7 +18,7 @@ use super::{
     prepared::{Prepared, State},
 };
 use crate::{
-    Backend, Routed, Transaction,
+    Backend, Transaction,
     wire::{Bind, Fields, Frame, Object},
 };
 
@@ -183,9 +183,10 @@ impl<B: Backend> Session<'_, B> {
         if self.pending.changes_schema {
             self.run_pending().await?;
         }
+        let routed = self.routed(database, statement);
         match &mut self.block.interactive {
-            Some(transaction) => transaction.describe(Routed { database, statement }).await,
-            None => self.backend.describe(Routed { database, statement }).await,
+            Some(transaction) => transaction.describe(routed).await,
+            None => self.backend.describe(routed).await,
         }
     }
 

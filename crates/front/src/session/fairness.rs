@@ -1,13 +1,16 @@
 //! A session shares its thread and its node's memory with other merchants' sessions. However much
 //! a client sends at once, the session works in short turns, and its replies stay bounded.
 
-use std::{cell::RefCell, collections::BTreeSet, task::Poll};
+use std::{cell::RefCell, collections::BTreeSet, sync::Arc, task::Poll, time::Duration};
 
-use sql::scan::{Scanned, Scanner};
+use sql::{
+    Limits, Statement,
+    scan::{Scanned, Scanner},
+};
 use values::{Result, fail};
 
 use super::Session;
-use crate::Backend;
+use crate::{Backend, Routed, Terms, link::Link};
 
 /// Statements, of about a microsecond each, that a session handles before others get their turn.
 pub const TURN: u32 = 256;
@@ -17,6 +20,8 @@ const LONG_TEXT_BYTES: usize = 256 << 10;
 const LONG_TO_PARSE_BYTES: usize = 4 << 10;
 const BYTES_PARSED_PER_WORK: u32 = 4;
 const MAX_REPLY_BYTES: usize = 512 << 20;
+/// A client may send its last request and close its end at once. Brief work is still done for it.
+const AFTER_HANG_UP: Duration = Duration::from_millis(50);
 
 thread_local! {
     /// A session's own buffers would have left the processor's cache since its last request.
@@ -24,6 +29,33 @@ thread_local! {
 }
 
 impl<B: Backend> Session<'_, B> {
+    pub(super) fn terms(&self, _database: &str) -> Terms {
+        Terms { tenant: self.access.tenant(), limits: Limits::default() }
+    }
+
+    pub(super) fn routed(&self, database: Arc<str>, statement: Statement) -> Routed {
+        Routed { terms: self.terms(&database), database, statement }
+    }
+
+    /// As [`Session::feed`], and cancels what is running if the client goes away meanwhile.
+    pub(super) async fn feed_while_connected(&mut self, link: &mut Link<'_>) -> usize {
+        let ((input, hang_up), host) = (link.due_and_hang_up(), &self.front.host);
+        let line = self.seat.line.clone();
+        let abandon = async {
+            hang_up.await;
+            // The session gets a new cancel after each error, and the input may hold more work.
+            loop {
+                host.sleep(AFTER_HANG_UP).await;
+                line.cancel.lock().abandon();
+            }
+        };
+        tokio::select! {
+            biased;
+            used = self.feed(input) => used,
+            never = abandon => never,
+        }
+    }
+
     /// Accounts for work that is about to be done, after giving way if the turn is over.
     pub(super) async fn spend(&mut self, work: u32) -> Result<()> {
         if self.replies.0.len() > MAX_REPLY_BYTES {

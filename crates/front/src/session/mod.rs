@@ -38,7 +38,7 @@ use self::{
     transaction::{Block, Status},
 };
 use crate::{
-    Backend, Cancel, Ending, Front, Routed,
+    Backend, Cancel, Ending, Front,
     link::{Closed, Link},
     registry::Seat,
     roles::Access,
@@ -167,7 +167,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             self.receive(link).await?;
             self.check_role().await?;
-            let used = self.feed(link.due()).await;
+            let used = self.feed_while_connected(link).await;
             link.consume(used);
         }
     }
@@ -402,7 +402,7 @@ impl<'a, B: Backend> Session<'a, B> {
                     Box::pin(self.revoke_all_on(&database)).await?;
                 }
                 self.pending.changes_schema |= query.may_change_schema;
-                self.defer(Routed { database, statement }, reply)
+                self.defer(self.routed(database, statement), reply)
             }
             None => Box::pin(self.run_locally(statement, reply)).await,
         }

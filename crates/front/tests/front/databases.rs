@@ -87,7 +87,7 @@ impl Overlay {
             Some(Fault::FailCommit(state)) => outcome.error = Some(SqlError::new(state, "injected")),
             None => {}
         }
-        for Routed { database, statement } in statements {
+        for Routed { database, statement, .. } in statements {
             let run = self.databases.0.engine.run(&self.image(&database), &[&statement], &options(&database));
             match run.map_err(stopped).and_then(|run| Ok((run.result?, run.answers))) {
                 Ok((image, answers)) => {
@@ -144,7 +144,10 @@ impl Transaction for Overlay {
         self.apply(if early_counts { "run" } else { "run_vouched" }, statements, cancel).await
     }
 
-    async fn describe(&mut self, Routed { database, statement }: Routed) -> Result<Description, SqlError> {
+    async fn describe(
+        &mut self,
+        Routed { database, statement, .. }: Routed,
+    ) -> Result<Description, SqlError> {
         self.databases.record("describe", [&*database]);
         let engine = &self.databases.0.engine;
         engine.describe(&self.image(&database), &statement, &options(&database)).map_err(stopped)?

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use front::{Cancel, Outcome, Routed, Transaction};
+use front::{Cancel, Outcome, Routed, Terms, Transaction};
 use protocol::ShardId;
 use sql::{Description, Shortage, Statement};
 use values::{SqlError, SqlState};
@@ -29,6 +29,8 @@ struct Touched {
     /// Whether the client has seen more of it than counts.
     revealed: bool,
     creates: bool,
+    /// Those of its latest statement.
+    terms: Terms,
 }
 
 pub struct Interactive {
@@ -64,6 +66,7 @@ impl Interactive {
                 footing: Footing::Tip,
                 revealed: false,
                 creates: false,
+                terms: Terms::default(),
             });
             self.touched.len() - 1
         })
@@ -113,7 +116,7 @@ impl Interactive {
                 self.touched.iter().map(|touched| touched.shard.clone()).collect();
         }
         // The step may still run, so after ROLLBACK TO its pin could not be trusted.
-        if let Refusal::Retry(Cause::Unreachable) = refusal {
+        if let Refusal::Retry(Cause::Unreachable | Cause::Lost) = refusal {
             self.touched[index].pin = self.client.node.life().token();
         }
         refusal
@@ -170,26 +173,27 @@ impl Interactive {
 
     fn part(&self, index: usize, earlier: Vec<Step>, statements: &[Statement]) -> Part {
         let touched = &self.touched[index];
-        let part = new_part(touched.shard.clone(), self.client.node.life().token());
+        let part = new_part(touched.shard.clone());
         Part {
             depth: earlier.len(),
             earlier,
             statements: statements.to_vec(),
             creates: part.creates || touched.creates,
             interactive: Some(self.token),
+            terms: touched.terms.clone(),
             ..part
         }
     }
 
     /// The steps on these shards, as the parts of a transaction.
     fn draft(&self, indexes: impl IntoIterator<Item = usize>) -> Draft {
-        let mut draft = Draft::new(&self.client.node.life());
+        let mut draft = Draft::default();
         for touched in indexes.into_iter().map(|index| &self.touched[index]) {
             let index = draft.part(touched.shard.clone());
             let part = &mut draft.parts[index];
             (part.earlier, part.depth) = (touched.steps.clone(), touched.standing.len());
             part.creates |= touched.creates;
-            part.interactive = Some(self.token);
+            (part.interactive, part.terms) = (Some(self.token), touched.terms.clone());
         }
         draft
     }
@@ -209,11 +213,11 @@ impl Interactive {
             indexes.dedup();
         }
         let (mut draft, database) = (self.draft(indexes.iter().copied()), &self.touched[index].shard.0);
-        draft.add(
-            statements
-                .iter()
-                .map(|statement| Routed { database: database.clone(), statement: statement.clone() }),
-        );
+        draft.add(statements.iter().map(|statement| Routed {
+            database: database.clone(),
+            statement: statement.clone(),
+            terms: self.touched[index].terms.clone(),
+        }));
         match self.client.submit(&draft.plan(Goal::Pin), cancel).await? {
             Reply::Pinned(told, pins) if pins.len() == indexes.len() => {
                 for (index, pin) in indexes.into_iter().zip(pins) {
@@ -267,7 +271,10 @@ impl Transaction for Interactive {
             while let Some(next) = statements.next_if(|next| next.database == first.database) {
                 group.push(next.statement);
             }
-            match self.run_on(ShardId(first.database), group, early_counts, cancel).await {
+            let shard = ShardId(first.database);
+            let index = self.touch(&shard);
+            self.touched[index].terms = first.terms;
+            match self.run_on(shard, group, early_counts, cancel).await {
                 Ok(Told { answers, error }) => {
                     all.answers.extend(answers);
                     all.error = error;

@@ -5,7 +5,7 @@ mod interactive;
 mod listing;
 mod views;
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use front::{Backend, Cancel, Ending, Outcome, Routed};
 use interactive::Interactive;
@@ -19,8 +19,7 @@ pub use views::Observed;
 use crate::{
     Node, Shared,
     admission::Door,
-    life::Life,
-    message::{Cause, Footing, Goal, Notice, Part, Plan, Refusal, Reply, Task, Token, Told},
+    message::{Cause, Footing, Goal, Part, Plan, Refusal, Reply, Task, Token, Told},
     proof::Proven,
 };
 
@@ -35,27 +34,24 @@ pub struct Client {
 }
 
 /// A transaction being put together.
+#[derive(Default)]
 struct Draft {
     parts: Vec<Part>,
     order: Vec<usize>,
-    token: Token,
 }
 
 impl Draft {
-    fn new(life: &Life) -> Self {
-        Self { parts: Vec::new(), order: Vec::new(), token: life.token() }
-    }
-
     fn part(&mut self, shard: ShardId) -> usize {
         self.parts.iter().rposition(|part| part.shard == shard).unwrap_or_else(|| {
-            self.parts.push(new_part(shard, self.token));
+            self.parts.push(new_part(shard));
             self.parts.len() - 1
         })
     }
 
     fn add(&mut self, statements: impl IntoIterator<Item = Routed>) {
-        for Routed { database, statement } in statements {
+        for Routed { database, statement, terms } in statements {
             let index = self.part(ShardId(database));
+            self.parts[index].terms = terms;
             self.parts[index].creates |= statement.creates_database();
             self.parts[index].statements.push(statement);
             self.order.push(index);
@@ -72,8 +68,16 @@ impl Client {
         Self { node, failed_on: Arc::default() }
     }
 
-    /// Asks a shard's owner until it replies, or there is no point, or time is up.
-    async fn ask(&self, shard: &ShardId, task: Task, creates: bool) -> Result<Reply, Refusal> {
+    /// Asks a shard's owner until it replies, or there is no point, or time is up. Cancelling only stops
+    /// work that has appended nothing, and the reply says whether it did, so a commit in flight is
+    /// never reported as a failure.
+    async fn ask(
+        &self,
+        shard: &ShardId,
+        task: Task,
+        creates: bool,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
         if views::concern(shard, &task) {
             return Box::pin(self.node.life().consult_views(task)).await;
         }
@@ -82,6 +86,7 @@ impl Client {
             self.node.life().admit(Door::Clients).await?;
         }
         let (began, mut pause) = (host.now(), Duration::from_millis(2));
+        let mut losses = 0;
         loop {
             let life = self.node.life();
             let (shard, creates) = match &task {
@@ -92,47 +97,40 @@ impl Client {
                 }
                 _ => (shard, creates),
             };
-            let cause = match life.ask_owner(shard, task.clone(), creates).await {
+            let cause = match life.ask_owner(shard, task.clone(), creates, cancel).await {
                 Err(Refusal::Retry(cause)) => cause,
+                // If we have not given up, then the owner took us, or a node between us, for gone.
+                Err(Refusal::Canceled) if cancel.reason(host).is_none() => Cause::Unreachable,
+                Err(Refusal::Canceled) => break,
                 result => return result.map(|(_, reply)| reply),
             };
+            losses += u32::from(cause == Cause::Lost);
             let limit = match cause {
                 Cause::Rewound if matches!(task, Task::Step { footing, .. } if footing != Footing::Tip) => {
                     Duration::ZERO
                 }
                 Cause::Rewound | Cause::Moving | Cause::LockBusy => RETRY_FOR,
                 // A step whose reply was lost may have changed its overlay, or may yet.
-                Cause::Unreachable if matches!(task, Task::Step { .. }) => Duration::ZERO,
+                Cause::Unreachable | Cause::Lost if matches!(task, Task::Step { .. }) => Duration::ZERO,
+                // It may be the request that kills them, and it must not be taken to every node in turn.
+                Cause::Lost if losses > 1 => Duration::ZERO,
                 // Long enough to find that a process has died, and not to wait out one that is paused.
-                Cause::Unreachable | Cause::Fenced => Duration::from_millis(20),
+                Cause::Unreachable | Cause::Lost | Cause::Fenced => Duration::from_millis(20),
                 Cause::Conflict | Cause::BucketSlow | Cause::PinLost | Cause::Overloaded => Duration::ZERO,
             };
             if host.now() - began >= limit {
                 return Err(cause.into());
+            } else if cancel.initialized() {
+                break;
             }
             host.sleep(host.jitter(pause)).await;
             pause = (pause * 2).min(Duration::from_millis(50));
         }
+        Err(cancel.reason(host).map_or(Refusal::Canceled, |error| Refusal::Failed(Box::new(error))))
     }
 
-    /// As [`Client::ask`]. Cancelling only stops statements that are running, and the reply says
-    /// whether it did, so a commit in flight is never reported as a failure.
     async fn ask_cancellably(&self, part: &Part, task: Task, cancel: &Cancel) -> Result<Reply, Refusal> {
-        let mut asking = pin!(self.ask(&part.shard, task, part.creates));
-        let error = tokio::select! {
-            biased;
-            result = &mut asking => return result,
-            error = cancel.wait() => error.clone(),
-        };
-        loop {
-            let life = self.node.life();
-            life.members.roster().live.keys().for_each(|&node| life.tell(node, Notice::Cancel(part.token)));
-            match life.host.timeout(Duration::from_millis(50), &mut asking).await {
-                Some(Err(Refusal::Canceled)) => return Err(Refusal::Failed(Box::new(error))),
-                Some(result) => return result,
-                None => {}
-            }
-        }
+        self.ask(&part.shard, task, part.creates, cancel).await
     }
 
     async fn submit(&self, plan: &Arc<Plan>, cancel: &Cancel) -> Result<Reply, Refusal> {
@@ -181,7 +179,7 @@ impl Client {
     }
 
     async fn has_no_lease(&self, shard: &ShardId) -> Result<bool, Refusal> {
-        match self.ask(shard, Task::Exists, false).await {
+        match self.ask(shard, Task::Exists, false, &Cancel::default()).await {
             Err(Refusal::NoSuchShard(_)) => Ok(true),
             reply => reply.map(|_| false),
         }
@@ -194,7 +192,6 @@ impl Client {
         let mut draft = Draft {
             parts: plan.parts.iter().map(|part| Part::clone(part)).collect(),
             order: plan.order.clone(),
-            token: Token(0),
         };
         let index =
             draft.parts.iter().position(|part| part.shard == *shard && !part.creates).ok_or(Cause::Moving)?;
@@ -225,8 +222,8 @@ impl Client {
         early: bool,
     ) -> Result<Description, SqlError> {
         let (shard, statement) = (ShardId(routed.database), Arc::new(routed.statement));
-        let task = Task::Describe { statement: statement.clone(), pin, early };
-        match self.ask(&shard, task, *shard.0 == *ALWAYS_THERE).await {
+        let task = Task::Describe { statement: statement.clone(), terms: routed.terms, pin, early };
+        match self.ask(&shard, task, *shard.0 == *ALWAYS_THERE, &Cancel::default()).await {
             Ok(Reply::Described(described)) => described.into_inner(),
             Ok(Reply::Forecast(description)) if early => Ok(description),
             Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
@@ -244,7 +241,7 @@ impl Backend for Client {
     type Transaction = Interactive;
 
     async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
-        let mut draft = Draft::new(&self.node.life());
+        let mut draft = Draft::default();
         draft.add(statements);
         let goal = if ending == Ending::Commit { Goal::Commit } else { Goal::Rollback };
         outcome(self.finish(draft.plan(goal), cancel).await)
@@ -262,7 +259,7 @@ impl Backend for Client {
         if database == ALWAYS_THERE {
             return Ok(true);
         }
-        match self.ask(&ShardId(database.into()), Task::Exists, false).await {
+        match self.ask(&ShardId(database.into()), Task::Exists, false, &Cancel::default()).await {
             Ok(Reply::Exists(exists)) => Ok(exists.into_inner()),
             Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
             Err(Refusal::NoSuchShard(_)) => Ok(false),
@@ -275,8 +272,8 @@ impl Backend for Client {
     }
 }
 
-fn new_part(shard: ShardId, token: Token) -> Part {
-    Part { creates: *shard.0 == *ALWAYS_THERE, ..Part::new(shard, token) }
+fn new_part(shard: ShardId) -> Part {
+    Part { creates: *shard.0 == *ALWAYS_THERE, ..Part::new(shard) }
 }
 
 fn outcome(result: Result<Told, Refusal>) -> Outcome {

@@ -124,7 +124,7 @@ impl Visitor {
 
     /// To the owner this is an interactive transaction that has yet to run a statement.
     async fn pin(&self, Loan { shard, owner, pin }: &Loan, footing: Footing) -> Result<Reply, Refusal> {
-        let part = Arc::new(Part::new(shard.clone(), *pin));
+        let part = Arc::new(Part::new(shard.clone()));
         let reveal = Reveal { early_counts: true, when_settled: false };
         self.ask(owner, shard, Task::Step { part, pin: *pin, footing, reveal }, false).await
     }
@@ -148,7 +148,7 @@ impl Visitor {
                 return Err(io::ErrorKind::NotFound.into());
             }
             first.into_iter().for_each(|notice| outbox.send(&Frame::Notice(notice)));
-            outbox.send(&Frame::Call(0, request));
+            outbox.send(&Frame::Call(0, request, None));
             match inbox.next(|| {}).await? {
                 Frame::Return(_, response) => Ok(response.result),
                 _ => Err(io::ErrorKind::InvalidData.into()),

@@ -24,6 +24,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use front::Cancel;
 use host::broken;
 pub use open::{Shards, Snapshotted};
 use pages::Image;
@@ -74,7 +75,9 @@ impl Life {
         task: Task,
         creates: bool,
         insist: bool,
+        cancel: Cancel,
     ) -> Response {
+        let cancel = &cancel;
         let may_wait = !matches!(task, Task::Lock(Bid { patience: Patience::Holding { .. }, .. }));
         let admitted = async {
             let shard = self.open(&shard, creates, insist, may_wait).await?;
@@ -83,22 +86,23 @@ impl Life {
             }
             Ok(shard)
         };
-        let shard = match admitted.await {
+        let shard = match self.unless_canceled(cancel, admitted).await {
             Ok(shard) => shard,
             Err(refusal) => return Response { result: Err(refusal), heat: None },
         };
         // All but the commonest task are boxed, to keep its future small.
         let result = match task {
-            Task::Run(part, goal) => self.run_alone(&shard, part, goal).await,
-            Task::Coordinate(plan) => Box::pin(self.coordinate(&plan)).await,
-            Task::Lock(bid) => Box::pin(self.lock(&shard, bid)).await,
-            Task::Warm(part) => Box::pin(self.warm(&shard, &part)).await,
+            Task::Run(part, goal) => self.run_alone(&shard, part, goal, cancel).await,
+            Task::Coordinate(plan) => Box::pin(self.coordinate(&plan, cancel)).await,
+            Task::Lock(bid) => Box::pin(self.unless_canceled(cancel, self.lock(&shard, bid))).await,
+            Task::Warm(part) => Box::pin(self.unless_canceled(cancel, self.warm(&shard, &part))).await,
             Task::Step { part, pin, footing, reveal } => {
-                Box::pin(self.step(&shard, &part, pin, footing, reveal)).await
+                Box::pin(self.step(&shard, &part, pin, footing, reveal, cancel)).await
             }
-            Task::Reserve(part, shortage) => Box::pin(self.reserve(&shard, &part, &shortage)).await,
-            Task::Describe { statement, pin, early } => {
-                Box::pin(self.describe(&shard, &statement, pin, early)).await
+            Task::Reserve(part, shortage) => Box::pin(self.reserve(&shard, &part, &shortage, cancel)).await,
+            Task::Describe { statement, terms, pin, early } => {
+                Box::pin(self.unless_canceled(cancel, self.describe(&shard, &statement, &terms, pin, early)))
+                    .await
             }
             Task::Exists => Box::pin(self.exists(&shard)).await,
             Task::Snapshot { fresh } => Box::pin(self.snapshot_on_request(&shard, fresh)).await,
@@ -123,9 +127,11 @@ impl Life {
         shard: &Arc<Shard>,
         part: Arc<Part>,
         goal: Goal,
+        cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         let (ticket, appended, told) = if goal == Goal::Commit && part.may_write() {
-            let (lock, tip, ran) = self.run_locked(shard, &part, goal, Patience::Free).await?;
+            let (lock, tip, ran) =
+                self.unless_canceled(cancel, self.run_locked(shard, &part, goal, Patience::Free)).await?;
             let (ticket, appended) = match ran.change(&tip.state) {
                 Some((image, delta)) => (self.append(shard, &tip, image, delta, None)?, true),
                 // A transaction that fails or changes nothing is a read.
@@ -136,7 +142,8 @@ impl Life {
         } else {
             let tip = shard.tip(self.host.now())?;
             let tip = if broken("read-last-settled") { shard.settled() } else { tip };
-            let ran = self.run_unlocked(shard, &tip.state, &part, goal, Effort::default()).await?;
+            let run = self.run_unlocked(shard, &tip.state, &part, goal, Effort::default());
+            let ran = self.unless_canceled(cancel, run).await?;
             (tip.read(&self.log), false, ran.told)
         };
         drop(self.finish_turn(&part, goal));

@@ -5,6 +5,8 @@
 
 use std::{sync::Arc, time::Duration};
 
+use front::{Cancel, Terms};
+use futures::FutureExt;
 use host::{Instant, Map};
 use pages::Image;
 use parking_lot::Mutex;
@@ -72,10 +74,12 @@ impl Life {
         token: Token,
         footing: Footing,
         reveal: Reveal,
+        cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         if let Some(transaction) = part.interactive.filter(|_| footing == Footing::Tip && reveal.when_settled)
         {
-            self.await_turn(&shard.id, &part.statements, transaction).await;
+            let turn = self.await_turn(&shard.id, &part.statements, transaction);
+            self.unless_canceled(cancel, turn.map(Ok)).await?;
         }
         let now = self.host.now();
         let mut pin = match footing {
@@ -89,7 +93,8 @@ impl Life {
             Footing::Pinned | Footing::Overlay => self.owner.pins.get(token, shard)?,
         };
         let image = if footing == Footing::Overlay { &pin.overlay } else { &pin.base.state };
-        let ran = self.run_unlocked(shard, image, part, Goal::Pin, Effort::default()).await?;
+        let run = self.run_unlocked(shard, image, part, Goal::Pin, Effort::default());
+        let ran = self.unless_canceled(cancel, run).await?;
 
         let reply = match (self.proof_of(&pin).await?, Counts::of(ran.told)) {
             (None, Ok(counts)) if reveal.early_counts => Reply::Early(counts),
@@ -127,6 +132,7 @@ impl Life {
         &self,
         shard: &Shard,
         statement: &Statement,
+        terms: &Terms,
         pin: Option<Token>,
         early: bool,
     ) -> Result<Reply, Refusal> {
@@ -138,7 +144,7 @@ impl Life {
 
         let mut effort = Effort::default();
         let described = loop {
-            let options = sql::RunOptions { budget: None, ..inline(shard, Goal::Pin) };
+            let options = sql::RunOptions { budget: None, limits: terms.limits, ..inline(shard, Goal::Pin) };
             match self.shared.engine.describe(image, statement, &options) {
                 Ok(described) => break described,
                 Err(Stop::Miss(miss)) => self.fetch(shard, image, miss, &mut effort).await?,

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use front::Cancel;
 use host::broken;
 use pages::Image;
 use sql::Shortage;
@@ -25,8 +26,10 @@ impl Life {
         shard: &Arc<Shard>,
         part: &Arc<Part>,
         shortage: &Shortage,
+        cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
-        let (lock, tip, ran) = self.run_locked(shard, part, Goal::Commit, Patience::Free).await?;
+        let (lock, tip, ran) =
+            self.unless_canceled(cancel, self.run_locked(shard, part, Goal::Commit, Patience::Free)).await?;
         let ticket = match ran.change(&tip.state) {
             Some((image, delta)) => self.append(shard, &tip, image, delta, None)?,
             None => tip.read(&self.log),

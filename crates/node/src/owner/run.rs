@@ -12,9 +12,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use host::{Map, broken};
+use host::broken;
 use pages::{Held, Image, Miss, OnMiss, PageError};
-use parking_lot::Mutex;
 use protocol::Tip;
 use sql::{Engine, Run, RunOptions, Stop};
 use tokio::sync::Semaphore;
@@ -28,7 +27,7 @@ use super::{
 use crate::{
     client::digests,
     life::Life,
-    message::{Cause, Goal, Part, Patience, Refusal, Step, Token, Told},
+    message::{Cause, Goal, Part, Patience, Refusal, Step, Told},
 };
 
 /// About two milliseconds of SQLite.
@@ -75,27 +74,22 @@ enum Halt {
 
 /// The statements that are running on threads of their own.
 pub struct LongRuns {
-    threads: Semaphore,
-    running: Mutex<Map<Token, std::sync::Weak<AtomicBool>>>,
+    threads: Arc<Semaphore>,
 }
 
 impl LongRuns {
     pub fn new(threads: usize) -> Self {
-        Self { threads: Semaphore::new(threads), running: Mutex::default() }
+        Self { threads: Arc::new(Semaphore::new(threads)) }
     }
+}
 
-    pub fn cancel(&self, token: Token) {
-        let flag = self.running.lock().get(&token).and_then(std::sync::Weak::upgrade);
-        flag.inspect(|flag| flag.store(true, Ordering::Relaxed));
-    }
+/// Stops a run on another thread once nobody waits for it.
+#[derive(Default)]
+struct StopOnDrop(Arc<AtomicBool>);
 
-    /// The flag that cancels a transaction, shared by those of its parts that run here.
-    fn flag(&self, token: Token) -> Arc<AtomicBool> {
-        let mut running = self.running.lock();
-        running.retain(|_, flag| flag.strong_count() > 0);
-        let flag = running.get(&token).and_then(std::sync::Weak::upgrade).unwrap_or_default();
-        running.insert(token, Arc::downgrade(&flag));
-        flag
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
     }
 }
 
@@ -231,12 +225,16 @@ impl Life {
         goal: Goal,
     ) -> Result<Ran, Halt> {
         let long_runs = &self.owner.long_runs;
-        let cancel = Some(long_runs.flag(part.token));
-        let turns = async { (shard.long_runs.acquire().await, long_runs.threads.acquire().await) };
-        let _turns = self.host.timeout(QUEUE_PATIENCE * 5, turns).await.ok_or(Halt::Overloaded)?;
+        let stop = StopOnDrop::default();
+        let cancel = Some(stop.0.clone());
+        let turns = async {
+            (shard.long_runs.clone().acquire_owned().await, long_runs.threads.clone().acquire_owned().await)
+        };
+        let turns = self.host.timeout(QUEUE_PATIENCE * 5, turns).await.ok_or(Halt::Overloaded)?;
         let (shared, image, part) = (self.shared.clone(), image.clone(), part.clone());
         let era = shard.era();
         let run = move || {
+            let _turns = turns;
             // A large write keeps its lock while it waits here, or it might never finish.
             let on_miss = if shared.config.tuning.threads_may_block { OnMiss::Wait } else { OnMiss::Stop };
             let options = RunOptions {
@@ -262,7 +260,8 @@ pub(super) fn inline(shard: &Shard, goal: Goal) -> RunOptions<'_> {
 }
 
 /// Replays the part's earlier steps, those that were undone too, and then runs its statements.
-fn perform(engine: &Engine, image: &Image, part: &Part, mut options: RunOptions) -> Result<Ran, Halt> {
+fn perform(engine: &Engine, image: &Image, part: &Part, options: RunOptions) -> Result<Ran, Halt> {
+    let mut options = RunOptions { limits: part.terms.limits, payer: Some(part.tenant()), ..options };
     let last = std::mem::replace(&mut options.last, false);
     let mut standing: Vec<&Step> = Vec::new();
     for step in &part.earlier {

@@ -20,7 +20,7 @@ use tokio::{
 use crate::message::{Bid, Notice, Patience, Request, Response, Task};
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
-const PREAMBLE: [u8; 8] = *b"BKBPEER\x06";
+const PREAMBLE: [u8; 8] = *b"BKBPEER\x07";
 /// Above the largest result and the largest pipeline.
 const LARGEST_FRAME: usize = 1 << 30;
 /// A buffer that has grown past this is not kept.
@@ -43,7 +43,10 @@ pub enum Frame {
     /// From the callee, first and in answer to each ping, with its transactions per second.
     Here(Incarnation, u32),
     Ping,
-    Call(u64, Request),
+    /// With the time that the caller has left for it.
+    Call(u64, Request, Option<Duration>),
+    /// The caller has given that call up, though it still waits for the reply.
+    Cancel(u64),
     Return(u64, Response),
     Notice(Notice),
 }

@@ -7,6 +7,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use front::Cancel;
 use host::{ConnectError, Instant, Map, Stream};
 use parking_lot::Mutex;
 use protocol::Incarnation;
@@ -23,7 +24,9 @@ use crate::{
 
 const PING_AFTER: Duration = Duration::from_millis(150);
 pub const SILENT_AFTER: Duration = Duration::from_millis(500);
-const HANG_UP_AFTER: Duration = Duration::from_millis(2500);
+pub const HANG_UP_AFTER: Duration = Duration::from_millis(2500);
+/// While we wait for a peer we ping it this often however much it says, or it would take us for gone.
+pub const REASSURE_EVERY: Duration = Duration::from_millis(500);
 const REDIAL_EVERY: Duration = Duration::from_millis(250);
 
 struct Connection {
@@ -45,6 +48,7 @@ struct State {
     connection: Option<Connection>,
     last_call: u64,
     heard_at: Instant,
+    pinged_at: Instant,
     /// Since when it has owed us a sign of life.
     awaited_since: Option<Instant>,
     load: u32,
@@ -58,8 +62,14 @@ pub struct Link {
 
 impl Link {
     pub fn new(now: Instant) -> Self {
-        let state =
-            State { connection: None, last_call: 0, heard_at: now, awaited_since: Some(now), load: 0 };
+        let state = State {
+            connection: None,
+            last_call: 0,
+            heard_at: now,
+            pinged_at: now,
+            awaited_since: Some(now),
+            load: 0,
+        };
         Self { state: Mutex::new(state), connected: Notify::new(), hang_up: Notify::new() }
     }
 
@@ -88,8 +98,13 @@ impl Link {
         outbox.inspect(|outbox| outbox.send_with(haste, frame));
     }
 
-    pub async fn call(&self, life: &Life, request: Request) -> Result<Response, CallError> {
-        let (respond, response) = oneshot::channel();
+    pub async fn call(
+        &self,
+        life: &Life,
+        request: Request,
+        cancel: Option<&Cancel>,
+    ) -> Result<Response, CallError> {
+        let (respond, mut response) = oneshot::channel();
         let (outbox, id) = loop {
             let connected = self.connected.notified();
             let patience = {
@@ -108,7 +123,19 @@ impl Link {
             };
             life.host.timeout(patience, connected).await;
         };
-        outbox.send_with(Haste::of_call(&request), &Frame::Call(id, request));
+        let time_left = cancel.and_then(|cancel| cancel.time_left(&life.host));
+        outbox.send_with(Haste::of_call(&request), &Frame::Call(id, request, time_left));
+        if let Some(cancel) = cancel {
+            let mut unwanted = Unwanted(Some((&outbox, id)));
+            tokio::select! {
+                biased;
+                response = &mut response => {
+                    unwanted.0 = None;
+                    return response.map_err(|_| CallError::Lost);
+                }
+                _ = cancel.wait() => {}
+            }
+        }
         response.await.map_err(|_| CallError::Lost)
     }
 
@@ -116,6 +143,7 @@ impl Link {
     pub fn check(&self, now: Instant, lost_time: Duration, ping_anyway: bool) {
         let state = &mut *self.state.lock();
         let Some(connection) = &state.connection else { return };
+        let is_due = now - state.heard_at > PING_AFTER || now - state.pinged_at > REASSURE_EVERY;
         match &mut state.awaited_since {
             Some(since) => {
                 *since = now.min(*since + lost_time);
@@ -123,9 +151,9 @@ impl Link {
                     self.hang_up();
                 }
             }
-            None if ping_anyway || (!connection.calls.is_empty() && now - state.heard_at > PING_AFTER) => {
+            None if ping_anyway || (!connection.calls.is_empty() && is_due) => {
                 connection.outbox.send(&Frame::Ping);
-                state.awaited_since = Some(now);
+                (state.awaited_since, state.pinged_at) = (Some(now), now);
             }
             None => {}
         }
@@ -261,6 +289,15 @@ async fn dial(
             Some(Err(ConnectError::Refused)) => return Err("its port refuses"),
             Some(Err(ConnectError::Unreachable)) | None => {}
         }
+    }
+}
+
+/// Cancels a call when it is dropped, so that a caller need only stop waiting.
+struct Unwanted<'a>(Option<(&'a Outbox, u64)>);
+
+impl Drop for Unwanted<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|(outbox, id)| outbox.send(&Frame::Cancel(*id)));
     }
 }
 

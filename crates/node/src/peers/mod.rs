@@ -2,13 +2,16 @@
 
 pub mod channel;
 mod detour;
+mod incoming;
 mod link;
 pub mod secure;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use channel::{Card, Frame, Haste, Inbox, Outbox};
+use front::Cancel;
 use host::{Instant, Stream};
+use incoming::Incoming;
 use link::Link;
 use parking_lot::RwLock;
 use protocol::{Incarnation, Verdict};
@@ -86,7 +89,16 @@ impl Life {
         node: Incarnation,
         request: Request,
     ) -> Result<Response, CallError> {
-        self.link(node).ok_or(CallError::NotSent)?.call(self, request).await
+        self.call_peer_with(node, request, None).await
+    }
+
+    pub async fn call_peer_with(
+        self: &Arc<Self>,
+        node: Incarnation,
+        request: Request,
+        cancel: Option<&Cancel>,
+    ) -> Result<Response, CallError> {
+        self.link(node).ok_or(CallError::NotSent)?.call(self, request, cancel).await
     }
 
     /// Starts keeping a link to a peer before anyone needs it.
@@ -181,6 +193,7 @@ impl Life {
         let ((mut reader, mut writer), outbox) = (tokio::io::split(stream), Arc::new(Outbox::new()));
         let here = || outbox.send(&Frame::Here(self.me, self.owner.load()));
         here();
+        let incoming = Arc::<Incoming>::default();
         let listen = async {
             let opening = reader.read_u64().await?.to_be_bytes();
             if opening == detour::OPENING {
@@ -188,14 +201,18 @@ impl Life {
             }
             let mut inbox = Inbox::new(opening.chain(&mut reader));
             loop {
-                match inbox.next(|| {}).await? {
-                    Frame::Call(id, request) => {
-                        let (life, outbox) = (self.clone(), outbox.clone());
+                match inbox.next(|| incoming.hear()).await? {
+                    Frame::Call(id, request, time_left) => {
+                        let (life, outbox, incoming) = (self.clone(), outbox.clone(), incoming.clone());
+                        let cancel = incoming.open(&self.host, id, time_left);
                         let haste = Haste::of_return(&request, || self.peers.haste_of_verdicts());
                         self.host.spawn(async move {
-                            outbox.send_with(haste, &Frame::Return(id, life.handle(request).await))
+                            let response = life.handle(request, Some(cancel)).await;
+                            incoming.close(id);
+                            outbox.send_with(haste, &Frame::Return(id, response));
                         });
                     }
+                    Frame::Cancel(id) => incoming.cancel(id),
                     Frame::Notice(notice) => self.notice(notice),
                     Frame::Ping => here(),
                     Frame::Hello(card, expected) if expected == self.me => {
@@ -210,6 +227,7 @@ impl Life {
             biased;
             ended = outbox.pump(&mut writer, &self.host, self.beat()) => ended,
             ended = listen => ended,
+            never = incoming.watch(&self.host) => match never {},
         }?;
         // Only a caller that wants a detour ends the above without an error.
         self.relay(reader.unsplit(writer)).await

@@ -14,6 +14,7 @@ mod handovers;
 mod payments;
 mod sealing;
 mod sequences;
+mod tenants;
 
 use std::time::Duration;
 
@@ -100,6 +101,11 @@ pub const STORIES: &[Story] = &stories![
     sequences::a_reservation_dies_with_its_owner in trio,
     sequences::a_reservation_is_rewound in trio,
     sequences::a_rewound_reservation_finds_a_later_ceiling in stalling_trio,
+    tenants::a_writer_loses_its_client in watched_trio,
+    tenants::a_writer_loses_its_clients_node in watched_trio,
+    tenants::a_writers_node_is_paused in watched_trio,
+    tenants::a_writers_node_is_cut_off in watched_trio,
+    tenants::a_deadline_outlives_its_node in watched_trio,
 ];
 
 /// Three nodes that collect eagerly, in fair weather.

@@ -1,0 +1,76 @@
+//! How work learns that nobody wants it any more.
+
+use std::{
+    ops::Deref,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use host::{Host, Instant};
+use tokio::sync::SetOnce;
+use values::{SqlError, SqlState};
+
+/// Set by a cancel request, a timeout or a disconnection, to the error that the client should get.
+/// The backend still answers, and reports that error only if the transaction can never commit.
+pub type Cancel = Arc<Interrupt>;
+
+#[derive(Default)]
+pub struct Interrupt {
+    error: SetOnce<SqlError>,
+    /// In nanoseconds on this machine's clock, or zero for none. It is known ahead so that it can be
+    /// sent along with the work, which must stop by then even if this machine has died.
+    deadline: AtomicU64,
+}
+
+impl Interrupt {
+    /// Gives the work so long from now, or with `None` as long as it likes.
+    pub fn allow(&self, host: &Host, time: Option<Duration>) -> Option<Instant> {
+        let nanoseconds = |time| u64::try_from(host.now().0.saturating_add(time).as_nanos());
+        let deadline = time.and_then(|time| nanoseconds(time).ok()).map_or(0, |deadline| deadline.max(1));
+        self.deadline.store(deadline, Relaxed);
+        self.deadline()
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        let nanoseconds = self.deadline.load(Relaxed);
+        (nanoseconds > 0).then(|| Instant(Duration::from_nanos(nanoseconds)))
+    }
+
+    /// The deadline as another machine can understand it.
+    pub fn time_left(&self, host: &Host) -> Option<Duration> {
+        self.deadline().map(|deadline| deadline - host.now())
+    }
+
+    /// The error for work that should have stopped by now.
+    pub fn reason(&self, host: &Host) -> Option<SqlError> {
+        self.get().cloned().or_else(|| (self.time_left(host) == Some(Duration::ZERO)).then(timed_out))
+    }
+
+    /// Ends once the work should stop.
+    pub async fn due(&self, host: &Host) {
+        match self.time_left(host) {
+            Some(time) => _ = host.timeout(time, self.wait()).await,
+            None => _ = self.wait().await,
+        }
+    }
+
+    /// For work whose answer nobody would hear.
+    pub fn abandon(&self) {
+        self.set(SqlError::new(SqlState::CANCELED, "canceling statement because its client has gone")).ok();
+    }
+}
+
+impl Deref for Interrupt {
+    type Target = SetOnce<SqlError>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.error
+    }
+}
+
+pub fn timed_out() -> SqlError {
+    SqlError::new(SqlState::CANCELED, "canceling statement due to statement timeout")
+}
