@@ -2,30 +2,29 @@
 //!
 //! A [`Store`] makes one request, which may fail without saying whether it took effect. A
 //! [`Bucket`] repeats requests until the outcome is known, so its callers see no errors, only
-//! time passing. Nothing here knows what an object means.
+//! time passing. Every request waits for its turn in one scheduler (`flow`), which learns how much
+//! the bucket can carry. Nothing here knows what an object means.
 
 mod client;
 pub mod envelope;
+mod flow;
 mod format;
+mod insist;
 mod latency;
-mod limited;
-mod lingering;
 mod memory;
-mod pace;
 mod probe;
 mod rehearsal;
 mod s3;
 mod striped;
-mod window;
 
 use std::ops::Range;
 
 use bytes::Bytes;
 pub use client::Bucket;
+pub use flow::{Class, ClassReport, Limit, Report};
 pub use format::FORMAT_KEY;
 use futures::future::BoxFuture;
 pub use latency::Latency;
-pub use limited::Limited;
 pub use memory::MemoryStore;
 pub use rehearsal::Rehearsal;
 pub use s3::S3Store;

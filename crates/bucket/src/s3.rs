@@ -14,7 +14,7 @@ use object_store::{
     path::Path,
 };
 
-use crate::{Fault, KEYS_PER_REQUEST, Listed, Reply, Store, lingering::linger};
+use crate::{Fault, KEYS_PER_REQUEST, Listed, Reply, Store};
 
 /// Past the end of any object, yet a number that every server can parse.
 const FAR_END: u64 = 1 << 50;
@@ -104,7 +104,7 @@ impl Store for S3Store {
             let start = range.start.min(FAR_END);
             (start..range.end.min(FAR_END).max(start + 1)).into()
         });
-        linger(async move {
+        Box::pin(async move {
             match client.get_opts(&path?, GetOptions { range, ..GetOptions::default() }).await {
                 Ok(_) if wants_nothing => Ok(Some(Bytes::new())),
                 Ok(found) => found.bytes().await.map(Some).map_err(fault),
@@ -119,14 +119,14 @@ impl Store for S3Store {
 
     fn put(&self, key: &str, body: Bytes) -> Reply<()> {
         let (client, path) = (self.client.clone(), self.path(key));
-        linger(async move {
+        Box::pin(async move {
             client.put_opts(&path?, body.into(), PutMode::Overwrite.into()).await.map(drop).map_err(fault)
         })
     }
 
     fn create(&self, key: &str, body: Bytes) -> Reply<bool> {
         let (client, path) = (self.client.clone(), self.path(key));
-        linger(async move {
+        Box::pin(async move {
             match client.put_opts(&path?, body.into(), PutMode::Create.into()).await {
                 Ok(_) => Ok(true),
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
@@ -138,7 +138,7 @@ impl Store for S3Store {
     fn delete(&self, keys: Vec<String>) -> Reply<()> {
         let client = self.client.clone();
         let paths: Result<Vec<_>, _> = keys.iter().map(|key| self.path(key)).collect();
-        linger(async move {
+        Box::pin(async move {
             let deleted = client.delete_stream(stream::iter(paths?).map(Ok).boxed());
             deleted.try_for_each(|_| async { Ok(()) }).await.map_err(fault)
         })
@@ -148,7 +148,7 @@ impl Store for S3Store {
         let Self { client, prefix: root } = self.clone();
         let (prefix, limit) = ([&root, prefix].concat(), limit.min(KEYS_PER_REQUEST));
         let offset = after.map(|after| [&root, after].concat());
-        linger(async move {
+        Box::pin(async move {
             let mut options = PaginatedListOptions { offset, ..PaginatedListOptions::default() };
             let mut found = Vec::new();
             // S3 may cut a page short, but our callers take a short page for the end.

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Bucket, Created, Fault, Latency, Listed, MemoryStore, Store};
+use bucket::{Bucket, Class, Created, Fault, Latency, Listed, MemoryStore, Store};
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use host::Host;
@@ -157,7 +157,7 @@ async fn a_bucket_that_takes_reads_and_no_writes_is_not_answering() {
     assert!(bucket.is_answering());
 }
 
-/// How long 5,000 reads take through a yielding handle, and the longest queue that they make.
+/// How long 5,000 reads take, and the longest queue that they make.
 async fn recover(per_second: u32) -> (Duration, Duration) {
     let queue = Arc::new(parking_lot::Mutex::new((host::Instant::default(), Duration::ZERO)));
     let shared = queue.clone();
@@ -167,7 +167,7 @@ async fn recover(per_second: u32) -> (Duration, Duration) {
         *longest = (*busy_until - now).max(*longest);
         Cue::Delay(*busy_until - now)
     });
-    let (bucket, began) = (bucket.yielding(), host.now());
+    let (bucket, began) = (bucket.for_class(Class::Recovery), host.now());
     join_all((0..5000).map(|_| bucket.get("key"))).await;
     (host.now() - began, queue.lock().1)
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, anyhow};
-use bucket::{Bucket, Limited, S3Store, Striped};
+use bucket::{Bucket, S3Store, Striped};
 use host::{Host, Outgoing};
 use node::{ClusterKey, Inspector, SecureNetwork, Visitor};
 
@@ -18,23 +18,22 @@ pub struct Location {
     /// Several local buckets that share the keys, for clusters that outgrow one. The same list for all, for ever
     #[arg(long, hide = true, env = "BUCKETBOUND_BUCKET_SERVERS", value_delimiter = ',')]
     bucket_servers: Vec<String>,
-    /// The most requests to be waiting for, each on a connection. Half are for reads
+    /// The most requests to have in flight, each on a connection. Fewer are used while the bucket is slow
     #[arg(long, env = "BUCKETBOUND_BUCKET_CONNECTIONS", default_value_t = 4096, value_name = "N")]
     bucket_connections: usize,
 }
 
 impl Location {
-    fn store(&self) -> anyhow::Result<Arc<Limited<Striped<S3Store>>>> {
+    fn store(&self) -> anyhow::Result<Arc<Striped<S3Store>>> {
         let servers = match &self.bucket_servers[..] {
             [] => S3Store::open(&self.bucket).map(|store| vec![store]),
             endpoints => endpoints.iter().map(|endpoint| S3Store::open_at(&self.bucket, endpoint)).collect(),
         };
-        let store = Striped::new(servers.map_err(anyhow::Error::msg)?);
-        Ok(Arc::new(Limited::new(store, self.bucket_connections)))
+        Ok(Arc::new(Striped::new(servers.map_err(anyhow::Error::msg)?)))
     }
 
     pub fn open(&self, host: &Host) -> anyhow::Result<Bucket> {
-        Ok(Bucket::new(host.clone(), self.store()?))
+        Ok(Bucket::new(host.clone(), self.store()?).with_connections(self.bucket_connections))
     }
 
     /// For a tool, which needs a cluster to be there already.

@@ -26,6 +26,7 @@ use crate::{
     page::PAGE_SIZE,
     publish::Draft,
     snapshot::{Contents, Snapshot},
+    store::Urgency,
     upload::Uploads,
 };
 
@@ -111,7 +112,7 @@ impl PageStore {
         let Some(&name) = newest else { return Ok((archive, Image::empty(), None)) };
 
         let key = name.key(prefix);
-        let bytes = self.download(&key, None).await?;
+        let bytes = self.download(&key, None, Urgency::Demand).await?;
         let (size, encoded) = (bytes.len(), bytes.clone());
         let manifest = self.compute(size, move || Manifest::decode(&key, &encoded)).await?;
         self.keep_on_disk(manifest.nonce, 0, bytes);

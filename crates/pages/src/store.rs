@@ -1,7 +1,7 @@
 //! A node's caches, and the one way by which bytes come from the bucket into them.
 //!
-//! Reads of the same bytes share one request. Reads that a transaction is waiting for have their
-//! own allowance, so scans and compactions queue only behind each other.
+//! Reads of the same bytes share one request. Those that a short transaction is waiting for go
+//! before scans and compactions, and those before guesses.
 
 use std::{
     any::Any,
@@ -13,7 +13,7 @@ use std::{
     },
 };
 
-use bucket::{Bucket, envelope::Corrupt};
+use bucket::{Bucket, Class, envelope::Corrupt};
 use bytes::Bytes;
 use host::{Host, Map};
 use parking_lot::Mutex;
@@ -26,10 +26,6 @@ use crate::{
     page::PAGE_FOOTPRINT,
 };
 
-/// Requests in flight. One of up to `PERMIT_BYTES` takes one permit, and a larger one several.
-const DEMAND_PERMITS: usize = 1024;
-const BULK_PERMITS: usize = 128;
-const PERMIT_BYTES: u64 = 256 << 10;
 /// Threads that may be reading the disk, writing it, and compressing. Each thread keeps megabytes of
 /// half-used heap, so they are few, and apart, so that a scan's work does not delay a lookup's.
 const DISK_READERS: usize = 8;
@@ -100,8 +96,6 @@ pub struct PageStore {
     disk_readers: Semaphore,
     disk_writers: Arc<Semaphore>,
     computers: Semaphore,
-    demand: Semaphore,
-    bulk: Semaphore,
     flights: Mutex<Flights>,
     shelves: AtomicU64,
     totals: Mutex<CacheStats>,
@@ -135,13 +129,11 @@ impl PageStore {
             disk_readers: Semaphore::new(DISK_READERS),
             disk_writers: Arc::new(Semaphore::new(DISK_WRITERS)),
             computers: Semaphore::new(COMPUTERS),
-            demand: Semaphore::new(DEMAND_PERMITS),
-            bulk: Semaphore::new(BULK_PERMITS),
             flights: Mutex::default(),
             shelves: AtomicU64::new(0),
             totals: Mutex::default(),
             host,
-            bucket,
+            bucket: bucket.for_class(Class::Bulk),
             tuning,
         })
     }
@@ -203,10 +195,6 @@ impl PageStore {
         decode: impl Fn(&str, &Bytes) -> Result<T, PageError> + Clone + Send + 'static,
     ) -> Result<T, PageError> {
         let length = range.end - range.start;
-        let allowance = if urgency == Urgency::Demand { &self.demand } else { &self.bulk };
-        let permits = length.div_ceil(PERMIT_BYTES).clamp(1, BULK_PERMITS as u64 / 8);
-        let _permit = allowance.acquire_many(permits as u32).await.expect("never closed");
-
         if let Some(disk) = self.disk.clone().filter(|disk| disk.has(nonce, &range)) {
             let (key, range, decode) = (key.clone(), range.clone(), decode.clone());
             let read = move || decode(&key, &disk.read(nonce, &range)?).ok();
@@ -216,7 +204,7 @@ impl PageStore {
                 return Ok(decoded);
             }
         }
-        let bytes = self.download(&key, Some(range.clone())).await?;
+        let bytes = self.download(&key, Some(range.clone()), urgency).await?;
         let checked = bytes.clone();
         let decoded = self.compute(bytes.len(), move || match decode(&key, &checked) {
             Ok(_) if checked.len() as u64 != length => Err(Corrupt::new(&key, "it is too short").into()),
@@ -225,10 +213,20 @@ impl PageStore {
         decoded.await.inspect(|_| self.keep_on_disk(nonce, range.start, bytes))
     }
 
-    pub(crate) async fn download(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, PageError> {
+    pub(crate) async fn download(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        urgency: Urgency,
+    ) -> Result<Bytes, PageError> {
+        let bucket = self.bucket.for_class(match urgency {
+            Urgency::Demand => Class::Read,
+            Urgency::Bulk => Class::Bulk,
+            Urgency::Guess => Class::Background,
+        });
         let found = match range {
-            Some(range) => self.bucket.get_range(key, range).await,
-            None => self.bucket.get(key).await,
+            Some(range) => bucket.get_range(key, range).await,
+            None => bucket.get(key).await,
         };
         let bytes = found.ok_or_else(|| PageError::Missing(key.to_owned()))?;
         self.count(|totals| {

@@ -15,7 +15,7 @@ use std::{
 };
 
 use bucket::{
-    Bucket, Created,
+    Bucket, Class, Created,
     envelope::{self, Corrupt},
 };
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -90,7 +90,7 @@ type Slot = Arc<OnceCell<Arc<Estate>>>;
 
 pub struct Estates {
     host: Host,
-    pub(crate) bucket: Bucket,
+    bucket: Bucket,
     me: Incarnation,
     walker: Arc<Walker>,
     known: Mutex<Map<Incarnation, (Slot, Instant)>>,
@@ -99,7 +99,7 @@ pub struct Estates {
 
 impl Estates {
     pub fn new(host: &Host, bucket: &Bucket, me: Incarnation, walker: &Arc<Walker>) -> Self {
-        let (host, bucket, walker) = (host.clone(), bucket.clone(), walker.clone());
+        let (host, bucket, walker) = (host.clone(), bucket.for_class(Class::Recovery), walker.clone());
         Self { host, bucket, me, walker, known: Mutex::default(), moments: AtomicU64::new(0) }
     }
 
@@ -244,7 +244,7 @@ impl Estates {
     /// Deletes a dead incarnation's log and records. Every one of the estate's
     /// [shards](Estate::shards) must have a snapshot from a later epoch.
     pub async fn collect(&self, estate: &Estate) -> Result<(), Corrupt> {
-        let (bucket, writer) = (&self.bucket, estate.writer);
+        let (bucket, writer) = (&self.bucket.for_class(Class::Background), estate.writer);
         let position = if broken("floor-past-seal") { estate.seal.next() } else { estate.seal };
         if !estate.chunks.is_empty() {
             let number = estate.floor_number + 1;

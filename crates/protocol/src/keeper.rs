@@ -7,7 +7,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bucket::{Bucket, Created, envelope};
+use bucket::{Bucket, Class, Created, envelope};
 use host::{Host, Map, Set, broken};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -44,7 +44,8 @@ impl Keeper {
     pub fn start(host: &Host, bucket: &Bucket, log: &Arc<Log>, tuning: &Tuning) -> Arc<Self> {
         let keeper = Arc::new(Self {
             host: host.clone(),
-            bucket: bucket.clone(),
+            // It goes before any snapshot, since it bounds what a takeover reads.
+            bucket: bucket.for_task(Class::Bulk),
             log: log.clone(),
             covered: Mutex::default(),
             coverage_grew: Notify::new(),

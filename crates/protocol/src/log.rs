@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Bucket, Created, envelope};
+use bucket::{Bucket, Class, Created, envelope};
 use host::{Host, Instant, Set, broken};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
@@ -113,7 +113,7 @@ impl Log {
     pub fn start(host: &Host, bucket: &Bucket, writer: Incarnation, tuning: &Tuning) -> Arc<Self> {
         let log = Arc::new(Self {
             host: host.clone(),
-            bucket: bucket.clone(),
+            bucket: bucket.for_class(Class::Commit),
             writer,
             state: Mutex::default(),
             durable_bytes: AtomicUsize::new(0),
@@ -231,7 +231,7 @@ impl Log {
                     !state.ended && state.open.demand > 0 && state.flights.len() < positions_in_flight;
                 (ready, state.open.bytes >= LARGE_BATCH)
             };
-            let (now, due) = (self.host.now(), pacer.next_send(self.bucket.is_throttling(), self.lag()));
+            let (now, due) = (self.host.now(), pacer.next_send(&self.bucket));
             if !ready {
                 self.work.notified().await;
             } else if now < due && !large {

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bucket::{Bucket, Listed, envelope};
+use bucket::{Bucket, Class, Listed, envelope};
 use host::{Host, Instant};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -77,7 +77,7 @@ impl Members {
     ) -> Arc<Self> {
         let members = Arc::new(Self {
             host: host.clone(),
-            bucket: bucket.clone(),
+            bucket: bucket.for_class(Class::Heartbeat),
             log: log.clone(),
             address,
             state: Mutex::default(),

@@ -6,14 +6,12 @@
 
 use std::time::Duration;
 
+use bucket::Bucket;
 use host::Instant;
 
 /// Batches smaller than this are worth waiting longer for.
 const WORTHWHILE: f64 = 12.0;
 const WIDEST: f64 = 3.0;
-const WHEN_THROTTLED: u32 = 4;
-/// Even a PUT that had to be copied twice has been answered by now.
-const USUAL_LAG: Duration = Duration::from_millis(250);
 
 pub(crate) struct Pacer {
     window: Duration,
@@ -27,12 +25,10 @@ impl Pacer {
         Self { window, last: None, load: 0.0 }
     }
 
-    /// `lag` is how long the PUT that this one must wait for has been in flight. Hurrying to join it
-    /// gains little, and a bucket that is slow for want of capacity needs fewer requests.
-    pub fn next_send(&self, throttled: bool, lag: Duration) -> Instant {
+    /// A bucket that is short of requests widens the gap further.
+    pub fn next_send(&self, bucket: &Bucket) -> Instant {
         let gap = self.window.mul_f64((WORTHWHILE / self.load.max(1.0)).clamp(1.0, WIDEST));
-        let gap = if throttled { gap * WHEN_THROTTLED } else { gap };
-        self.last.map_or(Instant::default(), |last| last + gap.max(lag.saturating_sub(USUAL_LAG) / 3))
+        self.last.map_or(Instant::default(), |last| last + gap.max(bucket.batch_gap()))
     }
 
     pub fn sent(&mut self, now: Instant, items: usize) {

@@ -5,9 +5,9 @@
 //! one payment per round trip. A record needs no fence, since every write that it commits was
 //! fenced when its prepare entered a log.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
-use bucket::Bucket;
+use bucket::{Bucket, Class};
 use futures::{StreamExt, stream::FuturesUnordered};
 use host::{Host, broken};
 use parking_lot::Mutex;
@@ -96,7 +96,7 @@ impl Recorder {
         };
         let recorder = Arc::new(Self {
             host: host.clone(),
-            bucket: bucket.clone(),
+            bucket: bucket.for_class(Class::Commit),
             coordinator,
             verdicts: verdicts.clone(),
             state: Mutex::new(state),
@@ -122,7 +122,7 @@ impl Recorder {
     }
 
     async fn write(self: Arc<Self>, id: RecordId) {
-        let closes = self.state.lock().pacer.next_send(self.bucket.is_throttling(), Duration::ZERO);
+        let closes = self.state.lock().pacer.next_send(&self.bucket);
         if closes > self.host.now() {
             self.host.sleep_until(closes).await;
         }
@@ -194,7 +194,8 @@ impl Recorder {
                 let committed = state.ledger.committed.take_below(end_serial);
                 (Summary { first, last: next - 1, committed }, not_empty)
             };
-            record::summarize(&self.bucket, self.coordinator, &summary, &not_empty).await;
+            let bucket = self.bucket.for_class(Class::Background);
+            record::summarize(&bucket, self.coordinator, &summary, &not_empty).await;
             first = summary.last + 1;
         }
     }

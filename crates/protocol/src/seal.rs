@@ -31,8 +31,6 @@ pub(crate) async fn seal(
     floor: Position,
     by: Incarnation,
 ) -> Result<(Vec<Arc<Batch>>, Position), Corrupt> {
-    // A window of its own, so that a log that hangs holds up nothing else.
-    let bucket = &bucket.yielding();
     let after = floor.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
     let listed = bucket.list(&keys::log(writer), after.as_deref()).await;
     let listed: Set<u64> = listed.iter().filter_map(|object| keys::number(&object.key)).collect();

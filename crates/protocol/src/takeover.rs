@@ -6,7 +6,7 @@
 //! relies on a newer one, and lose what lies between. To save round trips we go ahead with an
 //! earlier listing, and keep the result only if a listing after the floors shows the same snapshots.
 
-use bucket::envelope::Corrupt;
+use bucket::{Bucket, envelope::Corrupt};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use host::broken;
@@ -80,6 +80,7 @@ impl From<Corrupt> for NotAcquired {
 }
 
 pub struct Takeover<'a, S, R> {
+    pub bucket: Bucket,
     pub estates: &'a Estates,
     pub snapshots: &'a S,
     pub rights: &'a R,
@@ -108,7 +109,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             let (epoch, lease, previous) = match listing.survey.newest_lease {
                 None if may_create => (Epoch(0), ours.clone(), None),
                 None => return Err(NotAcquired::NoSuchShard),
-                Some(epoch) => match Lease::read(&self.estates.bucket, self.shard, epoch).await? {
+                Some(epoch) => match Lease::read(&self.bucket, self.shard, epoch).await? {
                     lease if lease.holder == me => (epoch, lease, None),
                     lease if self.rights.is_gone(lease.holder).await => {
                         (epoch.next(), ours.clone(), Some(lease))
@@ -122,7 +123,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
                 if let Some(holder) = from {
                     self.estates.wind_up(holder, self.rights).await?;
                 }
-                Ok::<_, Corrupt>(adopted || lease.create(&self.estates.bucket, self.shard, epoch).await)
+                Ok::<_, Corrupt>(adopted || lease.create(&self.bucket, self.shard, epoch).await)
             };
             // Recovery only reads, so a first try need not wait to hear that the claim was ours.
             let known: Vec<_> = previous.into_iter().chain([lease.clone()]).collect();
@@ -136,8 +137,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             let (claimed, first_try) = tokio::join!(biased; claim, first_try);
             let claimed = claimed?;
             if claimed
-                || (broken("claim-any-epoch")
-                    && lease.create(&self.estates.bucket, self.shard, epoch.next()).await)
+                || (broken("claim-any-epoch") && lease.create(&self.bucket, self.shard, epoch.next()).await)
             {
                 let (snapshot, deltas, version) = match first_try {
                     Ok(Some(recovered)) => recovered,
@@ -154,7 +154,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     /// it is for a [rehearsal](bucket::Rehearsal).
     pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
         let epoch = self.list().await.survey.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
-        let lease = Lease::read(&self.estates.bucket, self.shard, epoch).await?;
+        let lease = Lease::read(&self.bucket, self.shard, epoch).await?;
         let known = [lease.clone(), Lease { handed_over_at: None, ..lease.clone() }];
         let (snapshot, deltas, version) = self.recover(epoch.next(), &known).await?;
         Ok(Acquired { epoch, lease, from: None, snapshot, deltas, version })
@@ -162,7 +162,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
 
     async fn list(&self) -> DatedSurvey {
         let began_at = self.estates.moment();
-        DatedSurvey { survey: Survey::take(&self.estates.bucket, self.shard).await, began_at }
+        DatedSurvey { survey: Survey::take(&self.bucket, self.shard).await, began_at }
     }
 
     /// The state in which `epoch` begins. `known` are the last few leases, ending with its own.
@@ -198,7 +198,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         }
         let lease = async |number: u64| match known.len().checked_sub((epoch.0 - number) as usize + 1) {
             Some(index) => Ok(known[index].clone()),
-            None => Lease::read(&self.estates.bucket, self.shard, Epoch(number)).await,
+            None => Lease::read(&self.bucket, self.shard, Epoch(number)).await,
         };
         let leases = try_join_all((first..=epoch.0).map(lease)).await?;
         if leases.iter().any(|lease| lease.handed_over_at > snapshot.id) {
@@ -230,7 +230,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     }
 
     async fn entries(&self, estate: &Estate, epoch: Epoch, after: Version) -> Result<Vec<Entry>, Trouble> {
-        let entries = estate.entries(&self.estates.bucket, self.shard, epoch, after).await;
+        let entries = estate.entries(&self.bucket, self.shard, epoch, after).await;
         if let Err(Trouble::Missing(_)) = entries {
             self.estates.forget(estate.writer);
         }

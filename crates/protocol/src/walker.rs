@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Bucket, envelope::Corrupt};
+use bucket::{Bucket, Class, envelope::Corrupt};
 use futures::future::BoxFuture;
 use host::{Host, Map, broken};
 use parking_lot::Mutex;
@@ -59,7 +59,7 @@ impl Walker {
     ) -> Arc<Self> {
         Arc::new(Self {
             host: host.clone(),
-            bucket: bucket.clone(),
+            bucket: bucket.for_class(Class::Recovery),
             verdicts: verdicts.clone(),
             refer,
             short_walk: tuning.short_walk,

@@ -58,7 +58,7 @@ impl Inspector {
     /// What the shard's next owner would serve. A name that has never had a lease is empty.
     pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Trouble> {
         let (estates, snapshots) = (&self.estates, &Snapshotted(&self.pages));
-        match (Takeover { estates, snapshots, rights: &Alone, shard })
+        match (Takeover { bucket: self.bucket.clone(), estates, snapshots, rights: &Alone, shard })
             .inspect()
             .instrument(tracing::info_span!("in_memory_only"))
             .await

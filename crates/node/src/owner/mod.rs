@@ -12,7 +12,6 @@ mod reserve;
 mod run;
 mod shard;
 mod snapshots;
-mod throttle;
 mod turns;
 
 use std::{

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bucket::envelope;
+use bucket::{Class, envelope};
 use host::{Map, broken};
 use pages::{Archive, Image, PageError, PageStore, SnapshotName};
 use parking_lot::RwLock;
@@ -13,7 +13,7 @@ use protocol::{
 use tokio::sync::SetOnce;
 use values::SqlState;
 
-use super::{Shard, throttle::Throttle};
+use super::Shard;
 use crate::{
     life::Life,
     message::{Cause, Refusal},
@@ -42,7 +42,6 @@ enum Slot {
 #[derive(Default)]
 pub struct Shards {
     slots: RwLock<Map<ShardId, Slot>>,
-    throttle: Throttle,
 }
 
 impl Shards {
@@ -102,8 +101,7 @@ impl Life {
     }
 
     async fn take_over(self: Arc<Self>, id: ShardId, creates: bool, opening: Opening) {
-        let (nodes, throttle) = (self.members.roster().live.len(), &self.owner.shards.throttle);
-        let result = throttle.run(nodes, || self.bucket.is_prompt(), self.acquire(&id, creates)).await;
+        let result = self.acquire(&id, creates).await;
         match &result {
             Err(Refusal::Failed(_)) => {
                 let _ = opening.set(result);
@@ -118,6 +116,7 @@ impl Life {
 
     async fn acquire(self: &Arc<Self>, id: &ShardId, creates: bool) -> Result<Arc<Shard>, Refusal> {
         let takeover = Takeover {
+            bucket: self.bucket.for_task(Class::Takeover),
             estates: &self.estates,
             snapshots: &Snapshotted(&self.shared.pages),
             rights: &Neighbourhood(self),

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use bucket::envelope;
+use bucket::{Class, envelope};
 use host::{Instant, broken};
 use pages::Archive;
 use parking_lot::Mutex;
@@ -198,7 +198,7 @@ impl Life {
             self.host.duty(async move {
                 let confirmed = || too_early.unwrap_or_else(|| life.log.confirm());
                 if broken("no-confirm") || confirmed().wait().await == Durability::Durable {
-                    life.bucket.delete(garbage).await;
+                    life.bucket.for_class(Class::Background).delete(garbage).await;
                 }
             });
         }

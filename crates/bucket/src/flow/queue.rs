@@ -1,0 +1,88 @@
+//! The requests that wait for their turn, and whose turn is next.
+//!
+//! Classes share turns by weight (stride scheduling): each turn moves a class's clock on by the
+//! inverse of its weight, and the class whose next turn would end first goes first. So an urgent
+//! request passes a crowd at once, yet the crowd never starves.
+
+use std::collections::BTreeMap;
+
+use tokio::sync::oneshot;
+
+use super::{Class, Request, Turn, request::Direction};
+
+/// The highest weight, so that every stride is a whole number.
+const STRIDES: u64 = 256;
+
+pub struct Waiter {
+    pub request: Request,
+    /// Whether it needs room in the windows. The repeat of a small request has had its room already.
+    pub needs_room: bool,
+    pub granted: oneshot::Sender<Turn>,
+}
+
+/// Waiters by rank and then by arrival.
+type Lane = BTreeMap<(u64, u64), Waiter>;
+
+#[derive(Default)]
+struct Lanes {
+    /// Repeats, small requests, downloads and uploads wait for different things, so none blocks another.
+    lanes: [Lane; 4],
+    clock: u64,
+}
+
+#[derive(Default)]
+pub struct Queue {
+    classes: [Lanes; Class::ALL.len()],
+    clock: u64,
+    arrivals: u64,
+}
+
+impl Queue {
+    pub fn len(&self, class: Class) -> usize {
+        self.classes[class as usize].lanes.iter().map(Lane::len).sum()
+    }
+
+    pub fn push(&mut self, waiter: Waiter) {
+        let Request { class, rank, .. } = waiter.request;
+        let (lane, rank) = match (waiter.needs_room, waiter.request.is_transfer()) {
+            (false, _) => (0, 0),
+            (true, false) => (1, rank),
+            (true, true) if waiter.request.direction() == Direction::Read => (2, rank),
+            (true, true) => (3, rank),
+        };
+        self.arrivals += 1;
+        self.classes[class as usize].lanes[lane].insert((rank, self.arrivals), waiter);
+    }
+
+    /// The first waiter of each lane, most urgent first. Those whose callers have gone are dropped on the way.
+    pub fn heads(&mut self) -> impl Iterator<Item = &Waiter> {
+        self.classes.iter_mut().flat_map(|class| &mut class.lanes).filter_map(|lane| {
+            while lane.first_entry().is_some_and(|first| first.get().granted.is_closed()) {
+                lane.pop_first();
+            }
+            lane.values().next()
+        })
+    }
+
+    /// Takes the next of the waiters that there is room for.
+    pub fn pop(&mut self, has_room: impl Fn(&Waiter) -> bool) -> Option<Waiter> {
+        let mut next = None;
+        for (class, Lanes { lanes, clock }) in Class::ALL.into_iter().zip(&mut self.classes) {
+            let heads = lanes.iter().enumerate().filter_map(|(lane, it)| Some((lane, it.first_key_value()?)));
+            let ready =
+                heads.filter(|(_, (_, waiter))| has_room(waiter)).map(|(lane, (&place, _))| (place, lane));
+            match ready.min() {
+                Some((_, lane)) => {
+                    let turn = (*clock + STRIDES / class.weight(), class, lane);
+                    next = Some(next.map_or(turn, |earlier| turn.min(earlier)));
+                }
+                // A class saves nothing up while it is idle, or has no room.
+                None => *clock = self.clock,
+            }
+        }
+        let (ends, class, lane) = next?;
+        let lanes = &mut self.classes[class as usize];
+        (self.clock, lanes.clock) = (self.clock.max(ends), ends);
+        lanes.lanes[lane].pop_first().map(|(_, waiter)| waiter)
+    }
+}

@@ -1,0 +1,56 @@
+//! What an operator sees of the scheduler.
+
+use serde::{Deserialize, Serialize};
+
+use super::Class;
+
+/// What keeps a request waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    /// The bucket says 503.
+    RequestRate,
+    /// Small requests are queueing at the bucket, or failing.
+    RequestsInFlight,
+    /// Downloads are crowding each other.
+    DownloadBytes,
+    /// Uploads are.
+    UploadBytes,
+    /// The operator's own bound.
+    Connections,
+}
+
+impl Limit {
+    pub const ALL: [Self; 5] = [
+        Self::RequestRate,
+        Self::RequestsInFlight,
+        Self::DownloadBytes,
+        Self::UploadBytes,
+        Self::Connections,
+    ];
+
+    pub fn name(self) -> &'static str {
+        ["request_rate", "requests_in_flight", "download_bytes", "upload_bytes", "connections"][self as usize]
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ClassReport {
+    pub queued: usize,
+    /// Attempts, each on a connection of its own.
+    pub in_flight: usize,
+    /// Retries and hedges so far.
+    pub repeated: u64,
+    /// 503s so far.
+    pub refused: u64,
+    pub bytes_sent: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub classes: Vec<(Class, ClassReport)>,
+    /// Each limit's present value. The rate has none while the bucket refuses nothing.
+    pub limits: Vec<(Limit, Option<usize>)>,
+    /// What the most urgent of the waiting requests is waiting for.
+    pub binding: Option<Limit>,
+}

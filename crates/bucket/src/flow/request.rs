@@ -1,0 +1,98 @@
+//! What the scheduler knows of a request: whom it is for, and what it costs.
+
+use serde::{Deserialize, Serialize};
+
+/// Up to this size, the time that a request takes is the bucket's latency. Above it, it is a transfer.
+pub const SMALL_BYTES: usize = 64 << 10;
+
+/// What a request is for, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Class {
+    /// Staying alive, and seeing who else is.
+    Heartbeat,
+    /// Log appends and records, which every answer waits for.
+    Commit,
+    /// Sealing a dead node's log and deciding what is in doubt, which many takeovers wait for.
+    Recovery,
+    /// Pages that a short transaction is waiting for.
+    Read,
+    /// Claiming and recovering one database.
+    Takeover,
+    /// Snapshots, roll-ups, large transactions and scans.
+    Bulk,
+    /// Prefetching and deleting, which nobody waits for.
+    Background,
+}
+
+impl Class {
+    pub const ALL: [Self; 7] = [
+        Self::Heartbeat,
+        Self::Commit,
+        Self::Recovery,
+        Self::Read,
+        Self::Takeover,
+        Self::Bulk,
+        Self::Background,
+    ];
+
+    pub fn name(self) -> &'static str {
+        ["heartbeat", "commit", "recovery", "read", "takeover", "bulk", "background"][self as usize]
+    }
+
+    /// Its share of the requests while several classes are waiting. None is zero, so none starves.
+    pub(super) fn weight(self) -> u64 {
+        [256, 64, 32, 16, 8, 4, 1][self as usize]
+    }
+
+    /// Requests that it may have in flight however full the window is. Commits have enough for a
+    /// log and its records at a usual round trip.
+    pub(super) fn reserve(self) -> usize {
+        [4, 16, 4, 4, 2, 1, 1][self as usize]
+    }
+
+    /// Whether a delay to one of its requests holds up the whole node.
+    pub(crate) fn is_urgent(self) -> bool {
+        self <= Self::Commit
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    Get,
+    List,
+    Put,
+    Delete,
+}
+
+/// A bucket can fail or fill up in one direction alone, so each is judged apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Read,
+    Write,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Request {
+    pub class: Class,
+    /// Within a class, the lowest goes first.
+    pub rank: u64,
+    pub verb: Verb,
+    /// The body, or the range asked for. Zero if the size is not known.
+    pub bytes: usize,
+    /// How many keys it lists or deletes.
+    pub keys: usize,
+}
+
+impl Request {
+    pub(super) fn direction(&self) -> Direction {
+        match self.verb {
+            Verb::Get | Verb::List => Direction::Read,
+            Verb::Put | Verb::Delete => Direction::Write,
+        }
+    }
+
+    pub fn is_transfer(&self) -> bool {
+        self.bytes > SMALL_BYTES
+    }
+}

@@ -1,0 +1,296 @@
+//! The scheduler's rules. They are handed the time, and neither wait nor send.
+
+use std::time::Duration;
+
+use host::Instant;
+
+use super::{
+    Class, ClassReport, Limit, Report, Request, SLOWEST, SMALL_BYTES, Verb,
+    limits::{Budget, Rate, Window},
+    queue::{Queue, Waiter},
+    request::Direction,
+    timing::Timing,
+};
+use crate::{Counts, Fault};
+
+/// The least and the resting size of each window. The resting ones carry a busy node's log twice over.
+const REQUESTS: (usize, usize) = (8, 64);
+const BYTES: (usize, usize) = (256 << 10, 4 << 20);
+/// A log, or a stream of records, takes at most one in this many of the requests that we may send.
+const BATCH_SHARE: f64 = 8.0;
+/// Anything larger is repeated only once it is taken to be lost.
+const LARGEST_HEDGE: usize = 1 << 20;
+
+/// Names one attempt.
+#[derive(Clone, Copy)]
+pub struct Sent {
+    pub at: Instant,
+    serial: u64,
+}
+
+/// Why a request wants another attempt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cause {
+    Silence,
+    Failure,
+}
+
+/// What has been heard from the bucket in one direction.
+#[derive(Default)]
+struct Heard {
+    /// The latest-sent attempt that has been answered.
+    newest: u64,
+    answered_at: Instant,
+    /// When the first request was sent after the last was answered.
+    awaited_since: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Usage {
+    report: ClassReport,
+    /// Requests that have room in the windows, and how many of those are transfers in each direction.
+    requests: usize,
+    transfers: [usize; 2],
+    probed_at: Instant,
+}
+
+struct Limits {
+    requests: Window,
+    bytes: [Window; 2],
+    connections: usize,
+    classes: [Usage; Class::ALL.len()],
+}
+
+impl Limits {
+    /// The limit that has no room for a waiter, leaving the rate aside.
+    fn blocking(&self, Waiter { request, needs_room, .. }: &Waiter) -> Option<Limit> {
+        let (usage, direction) = (&self.classes[request.class as usize], request.direction() as usize);
+        let reserve = request.class.reserve();
+        let connections: usize = self.classes.iter().map(|usage| usage.report.in_flight).sum();
+        // A log's bytes are bounded where they are written, and a class may always have one transfer going.
+        let waits_for_bytes =
+            request.is_transfer() && !request.class.is_urgent() && usage.transfers[direction] > 0;
+        if connections >= self.connections && usage.report.in_flight >= reserve {
+            Some(Limit::Connections)
+        } else if *needs_room && self.requests.is_full() && usage.requests >= reserve {
+            Some(Limit::RequestsInFlight)
+        } else if *needs_room && waits_for_bytes && self.bytes[direction].is_full() {
+            Some([Limit::DownloadBytes, Limit::UploadBytes][direction])
+        } else {
+            None
+        }
+    }
+}
+
+pub struct State {
+    pub(super) queue: Queue,
+    limits: Limits,
+    rate: Rate,
+    alarm: Option<Instant>,
+    budget: Budget,
+    pub timing: Timing,
+    heard: [Heard; 2],
+    serials: u64,
+    pub hedges: bool,
+    pub counts: Counts,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        let window = |(least, resting)| Window::new(least, resting);
+        let (requests, bytes) = (window(REQUESTS), [BYTES, BYTES].map(window));
+        let limits = Limits { requests, bytes, connections: usize::MAX, classes: Default::default() };
+        let (queue, rate, alarm, budget, timing, heard, serials, counts) = Default::default();
+        Self { queue, limits, rate, alarm, budget, timing, heard, serials, hedges: true, counts }
+    }
+}
+
+impl State {
+    pub fn limit_connections(&mut self, most: usize) {
+        self.limits.connections = most;
+    }
+
+    /// Takes the next waiter that may go, and counts it as sent.
+    pub(super) fn admit(&mut self, now: Instant) -> Option<(Waiter, Sent)> {
+        if self.queue.heads().count() == 0 || self.rate.wait_until(now).is_some() {
+            return None;
+        }
+        let waiter = self.queue.pop(|waiter| self.limits.blocking(waiter).is_none())?;
+        let (request, direction) = (waiter.request, waiter.request.direction() as usize);
+        let usage = &mut self.limits.classes[request.class as usize];
+        usage.report.in_flight += 1;
+        usage.report.bytes_sent += if request.verb == Verb::Put { request.bytes as u64 } else { 0 };
+        if waiter.needs_room {
+            usage.requests += 1;
+            usage.transfers[direction] += usize::from(request.is_transfer());
+            self.limits.requests.used += 1;
+            self.limits.bytes[direction].used += request.bytes;
+        }
+        let Counts { get, list, put, delete, .. } = &mut self.counts;
+        *match request.verb {
+            Verb::Get => get,
+            Verb::List => list,
+            Verb::Put => put,
+            Verb::Delete => delete,
+        } += 1;
+        self.rate.send(now);
+        self.heard[direction].awaited_since.get_or_insert(now);
+        self.serials += 1;
+        Some((waiter, Sent { at: now, serial: self.serials }))
+    }
+
+    pub(super) fn disconnect(&mut self, class: Class) {
+        self.limits.classes[class as usize].report.in_flight -= 1;
+    }
+
+    pub(super) fn vacate(&mut self, request: &Request) {
+        let (usage, direction) =
+            (&mut self.limits.classes[request.class as usize], request.direction() as usize);
+        usage.requests -= 1;
+        usage.transfers[direction] -= usize::from(request.is_transfer());
+        self.limits.requests.used -= 1;
+        self.limits.bytes[direction].used -= request.bytes;
+    }
+
+    /// When to look at the queue again, unless an alarm is set for then or sooner.
+    pub(super) fn set_alarm(&mut self, now: Instant) -> Option<Instant> {
+        let due = self.rate.wait_until(now).filter(|&due| self.alarm.is_none_or(|alarm| due < alarm))?;
+        self.queue.heads().next()?;
+        self.alarm = Some(due);
+        self.alarm
+    }
+
+    pub(super) fn clear_alarm(&mut self, alarm: Instant) {
+        self.alarm.take_if(|set| *set == alarm);
+    }
+
+    /// `request` has the size that the answer turned out to have.
+    pub fn answered(&mut self, request: &Request, sent: Sent, now: Instant) {
+        let (took, direction) = (now - sent.at, request.direction() as usize);
+        let heard = &mut self.heard[direction];
+        *heard = Heard { newest: heard.newest.max(sent.serial), answered_at: now, awaited_since: None };
+        self.budget.earn();
+        self.rate.note(false, now);
+        // Only transfers narrow the bytes, and only small requests the other window. Either kind widens both.
+        let is_crowded = self.timing.shows_crowding(request, took);
+        if request.is_transfer() || !is_crowded {
+            self.limits.bytes[direction].adapt(request.bytes / 2, is_crowded);
+        }
+        if !request.is_transfer() || !is_crowded {
+            self.limits.requests.adapt(1, !request.is_transfer() && self.timing.shows_queue(took));
+        }
+        self.timing.note(request, took, now);
+    }
+
+    /// Only a request's first failure moves a limit, or one sick key would close it for all the others.
+    pub fn failed(&mut self, request: &Request, fault: &Fault, is_first: bool, now: Instant) {
+        if let Fault::Throttled = fault {
+            self.counts.throttled += 1;
+            self.limits.classes[request.class as usize].report.refused += 1;
+        } else {
+            self.counts.failed += 1;
+        }
+        match fault {
+            Fault::Throttled if is_first => self.rate.note(true, now),
+            _ if is_first => self.limits.requests.adapt(1, true),
+            _ => {}
+        }
+    }
+
+    /// Whether a request that was sent later has been answered, which shows that this one is not just queueing.
+    pub fn is_overtaken(&self, request: &Request, sent: Sent) -> bool {
+        self.heard[request.direction() as usize].newest > sent.serial
+    }
+
+    /// Whether a request may be sent again now, its `last` attempt having failed or being overdue.
+    /// `pending` is how many of its attempts are in flight. If it may, the repeat has been paid for.
+    pub fn may_repeat(
+        &mut self,
+        request: &Request,
+        cause: Cause,
+        last: Sent,
+        pending: usize,
+        now: Instant,
+    ) -> bool {
+        let (is_overtaken, is_urgent) = (self.is_overtaken(request, last), request.class.is_urgent());
+        // We cannot see a transfer move, so each that seemed lost makes us wait twice as long for the next.
+        let doublings = if request.is_transfer() { pending.saturating_sub(1) } else { 0 };
+        let is_lost = now - last.at >= self.timing.lost_after(request) * (1 << doublings);
+        let is_worth_hedging = self.is_worth_hedging(request, now);
+        let may = match cause {
+            // The node stands still until an urgent one is through, and a retry adds nothing in flight.
+            Cause::Failure if is_overtaken => self.buy(request) || is_urgent || is_lost,
+            Cause::Failure => self.buy(request) || self.may_probe(request, now),
+            Cause::Silence if is_overtaken => is_lost || (is_worth_hedging && self.buy(request)),
+            Cause::Silence => (is_lost || is_worth_hedging) && self.may_probe(request, now),
+        };
+        self.count_repeat(request, cause, may)
+    }
+
+    /// A small request's first hedge goes with a second: whoever waits is late already, and gets the faster of two.
+    pub fn may_double(&mut self, request: &Request, now: Instant) -> bool {
+        let may =
+            request.bytes <= 4 * SMALL_BYTES && self.is_worth_hedging(request, now) && self.buy(request);
+        self.count_repeat(request, Cause::Silence, may)
+    }
+
+    fn count_repeat(&mut self, request: &Request, cause: Cause, is_repeated: bool) -> bool {
+        self.limits.classes[request.class as usize].report.repeated += u64::from(is_repeated);
+        self.counts.resent += u64::from(is_repeated && cause == Cause::Silence);
+        is_repeated
+    }
+
+    fn buy(&mut self, request: &Request) -> bool {
+        let requests = 1 + request.bytes.min(LARGEST_HEDGE) / (2 * SMALL_BYTES);
+        self.budget.buy(requests, request.class.is_urgent())
+    }
+
+    fn is_worth_hedging(&self, request: &Request, now: Instant) -> bool {
+        let largest = if request.class < Class::Bulk { LARGEST_HEDGE } else { SMALL_BYTES };
+        let is_congested = self.rate.limit(now).is_some() || self.timing.shows_queue(self.timing.latency());
+        self.hedges && request.bytes <= largest && !is_congested
+    }
+
+    /// While nothing at all is answered there is no evidence, so each class sends one repeat now and
+    /// then to get some. The first that is answered has overtaken all the others.
+    fn may_probe(&mut self, request: &Request, now: Instant) -> bool {
+        let heard = &self.heard[request.direction() as usize];
+        let silence = heard.awaited_since.map_or(Duration::ZERO, |since| now - since);
+        let gap = (silence / 8).min(SLOWEST / 2).max(self.timing.round_trip());
+        let probed_at = &mut self.limits.classes[request.class as usize].probed_at;
+        let may = now - heard.answered_at.max(*probed_at) >= gap;
+        *probed_at = if may { now } else { *probed_at };
+        may
+    }
+
+    /// How long a stream of batches should leave between two of them.
+    pub fn batch_gap(&self, now: Instant) -> Duration {
+        let each_by_window = self.timing.latency().as_secs_f64() / self.limits.requests.size as f64;
+        let each = self.rate.limit(now).map_or(0.0, f64::recip).max(each_by_window);
+        // Votes cannot wait for ever, so the share has a cap. Joining our own queue would only lengthen it.
+        let share = Duration::from_secs_f64(each * BATCH_SHARE).min(SLOWEST / 4);
+        share + Duration::from_secs_f64(each * 2.0 * self.queue.len(Class::Commit) as f64)
+    }
+
+    pub fn upload_window(&self) -> usize {
+        self.limits.bytes[Direction::Write as usize].size
+    }
+
+    /// How long we have gone without an answer in either direction, since asking for one.
+    pub fn silence(&self, now: Instant) -> Duration {
+        let since = self.heard.iter().filter_map(|heard| heard.awaited_since).min();
+        since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn report(&mut self, now: Instant) -> Report {
+        let Self { queue, limits, rate, .. } = self;
+        let class = |class| ClassReport { queued: queue.len(class), ..limits.classes[class as usize].report };
+        let classes = Class::ALL.map(|it| (it, class(it))).into();
+        let [download, upload] = limits.bytes.each_ref().map(|window| Some(window.size));
+        let connections = Some(limits.connections).filter(|&most| most < usize::MAX);
+        let rate = rate.limit(now).map(|it| it as usize);
+        let values = [rate, Some(limits.requests.size), download, upload, connections];
+        let binding = queue.heads().find_map(|it| limits.blocking(it)).or(rate.and(Some(Limit::RequestRate)));
+        Report { classes, limits: Limit::ALL.into_iter().zip(values).collect(), binding }
+    }
+}

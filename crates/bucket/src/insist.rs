@@ -1,0 +1,191 @@
+//! Repeats a request until its outcome is known.
+//!
+//! A request that failed or went quiet may still take effect, at any later time, and so may a hedge
+//! that lost the race. Every repeat therefore carries the same bytes, and callers must be ready
+//! for a write to land again after it has been answered.
+
+use std::task::Poll;
+
+use bytes::Bytes;
+use futures::{FutureExt, future::poll_fn};
+use parking_lot::Mutex;
+
+use crate::{
+    Bucket, Fault, Listed, Reply,
+    flow::{self, Cause, Connection, Request, Room, Sent, Turn},
+};
+
+/// Attempts at one request that may be in flight together.
+const MOST_ATTEMPTS: usize = 4;
+
+struct Attempt<T> {
+    sent: Sent,
+    reply: Reply<T>,
+    connection: Connection,
+}
+
+/// What a request comes to, if it is answered.
+pub trait Answer: Send + 'static {
+    /// A download's size is known only once it is over.
+    fn resize(&self, request: Request) -> Request {
+        request
+    }
+}
+
+impl Answer for () {}
+impl Answer for bool {}
+
+impl Answer for Vec<Listed> {
+    fn resize(&self, request: Request) -> Request {
+        Request { keys: self.len(), ..request }
+    }
+}
+
+impl Answer for Option<Bytes> {
+    fn resize(&self, request: Request) -> Request {
+        Request { bytes: self.as_ref().map_or(0, Bytes::len), ..request }
+    }
+}
+
+impl Bucket {
+    pub(crate) async fn insist<T: Answer>(
+        &self,
+        key: &str,
+        request: Request,
+        send: impl Fn() -> Reply<T>,
+    ) -> T {
+        let (answer, losers) = self.race(key, request, send).await;
+        self.linger(&request, losers);
+        answer
+    }
+
+    /// What occupies a key after a create, unless an attempt of ours is known to have stored it.
+    pub(crate) async fn create_or_read(
+        &self,
+        key: &str,
+        request: Request,
+        body: &Bytes,
+    ) -> Option<Option<Bytes>> {
+        let (is_stored, mut losers) = self.race(key, request, || self.store.create(key, body.clone())).await;
+        // Two hedges that are sent together collide, and the winner's answer may be quicker than a read.
+        let a_loser_stored_it = async { while !matches!(first_to_end(&mut losers).await.1, Ok(true)) {} };
+        let found = tokio::select! {
+            biased;
+            () = a_loser_stored_it, if !is_stored => None,
+            found = self.get(key), if !is_stored => Some(found),
+            else => None,
+        };
+        self.linger(&request, losers);
+        found
+    }
+
+    /// Sends attempts until one is answered. Also returns those that are still in flight.
+    async fn race<T: Answer>(
+        &self,
+        key: &str,
+        request: Request,
+        send: impl Fn() -> Reply<T>,
+    ) -> (T, Vec<Attempt<T>>) {
+        let (room, mut attempts, mut failures) = (Mutex::new(None), Vec::<Attempt<T>>::new(), 0);
+        let mut next = self.scheduler.turn(request, true).boxed();
+        loop {
+            let (Attempt { sent, .. }, reply) = tokio::select! {
+                biased;
+                ended = first_to_end(&mut attempts) => ended,
+                Turn { sent, connection, room: granted } = &mut next => {
+                    if granted.is_some() {
+                        *room.lock() = granted;
+                    }
+                    if attempts.len() == MOST_ATTEMPTS {
+                        // The oldest stays, or a request that is merely slow would never finish.
+                        attempts.remove(1);
+                    }
+                    attempts.push(Attempt { sent, reply: self.in_time(&request, send()), connection });
+                    let is_first_hedge = attempts.len() == 2 && failures == 0;
+                    next = match is_first_hedge && self.scheduler.state().may_double(&request, sent.at) {
+                        true => self.scheduler.turn(request, false).boxed(),
+                        false => self.repeat(request, Cause::Silence, sent, attempts.len(), &room).boxed(),
+                    };
+                    continue;
+                }
+            };
+            match reply {
+                Ok(answer) => {
+                    self.scheduler.state().answered(&answer.resize(request), sent, self.host.now());
+                    return (answer, attempts);
+                }
+                Err(fault) => {
+                    self.scheduler.state().failed(&request, &fault, failures == 0, self.host.now());
+                    self.note_fault(key, fault);
+                    let pause = self.host.sleep(self.host.jitter(flow::backoff(failures)));
+                    let retry = self.repeat(request, Cause::Failure, sent, attempts.len(), &room);
+                    next = pause.then(|()| retry).boxed();
+                    failures += 1;
+                }
+            }
+        }
+    }
+
+    /// Waits until the scheduler allows another attempt.
+    async fn repeat(
+        &self,
+        request: Request,
+        cause: Cause,
+        last: Sent,
+        pending: usize,
+        room: &Mutex<Option<Room>>,
+    ) -> Turn {
+        if cause == Cause::Silence {
+            let overdue_after = self.scheduler.state().timing.overdue_after(&request);
+            self.host.sleep(overdue_after).await;
+        }
+        loop {
+            let (is_stuck, may_repeat) = {
+                let (now, mut state) = (self.host.now(), self.scheduler.state());
+                let is_overdue = now - last.at >= state.timing.overdue_after(&request);
+                let is_stuck = is_overdue && state.is_overtaken(&request, last) && !request.is_transfer();
+                (is_stuck, state.may_repeat(&request, cause, last, pending, now))
+            };
+            // A few sick keys must not fill the window. And a transfer's repeat waits for room like a new one.
+            let queues_again = may_repeat && request.is_transfer() && !request.class.is_urgent();
+            if is_stuck || queues_again {
+                *room.lock() = None;
+            }
+            if may_repeat {
+                return self.scheduler.turn(request, queues_again).await;
+            }
+            self.host.sleep(self.host.jitter(self.round_trip() / 2)).await;
+        }
+    }
+
+    fn in_time<T: Answer>(&self, request: &Request, reply: Reply<T>) -> Reply<T> {
+        let (host, limit) = (self.host.clone(), flow::time_limit(request));
+        let late = move || Err(Fault::Unknown(format!("no answer in {limit:.0?}")));
+        Box::pin(async move { host.timeout(limit, reply).await.unwrap_or_else(late) })
+    }
+
+    /// Lets small attempts that have lost their race run on for a moment. HTTP/1 can abandon a request only
+    /// by closing its connection, whose port then rests for a minute, and a machine can run out of ports.
+    fn linger<T: Answer>(&self, request: &Request, losers: Vec<Attempt<T>>) {
+        for Attempt { reply, connection, .. } in losers.into_iter().filter(|_| !request.is_transfer()) {
+            let host = self.host.clone();
+            self.host.spawn(async move {
+                host.timeout(3 * flow::SLOWEST, reply).await;
+                drop(connection);
+            });
+        }
+    }
+}
+
+/// Takes out the first attempt to end. With none, it waits for ever.
+async fn first_to_end<T>(attempts: &mut Vec<Attempt<T>>) -> (Attempt<T>, Result<T, Fault>) {
+    poll_fn(|context| {
+        for index in 0..attempts.len() {
+            if let Poll::Ready(reply) = attempts[index].reply.poll_unpin(context) {
+                return Poll::Ready((attempts.remove(index), reply));
+            }
+        }
+        Poll::Pending
+    })
+    .await
+}
