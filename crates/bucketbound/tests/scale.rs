@@ -30,3 +30,23 @@ fn successors_keep_what_their_predecessors_acknowledged() {
 fn caches_that_are_full_corrupt_or_deleted_change_no_answer() {
     assert_eq!(figures_of("serve --nodes 1 --large 20MB --rate 100 --duration 1s").len(), 2);
 }
+
+#[test]
+fn a_bulk_load_through_a_narrow_link_is_all_there() {
+    let sizes =
+        "--nodes 2 --merchants 20 --rate 100 --size 8MB --transaction 300KB --connections 4 --databases 3";
+    for method in ["copy", "insert"] {
+        let bars = figures_of(&format!("bulk {sizes} --by {method} --margin 1s --settle 0"));
+        assert!(bars.contains(&"loader errors".to_owned()), "{bars:?}");
+    }
+}
+
+#[test]
+fn the_books_balance_after_an_overload() {
+    assert_eq!(figures_of("overload --merchants 20 --peak 200 --duration 1s --bandwidth 200KB").len(), 2);
+}
+
+#[test]
+fn the_books_balance_after_a_squeeze() {
+    assert_eq!(figures_of("squeeze --nodes 2 --merchants 20 --rate 200 --duration 2s").len(), 2);
+}

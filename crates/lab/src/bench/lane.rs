@@ -43,11 +43,11 @@ struct Order {
 
 impl Lane {
     /// Starts transactions when they are due, however many are still under way.
-    pub async fn open_loop(self: Rc<Self>, rate: f64) {
-        let mut due = self.stage.start;
+    pub async fn open_loop(self: Rc<Self>, rate: f64, during: Range<Instant>) {
+        let mut due = during.start;
         loop {
             due += self.workload.borrow_mut().gap(rate);
-            if self.stage.is_over(due) {
+            if due >= during.end || self.stage.is_over(due) {
                 return;
             }
             wait_until(due).await;

@@ -256,6 +256,9 @@ pub struct TroubleOptions {
     /// How long that wave lasts
     #[arg(long, env = "BUCKETBOUND_WAVE_OVER", default_value = "5s", value_parser = duration)]
     pub wave_over: Duration,
+    /// Offer this many more transactions a second through the middle third of the run
+    #[arg(long, env = "BUCKETBOUND_SURGE", default_value_t = 0, value_name = "RATE")]
+    pub surge: u32,
     /// Clients that all read one row and write it back, over and over
     #[arg(long, env = "BUCKETBOUND_CONTENDERS", default_value_t = 0, value_name = "CLIENTS")]
     pub contenders: u32,

@@ -82,10 +82,11 @@ struct Plan {
 
 impl Plan {
     fn new(bench: &Bench, rate: Option<u32>) -> Self {
-        let connections = bench.target.connections(&bench.options, rate);
+        let highest = rate.map(|rate| rate.saturating_add(bench.options.trouble.surge));
+        let connections = bench.target.connections(&bench.options, highest);
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
         let per_lane = bench.options.clients.think.map_or(RATE_PER_LANE, |_| INTERACTIVE_RATE_PER_LANE);
-        let needed = rate.unwrap_or(connections.saturating_mul(12)).div_ceil(per_lane);
+        let needed = highest.unwrap_or(connections.saturating_mul(12)).div_ceil(per_lane);
         let lanes = bench.options.clients.lanes.unwrap_or(needed.min(cores.div_ceil(2)));
         Self { rate, connections, lanes: lanes.min(connections) }
     }
@@ -182,10 +183,14 @@ async fn start_lane(bench: &Bench, plan: Plan, index: u32) -> Result<ReadyLane> 
         let (stage, meter) = told.await?;
         let lane = Rc::new(Lane { stage: stage.clone(), pool, meter, workload: RefCell::new(workload) });
         let tasks = LocalSet::new();
+        let offer = |rate: u32, during| {
+            tasks.spawn_local(lane.clone().open_loop(f64::from(rate) / f64::from(plan.lanes), during));
+        };
+        if stage.options.trouble.surge > 0 {
+            offer(stage.options.trouble.surge, stage.middle_third());
+        }
         match plan.rate {
-            Some(rate) => {
-                drop(tasks.spawn_local(lane.clone().open_loop(f64::from(rate) / f64::from(plan.lanes))))
-            }
+            Some(rate) => offer(rate, stage.start..stage.measured.end),
             None => (0..clients).for_each(|_| drop(tasks.spawn_local(lane.clone().closed_loop()))),
         }
         (0..contenders).for_each(|_| drop(tasks.spawn_local(lane.clone().contend())));

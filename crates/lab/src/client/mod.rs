@@ -145,8 +145,22 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         self.send(Style::Text, &[Statement::new(sql)]).await
     }
 
+    /// One `COPY ... FROM STDIN`.
+    pub async fn copy_in(&mut self, sql: &str, data: &[u8]) -> Result<Vec<Answer>, Failure> {
+        self.exchange(Style::Text, &[Statement::new(sql)], data).await
+    }
+
     /// One write and one round trip, which may leave a transaction open.
     pub async fn send(&mut self, style: Style, statements: &[Statement]) -> Result<Vec<Answer>, Failure> {
+        self.exchange(style, statements, &[]).await
+    }
+
+    async fn exchange(
+        &mut self,
+        style: Style,
+        statements: &[Statement],
+        copy_data: &[u8],
+    ) -> Result<Vec<Answer>, Failure> {
         if self.broken {
             return Err(Failure::NeverSent("the connection is broken".into()));
         }
@@ -156,7 +170,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         self.encode(style, statements).map_err(never_sent)?;
         self.stream.write_buf(&mut self.output).await.map_err(never_sent)?;
         self.flush().await.map_err(unknown)?;
-        let (answers, refusal) = self.read_until_ready(statements.len()).await.map_err(unknown)?;
+        let (answers, refusal) = self.read_until_ready(statements.len(), copy_data).await.map_err(unknown)?;
         self.prepared.forget_unparsed();
         self.broken = false;
         match refusal {
@@ -219,7 +233,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     /// An error counts only once the server is ready again. One that ends the connection may have
     /// come after the commit.
-    async fn read_until_ready(&mut self, expected: usize) -> io::Result<(Vec<Answer>, Option<Refusal>)> {
+    async fn read_until_ready(
+        &mut self,
+        expected: usize,
+        copy_data: &[u8],
+    ) -> io::Result<(Vec<Answer>, Option<Refusal>)> {
         let mut answers = Vec::with_capacity(expected);
         let mut rows = Vec::new();
         let mut refusal = None;
@@ -229,6 +247,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 Message::CommandComplete(body) => {
                     answers.push(Answer { tag: body.tag()?.into(), rows: std::mem::take(&mut rows) })
                 }
+                Message::CopyInResponse(_) => self.send_copy_data(copy_data).await?,
                 Message::ParseComplete => self.prepared.parsed(),
                 Message::ErrorResponse(body) => refusal = Some(Refusal::parse(&body)?),
                 Message::ReadyForQuery(body) => {
@@ -238,6 +257,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 _ => {}
             }
         }
+    }
+
+    async fn send_copy_data(&mut self, data: &[u8]) -> io::Result<()> {
+        for piece in data.chunks(64 << 10) {
+            frontend::CopyData::new(piece)?.write(&mut self.output);
+            self.flush().await?;
+        }
+        frontend::copy_done(&mut self.output);
+        self.flush().await
     }
 
     async fn flush(&mut self) -> io::Result<()> {

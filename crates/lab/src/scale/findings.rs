@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use serde::Serialize;
+use serde_json::json;
 
+use super::pressure::Second;
 use crate::{bench::report::Percentiles, bucket::Census};
 
 pub const MIB: f64 = (1 << 20) as f64;
@@ -13,30 +15,36 @@ struct Figure {
     value: f64,
     unit: &'static str,
     at_most: Option<f64>,
+    at_least: Option<f64>,
 }
 
 impl Figure {
     fn is_missed(&self) -> bool {
-        self.at_most.is_some_and(|bar| self.value > bar)
+        self.at_most.is_some_and(|bar| self.value > bar) || self.at_least.is_some_and(|bar| self.value < bar)
     }
 }
 
 pub struct Findings {
     json: bool,
     figures: Vec<Figure>,
+    pub timeline: Vec<Second>,
 }
 
 impl Findings {
     pub fn new(json: bool) -> Self {
-        Self { json, figures: Vec::new() }
+        Self { json, figures: Vec::new(), timeline: Vec::new() }
     }
 
     pub fn note(&mut self, name: impl Into<String>, value: f64, unit: &'static str) {
-        self.add(Figure { name: name.into(), value, unit, at_most: None });
+        self.add(Figure { name: name.into(), value, unit, at_most: None, at_least: None });
     }
 
     pub fn bar(&mut self, name: impl Into<String>, value: f64, unit: &'static str, at_most: f64) {
-        self.add(Figure { name: name.into(), value, unit, at_most: Some(at_most) });
+        self.add(Figure { name: name.into(), value, unit, at_most: Some(at_most), at_least: None });
+    }
+
+    pub fn floor(&mut self, name: impl Into<String>, value: f64, unit: &'static str, at_least: f64) {
+        self.add(Figure { name: name.into(), value, unit, at_most: None, at_least: Some(at_least) });
     }
 
     /// Timings on a shared machine mean little without it.
@@ -54,6 +62,7 @@ impl Findings {
             value: latency.p99_ms,
             unit: "ms",
             at_most: p99_at_most,
+            at_least: None,
         });
         self.note(format!("{name}, slowest of {}", latency.count), latency.max_ms, "ms");
     }
@@ -69,9 +78,13 @@ impl Findings {
     }
 
     fn add(&mut self, figure: Figure) {
-        let Figure { name, value, unit, at_most } = &figure;
+        let Figure { name, value, unit, at_most, at_least } = &figure;
         let verdict = if figure.is_missed() { "MISSED" } else { "met" };
-        let bar = at_most.map_or(String::new(), |bar| format!("{verdict}: at most {}", round(bar)));
+        let bar = match (at_most, at_least) {
+            (Some(bar), _) => format!("{verdict}: at most {}", round(*bar)),
+            (None, Some(bar)) => format!("{verdict}: at least {}", round(*bar)),
+            (None, None) => String::new(),
+        };
         let line = format!("{name:<64}{:>10} {unit:<6}{bar}", round(*value));
         if self.json {
             eprintln!("{}", line.trim_end())
@@ -81,13 +94,20 @@ impl Findings {
         self.figures.push(figure);
     }
 
-    pub fn finish(self) -> Result<()> {
-        let missed = self.figures.iter().filter(|figure| figure.is_missed()).count();
-        match self.json {
-            true => println!("{}", serde_json::json!({ "figures": self.figures, "missed": missed })),
-            false => println!("every answer right; bars missed: {missed}"),
+    /// The figures of a case that failed are still worth having.
+    pub fn finish(self, outcome: Result<()>) -> Result<()> {
+        let Self { json, figures, timeline } = self;
+        let missed = figures.iter().filter(|figure| figure.is_missed()).count();
+        let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
+        if json {
+            println!(
+                "{}",
+                json!({ "figures": figures, "missed": missed, "timeline": timeline, "error": error })
+            );
+        } else if error.is_none() {
+            println!("every answer right; bars missed: {missed}");
         }
-        Ok(())
+        outcome
     }
 }
 

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     Findings, Site,
     findings::MIB,
-    site::{self, census, census_since},
+    site::{self, audit, census, census_since},
 };
 use crate::{
     bench::Bench,
@@ -184,12 +184,5 @@ async fn restart_and_ask(
     findings.bar("requests throttled", requests.values().copied().sum::<Stats>().throttled as f64, "", 0.0);
     let claims = requests.get("lease").map_or(0, |leases| leases.put) as f64;
     findings.bar("lease PUTs per database, resends included", claims / count as f64, "", 1.2);
-    Ok(())
-}
-
-async fn audit(bench: &Bench) -> Result<()> {
-    let report = bench.finish(Vec::new()).await?;
-    eprintln!("{}", report.audit);
-    ensure!(report.violations.count == 0, "some answers were wrong: {:#?}", report.violations.examples);
     Ok(())
 }

@@ -1,5 +1,5 @@
 //! Benchmarks of what must not grow with the size of a database, the number of idle databases, or
-//! the age of the cluster.
+//! the age of the cluster, and of what happens when it is asked for more than it can carry.
 //!
 //! Each case runs real processes over the local bucket, checks every answer, and holds its figures
 //! against their bars. A wrong answer is an error. A missed bar is only reported, since it may say
@@ -9,6 +9,7 @@ mod cold;
 mod documents;
 mod findings;
 mod merchants;
+mod pressure;
 mod serve;
 mod site;
 mod soak;
@@ -43,19 +44,28 @@ enum Case {
     Serve(serve::Serve),
     /// Update steadily for a long time, and see whether anything grows
     Soak(soak::Soak),
+    /// Load gigabytes through a narrow link (80MB/s unless --bandwidth says otherwise), beside month-end
+    Bulk(pressure::Bulk),
+    /// Offer three times what the processors or the bucket can carry, and then stop
+    Overload(pressure::Overload),
+    /// Cut the bucket's bandwidth or request rate for a minute, under month-end load
+    Squeeze(pressure::Squeeze),
 }
 
 pub async fn run(Args { case, site, json }: Args) -> Result<()> {
     let (site, mut findings) = (Site::new(site)?, Findings::new(json));
     findings.note_load("before");
-    match case {
-        Case::Idle(case) => case.run(&site, &mut findings).await?,
-        Case::Restart(case) => case.run(&site, &mut findings).await?,
-        Case::Cold(case) => case.run(&site, &mut findings).await?,
-        Case::Takeover(case) => case.run(&site, &mut findings).await?,
-        Case::Serve(case) => case.run(&site, &mut findings).await?,
-        Case::Soak(case) => case.run(&site, &mut findings).await?,
-    }
+    let outcome = match case {
+        Case::Idle(case) => case.run(&site, &mut findings).await,
+        Case::Restart(case) => case.run(&site, &mut findings).await,
+        Case::Cold(case) => case.run(&site, &mut findings).await,
+        Case::Takeover(case) => case.run(&site, &mut findings).await,
+        Case::Serve(case) => case.run(&site, &mut findings).await,
+        Case::Soak(case) => case.run(&site, &mut findings).await,
+        Case::Bulk(case) => case.run(&site, &mut findings).await,
+        Case::Overload(case) => case.run(&site, &mut findings).await,
+        Case::Squeeze(case) => case.run(&site, &mut findings).await,
+    };
     findings.note_load("after");
-    findings.finish()
+    findings.finish(outcome)
 }

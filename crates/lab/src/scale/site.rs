@@ -18,7 +18,7 @@ use crate::{
     cluster::{self, Cache, Cluster, Storage},
 };
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[group(skip)]
 pub struct Options {
     /// Keep the data and logs here. cold, takeover and serve use again what one of them has loaded
@@ -62,6 +62,24 @@ impl Site {
         Ok(Self { options, dir, _temporary })
     }
 
+    /// For a second cluster, which shares nothing with the first.
+    pub fn annex(&self, name: &str) -> Self {
+        Self { options: self.options.clone(), dir: self.dir.join(name), _temporary: None }
+    }
+
+    /// The same place, over a bucket of another size.
+    pub fn resized(&self, capacity: Capacity) -> Self {
+        Self {
+            options: Options { capacity, ..self.options.clone() },
+            dir: self.dir.clone(),
+            _temporary: None,
+        }
+    }
+
+    pub fn capacity(&self) -> Capacity {
+        self.options.capacity
+    }
+
     /// Its caches start empty, whatever ran here before.
     pub async fn cluster(&self, nodes: usize, flags: &str) -> Result<Cluster> {
         let mut options = cluster::Options::new(std::env::current_exe()?, &self.dir, nodes);
@@ -86,7 +104,7 @@ impl Site {
         options.target.latency = self.options.latency;
         options.target.capacity = self.options.capacity.or(options.target.capacity);
         options.target.node_binary.clone_from(&self.options.node_binary);
-        options.target.node_flags.clone_from(&self.options.node_flags);
+        options.target.node_flags = self.options.node_flags.clone().or(options.target.node_flags);
         Bench::start(options).await
     }
 }
@@ -149,4 +167,12 @@ pub async fn in_doubt(cluster: &Cluster) -> Result<u64> {
     let counts: Vec<_> = nodes.filter_map(|node| node["status"]["in_doubt"].as_u64()).collect();
     ensure!(counts.len() == cluster.nodes().len(), "only {} nodes gave their status", counts.len());
     Ok(counts.iter().sum())
+}
+
+/// Reads the month-end books back. A wrong answer at any time is an error.
+pub async fn audit(bench: &Bench) -> Result<()> {
+    let report = bench.finish(Vec::new()).await?;
+    eprintln!("{}", report.audit);
+    ensure!(report.violations.count == 0, "some answers were wrong: {:#?}", report.violations.examples);
+    Ok(())
 }
