@@ -64,6 +64,8 @@ pub enum Command {
     Comment,
     SetConstraints,
     Show,
+    /// One that has no count of rows to report.
+    CreateTableAs,
     Create(Object),
     Alter(Object),
     Drop(Object),
@@ -108,6 +110,7 @@ impl Command {
             Self::SetConstraints => f.write_str("SET CONSTRAINTS"),
             Self::Comment => f.write_str("COMMENT"),
             Self::Show => f.write_str("SHOW"),
+            Self::CreateTableAs => f.write_str("CREATE TABLE AS"),
             Self::Create(object) => write!(f, "CREATE {}", object.keyword()),
             Self::Alter(object) => write!(f, "ALTER {}", object.keyword()),
             Self::Drop(object) => write!(f, "DROP {}", object.keyword()),

@@ -7,13 +7,17 @@
 use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, SqlState, Type, Typmod, fail};
 
+use crate::Object;
+
 /// An object's oid. Never reused within a database.
 pub type Id = u32;
 
 /// Lower oids are PostgreSQL's own.
 const FIRST_ID: Id = 16384;
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 pub const MAX_COLUMNS: usize = 1600;
+/// Every table of PostgreSQL's has these, and none of ours.
+pub const SYSTEM_COLUMNS: [&str; 6] = ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"];
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -31,7 +35,7 @@ pub struct Part {
     pub column: Option<usize>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Table {
     pub id: Id,
     pub name: String,
@@ -41,6 +45,10 @@ pub struct Table {
     pub indexes: Vec<Index>,
     pub checks: Vec<Check>,
     pub foreign_keys: Vec<ForeignKey>,
+    /// It is as durable as any other all the same.
+    pub unlogged: bool,
+    /// Each is `name=value`, here and in indexes and views. They are only shown.
+    pub parameters: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +59,7 @@ pub struct Column {
     pub not_null: bool,
     pub fill: Fill,
     pub dropped: bool,
+    pub collation: Option<String>,
 }
 
 /// Where a column's value comes from when a statement gives none.
@@ -81,6 +90,10 @@ pub struct Index {
     pub kind: IndexKind,
     pub keys: Vec<Key>,
     pub predicate: Option<Expression>,
+    /// The columns of INCLUDE. Like USING hash, that is shown but changes nothing of how it is stored.
+    pub include: Vec<usize>,
+    pub hashed: bool,
+    pub parameters: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +108,11 @@ pub enum IndexKind {
 pub struct Key {
     pub term: Term,
     pub descending: bool,
+    /// The rest is only shown, since a query never takes its meaning from an index.
+    pub nulls_first: bool,
+    pub collation: Option<String>,
+    /// Unless it is the default one.
+    pub operator_class: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,6 +126,7 @@ pub struct Check {
     pub id: Id,
     pub name: String,
     pub condition: Expression,
+    pub no_inherit: bool,
     pub validated: bool,
 }
 
@@ -120,6 +139,8 @@ pub struct ForeignKey {
     pub parent_columns: Vec<usize>,
     /// The parent's unique index on those columns.
     pub parent_index: Id,
+    /// Only for a key of one column, where it makes no difference.
+    pub match_full: bool,
     pub on_delete: Action,
     pub on_update: Action,
     pub deferrable: bool,
@@ -146,6 +167,7 @@ pub struct View {
     pub uses: Vec<Part>,
     /// How many columns each relation that it reads had then. `*` never grows to take in later ones.
     pub widths: Vec<(Id, usize)>,
+    pub parameters: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,6 +180,8 @@ pub struct Sequence {
     pub min: i64,
     pub max: i64,
     pub cycle: bool,
+    /// Only shown.
+    pub cache: i64,
     /// The column with which it is dropped.
     pub owner: Option<Part>,
 }
@@ -188,6 +212,25 @@ impl<'a> Relation<'a> {
             | Self::View(View { name, .. })
             | Self::Sequence(Sequence { name, .. }) => name,
         }
+    }
+
+    pub fn kind(self) -> Object {
+        match self {
+            Self::Table(_) => Object::Table,
+            Self::Index(..) => Object::Index,
+            Self::View(_) => Object::View,
+            Self::Sequence(_) => Object::Sequence,
+        }
+    }
+
+    /// Fails unless it is of this kind.
+    pub fn of_kind(self, kind: Object) -> Result<Self> {
+        if self.kind() != kind {
+            let (noun, article) =
+                (kind.keyword().to_lowercase(), if kind == Object::Index { "an" } else { "a" });
+            fail!(WRONG_OBJECT_TYPE, "\"{}\" is not {article} {noun}", self.name());
+        }
+        Ok(self)
     }
 
     pub fn columns(self) -> &'a [Column] {
@@ -222,7 +265,7 @@ impl Catalog {
                 Term::Column(column) => within(table, &[*column]),
                 Term::Expression(expression) => within(table, &expression.columns),
             };
-            !index.keys.is_empty() && index.keys.iter().all(fits)
+            !index.keys.is_empty() && index.keys.iter().all(fits) && within(table, &index.include)
         };
         let has_parent = |(table, key): (&Table, &ForeignKey)| {
             let parent = self.tables.iter().find(|parent| parent.id == key.parent);
@@ -293,6 +336,10 @@ impl Catalog {
 }
 
 pub fn no_relation(name: &str) -> SqlError {
+    if name.starts_with("pg_") {
+        let hint = "The catalogs can only be read, and docs/sql.md says which there are.";
+        return SqlError::unsupported(format_args!("this use of the system table {name}"), hint);
+    }
     SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
 }
 
@@ -304,8 +351,15 @@ impl Table {
     pub fn position(&self, name: &str) -> Result<usize> {
         match self.live_columns().find(|(_, column)| column.name == name) {
             Some((position, _)) => Ok(position),
+            None if SYSTEM_COLUMNS.contains(&name) => {
+                Err(SqlError::unsupported(format_args!("the system column {name}"), "Use the primary key."))
+            }
             None => fail!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", self.name),
         }
+    }
+
+    pub fn positions(&self, names: &[String]) -> Result<Vec<usize>> {
+        names.iter().map(|name| self.position(name)).collect()
     }
 
     pub fn primary_key(&self) -> Option<&Index> {
@@ -335,7 +389,25 @@ impl Table {
 
 impl Column {
     pub fn new(name: String, ty: Type, typmod: Typmod) -> Self {
-        Self { name, ty, typmod, not_null: false, fill: Fill::Null, dropped: false }
+        Self { name, ty, typmod, not_null: false, fill: Fill::Null, dropped: false, collation: None }
+    }
+}
+
+impl Key {
+    pub fn ascending(term: Term) -> Self {
+        Self { term, descending: false, nulls_first: false, collation: None, operator_class: None }
+    }
+}
+
+impl Action {
+    pub fn words(self) -> &'static str {
+        match self {
+            Self::Nothing => "NO ACTION",
+            Self::Restrict => "RESTRICT",
+            Self::Cascade => "CASCADE",
+            Self::SetNull => "SET NULL",
+            Self::SetDefault => "SET DEFAULT",
+        }
     }
 }
 
@@ -368,6 +440,8 @@ impl Index {
             Term::Column(own) => *own == column,
             Term::Expression(expression) => expression.columns.contains(&column),
         };
-        self.keys.iter().any(in_key) || self.predicate.as_ref().is_some_and(|p| p.columns.contains(&column))
+        self.keys.iter().any(in_key)
+            || self.include.contains(&column)
+            || self.predicate.as_ref().is_some_and(|p| p.columns.contains(&column))
     }
 }

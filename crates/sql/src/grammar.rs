@@ -15,14 +15,13 @@ use values::{Result, SqlError, fail};
 use crate::syntax::refuse;
 
 /// Phrases, and what the parser is given in their place. Locks mean nothing here, so one is as good as another.
-const SYNONYMS: [(&str, &str); 7] = [
+const SYNONYMS: [(&str, &str); 6] = [
     ("ISNULL", "IS NULL"),
     ("BETWEEN ASYMMETRIC", "BETWEEN"),
     ("FOR NO KEY UPDATE", "FOR UPDATE"),
     ("FOR KEY SHARE", "FOR SHARE"),
     ("GROUP BY ALL", "GROUP BY"),
     ("GROUP BY DISTINCT", "GROUP BY"),
-    ("DROP INDEX CONCURRENTLY", "DROP INDEX"),
 ];
 
 /// Phrases that the parser cannot read, between commas. `_` is any one token, and `'` any string.
@@ -31,21 +30,9 @@ const UNREADABLE: &str = "\
     FETCH FIRST (, FETCH NEXT (, VARIADIC, UESCAPE, U &, NATIONAL, SEARCH DEPTH, SEARCH BREADTH, ) CYCLE, \
     SUBSTRING ( _ SIMILAR, FOR _ FROM, CURRENT OF, SET _ [, CONFLICT ( (, CONFLICT ( _ (, \
     CONFLICT ( _ _ _ (, XMLELEMENT, XMLPARSE, XMLTABLE, XMLFOREST, XMLPI, XMLROOT, XMLEXISTS, XMLSERIALIZE, \
-    DOCUMENT, LIKE _ INCLUDING, LIKE _ EXCLUDING, ( LIKE, TABLESPACE, ) WITH (, COMPRESSION, SET NULL (, \
-    SET DEFAULT (, NO DATA, SEQUENCE NAME, ON ONLY, CHECK OPTION, TABLE _ ( _ ) AS, ) AS SELECT, \
-    ) AS VALUES, AS EXECUTE, TABLE _ OF, WITHOUT OIDS, NO INHERIT, PARTITION BY _ ( _ _ ), GROUPING SETS, \
+    DOCUMENT, GROUPING SETS, \
     TABLESAMPLE, ANY ( VALUES, ALL ( VALUES, ) UNION, ) EXCEPT, ) INTERSECT, ) . *, * ::, ) AS ( _ _, \
-    INTO _ ( _ [, NOT VALID, ' '";
-
-/// Statements of which the parser lacks so much that its complaint need not mean that the client is wrong.
-const PATCHY_VERBS: &str = "\
-    ALTER CALL CHECKPOINT CLUSTER COMMENT DECLARE DO EXPLAIN FETCH IMPORT MERGE MOVE REASSIGN REFRESH \
-    REINDEX SECURITY";
-/// The same for CREATE and DROP, by the word that follows.
-const PATCHY_OBJECTS: &str = "\
-    ACCESS AGGREGATE CAST COLLATION CONSTRAINT CONVERSION DEFAULT DOMAIN EVENT EXTENSION FOREIGN FUNCTION GLOBAL \
-    LANGUAGE MATERIALIZED OPERATOR OWNED POLICY PROCEDURAL PROCEDURE PUBLICATION RECURSIVE ROUTINE RULE SERVER \
-    STATISTICS SUBSCRIPTION TEMP TEMPORARY TEXT TRANSFORM TRIGGER TRUSTED TYPE UNLOGGED";
+    INTO _ ( _ [, ' '";
 
 fn starts_with(tokens: &[TokenWithSpan], phrase: &str) -> bool {
     phrase.split(' ').enumerate().all(|(at, wanted)| match tokens.get(at).map(|token| &token.token) {
@@ -151,20 +138,6 @@ fn part_signs(operator: &str) -> Option<String> {
     let signs = &operator[head.len()..];
     let must_part = !signs.is_empty() && head.chars().all(|sign| "+-*/<>=".contains(sign));
     must_part.then(|| head.to_owned() + &signs.replace('+', " +").replace('-', " -"))
-}
-
-/// What kind of statement this is, if the parser's word on that kind is not to be trusted.
-pub fn patchy(text: &str) -> Option<String> {
-    let is_in = |list: &str, word: &str| list.split(' ').any(|listed| listed == word);
-    let words = text.split(|letter: char| !letter.is_ascii_alphabetic()).filter(|word| !word.is_empty());
-    let mut words = words.map(str::to_ascii_uppercase).filter(|word| word != "OR" && word != "REPLACE");
-    match words.next()? {
-        verb if verb == "CREATE" || verb == "DROP" => words
-            .next()
-            .filter(|object| is_in(PATCHY_OBJECTS, object))
-            .map(|object| format!("{verb} {object}")),
-        verb => is_in(PATCHY_VERBS, &verb).then_some(verb),
-    }
 }
 
 /// A phrase that may be why the parser failed.

@@ -1,7 +1,7 @@
 //! From text to a syntax tree, and the names and types written in one.
 
 use sqlparser::{
-    ast::{self, DataType, Expr, Ident, ObjectName, ObjectNamePart, SequenceOptions},
+    ast::{self, DataType, Expr, Ident, ObjectName, ObjectNamePart},
     dialect::PostgreSqlDialect,
     keywords::Keyword,
     parser::{Parser, ParserError},
@@ -9,7 +9,13 @@ use sqlparser::{
 };
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type, Typmod, fail};
 
-use crate::{Command, grammar};
+use crate::{
+    define::{
+        self,
+        tree::{Definition, Upkeep},
+    },
+    grammar,
+};
 
 const MAX_NESTING: usize = 120;
 /// The parser builds `1 + 1 + ...` without recursing, but dropping that tree recurses. A level takes a
@@ -22,99 +28,26 @@ const TOKENS_PER_SET_OPERATOR: usize = 16;
 const MAX_TOKENS: usize = 1 << 20;
 const MAX_TEXT_BYTES: usize = 8 << 20;
 
-/// A statement, of which the parser knows most kinds.
 pub enum Tree {
+    /// A query or a write.
     Parsed(Box<ast::Statement>),
-    AlterSequence(Box<AlterSequence>),
+    Definition(Box<Definition>),
     /// The names, or none for ALL, and whether they are to be deferred.
-    SetConstraints(Vec<ObjectName>, bool),
-    /// VACUUM or ANALYZE, for which there is nothing to do.
-    Upkeep(Command),
-}
-
-pub struct AlterSequence {
-    pub name: ObjectName,
-    pub if_exists: bool,
-    pub options: Vec<SequenceOptions>,
-    /// RESTART, perhaps with a value.
-    pub restart: Option<Option<Expr>>,
+    SetConstraints(Vec<String>, bool),
+    Upkeep(Upkeep),
 }
 
 pub fn statement(text: &str) -> Result<Tree> {
-    use Keyword::*;
-    let tree = parse(text, |parser| {
-        if let Some(verb) = parser.parse_one_of_keywords(&[VACUUM, ANALYZE]) {
-            while parser.next_token().token != Token::EOF {}
-            return Ok(Tree::Upkeep(if verb == VACUUM { Command::Vacuum } else { Command::Analyze }));
+    read(text, |parser| {
+        if let Some(tree) = define::read::statement(parser)? {
+            return Ok(tree);
         }
-        if parser.parse_keywords(&[ALTER, SEQUENCE]) {
-            return alter_sequence(parser).map(|alter| Tree::AlterSequence(Box::new(alter)));
-        }
-        if parser.parse_keyword(SET) {
-            parser.next_token();
-            let all = parser.parse_keyword(ALL);
-            let names = if all {
-                Vec::new()
-            } else {
-                parser.parse_comma_separated(|parser| parser.parse_object_name(false))?
-            };
-            return Ok(Tree::SetConstraints(
-                names,
-                parser.expect_one_of_keywords(&[DEFERRED, IMMEDIATE])? == DEFERRED,
-            ));
-        }
-        let starts_with_table = parser.peek_keyword(TABLE);
-        let statement = if starts_with_table {
-            ast::Statement::Query(parser.parse_query()?)
-        } else {
-            parser.parse_statement()?
+        let statement = match parser.peek_keyword(Keyword::TABLE) {
+            true => parser.parse_query().map(ast::Statement::Query),
+            false => parser.parse_statement(),
         };
-        Ok(Tree::Parsed(Box::new(statement)))
-    });
-    tree.map_err(|error| match grammar::patchy(text) {
-        Some(kind) if error.state == SqlState::SYNTAX_ERROR => {
-            refusal(format_args!("this form of {kind}")).with_detail(error.message)
-        }
-        _ => error,
+        Ok(Tree::Parsed(Box::new(statement.map_err(syntax_error)?)))
     })
-}
-
-fn alter_sequence(parser: &mut Parser) -> Result<AlterSequence, ParserError> {
-    use Keyword::*;
-    let if_exists = parser.parse_keywords(&[IF, EXISTS]);
-    let mut alter = AlterSequence {
-        name: parser.parse_object_name(false)?,
-        if_exists,
-        options: Vec::new(),
-        restart: None,
-    };
-    let words = [RESTART, AS, INCREMENT, MINVALUE, MAXVALUE, START, CACHE, CYCLE, NO, OWNED];
-    while let Some(word) = parser.parse_one_of_keywords(&words) {
-        let with = parser.parse_one_of_keywords(&[BY, WITH]).is_some();
-        let option = match word {
-            RESTART => {
-                let has_value = with || matches!(parser.peek_token().token, Token::Number(..) | Token::Minus);
-                alter.restart = Some(has_value.then(|| parser.parse_number()).transpose()?);
-                continue;
-            }
-            AS => SequenceOptions::DataType(parser.parse_data_type()?),
-            INCREMENT => SequenceOptions::IncrementBy(parser.parse_number()?, with),
-            MINVALUE => SequenceOptions::MinValue(Some(parser.parse_number()?)),
-            MAXVALUE => SequenceOptions::MaxValue(Some(parser.parse_number()?)),
-            START => SequenceOptions::StartWith(parser.parse_number()?, with),
-            CACHE => SequenceOptions::Cache(parser.parse_number()?),
-            CYCLE => SequenceOptions::Cycle(false),
-            OWNED if parser.parse_keyword(NONE) => SequenceOptions::OwnedBy(None),
-            OWNED => SequenceOptions::OwnedBy(Some(parser.parse_object_name(false)?)),
-            _ => match parser.expect_one_of_keywords(&[MINVALUE, MAXVALUE, CYCLE])? {
-                MINVALUE => SequenceOptions::MinValue(None),
-                MAXVALUE => SequenceOptions::MaxValue(None),
-                _ => SequenceOptions::Cycle(true),
-            },
-        };
-        alter.options.push(option);
-    }
-    Ok(alter)
 }
 
 pub fn expression(text: &str) -> Result<Expr> {
@@ -127,6 +60,11 @@ pub fn query(text: &str) -> Result<Box<ast::Query>> {
 
 /// Reads all of `text` with `rule`.
 pub fn parse<T>(text: &str, rule: impl FnOnce(&mut Parser) -> Result<T, ParserError>) -> Result<T> {
+    read(text, |parser| rule(parser).map_err(syntax_error))
+}
+
+/// The same, for a rule with errors of its own.
+pub fn read<T>(text: &str, rule: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
     let too_long = || {
         SqlError::new(SqlState::LIMIT_EXCEEDED, "statement is too long")
             .with_hint("Send the rows in several statements, or with COPY.")
@@ -148,7 +86,7 @@ pub fn parse<T>(text: &str, rule: impl FnOnce(&mut Parser) -> Result<T, ParserEr
     let mut parser = Parser::new(&dialect)
         .with_recursion_limit(MAX_NESTING)
         .with_tokens_with_locations(grammar::respell(tokens)?);
-    let tree = rule(&mut parser).map_err(syntax_error).and_then(|tree| {
+    let tree = rule(&mut parser).and_then(|tree| {
         while parser.consume_token(&Token::SemiColon) {}
         match parser.peek_token().token {
             Token::EOF => Ok(tree),
@@ -214,7 +152,7 @@ fn longest_chain(tokens: &[TokenWithSpan]) -> usize {
     level.inner
 }
 
-fn syntax_error(error: ParserError) -> SqlError {
+pub fn syntax_error(error: ParserError) -> SqlError {
     match error {
         ParserError::RecursionLimitExceeded => too_deep(),
         ParserError::TokenizerError(message) | ParserError::ParserError(message) => {

@@ -61,6 +61,7 @@ impl SqlState {
     pub const UNKNOWN_SCHEMA: Self = Self(*b"3F000");
     pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");
     pub const SYNTAX_ERROR: Self = Self(*b"42601");
+    pub const INVALID_COLUMN_DEFINITION: Self = Self(*b"42611");
     pub const DUPLICATE_COLUMN: Self = Self(*b"42701");
     pub const AMBIGUOUS_COLUMN: Self = Self(*b"42702");
     pub const UNDEFINED_COLUMN: Self = Self(*b"42703");
@@ -96,6 +97,7 @@ impl SqlState {
     pub const TOO_MANY_COLUMNS: Self = Self(*b"54011");
     pub const TOO_MANY_ARGUMENTS: Self = Self(*b"54023");
     pub const WRONG_OBJECT_STATE: Self = Self(*b"55000");
+    pub const OBJECT_IN_USE: Self = Self(*b"55006");
     pub const FIXED_SETTING: Self = Self(*b"55P02");
     pub const SHUTTING_DOWN: Self = Self(*b"57P01");
     pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");

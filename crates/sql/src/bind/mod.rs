@@ -32,10 +32,12 @@ use values::{Result, Type, Typmod, Value, fail};
 pub use expression::{check_collation, column_name};
 use scope::{Clause, Scope};
 pub use scope::{Field, Place, STORED};
+pub use writer::is_one_family;
 
 use crate::{
-    Argument, Column, Command, Object, Source,
-    catalog::{Catalog, Id, Part},
+    Argument, Column, Command, Source,
+    catalog::{Catalog, Id, Part, Relation},
+    define::tree::Upkeep,
     plan::{Direct, Pin, Plan, Scalar, Slot, Sql, Work},
     schema::Schema,
     sqlite::{layout, names},
@@ -165,7 +167,7 @@ pub struct Binder<'a> {
     scopes: Vec<Scope>,
     common_tables: Vec<with::CommonTable>,
     /// Within a view, how many columns its relations had.
-    widths: &'a [(Id, usize)],
+    pub widths: &'a [(Id, usize)],
     depth: usize,
     sources: usize,
     /// How much SQLite will copy, of WITH members and subqueries' outputs. That can grow exponentially.
@@ -253,22 +255,14 @@ impl<'a> Binder<'a> {
 
 pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result<Plan> {
     let mut binder = Binder::new(&schema.catalog, arguments)?;
-    let define = |command| (command, Work::Define(tree.clone()), None);
     let (command, work, fields) = match &**tree {
-        Tree::Upkeep(command) => (*command, Work::Nothing, None),
+        Tree::Upkeep(upkeep) => (check_upkeep(&schema.catalog, upkeep)?, Work::Nothing, None),
         Tree::SetConstraints(names, deferred) => (
             Command::SetConstraints,
             Work::SetConstraints(deferrable(&schema.catalog, names, *deferred)?, *deferred),
             None,
         ),
-        Tree::AlterSequence(_) => define(Command::Alter(Object::Sequence)),
-        Tree::Parsed(statement) if let Some(command) = definition_command(statement) => define(command),
-        Tree::Parsed(statement) if let ast::Statement::Lock(lock) = &**statement => {
-            for target in &lock.tables {
-                schema.catalog.relation(&syntax::local(&target.name)?)?;
-            }
-            (Command::Lock, Work::Nothing, None)
-        }
+        Tree::Definition(definition) => (definition.command(), Work::Define(tree.clone()), None),
         Tree::Parsed(statement) => binder.statement(schema, statement)?,
     };
 
@@ -300,10 +294,9 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
 }
 
 /// The deferrable keys among those that SET CONSTRAINTS names.
-fn deferrable(catalog: &Catalog, names: &[ast::ObjectName], deferred: bool) -> Result<Vec<Id>> {
-    let names = names.iter().map(syntax::local).collect::<Result<Vec<_>>>()?;
+fn deferrable(catalog: &Catalog, names: &[String], deferred: bool) -> Result<Vec<Id>> {
     let keys = || catalog.foreign_keys().map(|(_, key)| key).filter(|key| key.deferrable);
-    for name in &names {
+    for name in names {
         if !catalog.tables.iter().any(|table| table.has_constraint(name)) {
             fail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
         } else if deferred && !keys().any(|key| key.name == *name) {
@@ -313,23 +306,17 @@ fn deferrable(catalog: &Catalog, names: &[ast::ObjectName], deferred: bool) -> R
     Ok(keys().filter(|key| names.is_empty() || names.contains(&key.name)).map(|key| key.id).collect())
 }
 
-fn definition_command(statement: &ast::Statement) -> Option<Command> {
-    use ast::{ObjectType, Statement};
-    Some(match statement {
-        Statement::CreateTable(_) => Command::Create(Object::Table),
-        Statement::CreateIndex(_) => Command::Create(Object::Index),
-        Statement::CreateView(_) => Command::Create(Object::View),
-        Statement::CreateSequence { .. } => Command::Create(Object::Sequence),
-        Statement::AlterTable(_) => Command::Alter(Object::Table),
-        Statement::AlterIndex { .. } => Command::Alter(Object::Index),
-        Statement::Drop { object_type: ObjectType::Table, .. } => Command::Drop(Object::Table),
-        Statement::Drop { object_type: ObjectType::Index, .. } => Command::Drop(Object::Index),
-        Statement::Drop { object_type: ObjectType::View, .. } => Command::Drop(Object::View),
-        Statement::Drop { object_type: ObjectType::Sequence, .. } => Command::Drop(Object::Sequence),
-        Statement::Truncate(_) => Command::Truncate,
-        Statement::Comment { .. } => Command::Comment,
-        _ => return None,
-    })
+fn check_upkeep(catalog: &Catalog, Upkeep { command, targets }: &Upkeep) -> Result<Command> {
+    for (name, columns) in targets.iter().filter(|(name, _)| crate::system::table(None, name).is_none()) {
+        match catalog.relation(name)? {
+            Relation::Table(table) => drop(write::targets(table, columns)?),
+            Relation::Index(..) | Relation::Sequence(_) if *command == Command::Lock => {
+                fail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{name}\"")
+            }
+            _ => {}
+        }
+    }
+    Ok(*command)
 }
 
 fn refuse_statement<T>(statement: &ast::Statement) -> Result<T> {

@@ -145,7 +145,7 @@ pub fn only<'f>(fields: &'f [Field], name: &str) -> Result<Option<&'f Field>> {
 }
 
 fn no_column(name: &str, written: &str) -> SqlError {
-    if ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"].contains(&name) {
+    if crate::catalog::SYSTEM_COLUMNS.contains(&name) {
         return SqlError::unsupported(format_args!("the system column {name}"), "Use the primary key.");
     }
     SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {written} does not exist"))
@@ -295,8 +295,13 @@ impl Binder<'_> {
         let is_key = |sql| scope.keys.contains(sql);
         let grouped =
             is_key(&field.value.sql) || field.key.as_ref().is_some_and(|key| key.iter().all(is_key));
-        if !grouped && !matches!(scope.clause, Clause::Plain(_)) {
+        let is_after_grouping = !matches!(scope.clause, Clause::Plain(_));
+        if is_after_grouping && !grouped {
             scope.ungrouped.push(field.name);
+        } else if is_after_grouping && !is_key(&field.value.sql) {
+            // Only the primary key gives it one value in each group, so a view must keep that key alive.
+            let key = field.origin.and_then(|origin| self.catalog.table(origin.relation).primary_key());
+            self.used.extend(key.map(|key| Part { relation: key.id, column: None }));
         }
         self.used.extend(field.origin);
         self.copied_bytes += field.copied_bytes;

@@ -134,7 +134,14 @@ impl Binder<'_> {
     /// That a row of `child` refers to a row of the key's parent.
     pub fn refers(&mut self, child: (&Table, Place), key: &ForeignKey, parent: Place) -> Result<Typed> {
         let parent = values(self.catalog.table(key.parent), parent, &key.parent_columns);
-        self.equal(parent, values(child.0, child.1, &key.columns))
+        // A value is cast to the type of the key that it refers to, where `=` alone might cast the key.
+        let like_key = |(value, key): (Typed, &Typed)| match is_one_family(value.ty, key.ty) {
+            true => Ok(value),
+            false => self.coerce(value, key.ty, values::Coercion::Implicit),
+        };
+        let child = values(child.0, child.1, &key.columns).into_iter().zip(&parent).map(like_key);
+        let child = child.collect::<Result<_>>()?;
+        self.equal(parent, child)
     }
 
     fn link(&mut self, table: &Table, key: &ForeignKey) -> Result<Link> {
@@ -174,6 +181,14 @@ impl Binder<'_> {
             assignment: assignment(child, key.columns.clone()),
         })
     }
+}
+
+/// Whether PostgreSQL's indexes compare the two types as they are.
+pub fn is_one_family(one: Type, other: Type) -> bool {
+    use Type::*;
+    let families: [&[Type]; 4] =
+        [&[Int2, Int4, Int8], &[Float4, Float8], &[Date, Timestamp, Timestamptz], &[Text, Varchar, Name]];
+    one == other || families.iter().any(|family| family.contains(&one) && family.contains(&other))
 }
 
 fn values(table: &Table, place: Place, positions: &[usize]) -> Vec<Typed> {

@@ -1,24 +1,26 @@
 //! ALTER TABLE. Most forms touch only the catalog. Changing the primary key, or a type in a way that
 //! changes its cells, copies the table.
 
-use sqlparser::ast::{
-    self, AlterColumnOperation, AlterTableOperation, DropBehavior, Expr, Ident, RenameTableNameKind,
-};
+use sqlparser::ast::Expr;
 use values::{Cell, Result, SqlError, SqlState, fail};
 
 use super::{
     Definer, OLD_TABLE, STORED,
-    constraint::{Clause, Written, no_constraint},
+    constraint::{check_durability, no_constraint, without_repeats},
     drop::may_go,
     index::duplicated,
+    parameters::{self, Holder},
     refuse_subquery,
+    table::{check_column_type, collation},
+    tree::{Alteration, ColumnChange, ColumnDefinition, Constraint, Operation, Rule},
 };
 use crate::{
+    Object,
     bind::Place,
     catalog::{Column, Fill, Id, Index, IndexKind, Part, Relation, Table},
     run::Inputs,
     sqlite::layout,
-    syntax::{self, refuse, refuse_any},
+    syntax::{self, refuse},
 };
 
 /// PostgreSQL takes the operations of one statement kind by kind, however they were written.
@@ -32,133 +34,153 @@ enum Pass {
     Rest,
 }
 
-fn pass(operation: &AlterTableOperation) -> Pass {
-    use {AlterColumnOperation::*, AlterTableOperation::*};
+fn pass(operation: &Operation) -> Pass {
+    use {ColumnChange::*, Operation::*};
     match operation {
-        DropColumn { .. } | DropConstraint { .. } | AlterColumn { op: DropDefault | DropNotNull, .. } => {
+        DropColumn { .. } | DropConstraint { .. } | AlterColumn(_, SetDefault(None) | SetNotNull(false)) => {
             Pass::Drop
         }
-        AlterColumn { op: SetDataType { .. }, .. } => Pass::Retype,
+        AlterColumn(_, Retype { .. }) => Pass::Retype,
         AddColumn { .. } => Pass::AddColumn,
-        AlterColumn { op: SetNotNull, .. } => Pass::SetNotNull,
-        AddConstraint { .. } => Pass::AddConstraint,
-        _ => Pass::Rest,
+        AlterColumn(_, SetNotNull(true)) => Pass::SetNotNull,
+        AddConstraint(_) => Pass::AddConstraint,
+        AlterColumn(_, SetDefault(Some(_)) | AddIdentity(_)) | ValidateConstraint(_) => Pass::Rest,
+        SetParameters(_) | ResetParameters(_) | SetUnlogged(_) => Pass::Rest,
     }
 }
 
 /// By [`Pass`]. But PostgreSQL works out every new type's values from the rows as they were, and we take
 /// operations in turn. So a change of type that reads a column goes before the operation that changes that one.
-fn in_order(operations: &[AlterTableOperation]) -> Result<Vec<&AlterTableOperation>> {
-    use AlterTableOperation::{AlterColumn, DropColumn, RenameColumn, RenameConstraint};
+fn in_order(operations: &[Operation]) -> Result<Vec<&Operation>> {
     let mut sorted: Vec<_> = operations.iter().collect();
     sorted.sort_by_key(|operation| pass(operation));
-    let (mut early, mut rest, mut changed) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut first, mut early, mut rest) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut changed, mut read) = (Vec::new(), Vec::new());
     for operation in sorted {
         let mut reads_a_change = false;
-        match operation {
-            DropColumn { column_names, .. } => changed.extend(column_names.iter().map(syntax::name)),
-            AlterColumn { column_name, op: AlterColumnOperation::SetDataType { using, .. } } => {
-                let name = syntax::name(column_name);
-                reads_a_change = using.iter().flat_map(syntax::words).any(|word| changed.contains(&word));
-                let naming_it = || operations.iter().filter(|any| syntax::words(any).contains(&name)).count();
-                if changed.contains(&name) || (reads_a_change && naming_it() > 1) {
-                    let hint = "Use one ALTER TABLE for each.";
-                    return Err(SqlError::unsupported("changes of type that depend on each other", hint));
-                }
-                changed.push(name);
+        if let Operation::DropColumn { name, if_exists: _, cascade: _ } = operation {
+            changed.push(name.clone());
+        } else if let Operation::AlterColumn(
+            name,
+            ColumnChange::Retype { using, data_type: _, collation: _ },
+        ) = operation
+        {
+            let reads: Vec<_> = using.iter().flat_map(syntax::words).filter(|word| word != name).collect();
+            reads_a_change = reads.iter().any(|word| changed.contains(word));
+            // Going early, it would change what an operation before it reads.
+            if changed.contains(name) || (reads_a_change && read.contains(name)) {
+                let hint = "Use one ALTER TABLE for each.";
+                return Err(SqlError::unsupported("changes of type that depend on each other", hint));
             }
-            RenameColumn { .. } | RenameConstraint { .. } if operations.len() > 1 => {
-                fail!(SYNTAX_ERROR, "syntax error at or near \"RENAME\"")
-            }
-            _ => {}
+            changed.push(name.clone());
+            read.extend(reads);
         }
-        if reads_a_change || changed.is_empty() { early.push(operation) } else { rest.push(operation) }
+        if reads_a_change {
+            early.insert(0, operation);
+        } else if changed.is_empty() && pass(operation) == Pass::Drop {
+            first.push(operation);
+        } else {
+            rest.push(operation);
+        }
     }
-    Ok([early, rest].concat())
+    Ok([first, early, rest].concat())
 }
 
 impl Definer<'_> {
-    pub(super) fn alter_table(&mut self, alter: &ast::AlterTable) -> Result<()> {
-        let name = syntax::local(&alter.name)?;
-        refuse_any(&[(alter.table_type.is_some(), "altering this kind of table")])?;
-        if alter.if_exists && self.catalog.find(&name).is_none() {
-            return Ok(());
-        }
-        if let [AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(to) }] =
-            &alter.operations[..]
+    pub(super) fn alter(&mut self, kind: Object, name: &str, alteration: &Alteration) -> Result<()> {
+        let relation = self.catalog.relation(name)?;
+        // For the sake of old scripts, ALTER TABLE and ALTER INDEX rename anything.
+        if matches!(kind, Object::View | Object::Sequence)
+            && !matches!(alteration, Alteration::RenameColumn(..))
         {
-            return self.rename(self.catalog.relation(&name)?.id(), to);
+            relation.of_kind(kind)?;
         }
-        let Relation::Table(&Table { id, .. }) = self.catalog.relation(&name)? else {
-            return refuse("ALTER TABLE on anything but a table");
-        };
+        match (alteration, relation) {
+            (Alteration::Rename(to), _) => self.rename(relation.id(), to),
+            (Alteration::RenameColumn(old, new), _) => self.rename_column(relation.id(), old, new),
+            (Alteration::Sequence(options), _) => self.alter_sequence(relation.id(), options),
+            (Alteration::RenameConstraint(old, new), Relation::Table(table)) => {
+                self.rename_constraint(table.id, old, new)
+            }
+            (Alteration::Table(operations), Relation::Table(table)) => self.alter_table(table.id, operations),
+            (Alteration::RenameConstraint(..) | Alteration::Table(_), _) => {
+                refuse("ALTER TABLE on anything but a table")
+            }
+        }
+    }
+
+    fn alter_table(&mut self, id: Id, operations: &[Operation]) -> Result<()> {
+        self.check_nothing_pending(id, "ALTER TABLE")?;
         let (rest, first): (Vec<_>, Vec<_>) =
-            in_order(&alter.operations)?.into_iter().partition(|operation| pass(operation) == Pass::Rest);
-        let mut constraints = Vec::new();
-        first.into_iter().try_for_each(|operation| self.alter(id, operation, &mut constraints))?;
+            in_order(operations)?.into_iter().partition(|operation| pass(operation) == Pass::Rest);
+        let mut groups = Vec::new();
+        first.into_iter().try_for_each(|operation| self.operate(id, operation, &mut groups))?;
         // Keys come first, for a foreign key may need one.
-        constraints.sort_by_key(|(written, _)| !matches!(written.clause, Clause::Key(..)));
-        constraints
-            .drain(..)
-            .try_for_each(|(written, validate)| self.add_constraint(id, &written, validate))?;
-        rest.into_iter().try_for_each(|operation| self.alter(id, operation, &mut constraints))?;
+        for group in &groups {
+            without_repeats(group)?.iter().try_for_each(|key| self.add_constraint(id, key))?;
+        }
+        for constraint in groups.drain(..).flatten().filter(|it| !matches!(it.rule, Rule::Key(_))) {
+            self.add_constraint(id, constraint)?;
+        }
+        rest.into_iter().try_for_each(|operation| self.operate(id, operation, &mut Vec::new()))?;
         self.check_fills(id)?;
         self.check_names(id)
     }
 
-    /// New `constraints` wait until all columns are there, each with whether to check the old rows.
-    fn alter<'o>(
+    /// New constraints wait in `groups` until all columns are there.
+    fn operate<'o>(
         &mut self,
         id: Id,
-        operation: &'o AlterTableOperation,
-        constraints: &mut Vec<(Written<'o>, bool)>,
+        operation: &'o Operation,
+        groups: &mut Vec<&'o [Constraint]>,
     ) -> Result<()> {
-        use AlterTableOperation::*;
         let table = self.catalog.table(id);
-        let position = |name: &Ident| table.position(&syntax::name(name));
-        let cascades = |behavior: &Option<DropBehavior>| *behavior == Some(DropBehavior::Cascade);
         match operation {
-            AddColumn { if_not_exists: true, column_def, .. } if position(&column_def.name).is_ok() => Ok(()),
-            AddColumn { column_def, .. } => {
-                constraints
-                    .extend(self.add_column(id, column_def)?.into_iter().map(|written| (written, true)));
-                Ok(())
-            }
-            AddConstraint { constraint, not_valid } => {
-                constraints.push((Written::of_table(constraint)?, !not_valid));
-                Ok(())
-            }
-            ValidateConstraint { name } => self.validate(id, &syntax::name(name)),
-            DropConstraint { if_exists, name, drop_behavior } => match syntax::name(name) {
-                name if table.has_constraint(&name) => {
-                    self.drop_constraint(id, &name, cascades(drop_behavior))
+            Operation::AddColumn { column, constraints, if_not_exists } => {
+                if !(*if_not_exists && table.position(&column.name).is_ok()) {
+                    self.add_column(id, column)?;
+                    groups.push(constraints);
                 }
-                _ if *if_exists => Ok(()),
-                name => Err(no_constraint(table, &name)),
+            }
+            Operation::AddConstraint(constraint) => groups.push(std::slice::from_ref(constraint)),
+            Operation::ValidateConstraint(name) => self.validate(id, name)?,
+            Operation::DropConstraint { name, if_exists, cascade } => match table.has_constraint(name) {
+                true => self.drop_constraint(id, name, *cascade)?,
+                false if *if_exists => {}
+                false => return Err(no_constraint(table, name)),
             },
-            DropColumn { column_names, if_exists, drop_behavior, .. } if let [name] = &column_names[..] => {
-                match position(name) {
-                    Err(_) if *if_exists => Ok(()),
-                    position => self.drop_column(id, position?, cascades(drop_behavior)),
+            Operation::DropColumn { name, if_exists, cascade } => match table.position(name) {
+                Err(error) if *if_exists && error.state == SqlState::UNDEFINED_COLUMN => {}
+                position => {
+                    self.drop_column(id, position?, *cascade).and_then(|()| self.check_views_over(id))?
+                }
+            },
+            Operation::AlterColumn(name, change) => self.alter_column(id, table.position(name)?, change)?,
+            Operation::SetParameters(given) => {
+                let kept = &mut self.catalog.table_mut(id).parameters;
+                parameters::reset(kept, given);
+                kept.extend(parameters::checked(Holder::Table, given)?);
+            }
+            Operation::ResetParameters(given) if given.iter().any(|(_, value)| value.is_some()) => {
+                fail!(SYNTAX_ERROR, "RESET must not include values for parameters")
+            }
+            Operation::ResetParameters(given) => {
+                parameters::reset(&mut self.catalog.table_mut(id).parameters, given)
+            }
+            Operation::SetUnlogged(unlogged) => {
+                self.catalog.table_mut(id).unlogged = *unlogged;
+                for (child, key) in self.catalog.foreign_keys() {
+                    check_durability(child, self.catalog.table(key.parent))
+                        .map_err(|error| error.with_constraint(&key.name))?;
                 }
             }
-            RenameColumn { old_column_name, new_column_name } => {
-                self.rename_column(id, position(old_column_name)?, new_column_name)
-            }
-            RenameConstraint { old_name, new_name } => {
-                self.rename_constraint(id, &syntax::name(old_name), syntax::name(new_name))
-            }
-            AlterColumn { column_name, op } => self.alter_column(id, position(column_name)?, op),
-            // How a table is stored is ours to say.
-            SetOptionsParens { .. } | ResetOptions { .. } | SetLogged | SetUnlogged => Ok(()),
-            other => refuse(format_args!("ALTER TABLE ... {other}")),
         }
+        Ok(())
     }
 
-    /// Returns its constraints, which are yet to be added.
-    fn add_column<'d>(&mut self, id: Id, definition: &'d ast::ColumnDef) -> Result<Vec<Written<'d>>> {
+    fn add_column(&mut self, id: Id, definition: &ColumnDefinition) -> Result<()> {
         let position = self.declare_column(id, definition)?;
-        let constraints = self.column_options(id, position, definition)?;
+        self.declare_source(id, position, definition)?;
         self.check_fills(id)?;
         let table = self.catalog.table(id);
         let (column, name) = (&table.columns[position], layout::table(table));
@@ -185,26 +207,26 @@ impl Definer<'_> {
         if column.not_null && default == "NULL" {
             self.validate_not_null(table, position, &STORED.value(table, position).sql)?;
         }
-        Ok(constraints)
+        Ok(())
     }
 
-    fn add_constraint(&mut self, id: Id, written: &Written, validate: bool) -> Result<()> {
-        self.declare_constraint(id, written, false)?;
+    fn add_constraint(&mut self, id: Id, constraint: &Constraint) -> Result<()> {
+        self.declare_constraint(id, constraint, false)?;
         let table = self.catalog.table(id);
-        let name = match written.clause {
-            Clause::Key(IndexKind::PrimaryKey, _) => {
+        let name = match &constraint.rule {
+            Rule::Key(key) if key.kind == IndexKind::PrimaryKey => {
                 let not_null =
                     |position| self.validate_not_null(table, position, &STORED.value(table, position).sql);
                 layout::locator(table).into_iter().try_for_each(not_null)?;
                 return self.rebuild(id, None);
             }
-            Clause::Key(..) => {
+            Rule::Key(_) => {
                 return self.store_index(table, table.indexes.last().expect("it was just declared"));
             }
-            Clause::Check(_) => table.checks.last().map(|check| check.name.clone()),
-            Clause::Foreign(_) => table.foreign_keys.last().map(|key| key.name.clone()),
+            Rule::Check { .. } => table.checks.last().map(|check| check.name.clone()),
+            Rule::Foreign(_) => table.foreign_keys.last().map(|key| key.name.clone()),
         };
-        name.filter(|_| validate).map_or(Ok(()), |name| self.validate(id, &name))
+        name.filter(|_| !constraint.not_valid).map_or(Ok(()), |name| self.validate(id, &name))
     }
 
     fn drop_constraint(&mut self, id: Id, name: &str, cascade: bool) -> Result<()> {
@@ -212,6 +234,9 @@ impl Definer<'_> {
             self.catalog.table(id).indexes.iter().find(|index| index.name == name && index.is_constraint())
         {
             return self.drop_index(id, index.id, cascade);
+        }
+        if let Some(key) = self.catalog.table(id).foreign_keys.iter().find(|key| key.name == name) {
+            self.check_nothing_pending(key.parent, "ALTER TABLE")?;
         }
         self.catalog.table_mut(id).checks.retain(|check| check.name != name);
         self.drop_foreign_keys(|table, key| table == id && key.name == name, true)
@@ -239,41 +264,51 @@ impl Definer<'_> {
         Ok(())
     }
 
-    fn alter_column(&mut self, id: Id, position: usize, operation: &AlterColumnOperation) -> Result<()> {
-        use AlterColumnOperation::*;
+    fn alter_column(&mut self, id: Id, position: usize, change: &ColumnChange) -> Result<()> {
+        use ColumnChange::*;
         let table = self.catalog.table(id);
         let mut column = table.columns[position].clone();
         let name = &column.name;
-        match (operation, &column.fill) {
-            (SetDefault { .. } | DropDefault, Fill::Identity { .. } | Fill::Generated(_))
-            | (DropNotNull, Fill::Identity { .. }) => {
+        match (change, &column.fill) {
+            (SetDefault(_), Fill::Identity { .. } | Fill::Generated(_))
+            | (SetNotNull(false), Fill::Identity { .. }) => {
                 fail!(
                     SYNTAX_ERROR,
                     "column \"{name}\" of relation \"{}\" is an identity or generated column",
                     table.name
                 )
             }
-            (SetDefault { value }, _) => column.fill = self.default(value)?,
-            (DropDefault, _) => column.fill = Fill::Null,
-            (SetNotNull, _) => {
+            (SetDefault(Some(value)), _) => column.fill = self.default(value)?,
+            (SetDefault(None), _) => column.fill = Fill::Null,
+            (SetNotNull(true), _) => {
                 self.validate_not_null(table, position, &STORED.value(table, position).sql)?;
                 column.not_null = true;
             }
-            (DropNotNull, _) if table.primary_key().is_some_and(|key| key.mentions(position)) => {
+            (SetNotNull(false), _)
+                if table.primary_key().is_some() && layout::locator(table).contains(&position) =>
+            {
                 fail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in a primary key")
             }
-            (DropNotNull, _) => column.not_null = false,
-            (AddGenerated { generated_as, sequence_options }, Fill::Null) if column.not_null => {
-                return self.make_identity(id, position, generated_as.as_ref(), sequence_options.as_deref());
+            (SetNotNull(false), _) => column.not_null = false,
+            (AddIdentity(identity), old) => {
+                let fill = self.identity(id, position, identity)?;
+                if !column.not_null || *old != Fill::Null {
+                    fail!(WRONG_OBJECT_STATE, "column \"{name}\" must be NOT NULL and have no default");
+                }
+                column.fill = fill;
             }
-            (AddGenerated { .. }, _) => {
-                fail!(WRONG_OBJECT_STATE, "column \"{name}\" must be NOT NULL and have no default")
+            (Retype { using: Some(_), data_type: _, collation: _ }, Fill::Generated(_)) => {
+                fail!(
+                    INVALID_COLUMN_DEFINITION,
+                    "cannot specify USING when altering type of generated column"
+                )
             }
-            (SetDataType { data_type, using, .. }, _) => {
-                (column.ty, column.typmod) = syntax::data_type(data_type)?;
-                return self.retype(id, position, column, using.as_ref());
+            (Retype { data_type, collation: written, using }, _) => {
+                (column.ty, column.typmod) = self.data_type(data_type)?;
+                column.collation = collation(written.as_ref(), column.ty)?;
+                check_column_type(&column)?;
+                return self.retype(id, position, column, using.as_deref());
             }
-            (other, _) => return refuse(format_args!("ALTER COLUMN ... {other}")),
         }
         self.catalog.table_mut(id).columns[position] = column;
         Ok(())
@@ -307,7 +342,7 @@ impl Definer<'_> {
         if column.not_null && !same_cells {
             self.validate_not_null(table, position, &value.sql)?;
         }
-        if let Fill::Identity { sequence, .. } = column.fill {
+        if let Fill::Identity { sequence, always: _ } = column.fill {
             self.retype_sequence(sequence, column.ty)?;
         }
         self.catalog.table_mut(id).columns[position] = column;

@@ -1,145 +1,108 @@
 //! Declaring constraints, and checking that the rows already there keep them.
 
-use sqlparser::ast::{
-    self, ColumnOption, ConstraintCharacteristics, ConstraintReferenceMatchKind, DeferrableInitial, Expr,
-    Ident, NullsDistinctOption, ReferentialAction, TableConstraint,
-};
+use sqlparser::ast::Expr;
 use values::{Coercion, Result, SqlError, SqlState, fail};
 
-use super::{Definer, Purpose, STORED};
+use super::{
+    Definer, Purpose, STORED,
+    index::check_width,
+    invent,
+    parameters::{self, Holder},
+    tree::{Constraint, Reference, Rule, UniqueKey},
+};
 use crate::{
-    bind::Place,
-    catalog::{Action, Check, ForeignKey, Id, Index, IndexKind, Key, Table, Term},
+    bind::{Place, is_one_family},
+    catalog::{Action, Check, Fill, ForeignKey, Id, Index, IndexKind, Key, Table, Term},
     run::orphan,
     sqlite::layout,
-    syntax::{self, refuse, refuse_any},
+    syntax::{refuse, refuse_any},
 };
 
-/// A constraint as written, beside a column or on its own.
-pub struct Written<'a> {
-    name: Option<&'a Ident>,
-    column: Option<usize>,
-    pub clause: Clause<'a>,
-}
-
-pub enum Clause<'a> {
-    Key(IndexKind, &'a [ast::IndexColumn]),
-    Check(&'a Expr),
-    Foreign(&'a ast::ForeignKeyConstraint),
-}
-
-impl<'a> Written<'a> {
-    pub fn of_table(constraint: &'a TableConstraint) -> Result<Self> {
-        let (name, clause) = match constraint {
-            TableConstraint::PrimaryKey(key) => (&key.name, Clause::primary(key)?),
-            TableConstraint::Unique(key) => (&key.name, Clause::unique(key)?),
-            TableConstraint::Check(check) => (&check.name, Clause::Check(&check.expr)),
-            TableConstraint::ForeignKey(key) => (&key.name, Clause::Foreign(key)),
-            other => return refuse(other),
-        };
-        Ok(Self { name: name.as_ref(), column: None, clause })
+/// The keys among constraints that were written together, the primary one first. As in PostgreSQL, those
+/// that say the same become one, under the first name that any of them has.
+pub fn without_repeats(constraints: &[Constraint]) -> Result<Vec<Constraint>> {
+    let mut written = Vec::new();
+    for Constraint { name, rule, not_valid: _ } in constraints {
+        if let Rule::Key(key) = rule {
+            written.push((name.clone(), key));
+        }
     }
-
-    pub fn of_column(name: Option<&'a Ident>, option: &'a ColumnOption, column: usize) -> Result<Self> {
-        let clause = match option {
-            ColumnOption::PrimaryKey(key) => Clause::primary(key)?,
-            ColumnOption::Unique(key) => Clause::unique(key)?,
-            ColumnOption::Check(check) => Clause::Check(&check.expr),
-            ColumnOption::ForeignKey(key) => Clause::Foreign(key),
-            other => return refuse(other),
-        };
-        Ok(Self { name, column: Some(column), clause })
+    written.sort_by_key(|(_, key)| key.kind != IndexKind::PrimaryKey);
+    if written.get(1).is_some_and(|(_, key)| key.kind == IndexKind::PrimaryKey) {
+        fail!(INVALID_TABLE_DEFINITION, "multiple primary keys for a table are not allowed");
     }
-
-    fn columns(&self, table: &Table, names: impl Iterator<Item = Result<String>>) -> Result<Vec<usize>> {
-        self.column
-            .map_or_else(|| names.map(|name| table.position(&name?)).collect(), |column| Ok(vec![column]))
+    let mut kept: Vec<(Option<String>, &UniqueKey)> = Vec::new();
+    for (name, key) in written {
+        match kept.iter_mut().find(|(_, own)| (&own.columns, &own.include) == (&key.columns, &key.include)) {
+            Some((first_name @ None, _)) => *first_name = name,
+            Some(_) => {}
+            None => kept.push((name, key)),
+        }
     }
-}
-
-impl<'a> Clause<'a> {
-    fn primary(key: &'a ast::PrimaryKeyConstraint) -> Result<Self> {
-        refuse_any(&[(deferral(key.characteristics).0, "a deferrable primary key")])?;
-        Ok(Self::Key(IndexKind::PrimaryKey, &key.columns))
-    }
-
-    fn unique(key: &'a ast::UniqueConstraint) -> Result<Self> {
-        refuse_any(&[
-            (deferral(key.characteristics).0, "a deferrable unique constraint"),
-            (key.nulls_distinct == NullsDistinctOption::NotDistinct, "NULLS NOT DISTINCT"),
-        ])?;
-        Ok(Self::Key(IndexKind::UniqueConstraint, &key.columns))
-    }
-}
-
-/// Whether it is deferrable, and whether deferred.
-fn deferral(characteristics: Option<ConstraintCharacteristics>) -> (bool, bool) {
-    let deferred = characteristics.is_some_and(|own| own.initially == Some(DeferrableInitial::Deferred));
-    (deferred || characteristics.is_some_and(|own| own.deferrable == Some(true)), deferred)
-}
-
-fn action(written: Option<ReferentialAction>) -> Action {
-    match written {
-        None | Some(ReferentialAction::NoAction) => Action::Nothing,
-        Some(ReferentialAction::Restrict) => Action::Restrict,
-        Some(ReferentialAction::Cascade) => Action::Cascade,
-        Some(ReferentialAction::SetNull) => Action::SetNull,
-        Some(ReferentialAction::SetDefault) => Action::SetDefault,
-    }
+    Ok(kept
+        .into_iter()
+        .map(|(name, key)| Constraint { name, rule: Rule::Key(key.clone()), not_valid: false })
+        .collect())
 }
 
 /// A constraint on its way into the catalog.
 struct Declared<'a> {
     id: Id,
     table: Id,
-    written: &'a Written<'a>,
+    name: Option<&'a String>,
     /// Then it has no rows to check.
     table_is_new: bool,
 }
 
 impl Definer<'_> {
     /// Adds a constraint to the catalog, as the last of its kind.
-    pub(super) fn declare_constraint(&mut self, id: Id, written: &Written, table_is_new: bool) -> Result<()> {
-        let table = self.catalog.table(id);
-        if let Some(name) = written.name.map(syntax::name).filter(|name| table.has_constraint(name)) {
-            if matches!(written.clause, Clause::Key(..)) {
-                self.free(name.clone())?;
-            }
-            fail!(DUPLICATE_OBJECT, "constraint \"{name}\" for relation \"{}\" already exists", table.name);
-        }
-        let declared = Declared { id: self.catalog.new_id(), table: id, written, table_is_new };
-        match written.clause {
-            Clause::Check(expr) => self.declare_check(&declared, expr),
-            Clause::Key(kind, keys) => self.declare_key(&declared, kind, keys),
-            Clause::Foreign(key) => self.declare_foreign_key(&declared, key),
+    pub(super) fn declare_constraint(
+        &mut self,
+        id: Id,
+        written: &Constraint,
+        table_is_new: bool,
+    ) -> Result<()> {
+        let name = written.name.as_ref();
+        let declared = Declared { id: self.catalog.new_id(), table: id, name, table_is_new };
+        match &written.rule {
+            Rule::Check { condition, no_inherit } => self.declare_check(&declared, condition, *no_inherit),
+            Rule::Key(key) => self.declare_key(&declared, key),
+            Rule::Foreign(key) => self.declare_foreign_key(&declared, key),
         }
     }
 
-    fn constraint_name(&self, declared: &Declared, columns: &[usize], label: &str) -> String {
-        let table = self.catalog.table(declared.table);
-        declared
-            .written
+    /// A key's constraint shares its name with its index, so no relation may have that name either.
+    fn constraint_name(&self, declared: &Declared, columns: &[usize], label: &str) -> Result<String> {
+        let (table, is_key) = (self.catalog.table(declared.table), matches!(label, "key" | "pkey"));
+        let is_taken = |name: &str| {
+            self.catalog.tables.iter().any(|table| table.has_constraint(name))
+                || (is_key && self.catalog.find(name).is_some())
+        };
+        let name = declared
             .name
-            .map_or_else(|| self.invent(&table.name, &table.names(columns), label), syntax::name)
+            .cloned()
+            .unwrap_or_else(|| invent(&table.name, &table.names(columns), label, is_taken));
+        let name = if is_key { self.free(name)? } else { name };
+        check_constraint_name(table, &name).map(|()| name)
     }
 
-    fn declare_check(&mut self, declared: &Declared, expr: &Expr) -> Result<()> {
+    fn declare_check(&mut self, declared: &Declared, expr: &Expr, no_inherit: bool) -> Result<()> {
         let condition = self.row_expression(expr, declared.table, Purpose::Check)?;
         let named_after = if condition.columns.len() == 1 { &condition.columns[..] } else { &[] };
-        let name = self.constraint_name(declared, named_after, "check");
-        let check = Check { id: declared.id, name, condition, validated: declared.table_is_new };
+        let name = self.constraint_name(declared, named_after, "check")?;
+        let check = Check { id: declared.id, name, condition, no_inherit, validated: declared.table_is_new };
         self.catalog.table_mut(declared.table).checks.push(check);
         Ok(())
     }
 
-    fn declare_key(&mut self, declared: &Declared, kind: IndexKind, keys: &[ast::IndexColumn]) -> Result<()> {
-        let table = self.catalog.table(declared.table);
-        let names = keys.iter().map(|key| match &key.column.expr {
-            Expr::Identifier(name) => Ok(syntax::name(name)),
-            other => fail!(SYNTAX_ERROR, "syntax error at or near \"{other}\""),
-        });
-        let columns = declared.written.columns(table, names)?;
-        let primary = kind == IndexKind::PrimaryKey;
+    fn declare_key(&mut self, declared: &Declared, key: &UniqueKey) -> Result<()> {
+        let UniqueKey { kind, columns, include, parameters } = key;
+        let (table, primary) = (self.catalog.table(declared.table), *kind == IndexKind::PrimaryKey);
+        check_width(columns.len() + include.len())?;
+        if has_repeats(columns) {
+            fail!(DUPLICATE_COLUMN, "a column appears twice in a constraint");
+        }
+        let (columns, include) = (table.positions(columns)?, table.positions(include)?);
         if primary && table.primary_key().is_some() {
             fail!(
                 INVALID_TABLE_DEFINITION,
@@ -147,41 +110,66 @@ impl Definer<'_> {
                 table.name
             );
         }
-        if (1..columns.len()).any(|at| columns[..at].contains(&columns[at])) {
-            fail!(DUPLICATE_COLUMN, "a column appears twice in a constraint");
-        }
-        // As in PostgreSQL, CREATE TABLE makes one index of keys that say the same.
-        let repeats = table.indexes.iter().any(|index| index.columns().as_ref() == Some(&columns));
-        if repeats && declared.table_is_new && declared.written.name.is_none() {
-            return Ok(());
-        }
-        let (named_after, label) = if primary { (&[][..], "pkey") } else { (&columns[..], "key") };
-        let name = self.free(self.constraint_name(declared, named_after, label))?;
-        let keys =
-            columns.iter().map(|&column| Key { term: Term::Column(column), descending: false }).collect();
+        let name = match primary {
+            true => self.constraint_name(declared, &[], "pkey")?,
+            false => self.constraint_name(declared, &[&columns[..], &include].concat(), "key")?,
+        };
+        let keys = columns.iter().map(|&column| Key::ascending(Term::Column(column))).collect();
+        let parameters = parameters::checked(Holder::BTree, parameters)?;
         let table = self.catalog.table_mut(declared.table);
         columns.iter().for_each(|&column| table.columns[column].not_null |= primary);
-        table.indexes.push(Index { id: declared.id, name, kind, keys, predicate: None });
+        let (id, kind) = (declared.id, *kind);
+        table.indexes.push(Index {
+            id,
+            name,
+            kind,
+            keys,
+            predicate: None,
+            include,
+            hashed: false,
+            parameters,
+        });
         Ok(())
     }
 
-    fn declare_foreign_key(&mut self, declared: &Declared, key: &ast::ForeignKeyConstraint) -> Result<()> {
-        let table = self.catalog.table(declared.table);
-        let columns =
-            declared.written.columns(table, key.columns.iter().map(|name| Ok(syntax::name(name))))?;
-        let simple = matches!(key.match_kind, None | Some(ConstraintReferenceMatchKind::Simple));
-        refuse_any(&[(!simple && columns.len() > 1, "MATCH FULL")])?;
-        let (parent, parent_index, parent_columns) = self.referenced(key, columns.len())?;
-        let (deferrable, deferred) = deferral(key.characteristics);
+    fn declare_foreign_key(&mut self, declared: &Declared, written: &Reference) -> Result<()> {
+        let &Reference {
+            ref columns,
+            ref parent,
+            ref parent_columns,
+            match_full,
+            on_delete,
+            on_update,
+            deferrable,
+            deferred,
+        } = written;
+        let (table, parent) = (self.catalog.table(declared.table), self.catalog.table_named(parent)?);
+        check_durability(table, parent)?;
+        let columns = table.positions(columns)?;
+        check_width(columns.len())?;
+        refuse_any(&[(match_full && columns.len() > 1, "MATCH FULL")])?;
+        let (parent_index, parent_columns) = referenced(parent, parent_columns)?;
+        let assigns = matches!(on_update, Action::Cascade | Action::SetNull | Action::SetDefault)
+            || matches!(on_delete, Action::SetNull | Action::SetDefault);
+        if assigns && columns.iter().any(|&at| matches!(table.columns[at].fill, Fill::Generated(_))) {
+            fail!(SYNTAX_ERROR, "invalid action for foreign key constraint containing generated column");
+        }
+        if columns.len() != parent_columns.len() {
+            fail!(
+                INVALID_FOREIGN_KEY,
+                "number of referencing and referenced columns for foreign key disagree"
+            );
+        }
         let key = ForeignKey {
             id: declared.id,
-            name: self.constraint_name(declared, &columns, "fkey"),
+            name: self.constraint_name(declared, &columns, "fkey")?,
             columns,
-            parent,
+            parent: parent.id,
             parent_columns,
             parent_index,
-            on_delete: action(key.on_delete),
-            on_update: action(key.on_update),
+            match_full,
+            on_delete,
+            on_update,
             deferrable,
             deferred,
             validated: declared.table_is_new,
@@ -191,42 +179,12 @@ impl Definer<'_> {
         Ok(())
     }
 
-    /// The table, unique index and columns that a foreign key refers to.
-    fn referenced(&self, key: &ast::ForeignKeyConstraint, width: usize) -> Result<(Id, Id, Vec<usize>)> {
-        let parent = self.catalog.table_named(&syntax::local(&key.foreign_table)?)?;
-        let columns = match (&key.referred_columns[..], parent.primary_key().and_then(Index::columns)) {
-            ([], Some(primary)) => primary,
-            ([], None) => {
-                fail!(UNDEFINED_OBJECT, "there is no primary key for referenced table \"{}\"", parent.name)
-            }
-            (names, _) => {
-                names.iter().map(|name| parent.position(&syntax::name(name))).collect::<Result<_>>()?
-            }
-        };
-        let Some(index) =
-            parent.indexes.iter().find(|index| index.predicate.is_none() && index.makes_unique(&columns))
-        else {
-            fail!(
-                INVALID_FOREIGN_KEY,
-                "there is no unique constraint matching given keys for referenced table \"{}\"",
-                parent.name
-            );
-        };
-        if columns.len() != width {
-            fail!(
-                INVALID_FOREIGN_KEY,
-                "number of referencing and referenced columns for foreign key disagree"
-            );
-        }
-        Ok((parent.id, index.id, columns))
-    }
-
     fn check_key_types(&self, table: &Table, key: &ForeignKey) -> Result<()> {
         let parent = self.catalog.table(key.parent);
         for (&own, &theirs) in key.columns.iter().zip(&key.parent_columns) {
             let (own, theirs) = (table.columns[own].ty, parent.columns[theirs].ty);
-            if !(own.is_integer() && theirs.is_integer() || values::can_cast(own, theirs, Coercion::Implicit))
-            {
+            let casts = !theirs.is_array() && values::can_cast(own, theirs, Coercion::Implicit);
+            if !is_one_family(own, theirs) && !casts {
                 let message = format!("foreign key constraint \"{}\" cannot be implemented", key.name);
                 return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message)
                     .with_detail(format!("Key columns are of incompatible types: {own} and {theirs}.")));
@@ -260,7 +218,8 @@ impl Definer<'_> {
             if self.any_row(table, &format!("{whole}NOT EXISTS (SELECT 1 FROM {parent} p WHERE {refers})"))? {
                 return Err(orphan(table, key));
             }
-            self.sqlite(&format!("DELETE {}", deferred_rows(key)))?;
+        } else if table.has_constraint(name) {
+            fail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not a foreign key or check constraint");
         } else {
             return Err(no_constraint(table, name));
         }
@@ -282,10 +241,11 @@ impl Definer<'_> {
                 || (key.parent == id && key.parent_columns.contains(&position))
             {
                 self.check_key_types(table, key)?;
-                // Notes of deferred rows hold values of the old type, so they cannot wait for COMMIT.
-                if key.validated || self.run(&format!("SELECT 1 {}", deferred_rows(key)))? {
-                    due.push((table.id, key.name.clone()));
+                // Notes of deferred rows hold values of the old type.
+                if self.run(&format!("SELECT 1 {}", deferred_rows(key)))? {
+                    return refuse("changing the type of a key that has deferred checks pending");
                 }
+                due.extend(key.validated.then(|| (table.id, key.name.clone())));
             }
         }
         due.into_iter().try_for_each(|(table, name)| self.validate(table, &name))
@@ -304,7 +264,51 @@ impl Definer<'_> {
     }
 }
 
-/// The notes of rows that break a deferred key, from FROM on.
+/// The unique index and the columns that a foreign key refers to.
+fn referenced(parent: &Table, names: &[String]) -> Result<(Id, Vec<usize>)> {
+    if names.is_empty() {
+        let Some(primary) = parent.primary_key() else {
+            fail!(UNDEFINED_OBJECT, "there is no primary key for referenced table \"{}\"", parent.name)
+        };
+        return Ok((primary.id, layout::locator(parent)));
+    }
+    let columns = parent.positions(names)?;
+    let fits = |index: &&Index| {
+        index.predicate.is_none() && index.keys.len() == columns.len() && index.makes_unique(&columns)
+    };
+    match parent.indexes.iter().find(fits).filter(|_| !has_repeats(names)) {
+        Some(index) => Ok((index.id, columns)),
+        None => fail!(
+            INVALID_FOREIGN_KEY,
+            "there is no unique constraint matching given keys for referenced table \"{}\"",
+            parent.name
+        ),
+    }
+}
+
+fn has_repeats(names: &[String]) -> bool {
+    (1..names.len()).any(|at| names[..at].contains(&names[at]))
+}
+
+/// PostgreSQL empties an unlogged table after a crash, so it lets no logged one refer to it.
+pub fn check_durability(child: &Table, parent: &Table) -> Result<()> {
+    if parent.unlogged && !child.unlogged {
+        fail!(
+            INVALID_TABLE_DEFINITION,
+            "constraints on permanent tables may reference only permanent tables"
+        );
+    }
+    Ok(())
+}
+
+pub fn check_constraint_name(table: &Table, name: &str) -> Result<()> {
+    if table.has_constraint(name) {
+        fail!(DUPLICATE_OBJECT, "constraint \"{name}\" for relation \"{}\" already exists", table.name);
+    }
+    Ok(())
+}
+
+/// The notes of a key's pending checks, from FROM on.
 fn deferred_rows(key: &ForeignKey) -> String {
     format!("FROM {} WHERE foreign_key = {} AND value <> x''", layout::DEFERRED, key.id)
 }

@@ -1,14 +1,13 @@
 //! DROP and TRUNCATE, and what depends on what.
 
 use host::Set;
-use sqlparser::ast::{self, CascadeOption, ObjectType, TruncateIdentityOption};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::Definer;
 use crate::{
+    Object,
     catalog::{Fill, ForeignKey, Id, IndexKind, Part, Relation},
     sqlite::layout,
-    syntax,
 };
 
 pub fn may_go(cascade: bool, dependent: std::fmt::Arguments) -> Result<()> {
@@ -25,27 +24,44 @@ pub fn may_go(cascade: bool, dependent: std::fmt::Arguments) -> Result<()> {
 impl Definer<'_> {
     pub(super) fn drop(
         &mut self,
-        kind: ObjectType,
-        names: &[ast::ObjectName],
+        kind: Object,
+        names: &[String],
         if_exists: bool,
         cascade: bool,
     ) -> Result<()> {
-        let noun = kind.to_string().to_lowercase();
         let mut doomed = Vec::new();
         for name in names {
-            let name = syntax::local(name)?;
-            match (self.catalog.find(&name), kind) {
-                (None, _) if if_exists => {}
-                (None, ObjectType::Index) => fail!(UNDEFINED_OBJECT, "index \"{name}\" does not exist"),
-                (None, _) => fail!(UNDEFINED_TABLE, "{noun} \"{name}\" does not exist"),
-                (Some(Relation::Index(_, index)), ObjectType::Index) if index.is_constraint() => {
-                    fail!(DEPENDENT_OBJECTS, "cannot drop index {name} because constraint {name} requires it")
+            match self.catalog.find(name) {
+                Some(found) => doomed.push(found.of_kind(kind)?.id()),
+                None => {
+                    self.check_absent(name)?;
+                    match kind {
+                        _ if if_exists => {}
+                        Object::Index => fail!(UNDEFINED_OBJECT, "index \"{name}\" does not exist"),
+                        _ => fail!(
+                            UNDEFINED_TABLE,
+                            "{} \"{name}\" does not exist",
+                            kind.keyword().to_lowercase()
+                        ),
+                    }
                 }
-                (Some(found @ Relation::Table(_)), ObjectType::Table)
-                | (Some(found @ Relation::Index(..)), ObjectType::Index)
-                | (Some(found @ Relation::View(_)), ObjectType::View)
-                | (Some(found @ Relation::Sequence(_)), ObjectType::Sequence) => doomed.push(found.id()),
-                _ => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not of type {noun}"),
+            }
+        }
+        // Dropping a foreign key forgets its pending checks, so they are looked for first, and reported last.
+        let mut pending = Ok(());
+        for found in doomed.iter().filter_map(|&id| self.catalog.find_id(id)) {
+            match found {
+                Relation::Index(_, index) if index.is_constraint() => {
+                    fail!(
+                        DEPENDENT_OBJECTS,
+                        "cannot drop index {0} because constraint {0} requires it",
+                        index.name
+                    )
+                }
+                Relation::Table(table) => {
+                    pending = pending.and(self.check_nothing_pending(table.id, "DROP TABLE"))
+                }
+                _ => {}
             }
         }
         // Things that go together may depend on each other.
@@ -69,7 +85,7 @@ impl Definer<'_> {
                 Some(Relation::View(_)) | None => {}
             }
         }
-        Ok(())
+        pending
     }
 
     /// Indexes, views and sequences go with other things in many ways, so their comments are swept up after.
@@ -115,6 +131,7 @@ impl Definer<'_> {
 
     pub(super) fn drop_index(&mut self, table: Id, id: Id, cascade: bool) -> Result<()> {
         self.drop_foreign_keys(|_, key| key.parent_index == id, cascade)?;
+        self.drop_dependents(&|part| part.relation == id, cascade)?;
         let indexes = &mut self.catalog.table_mut(table).indexes;
         let dropped = indexes.extract_if(.., |index| index.id == id).next().expect("the table has the index");
         match dropped.kind {
@@ -129,7 +146,7 @@ impl Definer<'_> {
                 Fill::Serial(own) if own == id => {
                     may_go(cascade, format_args!("the default of column {}", column.name))?
                 }
-                Fill::Identity { sequence, .. } if sequence == id => {
+                Fill::Identity { sequence, always: _ } if sequence == id => {
                     may_go(false, format_args!("column {}", column.name))?
                 }
                 _ => continue,
@@ -140,17 +157,18 @@ impl Definer<'_> {
         self.sqlite(&format!("DELETE FROM {} WHERE id IN ({id}, -{id})", layout::SEQUENCES))
     }
 
-    pub(super) fn truncate(&mut self, truncate: &ast::Truncate) -> Result<()> {
-        let id = |target: &ast::TruncateTableTarget| {
-            Ok(self.catalog.table_named(&syntax::local(&target.name)?)?.id)
+    pub(super) fn truncate(&mut self, names: &[String], restarts: bool, cascade: bool) -> Result<()> {
+        let id = |name: &String| {
+            let id = self.catalog.table_named(name)?.id;
+            self.check_nothing_pending(id, "TRUNCATE").map(|()| id)
         };
-        let mut tables = truncate.table_names.iter().map(id).collect::<Result<Vec<_>>>()?;
+        let mut tables = names.iter().map(id).collect::<Result<Vec<_>>>()?;
         while let Some((child, _)) = self
             .catalog
             .foreign_keys()
             .find(|(child, key)| tables.contains(&key.parent) && !tables.contains(&child.id))
         {
-            if truncate.cascade != Some(CascadeOption::Cascade) {
+            if !cascade {
                 let message = "cannot truncate a table referenced in a foreign key constraint";
                 let hint = format!(
                     "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
@@ -158,12 +176,12 @@ impl Definer<'_> {
                 );
                 return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint(hint));
             }
+            self.check_nothing_pending(child.id, "TRUNCATE")?;
             tables.push(child.id);
         }
         for &id in &tables {
             self.sqlite(&format!("DELETE FROM {}", layout::table(self.catalog.table(id))))?;
         }
-        let restarts = truncate.identity == Some(TruncateIdentityOption::Restart);
         let owned = self
             .catalog
             .sequences

@@ -1,60 +1,102 @@
 //! Indexes, in the catalog and in SQLite.
 
-use sqlparser::ast::{self, Expr, IndexType, OrderBySort};
-use values::{Result, SqlError, SqlState, fail};
+use values::{Result, SqlError, SqlState, Type, fail};
 
-use super::{Definer, Purpose};
+use super::{
+    Definer, Purpose, STORED, invent,
+    parameters::{self, Holder},
+    table::collation,
+    tree::{IndexKey, NewIndex},
+};
 use crate::{
-    bind::{Place, Typed, column_name},
+    bind::{Place, Typed},
     catalog::{Id, Index, IndexKind, Key, Table, Term},
     sqlite::layout,
-    syntax::{self, refuse_any},
+    syntax::{refuse, refuse_any},
+    system::index_column_names,
 };
 
+/// PostgreSQL's limit, which holds for foreign keys too.
+pub fn check_width(columns: usize) -> Result<()> {
+    const MAX_KEYS: usize = 32;
+    if columns > MAX_KEYS {
+        fail!(TOO_MANY_COLUMNS, "cannot use more than {MAX_KEYS} columns in an index or a key");
+    }
+    Ok(())
+}
+
+/// An operator class's name for the catalog. Text sorts by bytes here, so those for patterns are as good as
+/// the default.
+fn operator_class(written: Option<&str>, ty: Type) -> Result<Option<String>> {
+    let is_text = matches!(ty, Type::Text | Type::Varchar);
+    match written {
+        None => Ok(None),
+        Some("text_ops") if is_text => Ok(None),
+        Some(name @ ("text_pattern_ops" | "varchar_pattern_ops" | "varchar_ops")) if is_text => {
+            Ok(Some(name.into()))
+        }
+        Some(name @ "bpchar_pattern_ops") if ty == Type::Bpchar => Ok(Some(name.into())),
+        Some(name) if !ty.is_array() && name.strip_suffix("_ops") == Some(ty.name()) => Ok(None),
+        Some(name) => refuse(format_args!("the operator class {name} for type {ty}")),
+    }
+}
+
 impl Definer<'_> {
-    pub(super) fn create_index(&mut self, create: &ast::CreateIndex) -> Result<()> {
-        refuse_any(&[
-            (
-                !matches!(create.using, None | Some(IndexType::BTree | IndexType::Hash)),
-                "an index that is not a B-tree",
-            ),
-            (create.nulls_distinct == Some(false), "NULLS NOT DISTINCT"),
-        ])?;
-        let table = self.catalog.table_named(&syntax::local(&create.table_name)?)?;
-        let key = |ast::IndexColumn { column, .. }: &ast::IndexColumn| {
-            let term = match syntax::unparenthesized(&column.expr) {
-                Expr::Identifier(name) => Term::Column(table.position(&syntax::name(name))?),
-                expr => Term::Expression(self.row_expression(expr, table.id, Purpose::Key)?),
-            };
-            Ok(Key { term, descending: column.options.sort == Some(OrderBySort::Desc) })
+    pub(super) fn create_index(&mut self, written: &NewIndex) -> Result<()> {
+        let NewIndex { name, if_not_exists, table, unique, hashed, keys, include, parameters, predicate } =
+            written;
+        let table = self.catalog.table_named(table)?;
+        let predicate =
+            predicate.as_ref().map(|expr| self.row_expression(expr, table.id, Purpose::Predicate));
+        let width = keys.len() + include.len();
+        check_width(width)?;
+        refuse_any(&[(
+            *hashed && (*unique || width > 1),
+            "a hash index that is unique, or has several columns,",
+        )])?;
+        let mut index = Index {
+            id: 0,
+            name: String::new(),
+            kind: if *unique { IndexKind::Unique } else { IndexKind::Plain },
+            predicate: predicate.transpose()?,
+            parameters: parameters::checked(if *hashed { Holder::Hash } else { Holder::BTree }, parameters)?,
+            keys: keys.iter().map(|key| self.key(table, key)).collect::<Result<_>>()?,
+            include: table.positions(include)?,
+            hashed: *hashed,
         };
-        let keys = create.columns.iter().map(key).collect::<Result<_>>()?;
-        let predicate = create
-            .predicate
-            .as_ref()
-            .map(|expr| self.row_expression(expr, table.id, Purpose::Predicate))
-            .transpose()?;
-        let name = match &create.name {
-            Some(name) if let Some(name) = self.claim(name, create.if_not_exists)? => name,
-            Some(_) => return Ok(()),
-            None => {
-                let names: Vec<_> = create
-                    .columns
-                    .iter()
-                    .map(|key| column_name(&key.column.expr).replace("?column?", "expr"))
-                    .collect();
-                self.free(self.invent(
-                    &table.name,
-                    &names.iter().map(String::as_str).collect::<Vec<_>>(),
-                    "idx",
-                ))?
-            }
-        };
-        let (table, kind) = (table.id, if create.unique { IndexKind::Unique } else { IndexKind::Plain });
-        let index = Index { id: self.catalog.new_id(), name, kind, keys, predicate };
+        self.check_nothing_pending(table.id, "CREATE INDEX")?;
+        let name = name.clone().unwrap_or_else(|| {
+            let columns = index_column_names(table, &index);
+            let columns: Vec<_> = columns.iter().map(String::as_str).collect();
+            invent(&table.name, &columns, "idx", |name| self.catalog.find(name).is_some())
+        });
+        let (table, Some(name)) = (table.id, self.claim(&name, *if_not_exists)?) else { return Ok(()) };
+        (index.id, index.name) = (self.catalog.new_id(), name);
         self.store_index(self.catalog.table(table), &index)?;
         self.catalog.table_mut(table).indexes.push(index);
         Ok(())
+    }
+
+    fn key(&self, table: &Table, key: &IndexKey) -> Result<Key> {
+        let IndexKey { expr, collation: written, operator_class: class, descending, nulls_first } = key;
+        let expression = self.row_expression(expr, table.id, Purpose::Key)?;
+        let value = self.binder().stored(&expression, table, STORED)?;
+        check_ordered(value.ty)?;
+        let is_just = |position| {
+            let column = STORED.value(table, position);
+            (&column.sql, column.ty, column.typmod) == (&value.sql, value.ty, value.typmod)
+        };
+        let term = match expression.columns[..] {
+            [only] if is_just(only) => Term::Column(only),
+            _ => Term::Expression(expression),
+        };
+        Ok(Key {
+            term,
+            descending: *descending,
+            nulls_first: *nulls_first,
+            collation: collation(written.as_ref(), value.ty)?,
+            operator_class: operator_class(class.as_deref(), value.ty)?,
+        })
     }
 
     pub(super) fn store_indexes(&self, table: Id) -> Result<()> {
@@ -66,12 +108,9 @@ impl Definer<'_> {
     pub(super) fn store_index(&self, table: &Table, index: &Index) -> Result<()> {
         let mut binder = self.binder();
         let keys = binder.index_keys(table, index, Place::Bare)?;
-        if let Some(key) = keys.iter().find(|key| !key.ty.is_ordered()) {
-            fail!(
-                UNDEFINED_OBJECT,
-                "data type {} has no default operator class for access method \"btree\"",
-                key.ty
-            );
+        for (value, key) in keys.iter().zip(&index.keys) {
+            check_ordered(value.ty)?;
+            operator_class(key.operator_class.as_deref(), value.ty)?;
         }
         if index.kind == IndexKind::PrimaryKey {
             return Ok(());
@@ -91,6 +130,17 @@ impl Definer<'_> {
             layout::table(table)
         ))
         .map_err(|error| duplicated(error, table, index))
+    }
+}
+
+fn check_ordered(ty: Type) -> Result<()> {
+    match ty {
+        _ if ty.is_ordered() => Ok(()),
+        Type::Array(_) => refuse(format_args!("an index on type {ty}")),
+        _ => fail!(
+            UNDEFINED_OBJECT,
+            "data type {ty} has no default operator class for access method \"btree\""
+        ),
     }
 }
 

@@ -7,22 +7,26 @@ mod alter;
 mod constraint;
 mod drop;
 mod index;
+mod parameters;
+pub mod read;
 mod regclass;
 mod rename;
 mod sequence;
 mod table;
+pub mod tree;
 mod view;
 
 use std::sync::Arc;
 
-use sqlparser::ast::{self, Expr, Statement};
-use values::{MAX_NAME_BYTES, Result, Type, Zone, fail};
+use sqlparser::ast::{self, Expr};
+use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type, Zone, fail};
 
+use self::tree::{Commented, Definition};
 use crate::{
     Answer,
     bind::{Binder, STORED, finish},
-    catalog::{Catalog, Expression, Id, Part, Table},
-    run::{Inputs, Runner},
+    catalog::{Catalog, Expression, Id, Part, Relation, Table},
+    run::{self, Inputs, Runner},
     sqlite::layout,
     syntax::{self, Tree, refuse},
 };
@@ -44,33 +48,31 @@ impl<'a> Definer<'a> {
 
     /// Returns an answer only if it is not the usual one.
     pub fn define(&mut self, tree: &Tree) -> Result<Option<Answer>> {
-        let statement = match tree {
-            Tree::Parsed(statement) => &**statement,
-            Tree::AlterSequence(alter) => return self.alter_sequence(alter).map(|()| None),
-            Tree::Upkeep(_) | Tree::SetConstraints(..) => return Ok(None),
-        };
-        match statement {
-            Statement::CreateTable(create) => return self.create_table(create),
-            Statement::CreateIndex(create) => self.create_index(create),
-            Statement::CreateView(create) => self.create_view(create),
-            Statement::CreateSequence { temporary: true, .. } => refuse("a temporary sequence"),
-            Statement::CreateSequence { if_not_exists, name, sequence_options, .. } => {
+        let Tree::Definition(definition) = tree else { unreachable!("only a definition is planned as one") };
+        match &**definition {
+            Definition::CreateTable(table, columns, constraints) => {
+                self.create_table(table, columns, constraints)
+            }
+            Definition::CreateTableAs { table, columns, query, with_data } => {
+                return self.create_table_as(table, columns, query, *with_data);
+            }
+            Definition::CreateIndex(index) => self.create_index(index),
+            Definition::CreateView(view) => self.create_view(view),
+            Definition::CreateSequence { name, if_not_exists, options } => {
                 let Some(name) = self.claim(name, *if_not_exists)? else { return Ok(None) };
-                self.create_sequence(name, Type::Int8, sequence_options, None).map(drop)
+                self.create_sequence(name, Type::Int8, options, None).map(drop)
             }
-            Statement::AlterTable(alter) => self.alter_table(alter),
-            Statement::AlterIndex {
-                name,
-                operation: ast::AlterIndexOperation::RenameIndex { index_name },
-            } => self.rename(self.catalog.relation(&syntax::local(name)?)?.id(), index_name),
-            Statement::Drop { object_type, if_exists, names, cascade, .. } => {
-                self.drop(*object_type, names, *if_exists, *cascade)
+            Definition::Alter { kind, name, if_exists, alteration } => match self.catalog.find(name) {
+                None if *if_exists => self.check_absent(name),
+                _ => self.alter(*kind, name, alteration),
+            },
+            Definition::Drop { kind, names, if_exists, cascade } => {
+                self.drop(*kind, names, *if_exists, *cascade)
             }
-            Statement::Truncate(truncate) => self.truncate(truncate),
-            Statement::Comment { object_type, object_name, comment, .. } => {
-                self.comment(*object_type, object_name, comment.as_deref())
+            Definition::Truncate { names, restart_identity, cascade } => {
+                self.truncate(names, *restart_identity, *cascade)
             }
-            _ => unreachable!("the plan knows which statements are definitions"),
+            Definition::Comment { on, text } => self.comment(on, text.as_deref()),
         }?;
         self.drop_stray_comments();
         Ok(None)
@@ -95,9 +97,30 @@ impl<'a> Definer<'a> {
     }
 
     /// The name for a new relation, or `None` if it is taken and that was expected.
-    fn claim(&self, name: &ast::ObjectName, if_not_exists: bool) -> Result<Option<String>> {
-        let name = syntax::local(name)?;
-        if if_not_exists && self.catalog.find(&name).is_some() { Ok(None) } else { self.free(name).map(Some) }
+    fn claim(&self, name: &str, if_not_exists: bool) -> Result<Option<String>> {
+        if if_not_exists && self.catalog.find(name).is_some() {
+            Ok(None)
+        } else {
+            self.free(name.into()).map(Some)
+        }
+    }
+
+    /// For IF EXISTS, before it passes over a name that this database lacks.
+    fn check_absent(&self, name: &str) -> Result<()> {
+        if name.starts_with("pg_") { Err(crate::catalog::no_relation(name)) } else { Ok(()) }
+    }
+
+    /// A deferred check speaks of a table as it was, so the table must stay so until the check is made.
+    fn check_nothing_pending(&self, id: Id, action: &str) -> Result<()> {
+        if run::has_pending_checks(self.runner.connection, &self.catalog, id)? {
+            let message = format!(
+                "cannot {action} \"{}\" because it has pending trigger events",
+                self.catalog.table(id).name
+            );
+            let hint = "Make the deferred checks first, with SET CONSTRAINTS ALL IMMEDIATE.";
+            return Err(SqlError::new(SqlState::OBJECT_IN_USE, message).with_hint(hint));
+        }
+        Ok(())
     }
 
     /// Hands the name back, if a new relation can have it.
@@ -112,27 +135,6 @@ impl<'a> Definer<'a> {
             );
         }
         Ok(name)
-    }
-
-    /// PostgreSQL's name for something that was given none, such as `invoices_number_key`.
-    fn invent(&self, table: &str, columns: &[&str], label: &str) -> String {
-        let columns = columns.join("_");
-        let candidate = |attempt: usize| {
-            let label = if attempt == 0 { label.into() } else { format!("{label}{attempt}") };
-            let (mut table, mut columns) = (table, &*columns);
-            while table.len() + columns.len() + usize::from(!columns.is_empty()) + 1 + label.len()
-                > MAX_NAME_BYTES
-            {
-                let longer = if table.len() > columns.len() { &mut table } else { &mut columns };
-                *longer = &longer[..longer.floor_char_boundary(longer.len() - 1)];
-            }
-            [table, columns, &label].into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("_")
-        };
-        let is_free = |name: &String| {
-            self.catalog.find(name).is_none()
-                && !self.catalog.tables.iter().any(|table| table.has_constraint(name))
-        };
-        (0..).map(candidate).find(is_free).expect("there are more numbers than names")
     }
 
     /// Checks an expression over one row of a table, and readies it for the catalog.
@@ -152,33 +154,42 @@ impl<'a> Definer<'a> {
         Ok(Expression { text: syntax::stored(expr, syntax::expression)?, columns })
     }
 
-    /// `table.column`
-    fn column_named(&self, name: &ast::ObjectName) -> Result<Part> {
-        let (Some(relation), column) = syntax::qualified(name)? else {
-            fail!(SYNTAX_ERROR, "column name must be qualified")
-        };
-        let table = self.catalog.table_named(&relation)?;
-        Ok(Part { relation: table.id, column: Some(table.position(&column)?) })
-    }
-
-    fn comment(
-        &mut self,
-        kind: ast::CommentObject,
-        name: &ast::ObjectName,
-        comment: Option<&str>,
-    ) -> Result<()> {
-        use ast::CommentObject::*;
-        let part = match kind {
-            Column => self.column_named(name)?,
-            Table | View | Index | Sequence => {
-                Part { relation: self.catalog.relation(&syntax::local(name)?)?.id(), column: None }
+    fn comment(&mut self, on: &Commented, comment: Option<&str>) -> Result<()> {
+        let part = match on {
+            Commented::Relation(kind, name) => {
+                Part { relation: self.catalog.relation(name)?.of_kind(*kind)?.id(), column: None }
             }
-            _ => return refuse(format_args!("COMMENT ON {kind}")),
+            Commented::Column(name, column) => match self.catalog.relation(name)? {
+                Relation::View(view) => {
+                    Part { relation: view.id, column: Some(view::position(view, column)?) }
+                }
+                Relation::Table(table) => Part { relation: table.id, column: Some(table.position(column)?) },
+                Relation::Index(..) | Relation::Sequence(_) => {
+                    return refuse("a comment on this kind of column");
+                }
+            },
         };
         self.catalog.comments.retain(|(own, _)| *own != part);
         self.catalog.comments.extend(comment.filter(|text| !text.is_empty()).map(|text| (part, text.into())));
         Ok(())
     }
+}
+
+/// PostgreSQL's name for something that was given none, such as `invoices_number_key`.
+fn invent(table: &str, columns: &[&str], label: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    let columns = columns.join("_");
+    let candidate = |attempt: usize| {
+        let label = if attempt == 0 { label.into() } else { format!("{label}{attempt}") };
+        let (mut table, mut columns) = (table, &*columns);
+        while table.len() + columns.len() + usize::from(!columns.is_empty()) + 1 + label.len()
+            > MAX_NAME_BYTES
+        {
+            let longer = if table.len() > columns.len() { &mut table } else { &mut columns };
+            *longer = &longer[..longer.floor_char_boundary(longer.len() - 1)];
+        }
+        [table, columns, &label].into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("_")
+    };
+    (0..).map(candidate).find(|name| !is_taken(name)).expect("there are more numbers than names")
 }
 
 /// What an expression over a row is for.

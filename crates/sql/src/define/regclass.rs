@@ -21,7 +21,7 @@ fn each_name(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut ast::Value, &s
     let is_class = |data_type: &_| Alias::named(&syntax::type_name(data_type).0) == Some(Alias::Class);
     let _: ControlFlow<()> = ast::visit_expressions_mut(tree, |expr| {
         let literal = match expr {
-            Expr::Cast { expr, data_type, .. } if is_class(data_type) => literal(expr),
+            Expr::Cast { expr, data_type, kind: _, format: _ } if is_class(data_type) => literal(expr),
             Expr::TypedString(typed) if is_class(&typed.data_type) => Some(&mut typed.value.value),
             Expr::Function(call) => relation_argument(call).and_then(literal),
             _ => None,

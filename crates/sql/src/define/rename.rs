@@ -6,30 +6,32 @@
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{self, Expr, Ident};
-use values::{Result, SqlError, fail};
+use values::{Result, fail, quote_identifier};
 
-use super::{Definer, OLD_TABLE, constraint::no_constraint};
+use super::{
+    Definer, OLD_TABLE,
+    constraint::{check_constraint_name, no_constraint},
+    table::check_column_name,
+    view,
+};
 use crate::{
-    catalog::{Catalog, Expression, Fill, Id, Part, Relation, Table, Term},
+    catalog::{Expression, Fill, Id, Part, Relation, Table, Term},
     sqlite::layout,
-    syntax,
+    syntax::{self, refuse},
 };
 
 impl Definer<'_> {
-    /// A view is kept as text, which would no longer mean the same.
     pub(super) fn refuse_if_viewed(&self, part: Part) -> Result<()> {
-        let Some(view) = self.catalog.views.iter().find(|view| view.uses.contains(&part)) else {
-            return Ok(());
-        };
-        Err(SqlError::unsupported(
-            format_args!("renaming or retyping what view \"{}\" uses", view.name),
-            "Drop the view first, and create it again afterwards.",
-        ))
+        let found = self.catalog.views.iter().find(|view| view.uses.contains(&part));
+        found.map_or(Ok(()), |found| Err(view::in_the_way(found)))
     }
 
-    pub(super) fn rename(&mut self, id: Id, to: &ast::ObjectName) -> Result<()> {
-        let name = self.free(syntax::local(to)?)?;
-        self.refuse_if_viewed(Part { relation: id, column: None })?;
+    pub(super) fn rename(&mut self, id: Id, to: &str) -> Result<()> {
+        let name = self.free(to.into())?;
+        match self.catalog.find_id(id) {
+            Some(Relation::Index(table, index)) if index.is_constraint() => check_constraint_name(table, to)?,
+            _ => self.refuse_if_viewed(Part { relation: id, column: None })?,
+        }
         self.follow_rename(id, &name)?;
         if let Some(Relation::Table(table)) = self.catalog.find_id(id) {
             let renamed = Table { name: name.clone(), ..table.clone() };
@@ -37,7 +39,8 @@ impl Definer<'_> {
             self.sqlite(&format!("ALTER TABLE {OLD_TABLE} RENAME TO {}", layout::table(&renamed)))?;
             self.respell(id, None)?;
         }
-        let Catalog { tables, views, sequences, .. } = &mut self.catalog;
+        let (tables, views, sequences) =
+            (&mut self.catalog.tables, &mut self.catalog.views, &mut self.catalog.sequences);
         let mut names: Vec<_> = views.iter_mut().map(|view| (view.id, &mut view.name)).collect();
         names.extend(sequences.iter_mut().map(|sequence| (sequence.id, &mut sequence.name)));
         for table in tables {
@@ -48,32 +51,44 @@ impl Definer<'_> {
         Ok(())
     }
 
-    pub(super) fn rename_constraint(&mut self, id: Id, old: &str, new: String) -> Result<()> {
+    pub(super) fn rename_constraint(&mut self, id: Id, old: &str, new: &str) -> Result<()> {
         let table = self.catalog.table(id);
-        if !table.has_constraint(old) {
+        if let Some(index) = table.indexes.iter().find(|index| index.is_constraint() && index.name == old) {
+            return self.rename(index.id, new);
+        } else if !table.has_constraint(old) {
             return Err(no_constraint(table, old));
-        } else if table.indexes.iter().any(|index| index.name == old) {
-            self.free(new.clone())?;
         }
-        if table.has_constraint(&new) {
-            fail!(DUPLICATE_OBJECT, "constraint \"{new}\" for relation \"{}\" already exists", table.name);
-        }
-        let Table { indexes, checks, foreign_keys, .. } = self.catalog.table_mut(id);
-        let names = (indexes.iter_mut().filter(|index| index.is_constraint()).map(|index| &mut index.name))
-            .chain(checks.iter_mut().map(|check| &mut check.name))
-            .chain(foreign_keys.iter_mut().map(|key| &mut key.name));
-        names.filter(|name| *name == old).for_each(|name| name.clone_from(&new));
+        check_constraint_name(table, new)?;
+        let table = self.catalog.table_mut(id);
+        let names = (table.checks.iter_mut().map(|check| &mut check.name))
+            .chain(table.foreign_keys.iter_mut().map(|key| &mut key.name));
+        names.filter(|name| *name == old).for_each(|name| *name = new.into());
         Ok(())
     }
 
-    pub(super) fn rename_column(&mut self, id: Id, position: usize, to: &Ident) -> Result<()> {
-        let (table, name) = (self.catalog.table(id), syntax::name(to));
-        if table.position(&name).is_ok() {
-            fail!(DUPLICATE_COLUMN, "column \"{name}\" of relation \"{}\" already exists", table.name);
-        }
+    pub(super) fn rename_column(&mut self, id: Id, old: &str, new: &str) -> Result<()> {
+        let position = match self.catalog.find_id(id) {
+            Some(Relation::Table(table)) => {
+                table.position(old).and_then(|at| check_column_name(table, new).map(|()| at))?
+            }
+            Some(Relation::View(own)) => match (view::position(own, old)?, view::position(own, new)) {
+                (_, Ok(_)) => {
+                    fail!(DUPLICATE_COLUMN, "column \"{new}\" of relation \"{}\" already exists", own.name)
+                }
+                (position, Err(_)) => position,
+            },
+            _ => return refuse("renaming a column of an index or a sequence"),
+        };
         self.refuse_if_viewed(Part { relation: id, column: Some(position) })?;
-        self.respell(id, Some((&table.columns[position].name.clone(), to)))?;
-        self.set_column_name(id, position, name)
+        if let Some(own) = self.catalog.views.iter_mut().find(|view| view.id == id) {
+            own.columns[position].name = new.into();
+        } else {
+            let ident =
+                if quote_identifier(new) == new { Ident::new(new) } else { Ident::with_quote('"', new) };
+            self.respell(id, Some((old, &ident)))?;
+            self.set_column_name(id, position, new.into())?;
+        }
+        self.check_views_over(id)
     }
 
     pub(super) fn set_column_name(&mut self, id: Id, position: usize, name: String) -> Result<()> {

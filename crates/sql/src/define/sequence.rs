@@ -1,18 +1,14 @@
 //! CREATE and ALTER SEQUENCE.
 
-use sqlparser::ast::{Expr, SequenceOptions};
 use values::{Result, Type, fail};
 
-use super::Definer;
+use super::{Definer, tree::SequenceOptions};
 use crate::{
-    catalog::{Id, Part, Sequence},
+    catalog::{Fill, Id, Part, Relation, Sequence},
     sequence::Counter,
-    syntax::{self, AlterSequence},
+    sqlite::layout,
+    syntax::refuse,
 };
-
-fn number(expr: &Expr) -> Result<i64> {
-    Ok(Type::Int8.parse_text(&expr.to_string(), &Default::default())?.int())
-}
 
 fn largest(integer: Type) -> i64 {
     i64::MAX >> (64 - 8 * integer.length())
@@ -35,7 +31,7 @@ impl Definer<'_> {
         &mut self,
         name: String,
         ty: Type,
-        options: &[SequenceOptions],
+        options: &SequenceOptions,
         owner: Option<Part>,
     ) -> Result<Id> {
         let id = self.catalog.new_id();
@@ -48,56 +44,76 @@ impl Definer<'_> {
             min: 1,
             max: i64::MAX,
             cycle: false,
+            cache: 1,
             owner,
         };
         retype(&mut sequence, ty)?;
         self.configure(&mut sequence, options, true)?;
-        self.restart(&sequence, sequence.start)?;
+        self.restart(&sequence, options.restart.flatten().unwrap_or(sequence.start))?;
         self.catalog.sequences.push(sequence);
         Ok(id)
     }
 
-    pub(super) fn alter_sequence(&mut self, alter: &AlterSequence) -> Result<()> {
-        let name = syntax::local(&alter.name)?;
-        if alter.if_exists && self.catalog.find(&name).is_none() {
-            return Ok(());
+    pub(super) fn alter_sequence(&mut self, id: Id, options: &SequenceOptions) -> Result<()> {
+        let mut sequence = self.catalog.sequence(id)?.clone();
+        self.configure(&mut sequence, options, false)?;
+        if let Some(value) = options.restart {
+            self.restart(&sequence, value.unwrap_or(sequence.start))?;
         }
-        let mut sequence = self.catalog.sequence(self.catalog.relation(&name)?.id())?.clone();
-        self.configure(&mut sequence, &alter.options, false)?;
-        if let Some(value) = &alter.restart {
-            self.restart(&sequence, value.as_ref().map_or(Ok(sequence.start), number)?)?;
+        self.replace_sequence(sequence)
+    }
+
+    pub(super) fn retype_sequence(&mut self, id: Id, ty: Type) -> Result<()> {
+        let mut sequence = self.catalog.sequence(id)?.clone();
+        retype(&mut sequence, ty)?;
+        self.configure(&mut sequence, &SequenceOptions::default(), false)?;
+        self.replace_sequence(sequence)
+    }
+
+    fn replace_sequence(&mut self, sequence: Sequence) -> Result<()> {
+        let (id, min, max) = (sequence.id, sequence.min, sequence.max);
+        let counters = layout::SEQUENCES;
+        if self
+            .run(&format!("SELECT 1 FROM {counters} WHERE id = {id} AND last NOT BETWEEN {min} AND {max}"))?
+        {
+            fail!(INVALID_PARAMETER, "the value of sequence \"{}\" is outside its new bounds", sequence.name);
         }
-        self.catalog.sequences.retain(|own| own.id != sequence.id);
+        self.catalog.sequences.retain(|own| own.id != id);
         self.catalog.sequences.push(sequence);
         Ok(())
     }
 
-    pub(super) fn retype_sequence(&mut self, id: Id, ty: Type) -> Result<()> {
-        self.catalog
-            .sequences
-            .iter_mut()
-            .filter(|own| own.id == id)
-            .try_for_each(|sequence| retype(sequence, ty))
+    fn owner(&self, sequence: &Sequence, column: Option<&(String, String)>) -> Result<Option<Part>> {
+        let mut fills =
+            self.catalog.tables.iter().flat_map(|table| &table.columns).map(|column| &column.fill);
+        if fills
+            .any(|fill| matches!(fill, Fill::Identity { sequence: own, always: _ } if *own == sequence.id))
+        {
+            return refuse("changing the owner of an identity column's sequence");
+        }
+        let Some((table, column)) = column else { return Ok(None) };
+        if let Relation::View(_) = self.catalog.relation(table)? {
+            return refuse("a sequence that a view owns");
+        }
+        let table = self.catalog.table_named(table)?;
+        Ok(Some(Part { relation: table.id, column: Some(table.position(column)?) }))
     }
 
-    /// A `new` sequence takes defaults for what the options leave out.
-    fn configure(&self, sequence: &mut Sequence, options: &[SequenceOptions], new: bool) -> Result<()> {
-        // The outer option says whether to change it, the inner whether to a value or to the default.
-        let [mut min, mut max, mut start] = [new.then_some(None); 3];
-        for option in options {
-            match option {
-                SequenceOptions::DataType(data_type) => retype(sequence, syntax::data_type(data_type)?.0)?,
-                SequenceOptions::IncrementBy(by, _) => sequence.increment = number(by)?,
-                SequenceOptions::MinValue(value) => min = Some(value.as_ref().map(number).transpose()?),
-                SequenceOptions::MaxValue(value) => max = Some(value.as_ref().map(number).transpose()?),
-                SequenceOptions::StartWith(value, _) => start = Some(Some(number(value)?)),
-                SequenceOptions::Cycle(no) => sequence.cycle = !no,
-                SequenceOptions::OwnedBy(column) => {
-                    sequence.owner = column.as_ref().map(|name| self.column_named(name)).transpose()?
-                }
-                SequenceOptions::Cache(_) => {}
-            }
+    /// A `new` sequence takes defaults for what the options leave out. RESTART is the caller's to do.
+    fn configure(&self, sequence: &mut Sequence, options: &SequenceOptions, new: bool) -> Result<()> {
+        let SequenceOptions { data_type, increment, min, max, start, restart: _, cache, cycle, owner } =
+            options;
+        if let Some(data_type) = data_type {
+            retype(sequence, self.data_type(data_type)?.0)?;
         }
+        sequence.increment = increment.unwrap_or(sequence.increment);
+        sequence.cycle = cycle.unwrap_or(sequence.cycle);
+        sequence.cache = cache.unwrap_or(sequence.cache);
+        if sequence.cache < 1 {
+            fail!(INVALID_PARAMETER, "CACHE ({}) must be greater than zero", sequence.cache);
+        }
+        // The outer option says whether to change it, the inner whether to a value or to the default.
+        let [min, max, start] = [*min, *max, start.map(Some)].map(|given| given.or(new.then_some(None)));
         let (most, ascends) = (largest(sequence.ty), sequence.increment > 0);
         let min = min.map_or(sequence.min, |min| min.unwrap_or(if ascends { 1 } else { !most }));
         let max = max.map_or(sequence.max, |max| max.unwrap_or(if ascends { most } else { -1 }));
@@ -111,6 +127,9 @@ impl Definer<'_> {
             );
         }
         (sequence.min, sequence.max, sequence.start) = (min, max, start);
+        if let Some(column) = owner {
+            sequence.owner = self.owner(sequence, column.as_ref())?;
+        }
         Ok(())
     }
 

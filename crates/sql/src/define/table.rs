@@ -1,79 +1,111 @@
 //! CREATE TABLE, and the definition of a column.
 
-use sqlparser::ast::{self, ColumnDef, ColumnOption, Expr, GeneratedAs};
-use values::{Result, SqlState, Type, Typmod, fail};
+use sqlparser::ast::{DataType, Expr, ObjectName, Query};
+use values::{Category, Result, SqlState, Type, Typmod, fail};
 
 use super::{
     Definer, Purpose, STORED,
-    constraint::{Clause, Written},
+    constraint::without_repeats,
+    invent,
+    parameters::{self, Holder},
     refuse_subquery,
+    tree::{ColumnDefinition, Constraint, Identity, NewTable, Rule, SequenceOptions, Source},
 };
 use crate::{
     Answer, Command,
     bind::check_collation,
-    catalog::{Column, Fill, Id, IndexKind, MAX_COLUMNS, Part, Relation, Table},
+    catalog::{Column, Fill, Id, MAX_COLUMNS, Part, Relation, SYSTEM_COLUMNS, Table},
     sqlite::layout,
     syntax::{self, refuse, refuse_any},
 };
 
-impl Definer<'_> {
-    pub(super) fn create_table(&mut self, create: &ast::CreateTable) -> Result<Option<Answer>> {
-        // Beside other columns, the parser takes LIKE for a name.
-        let is_like = |column: &ColumnDef| column.name.to_string().eq_ignore_ascii_case("like");
-        refuse_any(&[
-            (create.temporary || create.on_commit.is_some(), "a temporary table"),
-            (create.partition_by.is_some() || create.partition_of.is_some(), "partitioning"),
-            (create.inherits.is_some(), "INHERITS"),
-            (
-                create.like.is_some() || create.clone.is_some() || create.columns.iter().any(is_like),
-                "CREATE TABLE ... LIKE",
-            ),
-            (create.or_replace, "CREATE OR REPLACE TABLE"),
-            (create.columns.is_empty() && create.query.is_none(), "a table without columns"),
-            (!create.columns.is_empty() && create.query.is_some(), "CREATE TABLE AS with a list of columns"),
-        ])?;
-        let Some(name) = self.claim(&create.name, create.if_not_exists)? else { return Ok(None) };
-        let query = create.query.as_ref().map(|query| self.binder().subquery(query)).transpose()?;
-        let id = self.catalog.new_id();
-        let (columns, indexes, checks, foreign_keys) = Default::default();
-        self.catalog.tables.push(Table { id, name, columns, indexes, checks, foreign_keys });
-        if let Some(query) = query {
-            for field in &query.outputs {
-                self.push_column(id, Column::new(field.name.clone(), field.value.ty, field.value.typmod))?;
-            }
-            self.store_table(id)?;
-            if create.with_data.as_ref().is_some_and(|with| !with.data) {
-                return Ok(None);
-            }
-            self.run(&format!("INSERT INTO {} {}", layout::table(self.catalog.table(id)), query.sql()))?;
-            return Ok(Some(Answer::counted(Command::Select, self.runner.connection.sqlite().changes())));
-        }
+/// A collation's name for the catalog. All that we take sort alike, so it is only there to be shown.
+pub fn collation(written: Option<&ObjectName>, ty: Type) -> Result<Option<String>> {
+    let Some(written) = written else { return Ok(None) };
+    check_collation(written)?;
+    if ty.element().unwrap_or(ty).category() != Category::String {
+        fail!(DATATYPE_MISMATCH, "collations are not supported by type {ty}");
+    }
+    Ok(Some(syntax::qualified(written)?.1).filter(|name| name != "default"))
+}
 
-        // Options come second, because they may speak of columns that follow.
-        for column in &create.columns {
-            self.declare_column(id, column)?;
-        }
-        let mut constraints = Vec::new();
-        for (position, column) in create.columns.iter().enumerate() {
-            constraints.extend(self.column_options(id, position, column)?);
-        }
-        for constraint in &create.constraints {
-            constraints.push(Written::of_table(constraint)?);
-        }
-        constraints.sort_by_key(|written| match written.clause {
-            Clause::Check(_) => 0,
-            Clause::Key(IndexKind::PrimaryKey, _) => 1,
-            Clause::Key(..) => 2,
-            Clause::Foreign(_) => 3,
-        });
-        for constraint in &constraints {
+/// Fails unless a column of the table can take this name.
+pub fn check_column_name(table: &Table, name: &str) -> Result<()> {
+    if SYSTEM_COLUMNS.contains(&name) {
+        fail!(DUPLICATE_COLUMN, "column name \"{name}\" conflicts with a system column name");
+    } else if table.position(name).is_ok() {
+        fail!(DUPLICATE_COLUMN, "column \"{name}\" of relation \"{}\" already exists", table.name);
+    }
+    Ok(())
+}
+
+impl Definer<'_> {
+    /// Adds a table without columns to the catalog. `None` if its name is taken and that was expected.
+    fn declare_table(&mut self, table: &NewTable) -> Result<Option<Id>> {
+        let NewTable { name, if_not_exists, unlogged, parameters } = table;
+        let Some(name) = self.claim(name, *if_not_exists)? else { return Ok(None) };
+        let (id, parameters) = (self.catalog.new_id(), parameters::checked(Holder::Table, parameters)?);
+        self.catalog.tables.push(Table { id, name, unlogged: *unlogged, parameters, ..Table::default() });
+        Ok(Some(id))
+    }
+
+    pub(super) fn create_table(
+        &mut self,
+        table: &NewTable,
+        columns: &[ColumnDefinition],
+        constraints: &[Constraint],
+    ) -> Result<()> {
+        let Some(id) = self.declare_table(table)? else { return Ok(()) };
+        refuse_any(&[(columns.is_empty(), "a table without columns")])?;
+        // Expressions come second, because they may speak of columns that follow.
+        columns.iter().try_for_each(|column| self.declare_column(id, column).map(drop))?;
+        columns
+            .iter()
+            .enumerate()
+            .try_for_each(|(position, column)| self.declare_source(id, position, column))?;
+        self.check_fills(id)?;
+        let is_check = |constraint: &&Constraint| matches!(constraint.rule, Rule::Check { .. });
+        let is_foreign = |constraint: &&Constraint| matches!(constraint.rule, Rule::Foreign(_));
+        let keys = without_repeats(constraints)?;
+        for constraint in
+            constraints.iter().filter(is_check).chain(&keys).chain(constraints.iter().filter(is_foreign))
+        {
             self.declare_constraint(id, constraint, true)?;
         }
-        self.check_fills(id)?;
         self.check_names(id)?;
         self.store_table(id)?;
-        self.store_indexes(id)?;
-        Ok(None)
+        self.store_indexes(id)
+    }
+
+    pub(super) fn create_table_as(
+        &mut self,
+        table: &NewTable,
+        names: &[String],
+        query: &Query,
+        with_data: bool,
+    ) -> Result<Option<Answer>> {
+        let query = self.binder().subquery(query)?;
+        let Some(id) = self.declare_table(table)? else { return Ok(None) };
+        if names.len() > query.outputs.len() {
+            fail!(SYNTAX_ERROR, "too many column names were specified");
+        }
+        refuse_any(&[
+            (query.outputs.is_empty(), "a table without columns"),
+            (
+                query.outputs.iter().any(|field| field.value.alias.is_some()),
+                "a column of a type such as regclass",
+            ),
+        ])?;
+        for (at, field) in query.outputs.iter().enumerate() {
+            let name = names.get(at).unwrap_or(&field.name).clone();
+            self.push_column(id, Column::new(name, field.value.ty, field.value.typmod))?;
+        }
+        self.store_table(id)?;
+        if !with_data {
+            return Ok(None);
+        }
+        self.run(&format!("INSERT INTO {} {}", layout::table(self.catalog.table(id)), query.sql()))?;
+        Ok(Some(Answer::counted(Command::Select, self.runner.connection.sqlite().changes())))
     }
 
     pub(super) fn store_table(&self, id: Id) -> Result<()> {
@@ -82,106 +114,84 @@ impl Definer<'_> {
 
     fn push_column(&mut self, table: Id, column: Column) -> Result<usize> {
         let table = self.catalog.table_mut(table);
-        if table.position(&column.name).is_ok() {
-            fail!(
-                DUPLICATE_COLUMN,
-                "column \"{}\" of relation \"{}\" already exists",
-                column.name,
-                table.name
-            );
-        }
+        check_column_name(table, &column.name)?;
         if table.columns.len() >= MAX_COLUMNS {
             fail!(TOO_MANY_COLUMNS, "tables can have at most {MAX_COLUMNS} columns");
         }
-        if matches!(column.ty, Type::Unknown | Type::Void) {
-            fail!(INVALID_TABLE_DEFINITION, "column \"{}\" has pseudo-type {}", column.name, column.ty);
-        }
+        check_column_type(&column)?;
         table.columns.push(column);
         Ok(table.columns.len() - 1)
     }
 
-    /// Adds a column with its name and type, and returns its position.
-    pub(super) fn declare_column(&mut self, table: Id, definition: &ColumnDef) -> Result<usize> {
-        let serial = match &*syntax::type_name(&definition.data_type).0 {
+    /// In PostgreSQL each table and view is a type as well.
+    pub(super) fn data_type(&self, written: &DataType) -> Result<(Type, Typmod)> {
+        match (
+            syntax::data_type(written),
+            self.catalog.find(syntax::type_name(written).0.trim_end_matches("[]")),
+        ) {
+            (Err(_), Some(Relation::Table(_) | Relation::View(_))) => refuse("a row as a value"),
+            (found, _) => found,
+        }
+    }
+
+    /// Adds a column with all but the source of its values, and returns its position.
+    pub(super) fn declare_column(&mut self, table: Id, definition: &ColumnDefinition) -> Result<usize> {
+        let ColumnDefinition { name, data_type, collation: written, not_null, source } = definition;
+        let (type_name, modifiers) = syntax::type_name(data_type);
+        let serial = match type_name.trim_end_matches("[]") {
             "smallserial" | "serial2" => Some(Type::Int2),
             "serial" | "serial4" => Some(Type::Int4),
             "bigserial" | "serial8" => Some(Type::Int8),
             _ => None,
         };
         let (ty, typmod) =
-            serial.map_or_else(|| syntax::data_type(&definition.data_type), |ty| Ok((ty, Typmod::NONE)))?;
-        let position = self.push_column(table, Column::new(syntax::name(&definition.name), ty, typmod))?;
+            serial.map_or_else(|| self.data_type(data_type), |ty| Ok((ty, ty.typmod(&modifiers)?)))?;
+        let column = Column {
+            not_null: not_null.unwrap_or(serial.is_some()),
+            collation: collation(written.as_ref(), ty)?,
+            ..Column::new(name.clone(), ty, typmod)
+        };
+        let position = self.push_column(table, column)?;
         if serial.is_some() {
-            let sequence = self.own_sequence(table, position, &[])?;
-            self.set_fill(table, position, Fill::Serial(sequence))?;
-            self.catalog.table_mut(table).columns[position].not_null = true;
+            refuse_any(&[(type_name.ends_with("[]"), "an array of serial")])?;
+            if source.is_some() || *not_null == Some(false) {
+                fail!(SYNTAX_ERROR, "serial column \"{name}\" is NOT NULL and has a default already");
+            }
+            let sequence = self.own_sequence(table, position, &SequenceOptions::default())?;
+            self.catalog.table_mut(table).columns[position].fill = Fill::Serial(sequence);
         }
         Ok(position)
     }
 
-    fn own_sequence(&mut self, table: Id, position: usize, options: &[ast::SequenceOptions]) -> Result<Id> {
-        let Table { name, columns, .. } = self.catalog.table(table);
-        let name = self.free(self.invent(name, &[&columns[position].name], "seq"))?;
-        self.create_sequence(
-            name,
-            columns[position].ty,
-            options,
-            Some(Part { relation: table, column: Some(position) }),
-        )
-    }
-
-    pub(super) fn make_identity(
+    pub(super) fn declare_source(
         &mut self,
         table: Id,
         position: usize,
-        when: Option<&GeneratedAs>,
-        options: Option<&[ast::SequenceOptions]>,
+        column: &ColumnDefinition,
     ) -> Result<()> {
-        let sequence = self.own_sequence(table, position, options.unwrap_or_default())?;
-        self.catalog.table_mut(table).columns[position].not_null = true;
-        self.set_fill(
-            table,
-            position,
-            Fill::Identity { sequence, always: when == Some(&GeneratedAs::Always) },
-        )
-    }
-
-    fn set_fill(&mut self, table: Id, position: usize, fill: Fill) -> Result<()> {
-        let column = &mut self.catalog.table_mut(table).columns[position];
-        if std::mem::replace(&mut column.fill, fill) != Fill::Null {
-            fail!(SYNTAX_ERROR, "multiple default values specified for column \"{}\"", column.name);
-        }
+        let fill = match &column.source {
+            None => return Ok(()),
+            Some(Source::Default(expr)) => self.default(expr)?,
+            Some(Source::Generated(expr)) => {
+                Fill::Generated(self.row_expression(expr, table, Purpose::Generated)?)
+            }
+            Some(Source::Identity(identity)) => self.identity(table, position, identity)?,
+        };
+        self.catalog.table_mut(table).columns[position].fill = fill;
         Ok(())
     }
 
-    /// Applies the options that concern the column alone, and returns its constraints.
-    pub(super) fn column_options<'d>(
-        &mut self,
-        table: Id,
-        position: usize,
-        definition: &'d ColumnDef,
-    ) -> Result<Vec<Written<'d>>> {
-        let mut constraints = Vec::new();
-        for ast::ColumnOptionDef { name, option } in &definition.options {
-            match option {
-                ColumnOption::Null => {}
-                ColumnOption::NotNull => self.catalog.table_mut(table).columns[position].not_null = true,
-                ColumnOption::Collation(collation) => check_collation(collation)?,
-                ColumnOption::Default(expr) => self.set_fill(table, position, self.default(expr)?)?,
-                ColumnOption::Generated { generation_expr: Some(expr), .. } => {
-                    self.set_fill(
-                        table,
-                        position,
-                        Fill::Generated(self.row_expression(expr, table, Purpose::Generated)?),
-                    )?;
-                }
-                ColumnOption::Generated { generated_as, sequence_options, .. } => {
-                    self.make_identity(table, position, Some(generated_as), sequence_options.as_deref())?;
-                }
-                constraint => constraints.push(Written::of_column(name.as_ref(), constraint, position)?),
-            }
-        }
-        Ok(constraints)
+    fn own_sequence(&mut self, table: Id, position: usize, options: &SequenceOptions) -> Result<Id> {
+        let owner = self.catalog.table(table);
+        let column = &owner.columns[position];
+        let name = invent(&owner.name, &[&column.name], "seq", |name| self.catalog.find(name).is_some());
+        let owner = Part { relation: table, column: Some(position) };
+        self.create_sequence(self.free(name)?, column.ty, options, Some(owner))
+    }
+
+    pub(super) fn identity(&mut self, table: Id, position: usize, identity: &Identity) -> Result<Fill> {
+        let Identity { always, options } = identity;
+        Ok(Fill::Identity { sequence: self.own_sequence(table, position, options)?, always: *always })
     }
 
     pub(super) fn default(&self, expr: &Expr) -> Result<Fill> {
@@ -207,7 +217,10 @@ impl Definer<'_> {
         let table = self.catalog.table(table);
         for (_, column) in table.live_columns() {
             match self.binder().fill(column) {
-                Err(error) if error.state == SqlState::UNDEFINED_COLUMN => {
+                Err(error)
+                    if error.state == SqlState::UNDEFINED_COLUMN
+                        || error.message.starts_with("missing FROM") =>
+                {
                     return refuse("a column in a DEFAULT expression");
                 }
                 fill => fill?,
@@ -227,4 +240,11 @@ impl Definer<'_> {
         }
         Ok(())
     }
+}
+
+pub fn check_column_type(column: &Column) -> Result<()> {
+    if matches!(column.ty, Type::Unknown | Type::Void) {
+        fail!(INVALID_TABLE_DEFINITION, "column \"{}\" has pseudo-type {}", column.name, column.ty);
+    }
+    Ok(())
 }

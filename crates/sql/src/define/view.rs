@@ -1,45 +1,87 @@
 //! Views. Only the catalog knows of them: each use binds the query afresh.
 
-use sqlparser::ast;
-use values::{Result, fail};
+use values::{Result, SqlError, fail};
 
-use super::Definer;
+use super::{
+    Definer,
+    parameters::{self, Holder},
+    table::check_column_type,
+    tree::NewView,
+};
 use crate::{
+    bind::Field,
     catalog::{Column, Id, Part, Relation, View},
-    syntax::{self, refuse_any},
+    syntax::{self, refuse},
 };
 
+pub fn position(view: &View, name: &str) -> Result<usize> {
+    match view.columns.iter().position(|column| column.name == name) {
+        Some(position) => Ok(position),
+        None => fail!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", view.name),
+    }
+}
+
+/// A view is kept as text, which would no longer mean the same.
+pub fn in_the_way(view: &View) -> SqlError {
+    SqlError::unsupported(
+        format_args!("renaming, moving or retyping what view \"{}\" uses", view.name),
+        "Drop the view first, and create it again afterwards.",
+    )
+}
+
 impl Definer<'_> {
-    pub(super) fn create_view(&mut self, create: &ast::CreateView) -> Result<()> {
-        refuse_any(&[(create.materialized, "a materialized view"), (create.temporary, "a temporary view")])?;
-        let mut binder = self.binder();
-        let outputs = binder.subquery(&create.query)?.outputs;
-        if create.columns.len() > outputs.len() {
+    /// A view's outputs, and all that it uses.
+    fn bind_view(&self, query: &str, widths: &[(Id, usize)]) -> Result<(Vec<Field>, Vec<Part>)> {
+        let (mut binder, query) = (self.binder(), syntax::query(query)?);
+        binder.widths = widths;
+        let outputs = binder.subquery(&query)?.outputs;
+        let mut uses = binder.used;
+        uses.extend(self.relations_named(query)?.into_iter().map(|relation| Part { relation, column: None }));
+        uses.sort_by_key(|part| (part.relation, part.column));
+        uses.dedup();
+        Ok((outputs, uses))
+    }
+
+    /// After a change to a column that no view uses. It may still have captured a name in one, or
+    /// shifted a list of aliases.
+    pub(super) fn check_views_over(&self, relation: Id) -> Result<()> {
+        let reads_it = |view: &&View| view.uses.contains(&Part { relation, column: None });
+        let has_changed = |view: &&View| {
+            !self.bind_view(&view.query, &view.widths).is_ok_and(|(_, uses)| uses == view.uses)
+        };
+        self.catalog
+            .views
+            .iter()
+            .filter(reads_it)
+            .find(has_changed)
+            .map_or(Ok(()), |view| Err(in_the_way(view)))
+    }
+
+    pub(super) fn create_view(&mut self, written: &NewView) -> Result<()> {
+        let NewView { name, or_replace, columns: names, parameters, query } = written;
+        // This comes first because it limits the depth, which printing the query does not.
+        self.binder().subquery(query)?;
+        let query = syntax::stored(query, syntax::query)?;
+        let (outputs, uses) = self.bind_view(&query, &[])?;
+        if names.len() > outputs.len() {
             fail!(SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
         }
         let mut columns: Vec<Column> = Vec::new();
         for (at, field) in outputs.into_iter().enumerate() {
-            let name = create.columns.get(at).map_or(field.name, |column| syntax::name(&column.name));
+            let name = names.get(at).cloned().unwrap_or(field.name);
             if columns.iter().any(|column| column.name == name) {
                 fail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
             }
-            columns.push(Column::new(name, field.value.ty, field.value.typmod));
+            check_column_type(columns.push_mut(Column::new(name, field.value.ty, field.value.typmod)))?;
         }
-        let query = syntax::stored(&create.query, syntax::query)?;
-        let mut uses = binder.used;
-        // Read again, because cloning a long chain of UNIONs would overflow the stack.
-        let named = self.relations_named(syntax::query(&query)?)?;
-        uses.extend(named.into_iter().map(|relation| Part { relation, column: None }));
-        uses.sort_by_key(|part| (part.relation, part.column));
-        uses.dedup();
         let relations = uses
             .iter()
             .filter(|part| part.column.is_none())
             .filter_map(|part| self.catalog.find_id(part.relation));
         let widths = relations.map(|relation| (relation.id(), relation.columns().len())).collect();
 
-        let name = syntax::local(&create.name)?;
-        let id = match self.catalog.find(&name).filter(|_| create.or_replace) {
+        let (name, parameters) = (name.clone(), parameters::checked(Holder::View, parameters)?);
+        let id = match self.catalog.find(&name).filter(|_| *or_replace) {
             Some(Relation::View(old)) => {
                 let kept = |(old, new): (&Column, &Column)| {
                     (&old.name, old.ty, old.typmod) == (&new.name, new.ty, new.typmod)
@@ -51,10 +93,7 @@ impl Definer<'_> {
                     );
                 }
                 if self.views_over(old.id).iter().any(|id| uses.iter().any(|part| part.relation == *id)) {
-                    fail!(
-                        INVALID_OBJECT_DEFINITION,
-                        "infinite recursion detected in rules for relation \"{name}\""
-                    );
+                    return refuse("a view that reads itself");
                 }
                 old.id
             }
@@ -62,7 +101,7 @@ impl Definer<'_> {
             None => self.free(name.clone()).map(|_| self.catalog.new_id())?,
         };
         self.catalog.views.retain(|view| view.id != id);
-        self.catalog.views.push(View { id, name, query, columns, uses, widths });
+        self.catalog.views.push(View { id, name, query, columns, uses, widths, parameters });
         Ok(())
     }
 

@@ -3,6 +3,8 @@
 //! A deferred key that is broken for now is noted in a table of the database itself. So the note
 //! travels with the transaction's private image from one run to the next, and is rolled back with it.
 //! A note with an empty value says that SET CONSTRAINTS has given the key the mode it was not declared with.
+//! Two more say that a key's child or parent table has a check pending, though nothing may be broken:
+//! PostgreSQL lets nobody alter a table in that state.
 
 use std::{ops::ControlFlow, sync::Arc};
 
@@ -13,7 +15,7 @@ use super::{
     table::{Change, Changer},
 };
 use crate::{
-    catalog::{Action, ForeignKey, Id, Table},
+    catalog::{Action, Catalog, Fill, ForeignKey, Id, Table},
     plan::{Link, Referrer, Writer},
     schema::Schema,
     sqlite::{Connection, failure, layout::DEFERRED},
@@ -26,6 +28,13 @@ pub enum Unsettled {
     Parent(Arc<Writer>, Row, Option<Row>),
 }
 
+/// Which of a key's two tables has changed. It is also the one byte of the note that says so.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Side {
+    Child,
+    Parent,
+}
+
 fn is_whole(row: &[Value], columns: &[usize]) -> bool {
     columns.iter().all(|&position| !row[position].is_null())
 }
@@ -34,6 +43,17 @@ fn is_whole(row: &[Value], columns: &[usize]) -> bool {
 fn differs(table: &Writer, columns: &[usize], row: &Row, other: Option<&Row>) -> bool {
     let same = |other: &Row| columns.iter().all(|&at| table.types[at].compare(&row[at], &other[at]).is_eq());
     is_whole(row, columns) && !other.is_some_and(same)
+}
+
+/// Like [`differs`], but a parent's key has changed even if it goes from 1.0 to 1.00, or from 0 to -0,
+/// because a cascade must pass that on.
+fn is_respelt(table: &Writer, columns: &[usize], row: &Row, other: Option<&Row>) -> bool {
+    let spelling = |value: &Value| postcard::to_stdvec(value).expect("plain data serializes");
+    let has_one_spelling = |value: &Value| matches!(value, Value::Int(_));
+    let changes = |other: &Row| {
+        columns.iter().any(|&at| !has_one_spelling(&row[at]) && spelling(&row[at]) != spelling(&other[at]))
+    };
+    differs(table, columns, row, other) || (is_whole(row, columns) && other.is_some_and(changes))
 }
 
 pub fn orphan(child: &Table, key: &ForeignKey) -> SqlError {
@@ -49,7 +69,11 @@ impl Changer<'_> {
     /// remove it later, that change is noted too.
     pub(super) fn changed(&mut self, table: &Arc<Writer>, old: Option<Row>, new: Option<Row>) -> Result<()> {
         for (index, link) in table.parents.iter().enumerate() {
-            if let Some(new) = new.as_ref().filter(|new| differs(table, &link.key.columns, new, old.as_ref()))
+            let moved = new.as_ref().filter(|new| differs(table, &link.key.columns, new, old.as_ref()));
+            if old.is_none() || moved.is_some() {
+                self.note_pending(&link.key, Side::Child)?;
+            }
+            if let Some(new) = moved
                 && !self.runner.exists(&link.parent_exists, new)?
             {
                 self.runner.hold(new)?;
@@ -57,7 +81,7 @@ impl Changer<'_> {
             }
         }
         let loses_key = |old: &Row| {
-            table.children.iter().any(|child| differs(table, &child.key.parent_columns, old, new.as_ref()))
+            table.children.iter().any(|child| is_respelt(table, &child.key.parent_columns, old, new.as_ref()))
         };
         if let Some(old) = old.filter(loses_key) {
             self.runner.hold(&old)?;
@@ -77,7 +101,7 @@ impl Changer<'_> {
                 }
                 Unsettled::Parent(table, old, new) => {
                     for referrer in &table.children {
-                        if differs(&table, &referrer.key.parent_columns, &old, new.as_ref()) {
+                        if is_respelt(&table, &referrer.key.parent_columns, &old, new.as_ref()) {
                             self.act(referrer, &old, new.as_ref())?;
                         }
                     }
@@ -92,14 +116,28 @@ impl Changer<'_> {
         Ok(!self.runner.exists(&link.parent_exists, row)? && self.runner.exists(&link.sibling_exists, row)?)
     }
 
-    /// Returns whether the key may stay broken for now.
-    fn defer(&self, key: &ForeignKey, row: &Row) -> Result<bool> {
+    fn is_deferred(&self, key: &ForeignKey) -> Result<bool> {
         if !key.deferrable {
             return Ok(false);
         }
-        let connection = self.runner.connection;
         let reversed = format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = ? AND value = x''");
-        let deferred = key.deferred != connection.prepare(&reversed)?.exists([key.id]).map_err(failure)?;
+        Ok(key.deferred != self.runner.connection.prepare(&reversed)?.exists([key.id]).map_err(failure)?)
+    }
+
+    fn note_pending(&mut self, key: &ForeignKey, side: Side) -> Result<()> {
+        if key.deferrable && !self.noted.contains(&(key.id, side)) {
+            self.noted.push((key.id, side));
+            if self.is_deferred(key)? {
+                let note = format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)");
+                self.runner.connection.execute(&note, (key.id, [side as u8]))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the key may stay broken for now.
+    fn defer(&self, key: &ForeignKey, row: &Row) -> Result<bool> {
+        let (connection, deferred) = (self.runner.connection, self.is_deferred(key)?);
         if deferred {
             let values: Vec<_> = key.columns.iter().map(|&position| &row[position]).collect();
             let values = postcard::to_stdvec(&values).expect("plain data serializes");
@@ -118,6 +156,15 @@ impl Changer<'_> {
         } else {
             (key.on_delete, &referrer.on_delete)
         };
+        if action == Action::Nothing {
+            self.note_pending(key, Side::Parent)?;
+        }
+        if action == Action::SetNull || (action == Action::Cascade && new.is_some()) {
+            let mut columns = key.columns.iter().map(|&at| &self.schema.catalog.table(child.id).columns[at]);
+            if let Some(column) = columns.find(|it| matches!(it.fill, Fill::Identity { always: true, .. })) {
+                fail!(GENERATED_ALWAYS, "column \"{}\" can only be updated to DEFAULT", column.name);
+            }
+        }
         if !matches!(action, Action::Nothing | Action::Restrict) {
             let mut found = Vec::new();
             runner.each(rows, Inputs::of(old), &child.types, |row| {
@@ -186,7 +233,8 @@ pub fn check_deferred(connection: &Connection, schema: &Schema, only: Option<Id>
     for note in connection.prepare(&format!("SELECT * {notes}"))?.query_map([only], read).map_err(failure)? {
         let (id, values) = note.map_err(failure)?;
         any = true;
-        if values.is_empty() {
+        // Any value takes two bytes or more.
+        if values.len() < 2 {
             continue;
         }
         let key = schema.catalog.foreign_keys().find(|(_, key)| key.id == id);
@@ -201,6 +249,19 @@ pub fn check_deferred(connection: &Connection, schema: &Schema, only: Option<Id>
         }
     }
     if any { connection.execute(&format!("DELETE {notes}"), [only]) } else { Ok(()) }
+}
+
+/// Whether a change to this table has a deferred check still to come.
+pub fn has_pending_checks(connection: &Connection, catalog: &Catalog, table: Id) -> Result<bool> {
+    let note = format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = ? AND value = ?");
+    for (child, key) in catalog.foreign_keys().filter(|(_, key)| key.deferrable) {
+        for (own, side) in [(child.id, Side::Child), (key.parent, Side::Parent)] {
+            if own == table && connection.prepare(&note)?.exists((key.id, [side as u8])).map_err(failure)? {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// SET CONSTRAINTS, for one deferrable key.

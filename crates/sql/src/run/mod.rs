@@ -11,7 +11,7 @@ use std::ops::ControlFlow;
 
 use values::{Result, Type, Value};
 
-pub use foreign::{check_deferred, orphan, set_deferred};
+pub use foreign::{check_deferred, has_pending_checks, orphan, set_deferred};
 
 use self::table::Changer;
 use crate::{

@@ -6,9 +6,12 @@ use std::{collections::VecDeque, sync::Arc};
 
 use values::{Result, SqlError, SqlState, Type, Value};
 
-use super::{Inputs, Row, Runner, foreign::Unsettled};
+use super::{
+    Inputs, Row, Runner,
+    foreign::{Side, Unsettled},
+};
 use crate::{
-    catalog::{Relation, Term},
+    catalog::{Id, Relation, Term},
     plan::{Assignment, Unique, Writer},
     schema::Schema,
     sqlite::{Bound, failure},
@@ -35,6 +38,8 @@ pub struct Changer<'a> {
     pub schema: &'a Schema,
     /// What foreign keys still ask for.
     pub unsettled: VecDeque<Unsettled>,
+    /// The deferrable keys whose pending checks it has noted already.
+    pub noted: Vec<(Id, Side)>,
 }
 
 /// Equal for two versions of a row only if they are the same row.
@@ -45,7 +50,7 @@ pub fn identity(table: &Writer, row: &[Value]) -> Vec<u8> {
 
 impl<'a> Changer<'a> {
     pub fn new(runner: Runner<'a>, schema: &'a Schema) -> Self {
-        Self { runner, schema, unsettled: VecDeque::new() }
+        Self { runner, schema, unsettled: VecDeque::new(), noted: Vec::new() }
     }
 
     pub fn generate(&self, table: &Writer, row: &mut Row) -> Result<()> {

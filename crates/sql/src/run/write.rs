@@ -57,6 +57,7 @@ impl Changer<'_> {
                 if rehearses {
                     connection.execute_once("ROLLBACK TO rehearsal; RELEASE rehearsal")?;
                     self.unsettled.clear();
+                    self.noted.clear();
                 }
             }
         }

@@ -43,23 +43,13 @@ pub fn index(schema: Option<&str>, table: &Table, index: &Index) -> String {
     )
 }
 
-pub fn action(action: Action) -> &'static str {
-    match action {
-        Action::Nothing => "NO ACTION",
-        Action::Restrict => "RESTRICT",
-        Action::Cascade => "CASCADE",
-        Action::SetNull => "SET NULL",
-        Action::SetDefault => "SET DEFAULT",
-    }
-}
-
 fn foreign_key(catalog: &Catalog, table: &Table, key: &ForeignKey) -> String {
     let parent = catalog.table(key.parent);
     let (own, theirs) = (list(table, &key.columns), list(parent, &key.parent_columns));
     let mut text = format!("FOREIGN KEY ({own}) REFERENCES {}({theirs})", quote(&parent.name));
     for (event, does) in [("UPDATE", key.on_update), ("DELETE", key.on_delete)] {
         if does != Action::Nothing {
-            text += &format!(" ON {event} {}", action(does));
+            text += &format!(" ON {event} {}", does.words());
         }
     }
     let flags = [
@@ -86,4 +76,22 @@ pub fn constraint(catalog: &Catalog, id: Id) -> Option<String> {
         }
         table.foreign_keys.iter().find(|key| key.id == id).map(|key| foreign_key(catalog, table, key))
     })
+}
+
+/// What the columns of an index are called, which also goes into the name that is made up for it.
+pub fn index_column_names(table: &Table, index: &Index) -> Vec<String> {
+    let of_key = |key: &Key| match &key.term {
+        Term::Column(position) => table.columns[*position].name.clone(),
+        Term::Expression(expression) => crate::syntax::expression(&expression.text).map_or_else(
+            |_| "expr".into(),
+            |expr| crate::bind::column_name(&expr).replace("?column?", "expr"),
+        ),
+    };
+    let mut names = Vec::new();
+    for name in index.keys.iter().map(of_key).chain(table.names(&index.include).into_iter().map(String::from))
+    {
+        let mut candidates = [name.clone()].into_iter().chain((1..).map(|number| format!("{name}{number}")));
+        names.extend(candidates.find(|candidate| !names.contains(candidate)));
+    }
+    names
 }

@@ -102,7 +102,7 @@ pub const TABLES: &[Table] = &[
             let of = |(_, key): (_, &catalog::ForeignKey)| {
                 row![constraint_catalog: &context.database, constraint_schema: &context.database, constraint_name: &key.name,
                      unique_constraint_schema: &context.database, unique_constraint_name: context.catalog.find_id(key.parent_index).map(Relation::name),
-                     update_rule: describe::action(key.on_update), delete_rule: describe::action(key.on_delete)]
+                     update_rule: key.on_update.words(), delete_rule: key.on_delete.words()]
             };
             context.catalog.foreign_keys().map(of).collect()
         },

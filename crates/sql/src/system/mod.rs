@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use values::{Result, Type, Value};
 
+pub use describe::index_column_names;
 pub use functions::{Alias, Builtin, builtin, class};
 
 use crate::sqlite::context::Context;

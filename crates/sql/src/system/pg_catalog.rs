@@ -229,7 +229,7 @@ fn storage(ty: Type) -> &'static str {
 
 fn attributes(relation: Relation) -> Vec<Row> {
     let of = |(at, column): (usize, &Column)| {
-        let Column { name, ty, typmod, not_null, fill, dropped } = column;
+        let Column { name, ty, typmod, not_null, fill, dropped, .. } = column;
         let identity = match fill {
             Fill::Identity { always, .. } => ["d", "a"][usize::from(*always)],
             _ => "",

@@ -1,0 +1,129 @@
+//! CREATE, for each kind of relation.
+
+use sqlparser::ast::{Expr, Ident};
+use values::{Result, fail};
+
+use super::Reader;
+use crate::{
+    Object,
+    define::tree::{Definition, IndexKey, NewIndex, NewTable, NewView},
+    syntax::{self, refuse, syntax_error},
+};
+
+impl Reader<'_, '_> {
+    pub(super) fn create(&mut self) -> Result<Definition> {
+        let or_replace = self.eat("or replace");
+        if self
+            .eat_any("temp, temporary, local temp, local temporary, global temp, global temporary")
+            .is_some()
+        {
+            let kind = self.kind("CREATE TEMPORARY")?;
+            return refuse(format_args!("a temporary {}", kind.keyword().to_lowercase()));
+        }
+        let (unlogged, unique) = (self.eat("unlogged"), self.eat("unique"));
+        match (self.kind("CREATE")?, or_replace, unlogged, unique) {
+            (Object::Table, false, _, false) => self.create_table(unlogged),
+            (Object::Index, false, false, _) => self.create_index(unique).map(Definition::CreateIndex),
+            (Object::View, _, false, false) => self.create_view(or_replace).map(Definition::CreateView),
+            (Object::Sequence, false, true, false) => refuse("an unlogged sequence"),
+            (Object::Sequence, false, false, false) => Ok(Definition::CreateSequence {
+                if_not_exists: self.eat("if not exists"),
+                name: self.relation()?,
+                options: self.sequence_options()?,
+            }),
+            (kind, ..) => fail!(SYNTAX_ERROR, "syntax error at or near \"{}\"", kind.keyword()),
+        }
+    }
+
+    fn create_table(&mut self, unlogged: bool) -> Result<Definition> {
+        let (if_not_exists, name) = (self.eat("if not exists"), self.relation()?);
+        self.refuse_any("CREATE TABLE ...", "of, partition of")?;
+        let is_name_alone = |sign| self.0.peek_nth_token_ref(2).token.to_string() == sign;
+        let lists_elements = self.sees("( )") || self.sees("(") && !is_name_alone(",") && !is_name_alone(")");
+        let (elements, columns) = match lists_elements {
+            true => (Some(self.bracketed(Self::table_elements)?), Vec::new()),
+            false => (None, self.names_if_any()?),
+        };
+        self.refuse_any("CREATE TABLE ...", "inherits, partition by")?;
+        if !self.eat("using heap") {
+            self.refuse_any("CREATE TABLE ...", "using")?;
+        }
+        let parameters = if self.eat("without oids") { Vec::new() } else { self.with_parameters()? };
+        if self.eat("on commit") {
+            fail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+        }
+        self.tablespace("tablespace")?;
+        let table = NewTable { name, if_not_exists, unlogged, parameters };
+        if let Some((columns, constraints)) = elements {
+            return Ok(Definition::CreateTable(table, columns, constraints));
+        }
+        self.expect("as")?;
+        self.refuse_any("CREATE TABLE AS", "execute")?;
+        let query = self.query()?;
+        let with_data = self.eat_any("with no data, with data") != Some("with no data");
+        Ok(Definition::CreateTableAs { table, columns, query, with_data })
+    }
+
+    fn create_index(&mut self, unique: bool) -> Result<NewIndex> {
+        // An index is built inside its transaction, like any other change.
+        self.eat("concurrently");
+        let if_not_exists = self.eat("if not exists");
+        let name = (if_not_exists || !self.sees("on")).then(|| self.name()).transpose()?;
+        self.expect("on")?;
+        let table = self.relation_and_heirs()?;
+        let hashed = match self.after("using", Self::name)?.as_deref() {
+            None | Some("btree") => false,
+            Some("hash") => true,
+            Some(method) => return refuse(format_args!("an index USING {method}")),
+        };
+        let keys = self.bracketed(|reader| reader.list(|reader| reader.index_key(hashed)))?;
+        let included = |reader: &mut Self| match reader.name() {
+            Ok(name) if reader.sees(",") || reader.sees(")") => Ok(name),
+            _ => refuse("anything but a column after INCLUDE"),
+        };
+        let include = self.after("include", |reader| reader.bracketed(|reader| reader.list(included)))?;
+        self.nulls_distinct()?;
+        let parameters = self.with_parameters()?;
+        self.tablespace("tablespace")?;
+        let (include, predicate) = (include.unwrap_or_default(), self.after("where", Self::expression)?);
+        Ok(NewIndex { name, if_not_exists, table, unique, hashed, keys, include, parameters, predicate })
+    }
+
+    /// A column, a call, or any expression in brackets.
+    fn index_key(&mut self, hashed: bool) -> Result<IndexKey> {
+        let is_call = matches!(&*self.0.peek_nth_token_ref(1).token.to_string(), "(" | ".");
+        let expr = if self.sees("(") {
+            *self.bracketed(Self::expression)?
+        } else if is_call {
+            self.0.parse_prefix().map_err(syntax_error)?
+        } else {
+            Expr::Identifier(Ident::with_quote('"', self.name()?))
+        };
+        let (expr, inner_collation) = match syntax::unparenthesized(&expr) {
+            Expr::Collate { expr, collation } => ((**expr).clone(), Some(collation.clone())),
+            _ => (expr, None),
+        };
+        let collation = self.after("collate", Self::dotted_name)?.or(inner_collation);
+        self.eat("pg_catalog .");
+        let has_class = self.sees_name() && !self.sees("nulls first") && !self.sees("nulls last");
+        let operator_class = has_class.then(|| self.name()).transpose()?;
+        if has_class && self.sees("(") {
+            return refuse("a parameter of an operator class");
+        }
+        let (order, nulls) = (self.eat_any("asc, desc"), self.eat_any("nulls first, nulls last"));
+        if hashed && order.or(nulls).is_some() {
+            return refuse("an order in a hash index");
+        }
+        let descending = order == Some("desc");
+        let nulls_first = nulls.map_or(descending, |nulls| nulls == "nulls first");
+        Ok(IndexKey { expr, collation, operator_class, descending, nulls_first })
+    }
+
+    fn create_view(&mut self, or_replace: bool) -> Result<NewView> {
+        let (name, columns, parameters) = (self.relation()?, self.names_if_any()?, self.with_parameters()?);
+        self.expect("as")?;
+        let query = self.query()?;
+        self.refuse_any("a view", "with check option, with local check option, with cascaded check option")?;
+        Ok(NewView { name, or_replace, columns, parameters, query })
+    }
+}

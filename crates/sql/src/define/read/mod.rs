@@ -1,0 +1,393 @@
+//! PostgreSQL's grammar of definitions.
+//!
+//! The parsing library reads the expressions, types and queries inside them. Its own grammar for
+//! definitions is the union of a dozen dialects: it takes clauses that PostgreSQL does not have, lacks
+//! some that it has, and drops a few without a trace. So each clause is named here, to be kept or
+//! refused, and whatever is not named is a syntax error.
+
+mod alter;
+mod create;
+mod table;
+
+use sqlparser::{
+    ast::{DataType, Expr, ObjectName, Query},
+    parser::Parser,
+    tokenizer::{Span, Token},
+};
+use values::{Result, SqlError, SqlState, Type, fail};
+
+use super::tree::{Commented, Definition, Parameter, SequenceOptions, Upkeep};
+use crate::{
+    Command, Object,
+    syntax::{self, Tree, refuse, syntax_error},
+};
+
+/// Words that can name nothing unless they are quoted.
+const RESERVED: &str = "\
+    all analyse analyze and any array as asc asymmetric authorization binary both case cast check collate \
+    collation column concurrently constraint create cross current_catalog current_date current_role \
+    current_schema current_time current_timestamp current_user default deferrable desc distinct do else end \
+    except false fetch for foreign freeze from full grant group having ilike in initially inner intersect into \
+    is isnull join lateral leading left like limit localtime localtimestamp natural not notnull null offset on \
+    only or order outer overlaps placing primary references returning right select session_user similar some \
+    symmetric table tablesample then to trailing true union unique user using variadic verbose when where \
+    window with";
+
+/// PostgreSQL's statements that we lack.
+const OTHER_VERBS: &str = "call, cluster, declare, do, explain, fetch, import foreign schema, listen, load, \
+    merge, move, notify, reassign owned, refresh materialized view, reindex, security label";
+/// The kinds of object that we lack.
+const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constraint trigger, conversion, \
+    database, default conversion, default privileges, domain, event trigger, extension, foreign data wrapper, \
+    foreign table, function, group, language, large object, materialized view, operator class, \
+    operator family, operator, owned, policy, procedural language, procedure, publication, recursive view, \
+    routine, rule, schema, server, statistics, subscription, system, tablespace, text search, transform, \
+    trigger, trusted, type, user mapping";
+/// Those that the library reads, apart from the ones in brackets.
+const DATA_VERBS: [&str; 8] = ["select", "values", "table", "with", "insert", "update", "delete", "copy"];
+
+/// `None` for a query or a write, which is left unread.
+pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
+    let mut reader = Reader(parser);
+    let definition = if reader.eat("create") {
+        reader.create()?
+    } else if reader.eat("alter") {
+        reader.alter()?
+    } else if reader.eat("drop") {
+        reader.drop()?
+    } else if reader.eat("truncate") {
+        reader.truncate()?
+    } else if reader.eat("comment on") {
+        reader.comment()?
+    } else if reader.eat("set constraints") {
+        let names = if reader.eat("all") { Vec::new() } else { reader.list(Reader::relation)? };
+        return Ok(Some(Tree::SetConstraints(names, reader.either("deferred", "immediate")?)));
+    } else if let Some(upkeep) = reader.upkeep()? {
+        return Ok(Some(Tree::Upkeep(upkeep)));
+    } else if reader.sees("(") || DATA_VERBS.iter().any(|verb| reader.sees(verb)) {
+        return Ok(None);
+    } else {
+        reader.refuse_any("", OTHER_VERBS)?;
+        return Err(reader.unexpected());
+    };
+    Ok(Some(Tree::Definition(Box::new(definition))))
+}
+
+struct Reader<'p, 'd>(&'p mut Parser<'d>);
+
+/// Tokens, names and lists.
+impl Reader<'_, '_> {
+    /// Whether these words and signs, separated by spaces, come next.
+    fn sees(&self, phrase: &str) -> bool {
+        phrase.split(' ').enumerate().all(|(at, wanted)| match &self.0.peek_nth_token_ref(at).token {
+            Token::Word(word) => word.quote_style.is_none() && word.value.eq_ignore_ascii_case(wanted),
+            sign => !wanted.starts_with(char::is_alphabetic) && sign.to_string() == wanted,
+        })
+    }
+
+    fn eat(&mut self, phrase: &str) -> bool {
+        let seen = self.sees(phrase);
+        phrase.split(' ').filter(|_| seen).for_each(|_| self.0.advance_token());
+        seen
+    }
+
+    /// The first of these phrases, separated by commas, that comes next.
+    fn eat_any(&mut self, phrases: &'static str) -> Option<&'static str> {
+        phrases.split(", ").find(|phrase| self.eat(phrase))
+    }
+
+    fn expect(&mut self, phrase: &str) -> Result<()> {
+        if self.eat(phrase) { Ok(()) } else { Err(self.unexpected()) }
+    }
+
+    /// One of two phrases must come. Returns whether it is the first.
+    fn either(&mut self, first: &str, second: &str) -> Result<bool> {
+        if self.eat(first) { Ok(true) } else { self.expect(second).map(|()| false) }
+    }
+
+    /// Refuses by name any of these phrases that comes next, after the words of `context`.
+    fn refuse_any(&mut self, context: &str, phrases: &'static str) -> Result<()> {
+        match self.eat_any(phrases) {
+            Some(phrase) => refuse(format!("{context} {}", phrase.to_uppercase()).trim()),
+            None => Ok(()),
+        }
+    }
+
+    fn unexpected(&self) -> SqlError {
+        let message = match &self.0.peek_token_ref().token {
+            Token::EOF => "syntax error at end of input".into(),
+            token => format!("syntax error at or near \"{:.100}\"", token.to_string()),
+        };
+        SqlError::new(SqlState::SYNTAX_ERROR, message)
+    }
+
+    fn at_end(&self) -> bool {
+        matches!(self.0.peek_token_ref().token, Token::EOF | Token::SemiColon)
+    }
+
+    fn sees_name(&self) -> bool {
+        matches!(&self.0.peek_token_ref().token, Token::Word(word)
+            if word.quote_style.is_some() || !RESERVED.split(' ').any(|it| it.eq_ignore_ascii_case(&word.value)))
+    }
+
+    fn name(&mut self) -> Result<String> {
+        if self.sees_name() { self.label() } else { Err(self.unexpected()) }
+    }
+
+    /// A name where even a reserved word is one.
+    fn label(&mut self) -> Result<String> {
+        let Token::Word(word) = self.0.peek_token().token else { return Err(self.unexpected()) };
+        self.0.advance_token();
+        Ok(syntax::name(&word.into_ident(Span::empty())))
+    }
+
+    fn dotted_name(&mut self) -> Result<ObjectName> {
+        if !self.sees_name() {
+            return Err(self.unexpected());
+        }
+        self.0.parse_object_name(false).map_err(syntax_error)
+    }
+
+    fn relation(&mut self) -> Result<String> {
+        syntax::local(&self.dotted_name()?)
+    }
+
+    /// No table has heirs here, so ONLY and `*` mean the same.
+    fn relation_and_heirs(&mut self) -> Result<String> {
+        let bracketed = self.eat("only (");
+        let only = bracketed || self.eat("only");
+        let name = self.relation()?;
+        if bracketed {
+            self.expect(")")?;
+        } else if !only {
+            self.eat("*");
+        }
+        Ok(name)
+    }
+
+    /// `table.column`
+    fn column_of_table(&mut self) -> Result<(String, String)> {
+        match syntax::qualified(&self.dotted_name()?)? {
+            (Some(table), column) => Ok((table, column)),
+            (None, _) => fail!(SYNTAX_ERROR, "column name must be qualified"),
+        }
+    }
+
+    fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let mut items = vec![item(self)?];
+        while self.eat(",") {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    fn bracketed<T>(&mut self, inside: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.expect("(")?;
+        let inside = inside(self)?;
+        self.expect(")").map(|()| inside)
+    }
+
+    /// What `read` makes of the tokens after `phrase`, if that comes next.
+    fn after<T>(&mut self, phrase: &str, read: impl FnOnce(&mut Self) -> Result<T>) -> Result<Option<T>> {
+        self.eat(phrase).then(|| read(self)).transpose()
+    }
+
+    fn names(&mut self) -> Result<Vec<String>> {
+        self.bracketed(|reader| reader.list(Self::name))
+    }
+
+    fn names_if_any(&mut self) -> Result<Vec<String>> {
+        if self.sees("(") { self.names() } else { Ok(Vec::new()) }
+    }
+
+    fn expression(&mut self) -> Result<Box<Expr>> {
+        self.0.parse_expr().map(Box::new).map_err(syntax_error)
+    }
+
+    fn query(&mut self) -> Result<Box<Query>> {
+        self.0.parse_query().map_err(syntax_error)
+    }
+
+    fn data_type(&mut self) -> Result<DataType> {
+        self.refuse_any("a column of", "setof")?;
+        if !self.sees_name() {
+            return Err(self.unexpected());
+        }
+        self.0.parse_data_type().map_err(syntax_error)
+    }
+
+    /// A number with its sign, as written.
+    fn number(&mut self) -> Option<String> {
+        let signs = usize::from(self.sees("-") || self.sees("+"));
+        let Token::Number(digits, _) = &self.0.peek_nth_token_ref(signs).token else { return None };
+        let number = format!("{}{digits}", if self.sees("-") { "-" } else { "" });
+        (0..=signs).for_each(|_| self.0.advance_token());
+        Some(number)
+    }
+
+    fn integer(&mut self) -> Result<i64> {
+        let digits = self.number().ok_or_else(|| self.unexpected())?;
+        Ok(Type::Int8.parse_text(&digits, &Default::default())?.int())
+    }
+
+    fn string(&mut self) -> Option<String> {
+        let text = match self.0.peek_token().token {
+            Token::SingleQuotedString(text)
+            | Token::EscapedStringLiteral(text)
+            | Token::UnicodeStringLiteral(text) => text,
+            Token::DollarQuotedString(quoted) => quoted.value,
+            _ => return None,
+        };
+        self.0.advance_token();
+        Some(text)
+    }
+
+    fn cascade(&mut self) -> bool {
+        self.eat_any("cascade, restrict") == Some("cascade")
+    }
+}
+
+/// Clauses that several statements have.
+impl Reader<'_, '_> {
+    fn kind(&mut self, verb: &str) -> Result<Object> {
+        self.refuse_any(verb, OTHER_OBJECTS)?;
+        let kinds = [Object::Table, Object::Index, Object::View, Object::Sequence];
+        kinds.into_iter().find(|kind| self.eat(kind.keyword())).ok_or_else(|| self.unexpected())
+    }
+
+    fn parameters(&mut self) -> Result<Vec<Parameter>> {
+        let value = |reader: &mut Self| {
+            reader.number().or_else(|| reader.string()).map_or_else(|| reader.label(), Ok)
+        };
+        let parameter = |reader: &mut Self| {
+            let name = reader.label()?;
+            if reader.sees(".") {
+                return refuse(format_args!("a storage parameter of \"{name}\""));
+            }
+            Ok((name, reader.after("=", value)?))
+        };
+        self.bracketed(|reader| reader.list(parameter))
+    }
+
+    fn with_parameters(&mut self) -> Result<Vec<Parameter>> {
+        Ok(self.after("with", Self::parameters)?.unwrap_or_default())
+    }
+
+    /// Everything is in the one bucket.
+    fn tablespace(&mut self, introduction: &str) -> Result<()> {
+        match self.after(introduction, Self::name)? {
+            Some(name) if name != "pg_default" => refuse(format_args!("tablespace \"{name}\"")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes the words for the default, and refuses the other choice.
+    fn nulls_distinct(&mut self) -> Result<()> {
+        self.eat("nulls distinct");
+        self.refuse_any("", "nulls not distinct")
+    }
+
+    fn sequence_options(&mut self) -> Result<SequenceOptions> {
+        const WORDS: &str = "as, increment by, increment, minvalue, maxvalue, no minvalue, no maxvalue, \
+            start with, start, restart with, restart, cache, cycle, no cycle, owned by none, owned by";
+        let mut options = SequenceOptions::default();
+        while let Some(word) = self.eat_any(WORDS) {
+            let repeated = match word {
+                "as" => options.data_type.replace(self.data_type()?).is_some(),
+                "increment by" | "increment" => options.increment.replace(self.integer()?).is_some(),
+                "minvalue" => options.min.replace(Some(self.integer()?)).is_some(),
+                "maxvalue" => options.max.replace(Some(self.integer()?)).is_some(),
+                "no minvalue" => options.min.replace(None).is_some(),
+                "no maxvalue" => options.max.replace(None).is_some(),
+                "start with" | "start" => options.start.replace(self.integer()?).is_some(),
+                "restart" if self.sees_name() || self.sees("as") || self.sees(")") || self.at_end() => {
+                    options.restart.replace(None).is_some()
+                }
+                "restart with" | "restart" => options.restart.replace(Some(self.integer()?)).is_some(),
+                "cache" => options.cache.replace(self.integer()?).is_some(),
+                "cycle" | "no cycle" => options.cycle.replace(word == "cycle").is_some(),
+                "owned by none" => options.owner.replace(None).is_some(),
+                _ => options.owner.replace(Some(self.column_of_table()?)).is_some(),
+            };
+            if repeated {
+                fail!(SYNTAX_ERROR, "conflicting or redundant options");
+            }
+        }
+        self.refuse_any("the sequence option", "sequence name, logged, unlogged")?;
+        Ok(options)
+    }
+}
+
+/// The short statements.
+impl Reader<'_, '_> {
+    fn drop(&mut self) -> Result<Definition> {
+        let kind = self.kind("DROP")?;
+        // No other transaction ever waits for an index.
+        let concurrently = kind == Object::Index && self.eat("concurrently");
+        let (if_exists, names, cascade) = (self.eat("if exists"), self.list(Self::relation)?, self.cascade());
+        if concurrently && (names.len() > 1 || cascade) {
+            return refuse("DROP INDEX CONCURRENTLY with CASCADE, or of several indexes,");
+        }
+        Ok(Definition::Drop { kind, names, if_exists, cascade })
+    }
+
+    fn truncate(&mut self) -> Result<Definition> {
+        self.eat("table");
+        let names = self.list(Self::relation_and_heirs)?;
+        let restart_identity =
+            self.eat_any("restart identity, continue identity") == Some("restart identity");
+        Ok(Definition::Truncate { names, restart_identity, cascade: self.cascade() })
+    }
+
+    fn comment(&mut self) -> Result<Definition> {
+        self.refuse_any("COMMENT ON", "constraint, role")?;
+        let on = match self.after("column", Self::column_of_table)? {
+            Some((table, column)) => Commented::Column(table, column),
+            None => Commented::Relation(self.kind("COMMENT ON")?, self.relation()?),
+        };
+        self.expect("is")?;
+        let text =
+            if self.eat("null") { None } else { Some(self.string().ok_or_else(|| self.unexpected())?) };
+        Ok(Definition::Comment { on, text })
+    }
+
+    fn upkeep(&mut self) -> Result<Option<Upkeep>> {
+        const MODES: &str = "access share, row share, row exclusive, share update exclusive, \
+            share row exclusive, share, exclusive, access exclusive";
+        let command = match self.eat_any("vacuum, analyze, analyse, lock table, lock") {
+            None => return Ok(None),
+            Some("vacuum") => Command::Vacuum,
+            Some("analyze" | "analyse") => Command::Analyze,
+            Some(_) => {
+                let targets = self.list(|reader| Ok((reader.relation_and_heirs()?, Vec::new())))?;
+                if self.eat("in") {
+                    self.eat_any(MODES).ok_or_else(|| self.unexpected())?;
+                    self.expect("mode")?;
+                }
+                self.eat("nowait");
+                return Ok(Some(Upkeep { command: Command::Lock, targets }));
+            }
+        };
+        let known: &[_] = match command {
+            Command::Vacuum => &["full", "freeze", "verbose", "analyze", "analyse"],
+            _ => &["verbose"],
+        };
+        let options = if self.sees("(") {
+            let option = |reader: &mut Self| match known.iter().find(|option| reader.eat(option)) {
+                Some(option) if reader.sees(",") || reader.sees(")") => Ok(option),
+                _ => refuse(format_args!("this option of {}", command.tag(0))),
+            };
+            self.bracketed(|reader| reader.list(option))?
+        } else {
+            known.iter().filter(|option| self.eat(option)).collect()
+        };
+        let target = |reader: &mut Self| Ok((reader.relation()?, reader.names_if_any()?));
+        let targets = if self.at_end() { Vec::new() } else { self.list(target)? };
+        let analyzes =
+            command == Command::Analyze || options.iter().any(|option| option.starts_with("analy"));
+        if !analyzes && targets.iter().any(|(_, columns)| !columns.is_empty()) {
+            return refuse("a list of columns without ANALYZE");
+        }
+        Ok(Some(Upkeep { command, targets }))
+    }
+}

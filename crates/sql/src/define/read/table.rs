@@ -1,0 +1,241 @@
+//! Columns and constraints, in CREATE TABLE and ALTER TABLE alike.
+
+use sqlparser::{
+    ast::{BinaryOperator, Expr, UnaryOperator},
+    dialect::{Dialect, PostgreSqlDialect, Precedence},
+};
+use values::{Result, fail};
+
+use super::Reader;
+use crate::{
+    catalog::{Action, IndexKind},
+    define::tree::{ColumnDefinition, Constraint, Identity, Reference, Rule, Source, UniqueKey},
+    syntax::{refuse, syntax_error},
+};
+
+impl Reader<'_, '_> {
+    pub(super) fn table_elements(&mut self) -> Result<(Vec<ColumnDefinition>, Vec<Constraint>)> {
+        let (mut columns, mut constraints) = (Vec::new(), Vec::new());
+        if !self.sees(")") {
+            self.list(|reader| {
+                reader.refuse_any("CREATE TABLE ...", "like")?;
+                match reader.sees_constraint() {
+                    true => constraints.push(reader.table_constraint()?),
+                    false => columns.push(reader.column(&mut constraints)?),
+                }
+                Ok(())
+            })?;
+        }
+        Ok((columns, constraints))
+    }
+
+    pub(super) fn sees_constraint(&self) -> bool {
+        let starts = ["constraint", "check", "unique", "primary", "foreign", "exclude (", "exclude using"];
+        starts.iter().any(|start| self.sees(start))
+    }
+
+    /// Adds the constraints written beside the column to `constraints`.
+    pub(super) fn column(&mut self, constraints: &mut Vec<Constraint>) -> Result<ColumnDefinition> {
+        let (name, data_type) = (self.name()?, self.data_type()?);
+        self.refuse_any("a column's", "compression, options")?;
+        let mut column = ColumnDefinition { name, data_type, collation: None, not_null: None, source: None };
+        loop {
+            let name = self.after("constraint", Self::name)?;
+            if let Some(rule) = self.rule(Some(&column.name))? {
+                constraints.push(self.with_attributes(name, rule, true)?);
+            } else if !self.column_option(&mut column)? {
+                return if name.is_some() { Err(self.unexpected()) } else { Ok(column) };
+            }
+        }
+    }
+
+    /// Returns whether there was one.
+    fn column_option(&mut self, column: &mut ColumnDefinition) -> Result<bool> {
+        let (mut not_null, mut source, mut collation) = (None, None, None);
+        if let Some(words) = self.eat_any("not null, null") {
+            not_null = Some(words == "not null");
+        } else if self.eat("collate") {
+            collation = Some(self.dotted_name()?);
+        } else if self.eat("default") {
+            let value;
+            (value, collation) = match self.default()? {
+                Expr::Collate { expr, collation } => (expr, Some(collation)),
+                value => (Box::new(value), None),
+            };
+            source = Some(Source::Default(value));
+        } else if self.sees("generated always as (") {
+            self.expect("generated always as")?;
+            source = Some(Source::Generated(self.bracketed(Self::expression)?));
+            self.expect("stored")?;
+        } else if self.eat("generated") {
+            (source, not_null) = (Some(Source::Identity(self.identity()?)), Some(true));
+        } else {
+            return Ok(false);
+        }
+        let name = &column.name;
+        if not_null.is_some_and(|new| column.not_null.replace(new).is_some_and(|old| old != new)) {
+            fail!(SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations for column \"{name}\"");
+        }
+        if source.is_some_and(|new| column.source.replace(new).is_some()) {
+            fail!(SYNTAX_ERROR, "multiple default values specified for column \"{name}\"");
+        }
+        if collation.is_some_and(|new| column.collation.replace(new).is_some()) {
+            fail!(SYNTAX_ERROR, "multiple COLLATE clauses not allowed");
+        }
+        Ok(true)
+    }
+
+    /// Beside a column, a default with words for operators needs brackets, so that `NOT NULL` can follow it.
+    fn default(&mut self) -> Result<Expr> {
+        let value =
+            self.0.parse_subexpr(PostgreSqlDialect {}.prec_value(Precedence::Is)).map_err(syntax_error)?;
+        self.refuse_any("a DEFAULT without brackets around", "is distinct from, is not distinct from")?;
+        let has_words = matches!(
+            value,
+            Expr::In { .. }
+                | Expr::Between { .. }
+                | Expr::Like { .. }
+                | Expr::ILike { .. }
+                | Expr::SimilarTo { .. }
+                | Expr::AtTimeZone { .. }
+                | Expr::AnyOp { .. }
+                | Expr::AllOp { .. }
+                | Expr::UnaryOp { op: UnaryOperator::Not, .. }
+                | Expr::BinaryOp { op: BinaryOperator::Overlaps, .. }
+        );
+        if has_words {
+            fail!(SYNTAX_ERROR, "syntax error in DEFAULT: its expression needs brackets");
+        }
+        Ok(value)
+    }
+
+    /// What follows GENERATED.
+    pub(super) fn identity(&mut self) -> Result<Box<Identity>> {
+        let always = self.either("always", "by default")?;
+        self.expect("as identity")?;
+        if self.sees("( )") {
+            return Err(self.unexpected());
+        }
+        let options =
+            if self.sees("(") { self.bracketed(Self::sequence_options)? } else { Default::default() };
+        if options.data_type.is_some() {
+            fail!(SYNTAX_ERROR, "conflicting or redundant options");
+        }
+        if options.owner.is_some() {
+            return refuse("OWNED BY for an identity column");
+        }
+        Ok(Box::new(Identity { always, options }))
+    }
+
+    pub(super) fn table_constraint(&mut self) -> Result<Constraint> {
+        let name = self.after("constraint", Self::name)?;
+        if self.sees("exclude") {
+            return refuse("an exclusion constraint");
+        }
+        let rule = self.rule(None)?.ok_or_else(|| self.unexpected())?;
+        self.with_attributes(name, rule, false)
+    }
+
+    /// One that is written `beside` a column is about that column, and does not list any.
+    fn rule(&mut self, beside: Option<&String>) -> Result<Option<Rule>> {
+        let columns =
+            |reader: &mut Self| beside.map_or_else(|| reader.names(), |name| Ok(vec![name.clone()]));
+        Ok(Some(if self.eat("check") {
+            Rule::Check { condition: self.bracketed(Self::expression)?, no_inherit: self.eat("no inherit") }
+        } else if let Some(words) = self.eat_any("primary key, unique") {
+            let kind = match words {
+                "unique" => self.nulls_distinct().map(|()| IndexKind::UniqueConstraint)?,
+                _ => IndexKind::PrimaryKey,
+            };
+            if beside.is_none() {
+                self.refuse_any("a constraint", "using index")?;
+            }
+            let columns = columns(self)?;
+            let include = if beside.is_none() && self.eat("include") { self.names()? } else { Vec::new() };
+            let parameters = self.with_parameters()?;
+            self.tablespace("using index tablespace")?;
+            Rule::Key(UniqueKey { kind, columns, include, parameters })
+        } else if if beside.is_some() { self.sees("references") } else { self.eat("foreign key") } {
+            let columns = columns(self)?;
+            Rule::Foreign(self.reference(columns)?)
+        } else {
+            return Ok(None);
+        }))
+    }
+
+    fn reference(&mut self, columns: Vec<String>) -> Result<Reference> {
+        self.expect("references")?;
+        let (parent, parent_columns) = (self.relation()?, self.names_if_any()?);
+        self.refuse_any("", "match partial")?;
+        let match_full = self.eat_any("match full, match simple") == Some("match full");
+        let mut on_delete = self.after("on delete", Self::action)?;
+        let on_update = self.after("on update", Self::action)?.unwrap_or(Action::Nothing);
+        if on_delete.is_none() {
+            on_delete = self.after("on delete", Self::action)?;
+        }
+        let (on_delete, deferrable, deferred) = (on_delete.unwrap_or(Action::Nothing), false, false);
+        Ok(Reference {
+            columns,
+            parent,
+            parent_columns,
+            match_full,
+            on_delete,
+            on_update,
+            deferrable,
+            deferred,
+        })
+    }
+
+    fn action(&mut self) -> Result<Action> {
+        if self.sees("set null (") || self.sees("set default (") {
+            return refuse("a list of columns after SET NULL or SET DEFAULT");
+        }
+        let actions =
+            [Action::Nothing, Action::Restrict, Action::Cascade, Action::SetNull, Action::SetDefault];
+        actions.into_iter().find(|action| self.eat(action.words())).ok_or_else(|| self.unexpected())
+    }
+
+    /// DEFERRABLE and the like, which come in any order. Beside a column there are fewer, and none may repeat.
+    fn with_attributes(
+        &mut self,
+        name: Option<String>,
+        mut rule: Rule,
+        beside_column: bool,
+    ) -> Result<Constraint> {
+        let (mut deferrable, mut deferred, mut not_valid) = (None, None, false);
+        loop {
+            let clashes = |old: Option<bool>, new| old.is_some_and(|old| beside_column || old != new);
+            let mistaken =
+                match self.eat_any("deferrable, not deferrable, initially deferred, initially immediate") {
+                    Some(_) if beside_column && matches!(rule, Rule::Check { .. }) => true,
+                    Some("deferrable") => clashes(deferrable.replace(true), true),
+                    Some("not deferrable") => clashes(deferrable.replace(false), false),
+                    Some("initially deferred") => clashes(deferred.replace(true), true),
+                    Some(_) => clashes(deferred.replace(false), false),
+                    None if beside_column => break,
+                    None => {
+                        match (self.eat_any("not valid, no inherit"), &mut rule) {
+                            (None, _) => break,
+                            (Some("not valid"), Rule::Check { .. } | Rule::Foreign(_)) => not_valid = true,
+                            (Some(_), Rule::Check { no_inherit, .. }) => *no_inherit = true,
+                            (Some(words), _) => {
+                                return refuse(words.to_uppercase() + " on this kind of constraint");
+                            }
+                        }
+                        false
+                    }
+                };
+            if mistaken || (deferrable, deferred) == (Some(false), Some(true)) {
+                fail!(SYNTAX_ERROR, "conflicting or misplaced DEFERRABLE or INITIALLY clause");
+            }
+        }
+        let deferred = deferred == Some(true);
+        match (&mut rule, deferrable.unwrap_or(deferred)) {
+            (Rule::Foreign(key), deferrable) => (key.deferrable, key.deferred) = (deferrable, deferred),
+            (Rule::Key(_), true) => return refuse("a deferrable primary key or unique constraint"),
+            (Rule::Check { .. }, true) => return refuse("a deferrable check constraint"),
+            (_, false) => {}
+        }
+        Ok(Constraint { name, rule, not_valid })
+    }
+}

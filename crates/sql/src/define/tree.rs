@@ -1,0 +1,185 @@
+//! Definitions as they were written, with a field for each clause that we honour and for no other.
+//!
+//! A clause that is read and then ignored is a wrong answer. Here that cannot go unnoticed: `read` must
+//! put a clause in a field or refuse it, and the compiler reports a field that nothing looks at.
+
+use sqlparser::ast::{DataType, Expr, ObjectName, Query};
+
+use crate::{
+    Command, Object,
+    catalog::{Action, IndexKind},
+};
+
+pub enum Definition {
+    CreateTable(NewTable, Vec<ColumnDefinition>, Vec<Constraint>),
+    CreateTableAs { table: NewTable, columns: Vec<String>, query: Box<Query>, with_data: bool },
+    CreateIndex(NewIndex),
+    CreateView(NewView),
+    CreateSequence { name: String, if_not_exists: bool, options: SequenceOptions },
+    Alter { kind: Object, name: String, if_exists: bool, alteration: Alteration },
+    Drop { kind: Object, names: Vec<String>, if_exists: bool, cascade: bool },
+    Truncate { names: Vec<String>, restart_identity: bool, cascade: bool },
+    Comment { on: Commented, text: Option<String> },
+}
+
+impl Definition {
+    /// The tag of one that has no count of rows to report.
+    pub fn command(&self) -> Command {
+        match self {
+            Self::CreateTable(..) => Command::Create(Object::Table),
+            Self::CreateTableAs { .. } => Command::CreateTableAs,
+            Self::CreateIndex(_) => Command::Create(Object::Index),
+            Self::CreateView(_) => Command::Create(Object::View),
+            Self::CreateSequence { .. } => Command::Create(Object::Sequence),
+            Self::Alter { kind, .. } => Command::Alter(*kind),
+            Self::Drop { kind, .. } => Command::Drop(*kind),
+            Self::Truncate { .. } => Command::Truncate,
+            Self::Comment { .. } => Command::Comment,
+        }
+    }
+}
+
+/// VACUUM, ANALYZE or LOCK. There is nothing to do but see that what they name exists.
+pub struct Upkeep {
+    pub command: Command,
+    /// Each relation, with the columns listed after it.
+    pub targets: Vec<(String, Vec<String>)>,
+}
+
+/// A storage parameter's name and value, as in `WITH (fillfactor = 70)`.
+pub type Parameter = (String, Option<String>);
+
+pub struct NewTable {
+    pub name: String,
+    pub if_not_exists: bool,
+    pub unlogged: bool,
+    pub parameters: Vec<Parameter>,
+}
+
+/// A column without its constraints, which are listed as if they had been written for the table.
+pub struct ColumnDefinition {
+    pub name: String,
+    pub data_type: DataType,
+    pub collation: Option<ObjectName>,
+    /// Whether it was declared NOT NULL or NULL, if either.
+    pub not_null: Option<bool>,
+    pub source: Option<Source>,
+}
+
+pub enum Source {
+    Default(Box<Expr>),
+    Generated(Box<Expr>),
+    Identity(Box<Identity>),
+}
+
+pub struct Identity {
+    pub always: bool,
+    pub options: SequenceOptions,
+}
+
+pub struct Constraint {
+    pub name: Option<String>,
+    pub rule: Rule,
+    pub not_valid: bool,
+}
+
+pub enum Rule {
+    Check { condition: Box<Expr>, no_inherit: bool },
+    Key(UniqueKey),
+    Foreign(Reference),
+}
+
+#[derive(Clone)]
+pub struct UniqueKey {
+    pub kind: IndexKind,
+    pub columns: Vec<String>,
+    pub include: Vec<String>,
+    pub parameters: Vec<Parameter>,
+}
+
+pub struct Reference {
+    pub columns: Vec<String>,
+    pub parent: String,
+    /// Empty for the primary key.
+    pub parent_columns: Vec<String>,
+    pub match_full: bool,
+    pub on_delete: Action,
+    pub on_update: Action,
+    pub deferrable: bool,
+    pub deferred: bool,
+}
+
+pub struct NewIndex {
+    pub name: Option<String>,
+    pub if_not_exists: bool,
+    pub table: String,
+    pub unique: bool,
+    pub hashed: bool,
+    pub keys: Vec<IndexKey>,
+    pub include: Vec<String>,
+    pub parameters: Vec<Parameter>,
+    pub predicate: Option<Box<Expr>>,
+}
+
+pub struct IndexKey {
+    pub expr: Expr,
+    pub collation: Option<ObjectName>,
+    pub operator_class: Option<String>,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+pub struct NewView {
+    pub name: String,
+    pub or_replace: bool,
+    pub columns: Vec<String>,
+    pub parameters: Vec<Parameter>,
+    pub query: Box<Query>,
+}
+
+/// The outer option says whether it was written, and an inner one whether with a value.
+#[derive(Default)]
+pub struct SequenceOptions {
+    pub data_type: Option<DataType>,
+    pub increment: Option<i64>,
+    pub min: Option<Option<i64>>,
+    pub max: Option<Option<i64>>,
+    pub start: Option<i64>,
+    pub restart: Option<Option<i64>>,
+    pub cache: Option<i64>,
+    pub cycle: Option<bool>,
+    /// A table and its column.
+    pub owner: Option<Option<(String, String)>>,
+}
+
+pub enum Alteration {
+    Rename(String),
+    RenameColumn(String, String),
+    RenameConstraint(String, String),
+    Sequence(Box<SequenceOptions>),
+    Table(Vec<Operation>),
+}
+
+pub enum Operation {
+    AddColumn { column: Box<ColumnDefinition>, constraints: Vec<Constraint>, if_not_exists: bool },
+    DropColumn { name: String, if_exists: bool, cascade: bool },
+    AlterColumn(String, ColumnChange),
+    AddConstraint(Constraint),
+    ValidateConstraint(String),
+    DropConstraint { name: String, if_exists: bool, cascade: bool },
+    SetParameters(Vec<Parameter>),
+    ResetParameters(Vec<Parameter>),
+    SetUnlogged(bool),
+}
+
+pub enum ColumnChange {
+    SetDefault(Option<Box<Expr>>),
+    SetNotNull(bool),
+    AddIdentity(Box<Identity>),
+    Retype { data_type: DataType, collation: Option<ObjectName>, using: Option<Box<Expr>> },
+}
+
+pub enum Commented {
+    Relation(Object, String),
+    Column(String, String),
+}
