@@ -1,9 +1,12 @@
 //! Where the parser's grammar is not PostgreSQL's.
 //!
-//! It fails on some of what PostgreSQL takes, which must be a refusal and not a syntax error. Worse, it
-//! reads a few things as something else: `x ISNULL` as a column with an alias, `~1 + 3` as `(~1) + 3`,
-//! and the `>-` of `x>-1` as one operator.
+//! It takes some of what PostgreSQL does not, and fails on some of what PostgreSQL takes. So [`check`] first
+//! puts each statement to PostgreSQL's own grammar, which alone says what is a syntax error.
+//!
+//! Worse, the parser reads a few things as something else: `x ISNULL` as a column with an alias, `~1 + 3` as
+//! `(~1) + 3`, and the `>-` of `x>-1` as one operator. Those are respelt before it sees them, or refused.
 
+use postgresql_cst_parser::ParserError;
 use sqlparser::{
     ast::{BinaryOperator, Expr, UnaryOperator},
     dialect::PostgreSqlDialect,
@@ -12,7 +15,10 @@ use sqlparser::{
 };
 use values::{Result, SqlError, fail};
 
-use crate::syntax::refuse;
+use crate::{scan::Outline, syntax::refuse};
+
+/// PostgreSQL's grammar makes a level of its tree for each entry of a list, and dropping that tree recurses.
+const MAX_CHECKED_TOKENS: usize = 4000;
 
 /// Phrases, and what the parser is given in their place. Locks mean nothing here, so one is as good as another.
 const SYNONYMS: [(&str, &str); 6] = [
@@ -24,16 +30,24 @@ const SYNONYMS: [(&str, &str); 6] = [
     ("GROUP BY DISTINCT", "GROUP BY"),
 ];
 
-/// Phrases that the parser cannot read, between commas. `_` is any one token, and `'` any string.
-const UNREADABLE: &str = "\
-    EXCLUDE CURRENT, EXCLUDE GROUP, EXCLUDE TIES, EXCLUDE NO, BETWEEN SYMMETRIC, COLLATION FOR, ROWS FROM, \
-    FETCH FIRST (, FETCH NEXT (, VARIADIC, UESCAPE, U &, NATIONAL, SEARCH DEPTH, SEARCH BREADTH, ) CYCLE, \
-    SUBSTRING ( _ SIMILAR, FOR _ FROM, CURRENT OF, SET _ [, CONFLICT ( (, CONFLICT ( _ (, \
-    CONFLICT ( _ _ _ (, XMLELEMENT, XMLPARSE, XMLTABLE, XMLFOREST, XMLPI, XMLROOT, XMLEXISTS, XMLSERIALIZE, \
-    DOCUMENT, GROUPING SETS, \
-    TABLESAMPLE, ANY ( VALUES, ALL ( VALUES, ) UNION, ) EXCEPT, ) INTERSECT, ) . *, * ::, ) AS ( _ _, \
-    INTO _ ( _ [, ' '";
+/// Fails if PostgreSQL would report a syntax error. A very long statement is given the benefit of the doubt.
+pub fn check(template: &str) -> Result<()> {
+    let Some(outline) = Outline::of(template, MAX_CHECKED_TOKENS) else { return Ok(()) };
+    // A mistake of our own after the statement saves building a second tree that nobody would read.
+    match postgresql_cst_parser::parse(&format!("{} ; )", outline.text)) {
+        Err(ParserError::ParseError { start_byte_pos: at, message: _, end_byte_pos: _ })
+            if at <= outline.text.len() + 1 =>
+        {
+            match outline.token_at(at) {
+                Some(token) => fail!(SYNTAX_ERROR, "syntax error at or near \"{token:.60}\""),
+                None => fail!(SYNTAX_ERROR, "syntax error at end of input"),
+            }
+        }
+        _ => Ok(()),
+    }
+}
 
+/// `_` is any one token, and `'` any string.
 fn starts_with(tokens: &[TokenWithSpan], phrase: &str) -> bool {
     phrase.split(' ').enumerate().all(|(at, wanted)| match tokens.get(at).map(|token| &token.token) {
         Some(Token::Word(word)) if wanted != "_" => {
@@ -41,12 +55,7 @@ fn starts_with(tokens: &[TokenWithSpan], phrase: &str) -> bool {
         }
         Some(Token::LParen) if wanted == "(" => true,
         Some(Token::RParen) if wanted == ")" => true,
-        Some(Token::LBracket) if wanted == "[" => true,
         Some(Token::SingleQuotedString(_)) if wanted == "'" => true,
-        Some(Token::Ampersand) if wanted == "&" => true,
-        Some(Token::Period) if wanted == "." => true,
-        Some(Token::Mul) if wanted == "*" => true,
-        Some(Token::DoubleColon) if wanted == "::" => true,
         found => found.is_some() && wanted == "_",
     })
 }
@@ -138,11 +147,6 @@ fn part_signs(operator: &str) -> Option<String> {
     let signs = &operator[head.len()..];
     let must_part = !signs.is_empty() && head.chars().all(|sign| "+-*/<>=".contains(sign));
     must_part.then(|| head.to_owned() + &signs.replace('+', " +").replace('-', " -"))
-}
-
-/// A phrase that may be why the parser failed.
-pub fn unreadable(tokens: &[TokenWithSpan]) -> Option<&'static str> {
-    UNREADABLE.split(", ").find(|phrase| (0..tokens.len()).any(|at| starts_with(&tokens[at..], phrase)))
 }
 
 /// Fails if PostgreSQL would not have made this node of the tree from the same operators.

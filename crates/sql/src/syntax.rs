@@ -38,8 +38,9 @@ pub enum Tree {
 }
 
 pub fn statement(text: &str) -> Result<Tree> {
-    read(text, |parser| {
-        if let Some(tree) = define::read::statement(parser)? {
+    grammar::check(text)?;
+    let tree = read(text, |parser| {
+if let Some(tree) = define::read::statement(parser)? {
             return Ok(tree);
         }
         let statement = match parser.peek_keyword(Keyword::TABLE) {
@@ -47,7 +48,22 @@ pub fn statement(text: &str) -> Result<Tree> {
             false => parser.parse_statement(),
         };
         Ok(Tree::Parsed(Box::new(statement.map_err(syntax_error)?)))
+    });
+    // PostgreSQL's grammar has let it through, so the fault is the parser's.
+    tree.map_err(|error| match error.message.starts_with("syntax error") {
+        true => refusal(format_args!("this form of {}", kind_of(text))).with_detail(error.message),
+        false => error,
     })
+}
+
+/// The words that say what kind of statement this is, such as `SELECT` or `CREATE TRIGGER`.
+fn kind_of(text: &str) -> String {
+    let words = text.split(|letter: char| !letter.is_ascii_alphabetic()).filter(|word| !word.is_empty());
+    let mut words = words.map(str::to_ascii_uppercase).filter(|word| word != "OR" && word != "REPLACE");
+    match (words.next().unwrap_or_default(), words.next()) {
+        (verb, Some(object)) if ["CREATE", "ALTER", "DROP"].contains(&&*verb) => format!("{verb} {object}"),
+        (verb, _) => verb,
+    }
 }
 
 pub fn expression(text: &str) -> Result<Expr> {
@@ -86,24 +102,12 @@ pub fn read<T>(text: &str, rule: impl FnOnce(&mut Parser) -> Result<T>) -> Resul
     let mut parser = Parser::new(&dialect)
         .with_recursion_limit(MAX_NESTING)
         .with_tokens_with_locations(grammar::respell(tokens)?);
-    let tree = rule(&mut parser).and_then(|tree| {
-        while parser.consume_token(&Token::SemiColon) {}
-        match parser.peek_token().token {
-            Token::EOF => Ok(tree),
-            // The parser has taken FOR for the last output's name.
-            Token::Word(word)
-                if matches!(word.keyword, Keyword::UPDATE | Keyword::SHARE)
-                    && matches!(&parser.get_current_token().token, Token::Word(last) if last.keyword == Keyword::FOR) =>
-            {
-                refuse("FOR UPDATE or FOR SHARE without FROM")
-            }
-            token => fail!(SYNTAX_ERROR, "syntax error at or near \"{token}\""),
-        }
-    });
-    tree.map_err(|error| match grammar::unreadable(&parser.into_tokens()) {
-        Some(phrase) if error.state == SqlState::SYNTAX_ERROR => refusal(phrase).with_detail(error.message),
-        _ => error,
-    })
+    let tree = rule(&mut parser)?;
+    while parser.consume_token(&Token::SemiColon) {}
+    match parser.peek_token().token {
+        Token::EOF => Ok(tree),
+        token => fail!(SYNTAX_ERROR, "syntax error at or near \"{token}\""),
+    }
 }
 
 /// A bound on the height of the tree that these tokens could make.

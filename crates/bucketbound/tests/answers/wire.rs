@@ -135,7 +135,7 @@ impl Wire {
         loop {
             let Some(message) = Message::parse(&mut self.input)? else {
                 if self.stream.read_buf(&mut self.input).await? == 0 {
-                    bail!("the server hung up on: {}", request.sql);
+                    bail!("the server hung up on: {} {}", request.sql, reply.message);
                 }
                 continue;
             };

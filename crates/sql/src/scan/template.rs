@@ -178,9 +178,13 @@ fn stands_as_value(text: &str, tokens: &[Token], index: usize) -> bool {
     let follows_type = || {
         matches!(&tokens[..index], [.., before, word] if before.kind != Kind::Dot
             && tokens[index].kind == Kind::String
-            && TYPE_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word.text(text))))
+            && is_type_word(word.text(text)))
     };
     (value_may_follow || opens_array || follows_type()) && !continues && !may_be_field
+}
+
+pub fn is_type_word(word: &str) -> bool {
+    TYPE_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word))
 }
 
 /// Whether this string is a relation's name, as in `nextval('m1.ids')` or `'m1.t'::regclass`.

@@ -25,6 +25,8 @@ fn no_nesting_overflows_a_small_stack() {
         ("SELECT ", "(", "1", ")", ""),
         ("SELECT ", "", "1", " + 1", ""),
         ("SELECT ", "", "1", "::int", ""),
+        ("SELECT ", "- ", "1", "", ""),
+        ("SELECT 1 WHERE 1 IN (", "", "1", ", 1", ")"),
         ("SELECT ", "NOT ", "true", "", ""),
         ("SELECT ", "", "true", " OR true", ""),
         ("SELECT ", "", "true", " IS NULL", ""),
@@ -60,4 +62,20 @@ fn no_nesting_overflows_a_small_stack() {
     };
     // Half of what a thread has by default, to leave room for its callers.
     std::thread::Builder::new().stack_size(1 << 20).spawn(test).unwrap().join().unwrap();
+}
+
+/// The grammar comes from a library that panics on what it does not expect, so it must meet none of that.
+#[test]
+fn no_run_of_characters_upsets_the_grammar() {
+    let signs = ('\u{1}'..='\u{7f}').filter(|sign| !sign.is_ascii_alphanumeric()).map(String::from);
+    let words =
+        ["u", "U&", "b", "x", "n", "e", "é", "1", "1.", "$1", "'a'", "\"a\"", "$$a$$", r"E'\udc00'", "::"];
+    let pieces: Vec<_> = signs.chain(words.map(String::from)).collect();
+    let mut database = Database::new();
+    for (first, second) in pieces.iter().flat_map(|first| pieces.iter().map(move |second| (first, second))) {
+        for last in ["", "'a'", "\"a\"", ".", "1"] {
+            let answer = database.run(&format!("SELECT {first}{second}{last}"));
+            assert!(!answer.starts_with("ERROR XX"), "{first}{second}{last}: {answer}");
+        }
+    }
 }

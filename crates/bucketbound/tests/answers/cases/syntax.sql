@@ -130,3 +130,23 @@ EXECUTE p1 (3000000000)
 ? EXECUTE p1 (1 + 1)
 DEALLOCATE p1
 ? BEGIN; DECLARE c1 CURSOR FOR SELECT 1; FETCH c1; COMMIT
+
+## only PostgreSQL's grammar says what is a syntax error
+CREATE TABLE t (a int, b int[])
+SELECT DISTINCT FROM t
+SELECT a FROM t AS select
+SELECT a year FROM t
+SELECT a FROM t WHERE a == 1 QUALIFY true
+SELECT * EXCEPT (a) FROM t
+SELECT ceil(1.5 TO DAY), {}
+CREATE TABLE u (order int)
+INSERT t VALUES (1)
+INSERT INTO t VALUE (1)
+DELETE t
+PRAGMA foreign_keys
+ALTER TABLE t ADD
+SELECT a AS json, a source, a system_user FROM t
+? INSERT INTO t (b[1]) VALUES (1)
+? SELECT 3 * ANY (b) FROM t
+? SELECT @#@ 1
+? CREATE RULE r AS ON INSERT TO t DO INSTEAD NOTHING

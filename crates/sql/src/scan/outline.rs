@@ -1,0 +1,71 @@
+//! A template with only what matters to a grammar: its keywords, operators and brackets.
+
+use super::{
+    lexer::{Kind, Lexer},
+    template::is_type_word,
+};
+
+/// Words that became keywords after PostgreSQL 15, and so are plain names to us.
+const LATER_KEYWORDS: &str = "\
+    absent conditional empty error format indent json json_array json_arrayagg json_exists json_object \
+    json_objectagg json_query json_scalar json_serialize json_table json_value keep keys merge_action nested \
+    omit path plan quotes scalar source string system_user target unconditional";
+/// No keyword is longer.
+const MAX_KEYWORD_BYTES: usize = 32;
+
+/// Its strings, numbers and names are all alike, and its tokens stand apart. The grammar's lexer panics on
+/// some escapes, on `..`, on `U&'...'` and on stray characters, and an outline holds none of those.
+pub struct Outline<'a> {
+    pub text: String,
+    /// Where each token starts in `text`, and how it was written.
+    tokens: Vec<(usize, &'a str)>,
+}
+
+impl<'a> Outline<'a> {
+    /// None if the template has more tokens than this, has a `U&`, or cannot be split into tokens.
+    pub fn of(template: &'a str, max_tokens: usize) -> Option<Self> {
+        let mut tokens = Vec::new();
+        Lexer::new(template).next_statement(&mut tokens).ok().filter(|_| tokens.len() <= max_tokens)?;
+        let mut outline = Self { text: String::new(), tokens: Vec::with_capacity(tokens.len()) };
+        let (mut previous, mut previous_end) = ("", 0);
+        for token in tokens {
+            let written = token.text(template);
+            // Operators and colons that touch are one token, and a new line joins two strings.
+            let gap = &template[previous_end..token.start];
+            let is_sign = token.kind == Kind::Operator || matches!(written, ":" | "&");
+            if gap.is_empty() && written == "&" && previous.eq_ignore_ascii_case("u") {
+                return None;
+            } else if !(gap.is_empty() && is_sign) {
+                outline.text.push(if gap.contains(['\n', '\r']) { '\n' } else { ' ' });
+            }
+            outline.tokens.push((outline.text.len(), written));
+            outline.text.push_str(match token.kind {
+                Kind::Word(_) if !may_be_keyword(written) => "word",
+                Kind::QuotedName => "\"name\"",
+                Kind::String | Kind::EscapedString | Kind::DollarString => "'text'",
+                Kind::Number if written.parse::<i32>().is_ok() => "1",
+                Kind::Number => "1.5",
+                // It was lifted out of `DATE '2027-01-31'`, where only a string may stand.
+                Kind::Parameter if is_type_word(previous) => "'text'",
+                Kind::Parameter => "$1",
+                // No statement holds such a character, nor two commas in a row.
+                Kind::Other if !is_sign => ",,",
+                _ => written,
+            });
+            (previous, previous_end) = (written, token.end);
+        }
+        Some(outline)
+    }
+
+    /// The client's token at an offset into `text`, or None at its end.
+    pub fn token_at(&self, offset: usize) -> Option<&'a str> {
+        let found = self.tokens.iter().rfind(|(start, _)| *start <= offset);
+        found.filter(|_| offset < self.text.len()).map(|(_, written)| *written)
+    }
+}
+
+fn may_be_keyword(word: &str) -> bool {
+    word.len() <= MAX_KEYWORD_BYTES
+        && word.bytes().all(|byte| byte.is_ascii_alphabetic() || byte == b'_')
+        && !LATER_KEYWORDS.split(' ').any(|later| later.eq_ignore_ascii_case(word))
+}
