@@ -40,7 +40,7 @@ pub enum Tree {
 pub fn statement(text: &str) -> Result<Tree> {
     grammar::check(text)?;
     let tree = read(text, |parser| {
-if let Some(tree) = define::read::statement(parser)? {
+        if let Some(tree) = define::read::statement(parser)? {
             return Ok(tree);
         }
         let statement = match parser.peek_keyword(Keyword::TABLE) {
