@@ -129,3 +129,13 @@ async fn bodies_stay_whole_when_memory_has_no_room_for_them() {
     assert!(rig.store.get("key", None).await.unwrap().unwrap() == body);
     assert!(rig.store.get("key", Some(5..2_000_001)).await.unwrap().unwrap() == body[5..2_000_001]);
 }
+
+#[tokio::test]
+async fn a_squeeze_ends_when_it_is_lifted() {
+    let rig = Rig::start(link(1)).await;
+    // Its first quantum alone would take minutes.
+    let mut put = rig.store.put("key", body(10_000));
+    assert!(timeout(Duration::from_millis(200), &mut put).await.is_err());
+    rig.server.control().set_capacity(link(MB)).await.unwrap();
+    timeout(Duration::from_secs(30), put).await.unwrap().unwrap();
+}

@@ -11,13 +11,16 @@
 //! - [`VARIANTS`] are deliberate mistakes, each of which some story must catch.
 
 mod aborts;
+mod bulk;
 mod chores;
 mod clock;
 mod cluster;
 mod delays;
 mod dice;
 mod executor;
+mod link;
 mod network;
+mod overload;
 mod run;
 mod setup;
 mod store;
@@ -35,7 +38,7 @@ pub use executor::{Executor, polling};
 pub use run::{Failure, Halt, Report, Story};
 pub use setup::Setup;
 pub use store::{Census, SimulatedBucket, Weather};
-pub use stories::STORIES;
+pub use stories::{STORIES, UNMET_STORIES};
 pub use trap::{Point, Side, Trap, Traps, Verb};
 pub use variants::{VARIANTS, Variant};
 

@@ -8,10 +8,10 @@ use std::{fmt, time::Duration};
 use futures::future::{LocalBoxFuture, join_all};
 use lab::history::{Findings, check};
 
-use crate::{Census, Cluster, Executor, STORIES, Setup, Weather, millis, secs};
+use crate::{Census, Cluster, Executor, STORIES, Setup, UNMET_STORIES, Weather, millis, secs};
 
 /// Promise 5.
-const RECOVERY_LIMIT: Duration = secs(30);
+pub const RECOVERY_LIMIT: Duration = secs(30);
 /// A late write, a lease, and two attempts to collect an estate at the default pace.
 const TIDYING_LIMIT: Duration = secs(180);
 
@@ -64,7 +64,7 @@ impl fmt::Display for Failure {
 
 impl Story {
     pub fn named(name: &str) -> Option<Self> {
-        STORIES.iter().find(|story| story.name == name).copied()
+        STORIES.iter().chain(UNMET_STORIES).find(|story| story.name == name).copied()
     }
 
     /// With a `variant`, the nodes make that deliberate mistake.
@@ -114,10 +114,8 @@ impl Story {
     }
 }
 
-/// Ends every fault, except that one machine may be lost for good without a word. Every database
-/// must then serve through every node, and nothing may stay in doubt.
-async fn calm(cluster: &Cluster) -> Result<(), String> {
-    tracing::info!("the calm begins");
+/// Ends every fault but death.
+pub fn heal(cluster: &Cluster) {
     cluster.bucket.set_weather(Weather::default());
     cluster.bucket.limit_rate(u32::MAX);
     for node in cluster.machines() {
@@ -126,6 +124,13 @@ async fn calm(cluster: &Cluster) -> Result<(), String> {
         cluster.process(node, |process| process.set_clock_speed(100));
         cluster.wake(node);
     }
+}
+
+/// Ends every fault, except that one machine may be lost for good without a word. Every database
+/// must then serve through every node, and nothing may stay in doubt.
+async fn calm(cluster: &Cluster) -> Result<(), String> {
+    tracing::info!("the calm begins");
+    heal(cluster);
     if cluster.alive().len() > 1 && cluster.dice.chance(0.1) {
         let lost = cluster.dice.pick(&cluster.alive());
         cluster.set_isolated(lost, true);

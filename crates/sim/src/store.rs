@@ -1,7 +1,7 @@
 //! A bucket that does everything that S3 may do to a request, short of breaking its contract.
 //!
 //! A request that has been sent belongs to the world: it takes effect in its own time, though its
-//! sender has given up on it or died.
+//! sender has given up on it or died. Only a long upload on a finite [`Link`] ends with its sender.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
@@ -15,12 +15,15 @@ use tokio::sync::oneshot;
 use crate::{
     Dice, Executor,
     executor::Process,
+    link::{Link, Way},
     millis, secs,
     trap::{Event, Side, Traps, Verb},
 };
 
 /// A request that would queue for longer than this fails, as one does that cannot connect.
 const LONGEST_QUEUE: Duration = secs(5);
+/// The XML around each key of a listing.
+const LISTING_BYTES: usize = 200;
 
 /// The chance of each mishap, for each request.
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,13 +77,15 @@ pub struct SimulatedBucket {
     latency: Latency,
     objects: MemoryStore,
     conditions: Mutex<Conditions>,
+    pub link: Link,
 }
 
 impl SimulatedBucket {
     pub fn new(executor: &Executor, traps: &Arc<Traps>, latency: Latency) -> Arc<Self> {
         let (executor, world, traps) = (executor.clone(), executor.world().host(), traps.clone());
         let objects = MemoryStore::new(world.clone(), Latency::NONE);
-        Arc::new(Self { executor, world, traps, latency, objects, conditions: Mutex::default() })
+        let link = Link::new(world.clone());
+        Arc::new(Self { executor, world, traps, latency, objects, link, conditions: Mutex::default() })
     }
 
     /// The bucket as `node` reaches it.
@@ -116,7 +121,7 @@ impl SimulatedBucket {
         let weather = conditions.weather;
         if conditions.unreachable_from.contains(&node) || dice.chance(weather.error) {
             Fate::Fails
-        } else if dice.chance(weather.throttle) {
+        } else if dice.chance(weather.throttle) || !self.link.admit() {
             Fate::Throttled
         } else if verb >= Verb::Put && dice.chance(weather.late) {
             Fate::Late
@@ -170,6 +175,28 @@ enum Fate {
 
 type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
 
+/// What an answer adds to the link's load, beyond its headers.
+trait Answer: Send + 'static {
+    fn bytes(&self) -> usize {
+        0
+    }
+}
+
+impl Answer for () {}
+impl Answer for bool {}
+
+impl Answer for Option<Bytes> {
+    fn bytes(&self) -> usize {
+        self.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+impl Answer for Vec<Listed> {
+    fn bytes(&self) -> usize {
+        self.iter().map(|object| object.key.len() + LISTING_BYTES).sum()
+    }
+}
+
 #[derive(Clone)]
 struct Access {
     bucket: Arc<SimulatedBucket>,
@@ -179,7 +206,13 @@ struct Access {
 
 impl Access {
     /// `effect` must do nothing until it is polled.
-    fn request<T: Send + 'static>(&self, verb: Verb, keys: Vec<String>, effect: Reply<T>) -> Reply<T> {
+    fn request<T: Answer>(
+        &self,
+        verb: Verb,
+        keys: Vec<String>,
+        body_bytes: usize,
+        effect: Reply<T>,
+    ) -> Reply<T> {
         let access = self.clone();
         Box::pin(async move {
             let Self { bucket, node, process } = access.clone();
@@ -187,6 +220,11 @@ impl Access {
             process.running().await;
             keys.iter().for_each(|key| bucket.executor.witness(key.as_bytes()));
 
+            let Some(_connection) = bucket.link.connect() else {
+                bucket.world.sleep(bucket.latency.least).await;
+                return Err(Fault::Unknown("the connection was reset".into()));
+            };
+            let bytes = body_bytes + keys.iter().map(String::len).sum::<usize>();
             let Some(queued) = bucket.enqueue() else {
                 bucket.world.sleep(LONGEST_QUEUE).await;
                 return Err(Fault::Unknown("the connection timed out".into()));
@@ -203,15 +241,22 @@ impl Access {
             let (answer, answered) = oneshot::channel();
             if !matches!(fate, Fate::Fails | Fate::Throttled) {
                 bucket.world.spawn(async move {
+                    if !access.bucket.link.carry(Way::Up, bytes, || answer.is_closed()).await {
+                        return;
+                    }
                     let _ = answer.send(access.serve(Event { node, verb, keys: &keys }, there, effect).await);
                 });
             }
             let reply = match fate {
                 Fate::Answered { .. } => answered.await.expect("the world outlives its nodes"),
-                Fate::Throttled => Err(Fault::Throttled),
+                Fate::Throttled => {
+                    bucket.link.carry(Way::Up, bytes, || false).await;
+                    Err(Fault::Throttled)
+                }
                 _ if dice.chance(0.5) => Err(Fault::Unknown("500 Internal Server Error".into())),
                 _ => std::future::pending().await,
             };
+            bucket.link.carry(Way::Down, reply.as_ref().map_or(0, T::bytes), || false).await;
             bucket.world.sleep(back).await;
             reply
         })
@@ -231,25 +276,26 @@ impl Access {
 
 impl Store for Access {
     fn get(&self, key: &str, range: Option<Range<u64>>) -> Reply<Option<Bytes>> {
-        self.request(Verb::Get, vec![key.into()], self.bucket.objects.get(key, range))
+        self.request(Verb::Get, vec![key.into()], 0, self.bucket.objects.get(key, range))
     }
 
     fn put(&self, key: &str, body: Bytes) -> Reply<()> {
         self.bucket.executor.witness(&body);
-        self.request(Verb::Put, vec![key.into()], self.bucket.objects.put(key, body))
+        self.request(Verb::Put, vec![key.into()], body.len(), self.bucket.objects.put(key, body))
     }
 
     fn create(&self, key: &str, body: Bytes) -> Reply<bool> {
         self.bucket.executor.witness(&body);
+        let body_bytes = body.len();
         let effect = match self.bucket.executor.dice.chance(self.bucket.conditions.lock().weather.conflict) {
             true => Box::pin(async { Ok(false) }),
             false => self.bucket.objects.create(key, body),
         };
-        self.request(Verb::Create, vec![key.into()], effect)
+        self.request(Verb::Create, vec![key.into()], body_bytes, effect)
     }
 
     fn delete(&self, keys: Vec<String>) -> Reply<()> {
-        self.request(Verb::Delete, keys.clone(), self.bucket.objects.delete(keys))
+        self.request(Verb::Delete, keys.clone(), 0, self.bucket.objects.delete(keys))
     }
 
     fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>> {
@@ -258,6 +304,7 @@ impl Store for Access {
         self.request(
             Verb::List,
             keys,
+            0,
             Box::pin(async move { bucket.list(&prefix, after.as_deref(), limit).await }),
         )
     }

@@ -22,7 +22,8 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    time::{Instant, Sleep, sleep_until},
+    sync::{Notify, futures::OwnedNotified},
+    time::{Instant, Timeout, timeout_at},
 };
 
 use super::{Capacity, Stats};
@@ -46,6 +47,7 @@ struct Direction {
     /// Zero for no limit.
     bytes_per_second: AtomicU64,
     booked_until: Mutex<Option<Instant>>,
+    resized: Arc<Notify>,
     carried: AtomicU64,
 }
 
@@ -53,7 +55,7 @@ impl Link {
     /// Connections that are already open stay open, even above a new limit.
     pub fn resize(&self, capacity: Capacity) {
         for direction in [&self.inbound, &self.outbound] {
-            direction.bytes_per_second.store(capacity.bandwidth.unwrap_or(0), Relaxed);
+            direction.resize(capacity.bandwidth.unwrap_or(0));
         }
         self.connection_limit.store(capacity.connection_limit.unwrap_or(0), Relaxed);
     }
@@ -85,6 +87,15 @@ impl Link {
 }
 
 impl Direction {
+    /// What was booked at the old bandwidth is let through, or a squeeze would outlast its end.
+    fn resize(&self, bytes_per_second: u64) {
+        let mut booked_until = self.booked_until.lock();
+        if self.bytes_per_second.swap(bytes_per_second, Relaxed) != bytes_per_second {
+            *booked_until = None;
+            self.resized.notify_waiters();
+        }
+    }
+
     /// What the link carries in 0.1 ms, within reason. `None` if it has no limit.
     fn quantum(&self) -> Option<usize> {
         let rate = self.bytes_per_second.load(Relaxed);
@@ -92,26 +103,25 @@ impl Direction {
     }
 
     fn book(&self, bytes: usize) -> Turn {
+        let (mut booked_until, now) = (self.booked_until.lock(), Instant::now());
         let rate = self.bytes_per_second.load(Relaxed);
         if rate == 0 {
             return Turn(None);
         }
-        let (mut booked_until, now) = (self.booked_until.lock(), Instant::now());
         let start = booked_until.unwrap_or(now).max(now - CATCH_UP);
         let end = *booked_until.insert(start + Duration::from_secs_f64(bytes as f64 / rate as f64));
-        drop(booked_until);
-        Turn((end > now).then(|| Box::pin(sleep_until(end))))
+        Turn((end > now).then(|| Box::pin(timeout_at(end, self.resized.clone().notified_owned()))))
     }
 }
 
 /// The wait until some bytes have crossed the link.
 #[derive(Default)]
-struct Turn(Option<Pin<Box<Sleep>>>);
+struct Turn(Option<Pin<Box<Timeout<OwnedNotified>>>>);
 
 impl Turn {
     fn poll(&mut self, context: &mut Context) -> Poll<()> {
-        if let Some(sleep) = &mut self.0 {
-            ready!(sleep.as_mut().poll(context));
+        if let Some(wait) = &mut self.0 {
+            let _ = ready!(wait.as_mut().poll(context));
             self.0 = None;
         }
         Poll::Ready(())

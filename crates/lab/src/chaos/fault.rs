@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::{Rig, cache, wires::Direction};
 use crate::{
-    bucket::{Faults, Outage},
+    bucket::{Capacity, Faults, Outage},
     cluster::Cache,
 };
 
@@ -62,6 +62,8 @@ pub enum Fault {
     LateWrites,
     /// The bucket is out for 60 s
     BucketOutage,
+    /// The bucket is cut to a tenth of the bandwidth in use, to 150 requests a second, or to few connections
+    BucketSqueeze,
 }
 
 const BUCKET_OUTAGE: Duration = Duration::from_secs(60);
@@ -77,7 +79,15 @@ impl Fault {
         use Fault::*;
         !matches!(
             self,
-            KillAll | SlowTail | Conflicts | Errors | Throttling | LostReplies | LateWrites | BucketOutage
+            KillAll
+                | SlowTail
+                | Conflicts
+                | Errors
+                | Throttling
+                | LostReplies
+                | LateWrites
+                | BucketOutage
+                | BucketSqueeze
         )
     }
 
@@ -177,6 +187,7 @@ impl Fault {
             Self::Throttling => afflict(rig, None, Faults { throttle: 0.2, ..healthy }, short).await,
             Self::LostReplies => afflict(rig, None, Faults { lost_reply: 0.2, ..healthy }, short).await,
             Self::LateWrites => afflict(rig, None, Faults { late_write: 0.1, ..healthy }, 2 * short).await,
+            Self::BucketSqueeze => squeeze(rig, random, long).await,
             Self::BucketOutage => {
                 // Node by node, so that the end of a fault that all suffer does not end this one.
                 let from = rig.workload.now();
@@ -200,6 +211,22 @@ async fn afflict(rig: &Rig, node: Option<usize>, faults: Faults, length: Duratio
     rig.cluster.set_faults(node, faults).await?;
     sleep(length).await;
     rig.cluster.set_faults(node, Faults::default()).await
+}
+
+async fn squeeze(rig: &Rig, random: &mut StdRng, length: Duration) -> anyhow::Result<()> {
+    let (control, usual) = (rig.cluster.control()?, Capacity::default());
+    let before = control.stats().await?;
+    sleep(Duration::from_secs(2)).await;
+    // Another fault may have stopped the traffic just then.
+    let in_use = (control.stats().await?.since(before).bytes_received / 2).max(500_000);
+    let squeezes = [
+        Capacity { bandwidth: Some(in_use / 10), ..usual },
+        Capacity { request_limit: Some(150), ..usual },
+        Capacity { connection_limit: Some(16 * rig.nodes().len() as u64), ..usual },
+    ];
+    control.set_capacity(*squeezes.choose(random).expect("there are squeezes")).await?;
+    sleep(length).await;
+    control.set_capacity(usual).await
 }
 
 pub(super) fn seconds(random: &mut StdRng, least: f64, most: f64) -> Duration {

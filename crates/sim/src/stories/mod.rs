@@ -23,7 +23,7 @@ use lab::history::{Action, Outcome, Shape};
 
 use crate::{
     Cluster, Halt, Point, Setup, Story, Trap, Verb, aborts, chores, cluster::list, delays, micros, millis,
-    secs, storm,
+    overload, secs, storm,
 };
 
 type Step<T = ()> = Result<T, Halt>;
@@ -106,6 +106,12 @@ pub const STORIES: &[Story] = &stories![
     tenants::a_writers_node_is_paused in watched_trio,
     tenants::a_writers_node_is_cut_off in watched_trio,
     tenants::a_deadline_outlives_its_node in watched_trio,
+];
+
+/// Nodes do not pass these yet. They run only when asked for by name.
+pub const UNMET_STORIES: &[Story] = &stories![
+    overload::an_overload_ends_with_its_trigger in overload::prepare,
+    overload::storm_on_a_finite_bucket in overload::prepare,
 ];
 
 /// Three nodes that collect eagerly, in fair weather.
