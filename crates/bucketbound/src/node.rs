@@ -134,7 +134,12 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         advertise: args.advertise.unwrap_or_else(|| peers.address().to_string()),
         memory_bytes: args.memory as usize,
         disk_cache: args.cache_dir.map(|dir| (dir, args.cache_size)),
-        front: front::Config { password, max_connections: args.max_connections, tls },
+        front: front::Config {
+            password,
+            max_connections: args.max_connections,
+            tls,
+            ..front::Config::default()
+        },
         tuning,
     };
     let network = Arc::new(SecureNetwork::new(&host, peers, &key));

@@ -14,8 +14,8 @@ use tracing_subscriber::EnvFilter;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Each has a heap of its own. Up to 32 wait inside long statements, for work that the others do.
-const BLOCKING_THREADS: usize = 64;
+/// For the node's own work, since tenants have threads apart. Each has a heap of its own.
+const BLOCKING_THREADS: usize = 32;
 
 #[derive(clap::Args)]
 #[group(skip)]

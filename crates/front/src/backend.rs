@@ -19,7 +19,7 @@ pub struct Routed {
 /// Whose work a statement is, and how much it may use. They travel with it to its database's owner.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
-    /// The role that sent it. `None` for one that acts for every merchant, such as the administrator.
+    /// The role that sent it. `None` for one that may write every database, such as the administrator.
     pub tenant: Option<Arc<str>>,
     pub limits: Limits,
 }

@@ -22,7 +22,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use backend::{Backend, Ending, Outcome, Routed, Terms, Transaction};
 pub use cancel::{Cancel, Interrupt};
-use host::Host;
+use host::{Debts, Host, TenantThreads};
 pub use tls::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -36,9 +36,12 @@ pub struct Config {
     pub max_connections: Option<usize>,
     /// With a certificate, clients that do not ask for TLS are refused.
     pub tls: Option<Tls>,
+    /// How many long statements may run at once. `None` for the default.
+    pub long_runs: Option<usize>,
 }
 
 const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
+const DEFAULT_LONG_RUNS: usize = 4;
 /// How long a draining node waits for a client that is thinking inside a transaction.
 const DRAIN_GRACE: Duration = Duration::from_secs(2);
 
@@ -51,6 +54,9 @@ pub struct Front {
     roles: Roles,
     /// For statements that read no database.
     engine: Arc<sql::Engine>,
+    /// The backend shares these two, so that a tenant has one share of the node.
+    pub threads: Arc<TenantThreads>,
+    pub debts: Debts,
 }
 
 impl Front {
@@ -61,6 +67,8 @@ impl Front {
             registry: Registry::new(config.max_connections.unwrap_or(DEFAULT_MAX_CONNECTIONS)),
             roles: Roles::default(),
             engine: Arc::default(),
+            threads: TenantThreads::new(&host, config.long_runs.unwrap_or(DEFAULT_LONG_RUNS)),
+            debts: Debts::default(),
             host,
         })
     }

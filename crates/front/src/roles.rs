@@ -64,7 +64,9 @@ impl Access {
     /// See [`Terms::tenant`].
     pub fn tenant(&self) -> Option<Arc<str>> {
         match self {
-            Self::Role(role) if !role.grants.contains_key(ALL) => Some(role.name.as_str().into()),
+            Self::Role(role) if role.grants.get(ALL) != Some(&Right::Write) => {
+                Some(role.name.as_str().into())
+            }
             _ => None,
         }
     }

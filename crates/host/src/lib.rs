@@ -5,6 +5,7 @@
 //! not vary between runs, and only `biased` selects.
 
 mod broken;
+mod fair;
 mod network;
 mod paused;
 mod real;
@@ -13,6 +14,7 @@ mod time;
 use std::{sync::Arc, time::Duration};
 
 pub use broken::{broken, set_broken};
+pub use fair::{Debts, TenantThreads};
 use futures::future::BoxFuture;
 pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind};
 pub use real::RealMachine;
@@ -32,7 +34,15 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs work that blocks or computes for long, away from the threads that serve requests.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
+    /// The same for a tenant's work, on threads that the node's own work never waits for.
+    fn offload_for_tenant(&self, work: Box<dyn FnOnce() + Send>) {
+        self.offload(work);
+    }
     fn random(&self) -> u64;
+    /// How many threads serve requests.
+    fn threads(&self) -> usize {
+        1
+    }
     /// Tasks per thread that are ready and have found no room in a thread's own queue. Always zero
     /// on a machine where work takes no time.
     fn backlog(&self) -> usize {
@@ -92,6 +102,10 @@ impl Host {
         self.machine.random()
     }
 
+    pub fn threads(&self) -> usize {
+        self.machine.threads()
+    }
+
     pub fn backlog(&self) -> usize {
         self.machine.backlog()
     }
@@ -140,6 +154,7 @@ impl Host {
     }
 
     /// Runs blocking or long work on another thread. The work finishes even if the caller gives up.
+    /// Work that a client can lengthen belongs on [`TenantThreads`] instead.
     pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (done, result) = oneshot::channel();
         self.machine.offload(Box::new(move || drop(done.send(work()))));

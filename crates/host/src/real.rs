@@ -1,10 +1,27 @@
 //! The operating system's clock and randomness, and tokio's threads.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::LazyLock,
+    time::{Duration, SystemTime},
+};
 
 use futures::future::BoxFuture;
 
 use crate::{Instant, Machine};
+
+/// Used only for its pool of blocking threads. [`TenantThreads`](crate::TenantThreads) bounds how many are busy.
+static FOR_TENANTS: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.thread_name("tenant").on_thread_start(lower_priority);
+    builder.build().expect("a runtime without timers or sockets asks nothing of the system")
+});
+
+/// Ten steps leave a thread a tenth of a core that a serving thread wants too. It may hold its
+/// database's lock, so it must not starve altogether. Only on Linux is priority a thread's own.
+fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(10);
+}
 
 pub struct RealMachine {
     started: std::time::Instant,
@@ -37,6 +54,14 @@ impl Machine for RealMachine {
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         self.runtime.spawn_blocking(work);
+    }
+
+    fn offload_for_tenant(&self, work: Box<dyn FnOnce() + Send>) {
+        FOR_TENANTS.spawn_blocking(work);
+    }
+
+    fn threads(&self) -> usize {
+        self.runtime.metrics().num_workers()
     }
 
     fn random(&self) -> u64 {

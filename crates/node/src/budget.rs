@@ -20,6 +20,8 @@ pub struct Budget {
     pub roll_up: usize,
     /// With more than this, writers wait.
     pub most_unrolled: usize,
+    /// Changes that a snapshot has freed, and that a long statement or an open transaction still reads.
+    pub old_versions: usize,
     /// Statements on threads of their own, each with tens of megabytes of syntax trees and plans.
     pub long_runs: usize,
 }
@@ -34,6 +36,7 @@ impl Budget {
             uploads: (bytes / 12).max(1),
             roll_up: bytes / 48,
             most_unrolled: bytes / 16,
+            old_versions: (bytes / 12).max(16 << 20),
             long_runs: (memory_bytes >> 27).clamp(4, 32),
         }
     }

@@ -3,8 +3,12 @@
 //! Locks are taken busiest last, so that the busiest is held for no network round trip. Each
 //! shard's owner says how busy it is, so coordinators agree on the order except just after a
 //! change. So the owner also lets a coordinator wait only if it ranks above all that this one holds.
+//!
+//! One merchant's slow statement must not hold another's lock. So slow parts go first, slowest first,
+//! and a part may keep earlier locks waiting only a few times as long as their own parts ran. One that
+//! needs longer is stopped, every lock is released, and it goes first in the next attempt.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
 use futures::future::{join_all, try_join_all};
@@ -25,6 +29,19 @@ const RENEW_EVERY: Duration = Duration::from_millis(150);
 const ATTEMPTS: usize = 8;
 /// No attempt begins after this, so that a refusal is prompt. Warming the parts starts it again, once.
 const LOCKING_LIMIT: Duration = Duration::from_millis(1500);
+/// A part may always run this long under the lock of one that was slow.
+const SLOW_SLACK: Duration = Duration::from_millis(100);
+
+/// Zero for a part that is not known to be slow, and then one more for each fourfold of its time. It is
+/// coarse so that transactions with much the same parts still agree on the order of their locks.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Slowness(u32);
+
+impl Slowness {
+    fn of(time: Duration) -> Self {
+        Self(1 + (time.as_millis() * 4 / SLOW_SLACK.as_millis()).max(1).ilog(4))
+    }
+}
 
 struct Locked {
     part: usize,
@@ -90,11 +107,13 @@ impl Life {
     }
 
     async fn lock_all<'a>(self: &'a Arc<Self>, plan: &Plan, cancel: &Cancel) -> Result<Locks<'a>, Refusal> {
-        let (mut deadline, mut warmed) = (self.host.now() + LOCKING_LIMIT, false);
+        let (mut deadline, mut warmed, mut was_slow) = (self.host.now() + LOCKING_LIMIT, false, false);
+        let mut slowness: Vec<_> = plan.parts.iter().map(|part| Slowness(part.is_large().into())).collect();
         for _ in 0..ATTEMPTS {
-            let mut order: Vec<usize> = (0..plan.parts.len()).collect();
-            order.sort_by_cached_key(|&index| {
-                (broken("no-lock-order").then(|| self.token().0), self.rank(&plan.parts[index].shard))
+            let mut order: Vec<_> = slowness.iter().copied().enumerate().collect();
+            order.sort_by_cached_key(|&(index, slowness)| {
+                let shuffled = broken("no-lock-order").then(|| self.token().0);
+                (shuffled, Reverse(slowness), self.rank(&plan.parts[index].shard))
             });
             match self.lock_in_order(plan, &order, warmed, cancel).await {
                 // Each reply has told us its shard's heat, so the next order is a better one.
@@ -105,13 +124,20 @@ impl Life {
                     }
                 }
                 Err(Refusal::Cold) => {
-                    let warm = plan.parts.iter().map(|part| {
-                        self.ask_owner(&part.shard, Task::Warm(part.clone()), part.creates, cancel)
-                    });
-                    join_all(warm).await.into_iter().try_for_each(|reply| reply.map(drop))?;
+                    self.warm_all(plan, &mut slowness, cancel).await?;
                     if !warmed {
                         (deadline, warmed) = (self.host.now() + LOCKING_LIMIT, true);
                     }
+                }
+                Err(Refusal::Slow(shard)) => {
+                    // With a second there may be many, and finding them one by one would be quadratic.
+                    if was_slow && !warmed {
+                        self.warm_all(plan, &mut slowness, cancel).await?;
+                        warmed = true;
+                    } else if let Some(index) = plan.parts.iter().position(|part| part.shard == shard) {
+                        slowness[index] = Slowness(order[0].1.0 + 1);
+                    }
+                    (deadline, was_slow) = (self.host.now() + LOCKING_LIMIT, true);
                 }
                 result => return result,
             }
@@ -122,6 +148,24 @@ impl Life {
             }
         }
         Err(Cause::LockBusy.into())
+    }
+
+    /// Runs every part without a lock, which fetches its pages and shows how slow it is.
+    async fn warm_all(
+        self: &Arc<Self>,
+        plan: &Plan,
+        slowness: &mut [Slowness],
+        cancel: &Cancel,
+    ) -> Result<(), Refusal> {
+        let began = self.host.now();
+        let warm = plan.parts.iter().zip(slowness).map(|(part, slowness)| async move {
+            let asking = self.ask_owner(&part.shard, Task::Warm(part.clone()), part.creates, cancel);
+            if let (_, Reply::Warmed { is_slow: true }) = asking.await? {
+                *slowness = Slowness::of(self.host.now() - began);
+            }
+            Ok(())
+        });
+        join_all(warm).await.into_iter().collect()
     }
 
     /// A shard's place in the order of locks.
@@ -137,25 +181,28 @@ impl Life {
     async fn lock_in_order<'a>(
         self: &'a Arc<Self>,
         plan: &Plan,
-        order: &[usize],
+        order: &[(usize, Slowness)],
         warmed: bool,
         cancel: &Cancel,
     ) -> Result<Locks<'a>, Refusal> {
-        let unreachable = |index: &usize| self.is_silent(self.route(&plan.parts[*index].shard).node);
-        if order.iter().any(unreachable) {
+        let unreachable = |index: usize| self.is_silent(self.route(&plan.parts[index].shard).node);
+        if order.iter().any(|&(index, _)| unreachable(index)) {
             return Err(Cause::Unreachable.into());
         }
         let mut locks = Locks { life: self, held: Vec::with_capacity(order.len()), used: false };
         let mut renew_at = self.host.now() + RENEW_EVERY;
-        for index in order {
-            let (part, hold) = (&plan.parts[*index], self.token());
-            let highest = locks.held.iter().map(|locked| self.rank(&plan.parts[locked.part].shard)).max();
-            let patience = highest.map_or(Patience::First, |(Heat(heat), name)| Patience::Holding {
-                least: Heat(heat.saturating_add(u8::from(part.shard < *name))),
-                warmed,
-            });
-            let last = order.last().filter(|&last| last != index);
-            let last = last.map(|&last| self.routes.heat(&plan.parts[last].shard));
+        let (mut highest, mut may_run): (Option<(Heat, &ShardId)>, _) = (None, Duration::MAX);
+        for &(index, slowness) in order {
+            let (part, hold, is_slow) = (&plan.parts[index], self.token(), slowness > Slowness::default());
+            let least = |(Heat(heat), name)| Heat(u8::saturating_add(heat, u8::from(&part.shard < name)));
+            let patience = match locks.held.is_empty() {
+                true => Patience::First,
+                false => Patience::Holding { least: highest.map(least).unwrap_or_default(), warmed, may_run },
+            };
+            // A slow part is out of order on purpose, so it neither has nor sets a rank.
+            let last = order.last().filter(|&&(last, _)| last != index && !is_slow);
+            let last = last.map(|&(last, _)| self.routes.heat(&plan.parts[last].shard));
+            let asked_at = self.host.now();
             let bid = Bid { part: part.clone(), goal: plan.goal, hold, patience, coordinator: self.me, last };
             let mut asking = pin!(self.ask_owner(&part.shard, Task::Lock(bid), part.creates, cancel));
             let (node, reply) = loop {
@@ -168,7 +215,12 @@ impl Life {
                 renew_at = self.host.now() + RENEW_EVERY;
             };
             let Reply::Locked(told) = reply else { return Err(Refusal::unexpected(reply)) };
-            locks.held.push(Locked { part: *index, node, hold, told });
+            locks.held.push(Locked { part: index, node, hold, told });
+            if is_slow {
+                may_run = may_run.min((self.host.now() - asked_at) * 4 + SLOW_SLACK);
+            } else {
+                (highest, may_run) = (highest.max(Some(self.rank(&part.shard))), Duration::ZERO);
+            }
         }
         Ok(locks)
     }

@@ -139,6 +139,8 @@ impl Node {
     ) -> Arc<Self> {
         let budget = Budget::of(config.memory_bytes);
         config.tuning.protocol.roll_up_bytes = budget.roll_up.min(config.tuning.protocol.roll_up_bytes);
+        // Some wait for pages. With more than this for each core, the rest would crowd the serving threads.
+        config.front.long_runs = Some(budget.long_runs.min(4 * host.threads()));
         let front = Front::new(host.clone(), config.front.clone());
         let (engine, metrics, started_at) = (Engine::default(), Metrics::default(), host.now());
         let shared = Arc::new(Shared {

@@ -1,6 +1,6 @@
 //! What nodes say to each other, and to themselves: a request takes the same path either way.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use front::Terms;
 use host::Map;
@@ -62,6 +62,16 @@ impl Part {
         self.earlier.iter().map(|step| &step.statement).chain(&self.statements)
     }
 
+    /// Of its text and arguments.
+    pub fn size_in_bytes(&self) -> usize {
+        self.all_statements().map(|it| it.template.len() + it.arguments.size_in_bytes()).sum()
+    }
+
+    /// Whether it would take about two milliseconds only to parse.
+    pub fn is_large(&self) -> bool {
+        self.size_in_bytes() > 32 << 10
+    }
+
     pub fn may_write(&self) -> bool {
         self.all_statements().any(Statement::may_write)
     }
@@ -99,6 +109,8 @@ pub enum Patience {
         /// Its pages have been fetched once already. If that was not enough, no number of times would
         /// be, so this time it waits for them.
         warmed: bool,
+        /// For how long its statements may run on a thread of their own. With zero they must be brief.
+        may_run: Duration,
     },
 }
 
@@ -277,6 +289,10 @@ pub enum Reply {
         floor: u64,
     },
     Status(Box<NodeStatus>),
+    /// Whether the part needed a thread of its own.
+    Warmed {
+        is_slow: bool,
+    },
     Done,
 }
 
@@ -294,6 +310,8 @@ pub enum Refusal {
     NoSuchShard(ShardId),
     /// It would have to wait for the bucket while its caller holds locks.
     Cold,
+    /// Its statements, or those that hold this shard's lock, would keep the caller's other locks waiting.
+    Slow(ShardId),
     /// This shard has turned out to be the plan's busiest, so its owner should coordinate.
     Busier(ShardId, Heat),
     /// The part's statement at this index needs values from a sequence.
@@ -363,7 +381,9 @@ impl Refusal {
             }
             Self::Canceled => SqlError::new(SqlState::CANCELED, "canceling statement due to user request"),
             Self::Failed(error) => *error,
-            Self::Elsewhere(_) | Self::Busier(..) | Self::Cold => Self::Retry(Cause::Moving).into_error(),
+            Self::Elsewhere(_) | Self::Busier(..) | Self::Cold | Self::Slow(_) => {
+                Self::Retry(Cause::Moving).into_error()
+            }
             // A replay that wants more values than it drew has gone another way.
             Self::Short(..) => Self::Retry(Cause::Conflict).into_error(),
         }

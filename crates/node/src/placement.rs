@@ -133,7 +133,7 @@ impl Life {
             self.snapshot(shard, false).await?;
         }
         {
-            let _lock = shard.lock_in_turn().await;
+            let _lock = shard.lock_in_turn(&self.host).await?;
             let mut state = shard.state.lock();
             if state.tenure != Tenure::Serving {
                 return Err(Cause::Moving.into());

@@ -64,7 +64,7 @@ struct Tenant {
     clock: Clock,
     wall_offset: i64,
     paused: bool,
-    /// Added to the time that work on another thread takes.
+    /// Added to the time that a long statement takes.
     long_work: Duration,
     /// By what its own clock must read.
     timers: BTreeMap<(Duration, u64), Waker>,
@@ -314,6 +314,14 @@ impl Process {
         self.executor.with(self.id, |tenant, _| tenant.long_work = time);
     }
 
+    fn work_for(&self, time: Duration, work: Box<dyn FnOnce() + Send>) {
+        let delay = self.sleep(time + self.executor.dice.any_scale(micros(10), millis(20)));
+        self.spawn(Box::pin(async move {
+            delay.await;
+            work();
+        }));
+    }
+
     pub fn set_clock_speed(&self, percent: u64) {
         self.executor.with(self.id, |tenant, now| tenant.clock.set_speed(now, percent));
     }
@@ -349,12 +357,11 @@ impl Machine for Process {
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        let long_work = self.executor.with(self.id, |tenant, _| tenant.long_work).unwrap_or_default();
-        let delay = self.sleep(long_work + self.executor.dice.any_scale(micros(10), millis(20)));
-        self.spawn(Box::pin(async move {
-            delay.await;
-            work();
-        }));
+        self.work_for(Duration::ZERO, work);
+    }
+
+    fn offload_for_tenant(&self, work: Box<dyn FnOnce() + Send>) {
+        self.work_for(self.executor.with(self.id, |tenant, _| tenant.long_work).unwrap_or_default(), work);
     }
 
     fn random(&self) -> u64 {

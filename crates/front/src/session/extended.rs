@@ -179,7 +179,7 @@ impl<B: Backend> Session<'_, B> {
         arguments: Arguments,
     ) -> Result<Description> {
         let statement = self.statement(query, arguments, TEXT);
-        let Some(database) = database else { return self.describe_locally(&statement) };
+        let Some(database) = database else { return Box::pin(self.describe_locally(statement)).await };
         if self.pending.changes_schema {
             self.run_pending().await?;
         }

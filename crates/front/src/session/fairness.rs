@@ -1,16 +1,28 @@
 //! A session shares its thread and its node's memory with other merchants' sessions. However much
 //! a client sends at once, the session works in short turns, and its replies stay bounded.
 
-use std::{cell::RefCell, collections::BTreeSet, sync::Arc, task::Poll, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::BTreeSet,
+    future::poll_fn,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::Poll,
+    time::Duration,
+};
 
+use host::Debts;
 use sql::{
     Limits, Statement,
     scan::{Scanned, Scanner},
 };
-use values::{Result, fail};
+use values::{Result, SqlError, SqlState, fail};
 
 use super::Session;
-use crate::{Backend, Routed, Terms, link::Link};
+use crate::{Backend, Front, Routed, Terms, link::Link};
 
 /// Statements, of about a microsecond each, that a session handles before others get their turn.
 pub const TURN: u32 = 256;
@@ -22,6 +34,8 @@ const BYTES_PARSED_PER_WORK: u32 = 4;
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// A client may send its last request and close its end at once. Brief work is still done for it.
 const AFTER_HANG_UP: Duration = Duration::from_millis(50);
+/// A resting session looks this seldom at most, so that thousands of them cost nothing.
+const LONGEST_NAP: Duration = Duration::from_millis(250);
 
 thread_local! {
     /// A session's own buffers would have left the processor's cache since its last request.
@@ -35,6 +49,11 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) fn routed(&self, database: Arc<str>, statement: Statement) -> Routed {
         Routed { terms: self.terms(&database), database, statement }
+    }
+
+    /// Whose share the session's own work draws on.
+    pub(super) fn tenant(&self) -> Arc<str> {
+        self.access.tenant().unwrap_or_else(|| self.own.clone())
     }
 
     /// As [`Session::feed`], and cancels what is running if the client goes away meanwhile.
@@ -51,9 +70,72 @@ impl<B: Backend> Session<'_, B> {
         };
         tokio::select! {
             biased;
-            used = self.feed(input) => used,
+            used = self.feed_in_turns(input) => used,
             never = abandon => never,
         }
+    }
+
+    /// Charges a merchant for its long turns, and for all its time if it asks nothing of the backend:
+    /// otherwise a bucket round trip spaces its turns out. One in debt rests before its next request.
+    async fn feed_in_turns(&mut self, input: &[u8]) -> usize {
+        let Some(tenant) = self.access.tenant() else { return self.feed(input).await };
+        Box::pin(async {
+            let (Front { host, debts, .. }, mut brief, mut was_long) = (self.front, Duration::ZERO, false);
+            let used = {
+                let mut feed = pin!(self.feed(input));
+                let timed = poll_fn(|context| {
+                    let (began, polled, now) = (host.now(), feed.as_mut().poll(context), host.now());
+                    if now - began > Debts::BRIEF {
+                        debts.charge(&tenant, now - began, now);
+                        was_long = true;
+                    } else {
+                        brief += now - began;
+                    }
+                    polled
+                });
+                timed.await
+            };
+            if !self.waited {
+                debts.charge(&tenant, brief, host.now());
+            }
+            if was_long || !self.waited {
+                self.rest().await;
+            }
+            used
+        })
+        .await
+    }
+
+    /// Waits while the role is in debt. The waits differ, or all its sessions would come back together.
+    async fn rest(&mut self) {
+        let (Front { host, debts, .. }, Some(tenant)) = (self.front, self.access.tenant()) else { return };
+        let mut least = Duration::from_millis(1);
+        while let Some(debt) = debts.owed(&tenant, host.now()) {
+            if host.timeout(host.jitter(debt.max(least)), self.cancel.wait()).await.is_some() {
+                return;
+            }
+            least = (least * 2).min(LONGEST_NAP);
+        }
+    }
+
+    /// Runs work that is too long for this thread, as [`host::TenantThreads::run`] does, until it is canceled.
+    pub(super) async fn on_another_thread<T: Send + 'static>(
+        &mut self,
+        work: impl Fn(Arc<AtomicBool>) -> Option<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        let (front, tenant, cancel) = (self.front, self.tenant(), self.cancel.clone());
+        let no_thread =
+            || SqlError::new(SqlState::RETRY, "this node has more long statements than it can run");
+        let run = pin!(async {
+            tokio::select! {
+                biased;
+                error = cancel.wait() => Err(error.clone()),
+                done = front.threads.run(&tenant, work) => done.ok_or_else(no_thread),
+            }
+        });
+        let done = self.watch.limit(self.time_limit(), &cancel, run).await;
+        self.renew_cancel();
+        done
     }
 
     /// Accounts for work that is about to be done, after giving way if the turn is over.
@@ -68,6 +150,7 @@ impl<B: Backend> Session<'_, B> {
         if self.spent >= TURN {
             self.spent = 0;
             give_way().await;
+            Box::pin(self.rest()).await;
             self.cancel.get().cloned().map_or(Ok(()), Err)?;
         }
         self.spent += work;
@@ -82,8 +165,11 @@ impl<B: Backend> Session<'_, B> {
                 .map(|()| scanned);
         }
         let text = text.to_owned();
-        let scan = move || Scanner::default().scan(&text, declared, &mut scanned).map(|()| scanned);
-        Box::pin(self.front.host.offload(scan)).await
+        let scan = move |_| {
+            let mut scanned = Vec::new();
+            Some(Scanner::default().scan(&text, declared, &mut scanned).map(|()| scanned))
+        };
+        Box::pin(self.on_another_thread(scan)).await?
     }
 
     /// Parses statements here, which otherwise only their owners do.
@@ -94,12 +180,16 @@ impl<B: Backend> Session<'_, B> {
         };
         let templates: BTreeSet<_> = statements.iter().filter_map(template).collect();
         let bytes: usize = templates.iter().map(|template| template.len()).sum();
-        let check = move || templates.into_iter().try_for_each(sql::check_syntax);
         if bytes < LONG_TO_PARSE_BYTES {
             self.spend(bytes as u32 / BYTES_PARSED_PER_WORK).await?;
-            return check();
+            return templates.into_iter().try_for_each(sql::check_syntax);
         }
-        self.front.host.offload(check).await
+        let check = move |stop: Arc<AtomicBool>| {
+            let mut wanted = templates.iter().take_while(|_| !stop.load(Relaxed));
+            let checked = wanted.try_for_each(|template| sql::check_syntax(template.clone()));
+            (!stop.load(Relaxed)).then_some(checked)
+        };
+        self.on_another_thread(check).await?
     }
 
     /// Takes back the emptied vector that [`Session::scan`] returned.
@@ -113,7 +203,7 @@ impl<B: Backend> Session<'_, B> {
 /// Unlike tokio's `yield_now`, it needs no runtime.
 async fn give_way() {
     let mut given = false;
-    std::future::poll_fn(|context| {
+    poll_fn(|context| {
         if std::mem::replace(&mut given, true) {
             return Poll::Ready(());
         }

@@ -1,16 +1,10 @@
 //! Statements that read no database, such as a pool's `SELECT 1`. They run right here on an empty
 //! image, and cost no bucket round trip.
 
-use std::{
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::sync::Arc;
 
 use pages::Image;
-use sql::{ALWAYS_THERE, Description, Run, RunOptions, Statement, Stop};
+use sql::{ALWAYS_THERE, Description, Engine, RunOptions, Statement, Stop};
 use values::{Result, SqlError, SqlState};
 
 use super::{Session, fairness::TURN, pending::Reply};
@@ -19,55 +13,42 @@ use crate::Backend;
 /// About a fifth of a millisecond. What takes longer starts again on a thread of its own.
 const INLINE_BUDGET: u64 = 10_000;
 
-fn options(budget: Option<u64>, cancel: Option<Arc<AtomicBool>>) -> RunOptions<'static> {
-    RunOptions { budget, cancel, ..RunOptions::new(ALWAYS_THERE) }
-}
+type Act<T> = fn(&Engine, &Statement, &RunOptions) -> Result<T, Stop>;
 
-fn stopped(stop: &Stop) -> SqlError {
+fn stopped(stop: Stop) -> SqlError {
     match stop {
-        Stop::OverLimit(error) => (**error).clone(),
+        Stop::OverLimit(error) => *error,
         _ => SqlError::new(SqlState::INTERNAL, format!("a statement without a database stopped: {stop:?}")),
     }
 }
 
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn run_locally(&mut self, statement: Statement, reply: Reply) -> Result<()> {
-        self.spend(TURN / 4).await?;
-        let mut run = match self.front.engine.run(
-            &Image::empty(),
-            &[&statement],
-            &options(Some(INLINE_BUDGET), None),
-        ) {
-            Err(Stop::OverBudget) => self.run_at_length(statement).await?,
-            run => run.map_err(|stop| stopped(&stop))?,
-        };
+        let act: Act<_> = |engine, statement, options| engine.run(&Image::empty(), &[statement], options);
+        let mut run = self.locally(statement, act).await?;
         run.result?;
         self.answer(reply, run.answers.swap_remove(0));
         Ok(())
     }
 
-    async fn run_at_length(&mut self, statement: Statement) -> Result<Run> {
-        let (engine, stop) = (self.front.engine.clone(), Arc::new(AtomicBool::new(false)));
-        let options = options(None, Some(stop.clone()));
-        let (limit, cancel) = (self.time_limit(), self.cancel.clone());
-        let run = self.front.host.offload(move || engine.run(&Image::empty(), &[&statement], &options));
-        let run = pin!(async {
-            tokio::select! {
-                biased;
-                error = cancel.wait() => Err(error.clone()),
-                run = run => run.map_err(|stop| stopped(&stop)),
-            }
-        });
-        let run = self.watch.limit(limit, &cancel, run).await;
-        stop.store(true, Relaxed);
-        self.renew_cancel();
-        run
+    pub(super) async fn describe_locally(&mut self, statement: Statement) -> Result<Description> {
+        let act: Act<_> = |engine, statement, options| engine.describe(&Image::empty(), statement, options);
+        self.locally(statement, act).await?
     }
 
-    pub(super) fn describe_locally(&self, statement: &Statement) -> Result<Description> {
-        self.front
-            .engine
-            .describe(&Image::empty(), statement, &options(None, None))
-            .map_err(|stop| stopped(&stop))?
+    async fn locally<T: Send + 'static>(&mut self, statement: Statement, act: Act<T>) -> Result<T> {
+        self.spend(TURN / 4).await?;
+        let terms = self.terms(&self.own);
+        let options = move || RunOptions { limits: terms.limits, ..RunOptions::new(ALWAYS_THERE) };
+        match act(&self.front.engine, &statement, &RunOptions { budget: Some(INLINE_BUDGET), ..options() }) {
+            Err(Stop::OverBudget) => {}
+            done => return done.map_err(stopped),
+        }
+        let (engine, tenant): (_, Arc<str>) = (self.front.engine.clone(), self.tenant());
+        let at_length = move |stop| {
+            let options = RunOptions { cancel: Some(stop), payer: Some(&tenant), ..options() };
+            Some(act(&engine, &statement, &options)).filter(|done| !matches!(done, Err(Stop::Canceled)))
+        };
+        Box::pin(self.on_another_thread(at_length)).await?.map_err(stopped)
     }
 }

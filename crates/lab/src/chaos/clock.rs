@@ -126,6 +126,14 @@ impl Machine for FaultyClock {
         self.dial.real.offload(work);
     }
 
+    fn offload_for_tenant(&self, work: Box<dyn FnOnce() + Send>) {
+        self.dial.real.offload_for_tenant(work);
+    }
+
+    fn threads(&self) -> usize {
+        self.dial.real.threads()
+    }
+
     fn busy_time(&self) -> Duration {
         self.dial.real.busy_time()
     }

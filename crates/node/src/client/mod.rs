@@ -8,6 +8,7 @@ mod views;
 use std::{sync::Arc, time::Duration};
 
 use front::{Backend, Cancel, Ending, Outcome, Routed};
+use host::Host;
 use interactive::Interactive;
 use pages::Image;
 use parking_lot::Mutex;
@@ -79,7 +80,9 @@ impl Client {
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         if views::concern(shard, &task) {
-            return Box::pin(self.node.life().consult_views(task)).await;
+            let life = self.node.life();
+            let consulted = Box::pin(life.unless_canceled(cancel, life.consult_views(task))).await;
+            return consulted.map_err(|refusal| explain(refusal, &life.host, cancel));
         }
         let host = &self.node.shared.host;
         if task.begins_transaction() {
@@ -126,7 +129,7 @@ impl Client {
             host.sleep(host.jitter(pause)).await;
             pause = (pause * 2).min(Duration::from_millis(50));
         }
-        Err(cancel.reason(host).map_or(Refusal::Canceled, |error| Refusal::Failed(Box::new(error))))
+        Err(explain(Refusal::Canceled, host, cancel))
     }
 
     async fn ask_cancellably(&self, part: &Part, task: Task, cancel: &Cancel) -> Result<Reply, Refusal> {
@@ -210,7 +213,7 @@ impl Client {
 
     /// The error that a part's first statement gets from a database that does not exist.
     fn refusal_of_absent(&self, part: &Part) -> Option<SqlError> {
-        let options = RunOptions { last: false, ..RunOptions::new(&part.shard.0) };
+        let options = on_nothing(&part.shard);
         let first: Vec<_> = part.statements.iter().take(1).collect();
         self.node.shared.engine.run(&Image::empty(), &first, &options).ok()?.result.err()
     }
@@ -228,7 +231,7 @@ impl Client {
             Ok(Reply::Forecast(description)) if early => Ok(description),
             Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
             Err(Refusal::NoSuchShard(shard)) => {
-                let options = RunOptions { last: false, ..RunOptions::new(&shard.0) };
+                let options = on_nothing(&shard);
                 let described = self.node.shared.engine.describe(&Image::empty(), &statement, &options);
                 described.unwrap_or_else(|_| Err(Refusal::NoSuchShard(shard.clone()).into_error()))
             }
@@ -269,6 +272,19 @@ impl Backend for Client {
 
     async fn databases(&mut self, cancel: &Cancel) -> Result<Vec<String>, SqlError> {
         self.list_databases(cancel).await
+    }
+}
+
+/// For a statement on a database that does not exist, which fails before it has done much.
+fn on_nothing(shard: &ShardId) -> RunOptions<'_> {
+    RunOptions { last: false, budget: Some(100_000), ..RunOptions::new(&shard.0) }
+}
+
+/// Says why work was canceled, which its owner is not told.
+fn explain(refusal: Refusal, host: &Host, cancel: &Cancel) -> Refusal {
+    match (refusal, cancel.reason(host)) {
+        (Refusal::Canceled, Some(error)) => Refusal::Failed(Box::new(error)),
+        (refusal, _) => refusal,
     }
 }
 

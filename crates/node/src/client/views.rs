@@ -8,13 +8,13 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use pages::Image;
-use sql::{Arguments, Effect, Engine, Format, Run, RunOptions, Statement};
+use sql::{Arguments, Effect, Engine, Format, Run, RunOptions, Statement, Stop};
 use values::{SqlError, SqlState};
 
 use crate::{
     NodeStatus,
     life::Life,
-    message::{Refusal, Reply, Request, Response, Task, Told},
+    message::{Cause, Refusal, Reply, Request, Response, Task, Told},
     proof::Proven,
 };
 
@@ -29,8 +29,8 @@ const SCHEMA: [&str; 5] = [
     "CREATE TABLE bucket_requests (node TEXT, kind TEXT, requests BIGINT, dollars NUMERIC)",
 ];
 const PATIENCE: Duration = Duration::from_secs(2);
-/// About ten seconds of SQLite. Nothing else would stop a runaway query here.
-const BUDGET: u64 = 500_000_000;
+/// About twenty milliseconds.
+const DESCRIBING_STEPS: u64 = 1_000_000;
 
 /// A node's address, and its status if it answered.
 type Statuses = Vec<(Arc<str>, Option<NodeStatus>)>;
@@ -56,9 +56,10 @@ impl Life {
         let part = match task {
             Task::Exists => return Ok(Reply::Exists(observed(true))),
             Task::Describe { statement, .. } => {
+                let options = RunOptions { budget: Some(DESCRIBING_STEPS), ..RunOptions::new(DATABASE) };
                 let described =
-                    shared.engine.describe(&fill(&shared.engine, &Vec::new())?, &statement, &options());
-                return described.map(observed).map(Reply::Described).map_err(|_| too_long());
+                    shared.engine.describe(&fill(&shared.engine, &Vec::new())?, &statement, &options);
+                return described.map(observed).map(Reply::Described).map_err(stopped);
             }
             // What earlier statements were told is not checked again: it would never be the same.
             Task::Run(part, _) | Task::Step { part, .. } => part,
@@ -71,13 +72,21 @@ impl Life {
         // Every node listing all its databases is the one costly part.
         let lists = part.statements.iter().any(|it| it.template.to_lowercase().contains("databases"));
         let statuses = self.gather(if lists { usize::MAX } else { 0 }).await;
-        let query = move || {
-            let (image, statements) = (fill(&shared.engine, &statuses)?, Vec::from_iter(&part.statements));
-            let Run { answers, result } =
-                shared.engine.run(&image, &statements, &options()).map_err(|_| too_long())?;
-            Ok(Reply::Told(observed(Told { answers, error: result.err() })))
+        let query = move |stop| {
+            let image = match fill(&shared.engine, &statuses) {
+                Ok(image) => image,
+                Err(refusal) => return Some(Err(refusal)),
+            };
+            let options = RunOptions { cancel: Some(stop), ..RunOptions::new(DATABASE) };
+            match shared.engine.run(&image, &Vec::from_iter(&part.statements), &options) {
+                Ok(Run { answers, result }) => {
+                    Some(Ok(Reply::Told(observed(Told { answers, error: result.err() }))))
+                }
+                Err(Stop::Canceled) => None,
+                Err(stop) => Some(Err(stopped(stop))),
+            }
         };
-        self.host.offload(query).await
+        self.shared.front.threads.run(&DATABASE.into(), query).await.ok_or(Cause::Overloaded)?
     }
 
     async fn gather(self: &Arc<Self>, shards: usize) -> Statuses {
@@ -94,12 +103,11 @@ impl Life {
     }
 }
 
-fn options() -> RunOptions<'static> {
-    RunOptions { budget: Some(BUDGET), ..RunOptions::new(DATABASE) }
-}
-
-fn too_long() -> Refusal {
-    Refusal::failed(SqlState::LIMIT_EXCEEDED, "this query of pg_cluster takes too long")
+fn stopped(stop: Stop) -> Refusal {
+    match stop {
+        Stop::OverLimit(error) => Refusal::Failed(error),
+        _ => Refusal::failed(SqlState::LIMIT_EXCEEDED, "this query of pg_cluster takes too long"),
+    }
 }
 
 /// Adds a row to a COPY.
@@ -150,7 +158,8 @@ fn fill(engine: &Engine, statuses: &Statuses) -> Result<Image, Refusal> {
         .chain(copies.map(|(table, fields)| (format!("COPY {table} FROM STDIN"), fields)))
         .map(|(sql, arguments)| Statement::new(sql.into(), arguments, Effect::Write))
         .collect();
-    let run =
-        engine.run(&Image::empty(), &Vec::from_iter(&statements), &options()).map_err(|_| too_long())?;
+    let run = engine
+        .run(&Image::empty(), &Vec::from_iter(&statements), &RunOptions::new(DATABASE))
+        .map_err(stopped)?;
     run.result.map_err(|error| Refusal::Failed(Box::new(error)))
 }

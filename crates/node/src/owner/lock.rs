@@ -9,10 +9,12 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
+    time::Duration,
 };
 
+use host::Instant;
 use tokio::sync::Notify;
 
 /// A lengthy waiter goes next once this many brief ones have been put before it.
@@ -34,6 +36,8 @@ pub enum Queue {
 #[derive(Default)]
 pub struct Lock {
     held: AtomicBool,
+    /// When its holder began a long statement, in nanoseconds, or zero.
+    slow_since: AtomicU64,
     queues: [Waiters; 3],
     overtakers: AtomicUsize,
     is_briefs_turn: AtomicBool,
@@ -50,6 +54,14 @@ pub struct Guard(Arc<Lock>);
 impl Lock {
     pub fn try_take(self: &Arc<Self>) -> Option<Guard> {
         (!self.held.swap(true, Ordering::SeqCst)).then(|| Guard(self.clone()))
+    }
+
+    /// For how long its holder has been running a long statement.
+    pub fn slow_for(&self, now: Instant) -> Duration {
+        match self.slow_since.load(Ordering::Relaxed) {
+            0 => Duration::ZERO,
+            since => now - Instant(Duration::from_nanos(since)),
+        }
     }
 
     pub fn waiting(&self) -> usize {
@@ -88,8 +100,15 @@ impl Lock {
     }
 }
 
+impl Guard {
+    pub fn note_slow(&self, now: Instant) {
+        self.0.slow_since.store(now.0.as_nanos() as u64, Ordering::Relaxed);
+    }
+}
+
 impl Drop for Guard {
     fn drop(&mut self) {
+        self.0.slow_since.store(0, Ordering::Relaxed);
         self.0.held.store(false, Ordering::SeqCst);
         self.0.wake_one();
     }

@@ -8,6 +8,7 @@ mod lock;
 mod open;
 mod participant;
 mod pins;
+mod readers;
 mod reserve;
 mod run;
 mod shard;
@@ -46,7 +47,8 @@ pub struct Owner {
     pub holds: participant::Holds,
     pub pins: pins::Pins,
     pub turns: turns::Turns,
-    pub long_runs: run::LongRuns,
+    /// What [`readers`] keep.
+    old_versions: Arc<sql::Pool>,
     pub backlog: snapshots::Backlog,
     load: AtomicU32,
 }
@@ -54,7 +56,15 @@ pub struct Owner {
 impl Owner {
     pub fn new(budget: &Budget) -> Self {
         let (shards, holds, pins, turns, backlog, load) = Default::default();
-        Self { shards, holds, pins, turns, long_runs: run::LongRuns::new(budget.long_runs), backlog, load }
+        Self {
+            shards,
+            holds,
+            pins,
+            turns,
+            old_versions: Arc::new(sql::Pool::new(budget.old_versions)),
+            backlog,
+            load,
+        }
     }
 
     /// Transactions per second.
@@ -141,7 +151,8 @@ impl Life {
         } else {
             let tip = shard.tip(self.host.now())?;
             let tip = if broken("read-last-settled") { shard.settled() } else { tip };
-            let run = self.run_unlocked(shard, &tip.state, &part, goal, Effort::default());
+            let mut effort = Effort::default();
+            let run = self.run_unlocked(shard, &tip.state, &part, goal, &mut effort);
             let ran = self.unless_canceled(cancel, run).await?;
             (tip.read(&self.log), false, ran.told)
         };
@@ -166,6 +177,7 @@ impl Life {
     ) -> Result<Ticket, Cause> {
         // An entry takes room in the log even if its delta is empty.
         let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
+        let image = state.published.take().map(|snapshot| snapshot.rebase(&image)).unwrap_or(image);
         let ticket =
             state.history.append(&self.log, base, image, delta, prepare).map_err(|_| Cause::Rewound)?;
         self.note_change(shard, &mut state, logged_bytes);
@@ -174,8 +186,9 @@ impl Life {
 
     async fn warm(self: &Arc<Self>, shard: &Arc<Shard>, part: &Arc<Part>) -> Result<Reply, Refusal> {
         let tip = shard.tip(self.host.now())?;
-        self.run_unlocked(shard, &tip.state, part, Goal::Rollback, Effort::default()).await?;
-        Ok(Reply::Done)
+        let mut effort = Effort::default();
+        self.run_unlocked(shard, &tip.state, part, Goal::Rollback, &mut effort).await?;
+        Ok(Reply::Warmed { is_slow: effort.long })
     }
 
     async fn exists(&self, shard: &Shard) -> Result<Reply, Refusal> {

@@ -110,7 +110,7 @@ impl Life {
     /// that followed it there. Each of those would do the same, and the wave need never end.
     async fn run_again(&self, hold: &mut Hold, tip: Tip<Image>) -> Result<Box<Told>, Cause> {
         let (Hold { shard, bid, .. }, mut effort) = (&*hold, Effort::default());
-        let attempt = self.attempt(shard, &tip.state, &bid.part, bid.goal, &mut effort);
+        let attempt = self.attempt(shard, &tip.state, &bid.part, bid.goal, &mut effort, None);
         // The rest of the time is for our prepare to become durable.
         let Some(Ok(Ok(ran))) = self.host.timeout(self.verdicts.vote_deadline() / 3, attempt).await else {
             return Err(Cause::Rewound);
@@ -148,10 +148,10 @@ impl Life {
         let pin = (goal == Goal::Pin).then_some(hold);
         if let Some(pin) = pin {
             let overlay = ran.image.unwrap_or_else(|| tip.state.clone());
-            let (epoch, used_at) = (shard.epoch, self.host.now());
+            let (epoch, used_at, readers) = (shard.epoch, self.host.now(), shard.join_readers(&tip.state));
             self.owner.pins.insert(
                 pin,
-                Pin { epoch, base: tip, overlay, basis: Basis::Verdict(outcome.clone()), used_at },
+                Pin { epoch, base: tip, overlay, basis: Basis::Verdict(outcome.clone()), used_at, readers },
             );
         }
         self.host.duty(self.clone().await_verdict(shard, outcome, pin));

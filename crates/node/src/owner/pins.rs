@@ -11,10 +11,11 @@ use host::{Instant, Map};
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::{Epoch, Outcome, Tip};
-use sql::{Statement, Stop, schema_fingerprint};
+use sql::{Engine, RunOptions, Statement, Stop, schema_fingerprint};
 
 use super::{
     Shard,
+    readers::Readers,
     run::{Effort, inline},
 };
 use crate::{
@@ -33,6 +34,7 @@ pub struct Pin {
     pub overlay: Image,
     pub basis: Basis,
     pub used_at: Instant,
+    pub readers: Arc<Readers>,
 }
 
 /// What shows that a pinned version is settled and confirmed.
@@ -57,7 +59,7 @@ impl Pins {
     }
 
     pub fn lapse(&self, now: Instant) {
-        self.0.lock().retain(|_, pin| now - pin.used_at < PIN_TERM);
+        self.0.lock().retain(|_, pin| now - pin.used_at < PIN_TERM && !pin.readers.evicted.initialized());
     }
 
     /// If the shard has left us and come back, those who held it since have not spared the pin's pages.
@@ -86,6 +88,7 @@ impl Life {
             Footing::Tip => shard.tip(now).map(|base| Pin {
                 epoch: shard.epoch,
                 overlay: base.state.clone(),
+                readers: shard.join_readers(&base.state),
                 base,
                 basis: Basis::Nothing,
                 used_at: now,
@@ -93,7 +96,8 @@ impl Life {
             Footing::Pinned | Footing::Overlay => self.owner.pins.get(token, shard)?,
         };
         let image = if footing == Footing::Overlay { &pin.overlay } else { &pin.base.state };
-        let run = self.run_unlocked(shard, image, part, Goal::Pin, Effort::default());
+        let mut effort = Effort::default();
+        let run = self.run_unlocked(shard, image, part, Goal::Pin, &mut effort);
         let ran = self.unless_canceled(cancel, run).await?;
 
         let reply = match (self.proof_of(&pin).await?, Counts::of(ran.told)) {
@@ -131,7 +135,7 @@ impl Life {
     pub(super) async fn describe(
         &self,
         shard: &Shard,
-        statement: &Statement,
+        statement: &Arc<Statement>,
         terms: &Terms,
         pin: Option<Token>,
         early: bool,
@@ -144,9 +148,20 @@ impl Life {
 
         let mut effort = Effort::default();
         let described = loop {
-            let options = sql::RunOptions { budget: None, limits: terms.limits, ..inline(shard, Goal::Pin) };
-            match self.shared.engine.describe(image, statement, &options) {
+            let (tenant, limits) = (terms.tenant_or(&shard.id.0), terms.limits);
+            let (described, statement) = (image.clone(), statement.clone());
+            let describe = move |engine: &Engine, options: RunOptions| {
+                engine.describe(&described, &statement, &RunOptions { limits, ..options })
+            };
+            let described = match effort.long {
+                false => self.briefly(tenant, inline(shard, Goal::Pin), |options| {
+                    describe(&self.shared.engine, options)
+                }),
+                true => self.at_length(shard, tenant, image, Goal::Pin, describe).await?,
+            };
+            match described {
                 Ok(described) => break described,
+                Err(Stop::OverBudget) if !effort.long => effort.long = true,
                 Err(Stop::Miss(miss)) => self.fetch(shard, image, miss, &mut effort).await?,
                 Err(Stop::Unreadable(error)) => return Err(self.blame(shard, error).await),
                 Err(Stop::OverLimit(error)) => return Err(Refusal::Failed(error)),

@@ -3,20 +3,13 @@
 //! The usual statement takes microseconds, and runs where it is. One that misses a page lets go of
 //! its lock, fetches, and starts again. One that runs long starts again on a thread of its own.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use host::broken;
+use host::{Debts, broken};
 use pages::{Held, Image, Miss, OnMiss, PageError};
 use protocol::Tip;
 use sql::{Engine, Run, RunOptions, Stop};
-use tokio::sync::Semaphore;
 
 use super::{
     Shard,
@@ -32,11 +25,11 @@ use crate::{
 
 /// About two milliseconds of SQLite.
 const INLINE_STEPS: u64 = 100_000;
-/// Text and arguments that take about as long to parse.
-const INLINE_BYTES: usize = 32 << 10;
+/// Still several times what a billing transaction takes.
+const DEBTORS_STEPS: u64 = 10_000;
 /// After this many fetches it is a scan, and starting again each time would be quadratic.
 const INLINE_MISSES: u32 = 24;
-/// How long a transaction that holds nothing waits for a lock, a thread or memory.
+/// How long a transaction that holds nothing waits for a lock or for memory.
 pub(super) const QUEUE_PATIENCE: Duration = Duration::from_secs(2);
 /// Ends the deadlock that a change of heat can cause among those who were already waiting.
 const HOLDER_PATIENCE: Duration = Duration::from_millis(200);
@@ -62,35 +55,15 @@ impl Ran {
 pub struct Effort {
     held: Held,
     misses: u32,
-    long: bool,
+    pub long: bool,
+    /// For how long it may run at length, if other locks are waiting for it.
+    may_run: Option<Duration>,
 }
 
 enum Halt {
     Stopped(Stop),
     /// A replayed statement gave another answer.
     Conflict(Contest),
-    Overloaded,
-}
-
-/// The statements that are running on threads of their own.
-pub struct LongRuns {
-    threads: Arc<Semaphore>,
-}
-
-impl LongRuns {
-    pub fn new(threads: usize) -> Self {
-        Self { threads: Arc::new(Semaphore::new(threads)) }
-    }
-}
-
-/// Stops a run on another thread once nobody waits for it.
-#[derive(Default)]
-struct StopOnDrop(Arc<AtomicBool>);
-
-impl Drop for StopOnDrop {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
 }
 
 impl Life {
@@ -118,11 +91,20 @@ impl Life {
             Patience::First => Queue::Lengthy,
             Patience::Holding { .. } => Queue::Urgent,
         };
-        let mut effort = Effort::default();
+        let may_run = if let Patience::Holding { may_run, .. } = patience { Some(may_run) } else { None };
+        let mut effort = Effort { may_run, ..Effort::default() };
         loop {
-            let lock = shard.lock(&self.host, wait, queue).await?;
+            let lock = shard.lock(&self.host, wait, queue).await.map_err(|cause| {
+                let is_slow = may_run.is_some() && shard.is_slow(self.host.now());
+                if is_slow { Refusal::Slow(shard.id.clone()) } else { cause.into() }
+            })?;
             let tip = shard.tip(self.host.now())?;
-            match self.attempt(shard, &tip.state, part, goal, &mut effort).await? {
+            let attempt = match self.attempt(shard, &tip.state, part, goal, &mut effort, Some(&lock)).await {
+                // A snapshot needed the memory. The tip now stands on it, so this does not happen twice.
+                Err(Refusal::Retry(Cause::PinLost)) => continue,
+                attempt => attempt?,
+            };
+            match attempt {
                 Ok(ran) => return Ok((lock, tip, ran)),
                 Err(_) if matches!(patience, Patience::Holding { warmed: false, .. }) => {
                     return Err(Refusal::Cold);
@@ -141,12 +123,12 @@ impl Life {
         image: &Image,
         part: &Arc<Part>,
         goal: Goal,
-        mut effort: Effort,
+        effort: &mut Effort,
     ) -> Result<Ran, Refusal> {
         loop {
-            match self.attempt(shard, image, part, goal, &mut effort).await? {
+            match self.attempt(shard, image, part, goal, effort, None).await? {
                 Ok(ran) => return Ok(ran),
-                Err(miss) => Box::pin(self.fetch(shard, image, miss, &mut effort)).await?,
+                Err(miss) => Box::pin(self.fetch(shard, image, miss, effort)).await?,
             }
         }
     }
@@ -181,20 +163,30 @@ impl Life {
         part: &Arc<Part>,
         goal: Goal,
         effort: &mut Effort,
+        lock: Option<&Guard>,
     ) -> Result<Result<Ran, Miss>, Refusal> {
-        let size =
-            |statement: &sql::Statement| statement.template.len() + statement.arguments.size_in_bytes();
-        effort.long |= part.all_statements().map(size).sum::<usize>() > INLINE_BYTES;
+        effort.long |= part.is_large();
         loop {
-            let performed = match effort.long {
-                false => perform(&self.shared.engine, image, part, inline(shard, goal)),
-                true => {
-                    // A run that waits holds its own pages, and needs the allowance that these take up.
-                    if self.shared.config.tuning.threads_may_block {
-                        effort.held = Held::default();
-                    }
-                    Box::pin(self.perform_at_length(shard, image, part, goal)).await
+            let performed = if effort.long {
+                let slow = || Refusal::Slow(shard.id.clone());
+                if effort.may_run == Some(Duration::ZERO) {
+                    return Err(slow());
                 }
+                lock.inspect(|lock| lock.note_slow(self.host.now()));
+                // A run that waits holds its own pages, and needs the allowance that these take up.
+                if self.shared.config.tuning.threads_may_block {
+                    effort.held = Held::default();
+                }
+                let run = Box::pin(self.perform_at_length(shard, image, part, goal));
+                match effort.may_run {
+                    Some(limit) => self.host.timeout(limit, run).await.ok_or_else(slow)??,
+                    None => run.await?,
+                }
+            } else {
+                let engine = &self.shared.engine;
+                self.briefly(part.tenant(), inline(shard, goal), |options| {
+                    perform(engine, image, part, options)
+                })
             };
             match performed {
                 Ok(ran) => return Ok(Ok(ran)),
@@ -208,7 +200,6 @@ impl Life {
                 Err(Halt::Stopped(Stop::Short(index, shortage))) => {
                     return Err(Refusal::Short(index, Box::new(shortage)));
                 }
-                Err(Halt::Overloaded) => return Err(Cause::Overloaded.into()),
                 Err(Halt::Conflict(contest)) => {
                     self.owner.turns.note_conflict(contest, self.host.now());
                     return Err(Cause::Conflict.into());
@@ -223,30 +214,65 @@ impl Life {
         image: &Image,
         part: &Arc<Part>,
         goal: Goal,
-    ) -> Result<Ran, Halt> {
-        let long_runs = &self.owner.long_runs;
-        let stop = StopOnDrop::default();
-        let cancel = Some(stop.0.clone());
-        let turns = async {
-            (shard.long_runs.clone().acquire_owned().await, long_runs.threads.clone().acquire_owned().await)
+    ) -> Result<Result<Ran, Halt>, Cause> {
+        let (base, whole) = (image.clone(), part.clone());
+        let work = move |engine: &Engine, options: RunOptions| match perform(engine, &base, &whole, options) {
+            Err(Halt::Stopped(stop)) => Err(stop),
+            performed => Ok(performed),
         };
-        let turns = self.host.timeout(QUEUE_PATIENCE * 5, turns).await.ok_or(Halt::Overloaded)?;
-        let (shared, image, part) = (self.shared.clone(), image.clone(), part.clone());
-        let era = shard.era();
-        let run = move || {
-            let _turns = turns;
+        let done = self.at_length(shard, part.tenant(), image, goal, work).await?;
+        Ok(done.unwrap_or_else(|stop| Err(Halt::Stopped(stop))))
+    }
+
+    /// Does work on this thread, within the budget of its `options`. A tenant that has often needed most
+    /// of that gets a smaller one, or a stream of such statements would crowd everyone else out.
+    pub(super) fn briefly<T>(
+        &self,
+        tenant: &str,
+        mut options: RunOptions,
+        work: impl FnOnce(RunOptions) -> T,
+    ) -> T {
+        let (debts, began) = (&self.shared.front.debts, self.host.now());
+        if debts.owed(tenant, began).is_some() {
+            options.budget = Some(DEBTORS_STEPS);
+        }
+        let (done, now) = (work(options), self.host.now());
+        if now - began > Debts::BRIEF {
+            debts.charge(tenant, now - began, now);
+        }
+        done
+    }
+
+    /// Does work that reads `image` on one of the tenants' threads. Dropping this future stops it.
+    pub(super) async fn at_length<T: Send + 'static>(
+        &self,
+        shard: &Shard,
+        tenant: &Arc<str>,
+        image: &Image,
+        goal: Goal,
+        work: impl Fn(&Engine, RunOptions) -> Result<T, Stop> + Send + Sync + 'static,
+    ) -> Result<Result<T, Stop>, Cause> {
+        let (shared, database, era, payer) =
+            (self.shared.clone(), shard.id.0.clone(), shard.era(), tenant.clone());
+        let run = move |stop| {
             // A large write keeps its lock while it waits here, or it might never finish.
             let on_miss = if shared.config.tuning.threads_may_block { OnMiss::Wait } else { OnMiss::Stop };
             let options = RunOptions {
                 last: goal == Goal::Commit,
                 era,
                 on_miss,
-                cancel,
-                ..RunOptions::new(&part.shard.0)
+                cancel: Some(stop),
+                payer: Some(&payer),
+                ..RunOptions::new(&database)
             };
-            perform(&shared.engine, &image, &part, options)
+            Some(work(&shared.engine, options)).filter(|done| !matches!(done, Err(Stop::Canceled)))
         };
-        self.host.offload(run).await
+        let readers = shard.join_readers(image);
+        tokio::select! {
+            biased;
+            done = self.shared.front.threads.run(tenant, run) => done.ok_or(Cause::Overloaded),
+            _ = readers.evicted.wait() => Err(Cause::PinLost),
+        }
     }
 }
 
@@ -261,7 +287,7 @@ pub(super) fn inline(shard: &Shard, goal: Goal) -> RunOptions<'_> {
 
 /// Replays the part's earlier steps, those that were undone too, and then runs its statements.
 fn perform(engine: &Engine, image: &Image, part: &Part, options: RunOptions) -> Result<Ran, Halt> {
-    let mut options = RunOptions { limits: part.terms.limits, payer: Some(part.tenant()), ..options };
+    let mut options = RunOptions { limits: part.terms.limits, ..options };
     let last = std::mem::replace(&mut options.last, false);
     let mut standing: Vec<&Step> = Vec::new();
     for step in &part.earlier {

@@ -2,25 +2,27 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
 
 use host::{Host, Instant, broken};
-use pages::{Archive, Image};
+use pages::{Archive, Image, Published};
 use parking_lot::Mutex;
 use protocol::{Epoch, History, Outcome, ShardId, Tip, Version};
-use tokio::sync::Semaphore;
 
-use super::lock::{Guard, Lock, Queue};
+use super::{
+    lock::{Guard, Lock, Queue},
+    readers::Readers,
+};
 use crate::message::{Cause, Heat};
 
 /// A merchant that floods its database waits in its own queue, and no further than this.
 const LONGEST_QUEUE: usize = 4096;
-/// Statements that may run on threads of their own, so that one merchant cannot take every core.
-const LONG_RUNS: usize = 2;
+/// Nobody who keeps others waiting waits for a statement that has already run this long.
+const SLOW: Duration = Duration::from_millis(10);
 const RATE_WINDOW: Duration = Duration::from_millis(500);
 /// Locks per second at which a shard stops being cold.
 const WARM: f32 = 16.0;
@@ -43,7 +45,6 @@ pub struct Shard {
     pub state: Mutex<State>,
     /// Held while a snapshot is written or collected.
     pub archive: tokio::sync::Mutex<Archive>,
-    pub long_runs: Arc<Semaphore>,
     lock: Arc<Lock>,
     /// Changed only while `state` is locked.
     rewinds: AtomicU64,
@@ -59,6 +60,9 @@ pub struct State {
     /// What this shard has added to the node's total.
     pub dirty_bytes: usize,
     pub snapshot_due: Option<Instant>,
+    /// Our newest snapshot, until the next append, whose writer may have begun before it was published.
+    pub published: Option<Published>,
+    pub readers: Weak<Readers>,
 }
 
 impl Shard {
@@ -78,6 +82,8 @@ impl Shard {
             logged_bytes: 0,
             dirty_bytes: 0,
             snapshot_due: None,
+            published: None,
+            readers: Weak::new(),
         };
         Self {
             id,
@@ -86,7 +92,6 @@ impl Shard {
             opened_at: now,
             state: Mutex::new(state),
             archive: archive.into(),
-            long_runs: Arc::new(Semaphore::new(LONG_RUNS)),
             lock: Arc::default(),
             rewinds: AtomicU64::new(0),
         }
@@ -138,7 +143,25 @@ impl Shard {
         } else if self.lock.waiting() >= LONGEST_QUEUE {
             return Err(Cause::Overloaded);
         }
-        host.timeout(patience, self.lock.take(queue)).await.ok_or(Cause::LockBusy)
+        host.timeout(patience, self.await_lock(host, queue)).await.ok_or(Cause::LockBusy)?
+    }
+
+    async fn await_lock(&self, host: &Host, queue: Queue) -> Result<Guard, Cause> {
+        let held_up = async {
+            while !self.is_slow(host.now()) {
+                host.sleep(SLOW).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            guard = self.lock.take(queue) => Ok(guard),
+            () = held_up, if matches!(queue, Queue::Urgent) => Err(Cause::LockBusy),
+        }
+    }
+
+    /// Whether a long statement holds the lock.
+    pub fn is_slow(&self, now: Instant) -> bool {
+        self.lock.slow_for(now) >= SLOW
     }
 
     /// Whether anyone is waiting for the lock.
@@ -146,9 +169,9 @@ impl Shard {
         self.lock.waiting() > 0
     }
 
-    /// For the node's own work, which is never refused.
-    pub async fn lock_in_turn(&self) -> Guard {
-        self.lock.take(Queue::Urgent).await
+    /// For the node's own work, which waits for anything but a long statement.
+    pub async fn lock_in_turn(&self, host: &Host) -> Result<Guard, Cause> {
+        self.await_lock(host, Queue::Urgent).await
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeMap,
+    mem,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -176,13 +177,20 @@ impl Life {
                 Err(error) => return Err(self.blame(shard, error).await),
             };
             self.keeper.cover(&shard.id, through);
-            // Under the lock, or a writer could append an image made from the old one.
-            let _lock = shard.lock_in_turn().await;
+            // Without the shard's lock, which a slow write may hold for a minute.
             let mut state = shard.state.lock();
             state.covered = Some(through);
             state.history.restate(|image| published.rebase(image));
+            state.published = Some(published);
             let dirty_bytes = state.history.tip_state().dirty_bytes();
+            let (freed, readers) =
+                (state.dirty_bytes.saturating_sub(dirty_bytes), mem::take(&mut state.readers));
             self.owner.backlog.account(&mut state, dirty_bytes);
+            drop(state);
+            let room = || self.owner.old_versions.reservation(&shard.id.0);
+            if readers.upgrade().is_some_and(|readers| !readers.keep(freed, room())) {
+                self.owner.pins.lapse(self.host.now());
+            }
         } else {
             // What holds the memory has yet to settle, so do not come straight back.
             self.host.sleep(Duration::from_millis(20)).await;

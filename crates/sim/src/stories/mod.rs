@@ -106,6 +106,12 @@ pub const STORIES: &[Story] = &stories![
     tenants::a_writers_node_is_paused in watched_trio,
     tenants::a_writers_node_is_cut_off in watched_trio,
     tenants::a_deadline_outlives_its_node in watched_trio,
+    tenants::a_slow_part_holds_no_other_lock in watched_trio,
+    tenants::two_slow_parts_commit in watched_trio,
+    tenants::a_snapshot_passes_a_slow_write in |setup| {
+        watched_trio(setup);
+        setup.node.snapshot_after = secs(2);
+    },
 ];
 
 /// Nodes do not pass these yet. They run only when asked for by name.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::{future::join_all, join};
 use lab::history::database_name;
 
 use super::Step;
@@ -32,6 +33,76 @@ pub async fn a_writers_node_is_cut_off(cluster: &Cluster) -> Step {
 pub async fn a_deadline_outlives_its_node(cluster: &Cluster) -> Step {
     let timeout = "SET statement_timeout = '1500ms'";
     abandon_a_write(cluster, timeout, Hang::On, millis(1500), |gateway| cluster.pause(gateway)).await
+}
+
+/// Payments between a healthy database and one whose every statement is endless, in either lock order.
+pub async fn a_slow_part_holds_no_other_lock(cluster: &Cluster) -> Step {
+    let tables = create_tables(cluster).await?;
+    let slow = cluster.dice.pick(&[0, 1]);
+    let (healthy, owner) = (1 - slow, cluster.owner(slow).ok_or(Halt::Astray)?);
+    let [ours, theirs] = [healthy, slow].map(|database| &tables[database as usize]);
+    let payment = format!("INSERT INTO {ours} VALUES (1); INSERT INTO {theirs} VALUES ({SLOW_ONE})");
+    let pay = async |node: usize| {
+        let Ok(mut client) = cluster.log_in(node % 3).await else { return };
+        while !client.is_broken() {
+            let _ = client.query(&payment).await;
+        }
+    };
+    let probe = async {
+        for _ in 0..20 {
+            cluster.sleep(millis(100)).await;
+            if !cluster.until(millis(400), async || cluster.serves(0, healthy).await).await {
+                return Err(Halt::Wrong("a slow statement keeps another database's lock".into()));
+            }
+        }
+        Ok(())
+    };
+    cluster.process(owner, |process| process.set_long_work(ENDLESS));
+    let probed = tokio::select! {
+        biased;
+        probed = probe => probed,
+        _ = join_all((0..12).map(pay)) => Err(Halt::Astray),
+    };
+    cluster.process(owner, |process| process.set_long_work(Duration::ZERO));
+    probed
+}
+
+/// Both parts are slow, one far more than the other, and the transaction must still commit.
+pub async fn two_slow_parts_commit(cluster: &Cluster) -> Step {
+    let tables = create_tables(cluster).await?;
+    let set_long_work = |database, time| {
+        cluster.owner(database).inspect(|&owner| cluster.process(owner, |it| it.set_long_work(time)));
+    };
+    (0..2).for_each(|database| set_long_work(database, cluster.dice.any_scale(millis(1), secs(5))));
+    let both = tables.map(|table| format!("INSERT INTO {table} VALUES ({SLOW_ONE})")).join("; ");
+    let committed = cluster.log_in(0).await.map_err(|_| Halt::Astray)?.query(&both).await;
+    (0..2).for_each(|database| set_long_work(database, Duration::ZERO));
+    committed.map(drop).map_err(|failure| Halt::Wrong(format!("two slow parts ended with {failure}")))
+}
+
+/// The memory of an import is freed while a slow write holds its database's lock.
+pub async fn a_snapshot_passes_a_slow_write(cluster: &Cluster) -> Step {
+    let ([owner, ..], [table, _]) = (cluster.cast()?, create_tables(cluster).await?);
+    let mut client = cluster.log_in(owner).await.map_err(|_| Halt::Astray)?;
+    let import = format!("INSERT INTO {table} SELECT generate_series(1, 30000)");
+    client.query(&import).await.map_err(|_| Halt::Astray)?;
+    let dirty_bytes = || cluster.status(owner).map_or(0, |status| status.dirty_bytes);
+    let (imported, write) = (dirty_bytes(), format!("INSERT INTO {table} VALUES ({SLOW_ONE})"));
+
+    cluster.process(owner, |process| process.set_long_work(secs(8)));
+    let is_freed = || dirty_bytes() < imported / 2;
+    let (written, freed) = join!(client.query(&write), cluster.until(secs(5), async || is_freed()));
+    cluster.process(owner, |process| process.set_long_work(Duration::ZERO));
+    if !freed || written.is_err() || !is_freed() {
+        return Err(Halt::Wrong(format!(
+            "{} of {imported} bytes are held, after {written:?}",
+            dirty_bytes()
+        )));
+    }
+    match client.query(&format!("SELECT FROM {table} HAVING count(*) = 30001")).await {
+        Ok(answers) if answers[0].rows.len() == 1 => Ok(()),
+        other => Err(Halt::Wrong(format!("rows were lost: {other:?}"))),
+    }
 }
 
 /// What the client does when its statement has run for a second.

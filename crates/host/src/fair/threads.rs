@@ -1,0 +1,259 @@
+//! A few threads for tenants' long work, shared out evenly.
+//!
+//! A free thread goes to the tenant that has the fewest, and among those to the one that has had the
+//! least time. No tenant gets them all. But enough tenants with endless statements would, so a tenant
+//! that has had far less time than another takes a thread away from it. The work that loses its thread
+//! starts again later, which is safe because running a statement changes nothing. The older half of
+//! the runs are never stopped, so that the longest honest statement still ends.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::{Host, Instant};
+
+/// Most long work is over by then, and stopping it would waste more than waiting does.
+const SHORTEST_TURN: Duration = Duration::from_millis(100);
+/// How often work that waits looks for a thread that it may take away.
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// Work that has found no thread for this long is refused.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct TenantThreads {
+    host: Host,
+    threads: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Those with work here. One that has none left is forgotten.
+    tenants: BTreeMap<Arc<str>, Tenant>,
+    /// Oldest first.
+    runs: Vec<Run>,
+    tickets: u64,
+    looked_at: Instant,
+}
+
+#[derive(Default)]
+struct Tenant {
+    /// Its calls of [`TenantThreads::run`], and its runs, which can outlast them.
+    presence: usize,
+    /// By ticket.
+    waiting: VecDeque<(u64, oneshot::Sender<()>, Arc<AtomicBool>)>,
+    running: usize,
+    /// The time that its runs have had, up to `State::looked_at`.
+    used: Duration,
+}
+
+struct Run {
+    ticket: u64,
+    tenant: Arc<str>,
+    since: Instant,
+    stop: Arc<AtomicBool>,
+}
+
+impl TenantThreads {
+    pub fn new(host: &Host, threads: usize) -> Arc<Self> {
+        Arc::new(Self { host: host.clone(), threads, state: Mutex::default() })
+    }
+
+    /// Runs `work` on one of the threads. It is given a flag, and should return `None` soon after that is
+    /// set, in which case it is run again later. Dropping this future sets the flag too. The result is
+    /// `None` if no thread was to be had.
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        tenant: &Arc<str>,
+        work: impl Fn(Arc<AtomicBool>) -> Option<T> + Send + Sync + 'static,
+    ) -> Option<T> {
+        // It keeps the tenant's time on record from one turn to the next.
+        let _presence = self.claim(tenant, None, Arc::default());
+        let work = Arc::new(work);
+        loop {
+            let (stop, (grant, mut granted)) = (StopOnDrop::default(), oneshot::channel());
+            let claim = self.claim(tenant, Some(grant), stop.0.clone());
+            let deadline = self.host.now() + PATIENCE;
+            while self.host.timeout(LOOK_EVERY, &mut granted).await.is_none() {
+                let (now, state) = (self.host.now(), &mut *self.state.lock());
+                if now >= deadline {
+                    return None;
+                } else if now - state.looked_at >= LOOK_EVERY / 2 {
+                    self.share_out(state);
+                }
+            }
+            let (work, flag, (done, result)) = (work.clone(), stop.0.clone(), oneshot::channel());
+            self.host.machine.offload_for_tenant(Box::new(move || {
+                let outcome = if flag.load(Relaxed) { None } else { work(flag) };
+                drop((work, claim));
+                let _ = done.send(outcome);
+            }));
+            if let Some(value) = result.await.ok()? {
+                return Some(value);
+            }
+        }
+    }
+
+    /// With a `grant`, it joins the queue for a thread.
+    fn claim(
+        self: &Arc<Self>,
+        name: &Arc<str>,
+        grant: Option<oneshot::Sender<()>>,
+        stop: Arc<AtomicBool>,
+    ) -> Claim {
+        let state = &mut *self.state.lock();
+        state.tickets += 1;
+        let (ticket, tenant) = (state.tickets, state.tenants.entry(name.clone()).or_default());
+        tenant.presence += 1;
+        if let Some(grant) = grant {
+            tenant.waiting.push_back((ticket, grant, stop));
+            self.share_out(state);
+        }
+        Claim { threads: self.clone(), tenant: name.clone(), ticket }
+    }
+
+    fn share_out(&self, state: &mut State) {
+        let now = self.host.now();
+        state.keep_time(now);
+        while let Some(name) = state.next_in_line((self.threads / 4).max(2)) {
+            if state.runs.len() >= self.threads {
+                return state.make_room(state.tenants[&name].used, now);
+            }
+            let tenant = state.tenants.get_mut(&name).expect("it is in line");
+            let (ticket, grant, stop) = tenant.waiting.pop_front().expect("it is in line");
+            tenant.running += 1;
+            state.runs.push(Run { ticket, tenant: name, since: now, stop });
+            let _ = grant.send(());
+        }
+    }
+}
+
+impl State {
+    fn keep_time(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.looked_at, now);
+        for run in &self.runs {
+            self.tenants.get_mut(&run.tenant).expect("a run is a presence").used += elapsed;
+        }
+    }
+
+    fn next_in_line(&self, most_threads: usize) -> Option<Arc<str>> {
+        let places = self.tenants.iter().filter(|(_, tenant)| tenant.running < most_threads);
+        let places = places.filter_map(|(name, it)| Some((it.running, it.used, it.waiting.front()?.0, name)));
+        places.min().map(|(.., name)| name.clone())
+    }
+
+    /// Stops a run for the sake of a tenant that has `used` so much, unless one is stopping already. Its
+    /// tenant must have had twice as much, so that equals do not take turns at wasting each other's work.
+    fn make_room(&self, used: Duration, now: Instant) {
+        let younger = &self.runs[self.runs.len() / 2..];
+        if younger.iter().any(|run| run.stop.load(Relaxed)) {
+            return;
+        }
+        let victim = younger
+            .iter()
+            .filter(|run| now - run.since >= SHORTEST_TURN)
+            .max_by_key(|run| self.tenants[&run.tenant].used)
+            .filter(|run| self.tenants[&run.tenant].used > used * 2);
+        victim.inspect(|run| run.stop.store(true, Relaxed));
+    }
+}
+
+/// A tenant's presence and, if it has one, its place in the queue or its thread.
+struct Claim {
+    threads: Arc<TenantThreads>,
+    tenant: Arc<str>,
+    ticket: u64,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let state = &mut *self.threads.state.lock();
+        state.keep_time(self.threads.host.now());
+        let had_thread = state.runs.extract_if(.., |run| run.ticket == self.ticket).count();
+        let tenant = state.tenants.get_mut(&self.tenant).expect("a claim is a presence");
+        if let Ok(place) = tenant.waiting.binary_search_by_key(&self.ticket, |waiter| waiter.0) {
+            tenant.waiting.remove(place);
+        }
+        (tenant.presence, tenant.running) = (tenant.presence - 1, tenant.running - had_thread);
+        if tenant.presence == 0 {
+            state.tenants.remove(&self.tenant);
+        }
+        if had_thread > 0 {
+            self.threads.share_out(state);
+        }
+    }
+}
+
+#[derive(Default)]
+struct StopOnDrop(Arc<AtomicBool>);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    /// How many threads endless work has, and the most that it has had.
+    #[derive(Default)]
+    struct Busy(AtomicUsize, AtomicUsize);
+
+    async fn endless(threads: &Arc<TenantThreads>, tenant: String, busy: &Arc<Busy>) {
+        let busy = busy.clone();
+        let work = move |stop: Arc<AtomicBool>| {
+            busy.1.fetch_max(busy.0.fetch_add(1, Relaxed) + 1, Relaxed);
+            while !stop.load(Relaxed) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            busy.0.fetch_sub(1, Relaxed);
+            None::<()>
+        };
+        threads.run(&tenant.into(), work).await;
+    }
+
+    /// Brief work gets through a crowd of endless statements. Returns the most threads that those had.
+    async fn get_past(tenants: usize, expected: usize) -> usize {
+        let (threads, busy) = (TenantThreads::new(&Host::real(), 4), Arc::<Busy>::default());
+        let crowd = join_all((0..70).map(|it| endless(&threads, format!("greedy{}", it % tenants), &busy)));
+        let modest = async {
+            while busy.1.load(Relaxed) < expected {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            for _ in 0..3 {
+                assert_eq!(threads.run(&"modest".into(), |_| Some(7)).await, Some(7));
+            }
+        };
+        tokio::select! {
+            _ = crowd => panic!("endless work ended"),
+            () = modest => {}
+        }
+        while !threads.state.lock().tenants.is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        busy.1.load(Relaxed)
+    }
+
+    #[tokio::test]
+    async fn one_tenant_leaves_threads_for_others() {
+        assert_eq!(get_past(1, 2).await, 2);
+    }
+
+    #[tokio::test]
+    async fn many_tenants_that_fill_every_thread_give_one_up() {
+        assert_eq!(get_past(35, 4).await, 4);
+    }
+}
