@@ -27,11 +27,10 @@ pub struct Interrupt {
 
 impl Interrupt {
     /// Gives the work so long from now, or with `None` as long as it likes.
-    pub fn allow(&self, host: &Host, time: Option<Duration>) -> Option<Instant> {
+    pub fn allow(&self, host: &Host, time: Option<Duration>) {
         let nanoseconds = |time| u64::try_from(host.now().0.saturating_add(time).as_nanos());
         let deadline = time.and_then(|time| nanoseconds(time).ok()).map_or(0, |deadline| deadline.max(1));
         self.deadline.store(deadline, Relaxed);
-        self.deadline()
     }
 
     fn deadline(&self) -> Option<Instant> {
@@ -44,16 +43,18 @@ impl Interrupt {
         self.deadline().map(|deadline| deadline - host.now())
     }
 
-    /// The error for work that should have stopped by now.
-    pub fn reason(&self, host: &Host) -> Option<SqlError> {
-        self.get().cloned().or_else(|| (self.time_left(host) == Some(Duration::ZERO)).then(timed_out))
+    /// Whether the work should stop. Only [`Interrupt::get`] says why, and it may not know yet.
+    pub fn is_due(&self, host: &Host) -> bool {
+        self.initialized() || self.time_left(host) == Some(Duration::ZERO)
     }
 
     /// Ends once the work should stop.
     pub async fn due(&self, host: &Host) {
-        match self.time_left(host) {
-            Some(time) => _ = host.timeout(time, self.wait()).await,
-            None => _ = self.wait().await,
+        while !self.is_due(host) {
+            match self.time_left(host) {
+                Some(time) => _ = host.timeout(time, self.wait()).await,
+                None => _ = self.wait().await,
+            }
         }
     }
 
@@ -69,8 +70,4 @@ impl Deref for Interrupt {
     fn deref(&self) -> &Self::Target {
         &self.error
     }
-}
-
-pub fn timed_out() -> SqlError {
-    SqlError::new(SqlState::CANCELED, "canceling statement due to statement timeout")
 }

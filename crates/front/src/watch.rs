@@ -5,11 +5,16 @@ use std::{pin::Pin, time::Duration};
 
 use futures::future::BoxFuture;
 use host::{Host, Instant};
+use values::{SqlError, SqlState};
 
-use crate::{Cancel, cancel::timed_out};
+use crate::Cancel;
+
+/// A time limit is counted down in steps of this. If the clock jumps, or the process is paused, that costs
+/// a statement one step, and its client is not told that it ran for too long when it hardly ran at all.
+const STEP: Duration = Duration::from_secs(5);
 
 /// One timer for all of a connection's deadlines. A deadline later than the one that it is set for
-/// waits for that one to pass, so a busy connection sets it once a minute, not once a transaction.
+/// waits for that one to pass, so a busy connection sets it once in a few seconds, not once a transaction.
 pub struct Watch {
     host: Host,
     timer: Option<(Instant, BoxFuture<'static, ()>)>,
@@ -43,13 +48,20 @@ impl Watch {
         cancel: &Cancel,
         mut work: Pin<&mut impl Future<Output = T>>,
     ) -> T {
-        let deadline = cancel.allow(&self.host, limit);
-        let done = tokio::select! {
-            biased;
-            done = &mut work => done,
-            () = self.until(deadline) => {
-                cancel.set(timed_out()).ok();
-                work.await
+        let mut left = limit;
+        let done = loop {
+            cancel.allow(&self.host, left);
+            let step_ends = left.map(|left| self.host.now() + left.min(STEP));
+            tokio::select! {
+                biased;
+                done = &mut work => break done,
+                () = self.until(step_ends) => left = left.map(|left| left.saturating_sub(STEP)),
+            }
+            if left == Some(Duration::ZERO) {
+                cancel
+                    .set(SqlError::new(SqlState::CANCELED, "canceling statement due to statement timeout"))
+                    .ok();
+                break work.await;
             }
         };
         cancel.allow(&self.host, None);

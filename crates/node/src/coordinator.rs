@@ -141,7 +141,7 @@ impl Life {
                 }
                 result => return result,
             }
-            if cancel.reason(&self.host).is_some() {
+            if cancel.is_due(&self.host) {
                 return Err(Refusal::Canceled);
             } else if self.host.now() >= deadline {
                 break;

@@ -82,7 +82,10 @@ impl Client {
         if views::concern(shard, &task) {
             let life = self.node.life();
             let consulted = Box::pin(life.unless_canceled(cancel, life.consult_views(task))).await;
-            return consulted.map_err(|refusal| explain(refusal, &life.host, cancel));
+            return match consulted {
+                Err(Refusal::Canceled) => Err(Box::pin(why_canceled(&life.host, cancel)).await),
+                consulted => consulted,
+            };
         }
         let host = &self.node.shared.host;
         if task.begins_transaction() {
@@ -102,8 +105,6 @@ impl Client {
             };
             let cause = match life.ask_owner(shard, task.clone(), creates, cancel).await {
                 Err(Refusal::Retry(cause)) => cause,
-                // If we have not given up, then the owner took us, or a node between us, for gone.
-                Err(Refusal::Canceled) if cancel.reason(host).is_none() => Cause::Unreachable,
                 Err(Refusal::Canceled) => break,
                 result => return result.map(|(_, reply)| reply),
             };
@@ -129,7 +130,7 @@ impl Client {
             host.sleep(host.jitter(pause)).await;
             pause = (pause * 2).min(Duration::from_millis(50));
         }
-        Err(explain(Refusal::Canceled, host, cancel))
+        Err(Box::pin(why_canceled(host, cancel)).await)
     }
 
     async fn ask_cancellably(&self, part: &Part, task: Task, cancel: &Cancel) -> Result<Reply, Refusal> {
@@ -280,11 +281,12 @@ fn on_nothing(shard: &ShardId) -> RunOptions<'_> {
     RunOptions { last: false, budget: Some(100_000), ..RunOptions::new(&shard.0) }
 }
 
-/// Says why work was canceled, which its owner is not told.
-fn explain(refusal: Refusal, host: &Host, cancel: &Cancel) -> Refusal {
-    match (refusal, cancel.reason(host)) {
-        (Refusal::Canceled, Some(error)) => Refusal::Failed(Box::new(error)),
-        (refusal, _) => refusal,
+/// Only the session knows, and its timer may be a moment behind. If it has not given up at all, then a
+/// clock has jumped, or the owner took us for gone.
+async fn why_canceled(host: &Host, cancel: &Cancel) -> Refusal {
+    match host.timeout(Duration::from_millis(100), cancel.wait()).await {
+        Some(error) => Refusal::Failed(Box::new(error.clone())),
+        None => Cause::Unreachable.into(),
     }
 }
 

@@ -21,7 +21,8 @@ pub struct Incoming {
 impl Incoming {
     pub fn open(&self, host: &Host, id: u64, time_left: Option<Duration>) -> Cancel {
         let cancel = Cancel::default();
-        cancel.allow(host, time_left);
+        // A little more, so that a caller that is alive is the first to know, even if its clock is slower.
+        cancel.allow(host, time_left.map(|time| time.saturating_add(time / 500 + Duration::from_millis(20))));
         self.calls.lock().insert(id, cancel.clone());
         cancel
     }

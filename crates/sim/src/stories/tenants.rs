@@ -35,6 +35,26 @@ pub async fn a_deadline_outlives_its_node(cluster: &Cluster) -> Step {
     abandon_a_write(cluster, timeout, Hang::On, millis(1500), |gateway| cluster.pause(gateway)).await
 }
 
+/// The statement has run for a second, whatever the clock says, so its client must hear of no timeout.
+pub async fn a_clock_jumps_past_a_deadline(cluster: &Cluster) -> Step {
+    let ([owner, ..], [table, _]) = (cluster.cast()?, create_tables(cluster).await?);
+    let (gateway, write) = (cluster.dice.within(0..3), format!("INSERT INTO {table} VALUES ({SLOW_ONE})"));
+    let mut client = cluster.log_in(gateway).await.map_err(|_| Halt::Astray)?;
+    cluster.process(owner, |process| process.set_long_work(secs(2)));
+    let jump = async {
+        cluster.sleep(secs(1)).await;
+        cluster.process(gateway, |process| process.jump_clocks(secs(100), 0));
+    };
+    let (written, ()) = join!(client.query(&write), jump);
+    cluster.process(owner, |process| process.set_long_work(Duration::ZERO));
+    match written {
+        Err(failure) if failure.code().is_some_and(|code| code != "40001") => {
+            Err(Halt::Wrong(failure.to_string()))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Payments between a healthy database and one whose every statement is endless, in either lock order.
 pub async fn a_slow_part_holds_no_other_lock(cluster: &Cluster) -> Step {
     let tables = create_tables(cluster).await?;
