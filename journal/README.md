@@ -81,5 +81,6 @@ One entry for each decision: the problem, what we tried and measured, and what w
 ## Measuring
 
 - [The local bucket, and local clusters](local-bucket.md)
+- [A bucket that is finite](finite-bucket.md)
 - [A load generator that is cheap, honest, and checks every answer](load-generator.md)
 - [Setting PostgreSQL up as a fair rival](postgres-as-a-rival.md)

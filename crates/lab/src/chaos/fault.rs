@@ -3,7 +3,11 @@
 use std::{fmt, time::Duration};
 
 use clap::ValueEnum;
-use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use rand::{
+    Rng,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use serde::Serialize;
 use tokio::time::sleep;
 
@@ -62,7 +66,7 @@ pub enum Fault {
     LateWrites,
     /// The bucket is out for 60 s
     BucketOutage,
-    /// The bucket is cut to a tenth of the bandwidth in use, to 150 requests a second, or to few connections
+    /// The bucket is cut in turn to a tenth of the bandwidth in use, 150 requests a second, and few connections
     BucketSqueeze,
 }
 
@@ -187,7 +191,7 @@ impl Fault {
             Self::Throttling => afflict(rig, None, Faults { throttle: 0.2, ..healthy }, short).await,
             Self::LostReplies => afflict(rig, None, Faults { lost_reply: 0.2, ..healthy }, short).await,
             Self::LateWrites => afflict(rig, None, Faults { late_write: 0.1, ..healthy }, 2 * short).await,
-            Self::BucketSqueeze => squeeze(rig, random, long).await,
+            Self::BucketSqueeze => squeeze(rig, random, [long, short, short]).await,
             Self::BucketOutage => {
                 // Node by node, so that the end of a fault that all suffer does not end this one.
                 let from = rig.workload.now();
@@ -213,19 +217,23 @@ async fn afflict(rig: &Rig, node: Option<usize>, faults: Faults, length: Duratio
     rig.cluster.set_faults(node, Faults::default()).await
 }
 
-async fn squeeze(rig: &Rig, random: &mut StdRng, length: Duration) -> anyhow::Result<()> {
+async fn squeeze(rig: &Rig, random: &mut StdRng, lengths: [Duration; 3]) -> anyhow::Result<()> {
     let (control, usual) = (rig.cluster.control()?, Capacity::default());
     let before = control.stats().await?;
     sleep(Duration::from_secs(2)).await;
     // Another fault may have stopped the traffic just then.
     let in_use = (control.stats().await?.since(before).bytes_received / 2).max(500_000);
-    let squeezes = [
+    let mut squeezes = [
         Capacity { bandwidth: Some(in_use / 10), ..usual },
         Capacity { request_limit: Some(150), ..usual },
         Capacity { connection_limit: Some(16 * rig.nodes().len() as u64), ..usual },
     ];
-    control.set_capacity(*squeezes.choose(random).expect("there are squeezes")).await?;
-    sleep(length).await;
+    squeezes.shuffle(random);
+    for (capacity, length) in squeezes.into_iter().zip(lengths) {
+        eprintln!("The bucket is squeezed to {}", capacity.flags().join(" "));
+        control.set_capacity(capacity).await?;
+        sleep(length).await;
+    }
     control.set_capacity(usual).await
 }
 
