@@ -52,7 +52,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("client_min_messages", "notice", Kind::Free),
     ("default_table_access_method", "heap", Kind::Free),
     ("default_tablespace", "", Kind::Free),
-    ("default_transaction_deferrable", "off", Kind::Free),
+    ("default_transaction_deferrable", "off", Kind::Special),
     ("default_transaction_isolation", "serializable", Kind::Special),
     ("escape_string_warning", "on", Kind::Free),
     ("extra_float_digits", "1", Kind::Only(&["1", "2", "3"])),
@@ -73,7 +73,6 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("server_version_num", "150000", Kind::Fixed),
     ("statement_timeout", "1min", Kind::Special),
     ("synchronous_commit", "on", Kind::Free),
-    ("transaction_deferrable", "off", Kind::Free),
     ("work_mem", "4MB", Kind::Free),
     ("xmloption", "content", Kind::Free),
 ];
@@ -186,6 +185,7 @@ impl Settings {
                 self.read_only = boolean(name, value)?;
                 on_or_off(self.read_only).into()
             }
+            "default_transaction_deferrable" => on_or_off(boolean(name, value)?).into(),
             "default_transaction_isolation" => isolation(name, value)?.into(),
             "statement_timeout" => set_timeout(&mut self.statement_timeout, name, value)?,
             "idle_in_transaction_session_timeout" => set_timeout(&mut self.idle_timeout, name, value)?,
@@ -212,9 +212,9 @@ impl Settings {
         }
         for (spelling, default, _) in &KNOWN[..REPORTED] {
             let name = spelling.to_ascii_lowercase();
-            let value = self.values.get(&name);
-            if told.as_ref().is_none_or(|told| told.get(&name) != value) {
-                replies.parameter_status(spelling, value.map_or(default, String::as_str));
+            let value = self.values.get(&name).map_or(*default, String::as_str);
+            if told.as_ref().is_none_or(|told| told.get(&name).map_or(*default, String::as_str) != value) {
+                replies.parameter_status(spelling, value);
             }
         }
         *told = Some(self.values.clone());
@@ -233,6 +233,11 @@ pub struct Scoped {
 impl Scoped {
     pub fn new(settings: &Arc<Settings>) -> Self {
         Self { current: settings.clone(), after_commit: settings.clone(), after_rollback: settings.clone() }
+    }
+
+    /// As they were when the transaction began.
+    pub fn at_start(&self) -> &Settings {
+        &self.after_rollback
     }
 
     pub fn change(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {

@@ -5,6 +5,7 @@ pub mod bucket;
 pub mod chaos;
 pub mod client;
 pub mod cluster;
+pub mod conversation;
 pub mod fuzz;
 pub mod history;
 pub mod plot;

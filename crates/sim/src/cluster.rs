@@ -191,9 +191,14 @@ impl Cluster {
         }
     }
 
+    /// A stream to a node's SQL port.
+    pub fn connect(&self, node: usize) -> io::Result<Box<dyn Stream>> {
+        connect(&self.wires, &self.machines, &self.executor.world(), node)
+    }
+
     /// A connection whose transactions are not recorded.
     pub async fn log_in(&self, node: usize) -> Result<Connection<Box<dyn Stream>>, Failure> {
-        let stream = connect(&self.wires, &self.machines, &self.executor.world(), node);
+        let stream = self.connect(node);
         Connection::open(stream.map_err(|error| Failure::NeverSent(error.to_string()))?, &Login::default())
             .await
     }

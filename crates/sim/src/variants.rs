@@ -124,6 +124,9 @@ pub const VARIANTS: &[Variant] = &variants![
         participants_miss_their_verdicts;
     "delete-empty-record": "summarize and delete an empty record",
         a_record_lands_after_its_coordinator_is_collected;
+    // Sessions.
+    "reread-in-doubt": "after an unknown outcome, read the transaction's later messages again",
+        conversations_follow_the_model;
     // Sequences.
     "grant-above-ceiling": "grant a sequence value at once though no settled ceiling is above it",
         a_reservation_dies_with_its_owner;

@@ -14,6 +14,9 @@ pub struct Answer {
     pub count: u64,
     /// `None` if the statement is not one that returns rows.
     pub columns: Option<Arc<[Column]>>,
+    /// The types that the client's parameters were read as, if it left any of them to be inferred.
+    /// The session holds later runs to them, and a replay that infers others is a conflict.
+    pub parameters: Box<[u32]>,
     /// Each row is its length as a big-endian u32, then its fields.
     pub(crate) rows: Bytes,
 }
@@ -37,6 +40,7 @@ impl Column {
             hasher.update(&column.oid.to_le_bytes());
             hasher.update(&column.modifier.to_le_bytes());
             hasher.update(column.name.as_bytes());
+            hasher.update(&[0]);
         }
         hasher.digest()
     }
@@ -47,6 +51,7 @@ impl Column {
 pub struct Description {
     /// The oids of the client's parameters.
     pub parameters: Vec<u32>,
+    /// For COPY FROM, the columns that it fills.
     pub columns: Option<Arc<[Column]>>,
 }
 
@@ -142,7 +147,7 @@ fn length_prefixed(mut rest: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
 impl Answer {
     /// The answer of a statement that returns no rows.
     pub fn counted(command: Command, count: u64) -> Self {
-        Self { command, count, columns: None, rows: Bytes::new() }
+        Self { command, count, columns: None, parameters: Box::default(), rows: Bytes::new() }
     }
 
     /// An answer that the session makes up itself.
@@ -153,7 +158,7 @@ impl Answer {
             row.extend(field.iter().flatten());
         }
         let rows = [&(row.len() as u32).to_be_bytes()[..], &row].concat().into();
-        Self { command, count: 1, columns: Some(columns), rows }
+        Self { command, count: 1, columns: Some(columns), parameters: Box::default(), rows }
     }
 
     pub fn tag(&self) -> impl std::fmt::Display {
@@ -170,7 +175,13 @@ impl Answer {
         let (count, bytes) =
             self.rows().take(limit).fold((0, 0), |(count, bytes), row| (count + 1, bytes + 4 + row.0.len()));
         self.count = self.count.saturating_sub(count);
-        Self { command: self.command, count, columns: self.columns.clone(), rows: self.rows.split_to(bytes) }
+        let (columns, rows) = (self.columns.clone(), self.rows.split_to(bytes));
+        Self { columns, rows, ..Self::counted(self.command, count) }
+    }
+
+    /// What is left in a portal when all of it has been read.
+    pub fn emptied(self) -> Self {
+        Self { count: 0, rows: Bytes::new(), ..self }
     }
 
     pub fn size_in_bytes(&self) -> usize {
@@ -180,7 +191,7 @@ impl Answer {
     /// A strong digest of all that the client is told.
     pub fn digest(&self) -> [u8; 16] {
         let mut hasher = blake3::Hasher::new();
-        let head = postcard::to_stdvec(&(self.command, self.count, &self.columns));
+        let head = postcard::to_stdvec(&(self.command, self.count, &self.columns, &self.parameters));
         hasher.update(&head.expect("plain data serializes")).update(&self.rows);
         let mut digest = [0; 16];
         hasher.finalize_xof().fill(&mut digest);

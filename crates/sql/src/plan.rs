@@ -23,7 +23,13 @@ pub struct Plan {
     pub columns: Option<Arc<[Column]>>,
     /// The types of the result's columns.
     pub types: Vec<Type>,
+    /// The columns that a COPY FROM fills.
+    pub copied: Option<Arc<[Column]>>,
+    /// Of `columns` or `copied`, whichever it has.
+    pub fingerprint: u64,
     pub writes: bool,
+    /// It reads a table FOR UPDATE or FOR SHARE.
+    pub locks_rows: bool,
     pub work: Work,
 }
 

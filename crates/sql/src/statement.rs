@@ -48,8 +48,9 @@ pub struct Statement {
     /// Inside a READ ONLY transaction, where a write is error 25006.
     pub read_only: bool,
     pub result_formats: Formats,
-    /// The [fingerprint](crate::Column::fingerprint) of the columns that the client was told of and
-    /// will decode the rows by. If the statement now has others, it fails before it runs.
+    /// The [fingerprint](crate::Column::fingerprint) of the columns that the client was told of, by
+    /// which it reads the result or has written the rows of a COPY. If the statement now has others, it
+    /// fails before it runs.
     pub expected_columns: Option<u64>,
     /// For a query of `pg_database`: the databases that the client may know of.
     pub databases: Option<Arc<[String]>>,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use values::{Env, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
-    Answer, Column, Command, Description, Format, Formats, Source, Statement, Stop,
+    Answer, Argument, Column, Command, Description, Format, Formats, Source, Statement, Stop,
     define::Definer,
     plan::{Plan, Work},
     run::{self, Runner},
@@ -40,9 +40,9 @@ impl<'a> Transaction<'a> {
 
     pub fn describe(&mut self, statement: &Statement) -> Result<Description> {
         let plan = &self.plan(statement)?.plan;
-        let mut literals = statement.arguments.iter().map(|argument| argument.source == Source::Literal);
-        let parameters = plan.parameters.iter().filter(|_| literals.next() != Some(true));
-        Ok(Description { parameters: parameters.map(|ty| ty.oid()).collect(), columns: plan.columns.clone() })
+        check_columns(plan, statement)?;
+        let columns = plan.columns.clone().or_else(|| plan.copied.clone());
+        Ok(Description { parameters: parameter_types(plan, statement).collect(), columns })
     }
 
     /// Runs the statements and commits them. Returns whether the database then holds anything.
@@ -78,7 +78,7 @@ impl<'a> Transaction<'a> {
         check(plan, statement)?;
         let arguments = self.begin(plan, statement, answer_bytes)?;
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
-        let answer = match &plan.work {
+        let mut answer = match &plan.work {
             Work::Steps(members, step) => {
                 run::steps(runner, &self.schema, plan, members, step, &statement.result_formats)?
             }
@@ -98,6 +98,10 @@ impl<'a> Transaction<'a> {
             }
             Work::Nothing => Answer::counted(plan.command, 0),
         };
+        let is_inferred = |argument: Argument| argument.oid == 0 && argument.source != Source::Literal;
+        if plan.copied.is_none() && statement.arguments.iter().any(is_inferred) {
+            answer.parameters = parameter_types(plan, statement).collect();
+        }
         if plan.writes {
             Counters::store(self.connection)?;
         }
@@ -147,7 +151,33 @@ impl<'a> Transaction<'a> {
     }
 }
 
+/// The types of the client's parameters, as opposed to the lifted literals.
+fn parameter_types(plan: &Plan, statement: &Statement) -> impl Iterator<Item = u32> {
+    let mut literals = statement.arguments.iter().map(|argument| argument.source == Source::Literal);
+    plan.parameters.iter().filter(move |_| literals.next() != Some(true)).map(|ty| ty.oid())
+}
+
+/// PostgreSQL keeps a table as it is with a lock. We hold none while a client thinks, so every run,
+/// a replay too, checks that the columns are still those that the client goes by.
+fn check_columns(plan: &Plan, statement: &Statement) -> Result<()> {
+    match statement.expected_columns {
+        Some(expected) if expected != plan.fingerprint => Err(match plan.copied {
+            Some(_) => SqlError::new(SqlState::RETRY, "the table's columns were changed during COPY")
+                .with_hint("Run it again."),
+            None => SqlError::new(SqlState::NOT_SUPPORTED, Column::CHANGED).with_hint("Prepare it again."),
+        }),
+        _ => Ok(()),
+    }
+}
+
 fn check(plan: &Plan, statement: &Statement) -> Result<()> {
+    check_columns(plan, statement)?;
+    if plan.locks_rows && !plan.writes && statement.read_only {
+        fail!(
+            READ_ONLY_TRANSACTION,
+            "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction"
+        );
+    }
     if plan.writes && statement.read_only {
         return Err(read_only(plan.command));
     }
@@ -156,10 +186,6 @@ fn check(plan: &Plan, statement: &Statement) -> Result<()> {
             "a view that draws from a sequence",
             "Call nextval() in the query itself.",
         ));
-    }
-    let columns = plan.columns.as_deref().unwrap_or_default();
-    if statement.expected_columns.is_some_and(|expected| expected != Column::fingerprint(columns)) {
-        return Err(SqlError::new(SqlState::NOT_SUPPORTED, Column::CHANGED).with_hint("Prepare it again."));
     }
     match (&statement.result_formats, plan.types.len()) {
         (Formats::Each(formats), columns @ 1..) if formats.len() != columns => {

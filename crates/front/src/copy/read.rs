@@ -70,7 +70,7 @@ impl Reader {
     }
 
     /// The fields of all rows, in batches of whole rows, and the number of rows.
-    pub fn finish(mut self) -> Result<(Vec<Arguments>, u64)> {
+    pub fn finish(&mut self) -> Result<(Vec<Arguments>, u64)> {
         let last = std::mem::take(&mut self.partial);
         match self.options.format {
             _ if last.is_empty() || self.ended => {}
@@ -78,8 +78,8 @@ impl Reader {
             _ if self.in_quotes => fail!(BAD_COPY_FORMAT, "unterminated CSV quoted field"),
             _ => self.line(&last)?,
         }
-        self.full_batches.push(self.batch);
-        Ok((self.full_batches, self.rows))
+        self.full_batches.push(std::mem::take(&mut self.batch));
+        Ok((std::mem::take(&mut self.full_batches), self.rows))
     }
 
     fn check_size(&self) -> Result<()> {

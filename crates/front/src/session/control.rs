@@ -4,11 +4,16 @@ use std::sync::Arc;
 
 use sql::{
     Answer, Arguments, Column, Command, Format, Source,
-    scan::{Call, Control, Modes, Operand, RoleChange, SessionFunction},
+    scan::{Call, Control, Modes, Operand, Placement, RoleChange, SessionFunction},
 };
 use values::{Result, SqlError, SqlState, Type, fail};
 
-use super::{Session, fairness::TURN, pending::Reply, transaction::Status};
+use super::{
+    Session,
+    fairness::TURN,
+    modes::{DEFERRABLE, ISOLATION, READ_ONLY},
+    pending::Reply,
+};
 use crate::{
     Backend, Ending, roles,
     settings::{self, Settings},
@@ -52,9 +57,12 @@ impl<B: Backend> Session<'_, B> {
         arguments: &Arguments,
         reply: Reply,
     ) -> Result<()> {
+        if let Control::Set { local: true, .. } = control {
+            self.warn_outside_block("SET LOCAL");
+        }
         let tag = match control {
             Control::Begin { tag, modes } => {
-                self.begin(*modes);
+                self.begin(*modes)?;
                 tag
             }
             Control::Commit { chain } => self.end_block(Ending::Commit, *chain).await?,
@@ -69,7 +77,8 @@ impl<B: Backend> Session<'_, B> {
                 self.set(name, &values[0], *local, |settings| settings.set(name, values)).map(|()| "SET")?
             }
             Control::SetTransaction(modes) => {
-                self.block.set_modes(*modes);
+                self.warn_outside_block("SET TRANSACTION");
+                self.set_modes(*modes)?;
                 "SET"
             }
             Control::SetDefaultModes(modes) => self.set_default_modes(*modes).map(|()| "SET")?,
@@ -86,14 +95,14 @@ impl<B: Backend> Session<'_, B> {
             }
             Control::Close(Some(name)) => {
                 self.portals.get(name)?;
-                self.portals.close(name);
+                self.close_portal(name).await?;
                 "CLOSE CURSOR"
             }
             Control::Close(None) => {
-                self.portals.clear();
+                self.close_portals().await?;
                 "CLOSE CURSOR ALL"
             }
-            Control::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
+            Control::DiscardAll => self.discard_all().await.map(|()| "DISCARD ALL")?,
             Control::Prepare { name, types, text } => {
                 Box::pin(self.prepare(name, types, text)).await.map(|()| "PREPARE")?
             }
@@ -110,7 +119,7 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    /// Two settings are the transaction's modes under other names. The others get `change`.
+    /// Three settings are the transaction's modes under other names. The others get `change`.
     fn set(
         &mut self,
         name: &str,
@@ -119,19 +128,15 @@ impl<B: Backend> Session<'_, B> {
         change: impl Fn(&mut Settings) -> Result<()>,
     ) -> Result<()> {
         match name {
-            "transaction_isolation" => self.block.modes.isolation = Some(settings::isolation(name, value)?),
-            "transaction_read_only" => self.block.modes.read_only = Some(settings::boolean(name, value)?),
-            _ => self.settings.change(local, change)?,
+            ISOLATION | READ_ONLY | DEFERRABLE => self.set_mode(name, value),
+            _ => self.settings.change(local, change),
         }
-        Ok(())
     }
 
     fn show(&self, name: &str) -> Result<String> {
-        match (name, self.block.modes.isolation) {
-            ("transaction_isolation", Some(level)) => Ok(level.into()),
-            ("transaction_isolation", None) => self.settings.current.get("default_transaction_isolation"),
-            ("transaction_read_only", _) => Ok(settings::on_or_off(self.is_read_only()).into()),
-            ("all", _) => Err(SqlError::unsupported("SHOW ALL", "Show settings one by one.")),
+        match name {
+            ISOLATION | READ_ONLY | DEFERRABLE => self.show_mode(name),
+            "all" => Err(SqlError::unsupported("SHOW ALL", "Show settings one by one.")),
             _ => self.settings.current.get(name),
         }
     }
@@ -151,6 +156,7 @@ impl<B: Backend> Session<'_, B> {
         let defaults = [
             ("default_transaction_isolation", modes.isolation),
             ("default_transaction_read_only", modes.read_only.map(settings::on_or_off)),
+            ("default_transaction_deferrable", modes.deferrable.map(settings::on_or_off)),
         ];
         for (name, value) in defaults.into_iter().filter_map(|(name, value)| Some((name, value?))) {
             self.settings.change(false, |settings| settings.set_from_text(name, value))?;
@@ -158,13 +164,11 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    fn discard_all(&mut self) -> Result<()> {
-        if !matches!(self.block.status, Status::Idle) {
-            fail!(ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
-        }
+    async fn discard_all(&mut self) -> Result<()> {
+        self.check_placement(Placement::Alone("DISCARD ALL"))?;
         self.statements.remove_all_named();
-        self.portals.clear();
-        self.reset_all()
+        self.reset_all()?;
+        self.commit_alone().await
     }
 
     async fn change_roles(&mut self, tag: &str, changes: &[RoleChange]) -> Result<()> {

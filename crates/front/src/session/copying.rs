@@ -1,9 +1,12 @@
 //! COPY. Rows on their way in gather here, and become pending statements when the client is done.
+//!
+//! The table may be altered meanwhile, since we hold no lock. The statements carry the columns that the
+//! rows were written for, and fail with 40001 rather than put a field into another column or type.
 
 use std::sync::Arc;
 
 use sql::{
-    Arguments, Formats,
+    Arguments, Column, Formats,
     scan::{Copy, Direction, Query},
 };
 use values::{Result, SqlError, fail};
@@ -18,6 +21,8 @@ use crate::{
 pub struct CopyIn {
     database: Arc<str>,
     query: Query,
+    /// The fingerprint of the columns to be filled.
+    columns: u64,
     reader: Reader,
     origin: Origin,
 }
@@ -37,11 +42,15 @@ impl<B: Backend> Session<'_, B> {
             ));
         };
         self.run_pending().await?;
-        let types =
-            self.describe_query(Some(database.clone()), query, Arguments::default()).await?.parameters;
-        self.replies.copy_in(format, types.len());
-        let (reader, origin) = (Reader::new(options.clone(), types), self.position.origin);
-        self.copying = Some(Box::new(CopyIn { database, query: query.clone(), reader, origin }));
+        let described =
+            self.describe_query(Some(database.clone()), query, Arguments::default(), None).await?;
+        if self.is_read_only() {
+            fail!(READ_ONLY_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
+        }
+        self.replies.copy_in(format, described.parameters.len());
+        let columns = Column::fingerprint(described.columns.as_deref().unwrap_or_default());
+        let (reader, origin) = (Reader::new(options.clone(), described.parameters), self.position.origin);
+        self.copying = Some(Box::new(CopyIn { database, query: query.clone(), columns, reader, origin }));
         Ok(())
     }
 
@@ -50,7 +59,7 @@ impl<B: Backend> Session<'_, B> {
         match frame.tag {
             b'c' => return self.finish_copy(*copy).await,
             b'f' => fail!(CANCELED, "COPY from stdin failed: {}", frame.body.text()?),
-            b'd' => copy.reader.read(frame.body.0)?,
+            b'd' => copy.reader.read(frame.body.0).map_err(|error| self.misfit(&copy, error))?,
             // Drivers send Sync with every Execute, before they know that it starts a COPY.
             _ => {}
         }
@@ -69,12 +78,23 @@ impl<B: Backend> Session<'_, B> {
         copy
     }
 
-    async fn finish_copy(&mut self, copy: CopyIn) -> Result<()> {
+    fn defer_rows(&mut self, copy: &CopyIn, fields: Arguments) -> Result<()> {
+        let mut statement = self.statement(&copy.query, fields, TEXT);
+        statement.expected_columns = Some(copy.columns);
+        self.defer(self.routed(copy.database.clone(), statement), Reply::Silent)
+    }
+
+    /// Rows that do not fit are the client's mistake only if our description of the table was up to date.
+    /// A COPY of no rows finds that out, and its error comes first.
+    fn misfit(&mut self, copy: &CopyIn, error: SqlError) -> SqlError {
+        self.defer_rows(copy, Arguments::default()).err().unwrap_or(error)
+    }
+
+    async fn finish_copy(&mut self, mut copy: CopyIn) -> Result<()> {
         self.check_access(|access| access.check(&copy.database, &copy.query))?;
-        let (batches, rows) = copy.reader.finish()?;
+        let (batches, rows) = copy.reader.finish().map_err(|error| self.misfit(&copy, error))?;
         for fields in batches {
-            let statement = self.statement(&copy.query, fields, TEXT);
-            self.defer(self.routed(copy.database.clone(), statement), Reply::Silent)?;
+            self.defer_rows(&copy, fields)?;
         }
         self.replies.command_complete(format_args!("COPY {rows}"));
         if copy.origin == Origin::Query { self.finish_request().await } else { Ok(()) }

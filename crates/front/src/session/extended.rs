@@ -1,21 +1,23 @@
 //! Parse, Bind, Describe, Execute and Close.
 //!
-//! Only a Describe that no Execute follows asks the backend. Otherwise the columns come with the
-//! answer, and a mistake in the statement is reported when it runs.
+//! A statement that is executed at once gets its types and columns with its answer, and a mistake in
+//! it is reported when it runs. The backend is asked for a description only if no Execute follows.
 
 use std::sync::Arc;
 
 use sql::{
     Arguments, Description, Effect, Format,
-    scan::{Control, Query, Scanned},
+    scan::{Control, Placement, Query, Scanned},
 };
-use values::{Result, Type, fail};
+use values::{Result, SqlError, Type, fail};
 
 use super::{
     Session, TEXT, control,
     fairness::TURN,
-    pending::{Describe, Reply},
-    prepared::{Prepared, State},
+    modes,
+    pending::{Describe, Fetch, Reply},
+    portal::{Binding, State},
+    prepared::Prepared,
 };
 use crate::{
     Backend, Transaction,
@@ -27,9 +29,18 @@ fn executes<'a>(frame: Option<Frame<'a>>) -> Option<&'a str> {
     Some(frame.filter(|frame| frame.tag == b'E')?.body.execute().ok()?.0)
 }
 
+/// The statement that this message binds, if it is a Bind.
+fn binds<'a>(frame: Option<Frame<'a>>) -> Option<&'a str> {
+    let mut body = frame.filter(|frame| frame.tag == b'B')?.body;
+    body.text().and_then(|_portal| body.text()).ok()
+}
+
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn parse(&mut self, body: Fields<'_>, next: Option<Frame<'_>>) -> Result<()> {
         let (name, text, mut types) = body.parse()?;
+        if name.is_empty() {
+            self.statements.remove(name);
+        }
         self.spend(1).await?;
         let mut scanned = self.scan(text, types.len()).await?;
         let statement = scanned.pop();
@@ -41,6 +52,7 @@ impl<B: Backend> Session<'_, B> {
             self.check_not_failed(statement.as_ref().ok())?;
         }
         let statement = statement.transpose()?;
+        self.block.has_snapshot |= modes::plans_on_snapshot(statement.as_ref());
         match &statement {
             Some(Scanned::Query(query)) => types.resize(query.parameters, 0),
             Some(Scanned::Control(control)) => control::complete_parameter_types(control, &mut types),
@@ -52,6 +64,9 @@ impl<B: Backend> Session<'_, B> {
         // A client that hears of a mistake here takes it that the statement was not created.
         let describes = |next: &Frame| next.tag == b'D' && next.body.object() == Ok(Object::Statement(name));
         let Some(describe) = next.filter(describes) else {
+            if binds(next) != Some(name) {
+                Box::pin(self.try_typing(&prepared, None)).await;
+            }
             self.statements.add(name, prepared)?;
             self.replies.parse_complete();
             return Ok(());
@@ -60,23 +75,66 @@ impl<B: Backend> Session<'_, B> {
         self.statements.add(name, prepared.clone())?;
         self.replies.parse_complete();
         self.position.next += describe.size();
-        self.tell_description(&prepared, description);
+        self.tell_description(&description);
         Ok(())
     }
 
-    pub(super) fn bind(&mut self, body: Fields<'_>) -> Result<()> {
+    pub(super) async fn bind(&mut self, body: Fields<'_>, next: Option<Frame<'_>>) -> Result<()> {
         let bind = body.bind()?;
         let prepared = self.statements.get(bind.statement)?.clone();
+        check_count(&bind, &prepared)?;
         self.check_not_failed(prepared.statement.as_ref())?;
+        self.block.has_snapshot |= modes::plans_on_snapshot(prepared.statement.as_ref());
+        if bind.portal.is_empty() {
+            self.close_portal("").await?;
+        }
         let (database, arguments) = match &prepared.statement {
             Some(Scanned::Query(query)) => {
-                (self.route(query)?, arguments(&bind, &prepared, &query.literals)?)
+                let database = self.route(query)?;
+                if let Some(database) = database.as_ref().filter(|_| !prepared.is_typed()) {
+                    let runs_now = next.is_some_and(|next| matches!(next.tag, b'D' | b'E'));
+                    let is_first = prepared.first_database.set(database.clone()).is_ok();
+                    if !(is_first && runs_now) {
+                        Box::pin(self.type_before_binding(&prepared, database, runs_now)).await?;
+                    }
+                }
+                (database, arguments(&bind, &prepared, &query.literals))
             }
-            _ => (None, arguments(&bind, &prepared, &Arguments::default())?),
+            _ => (None, arguments(&bind, &prepared, &Arguments::default())),
         };
-        self.portals.open(bind.portal, prepared, database, arguments, bind.result_formats)?;
+        let settings = self.settings.current.for_statements.clone();
+        let binding = Binding { arguments, settings, is_overtaken: false };
+        self.portals.open(bind.portal, prepared, database, binding, bind.result_formats)?;
         self.replies.bind_complete();
         Ok(())
+    }
+
+    /// Runs that share a schema infer the same types. For any other, the first run's must be known.
+    async fn type_before_binding(
+        &mut self,
+        prepared: &Prepared,
+        database: &Arc<str>,
+        runs_now: bool,
+    ) -> Result<()> {
+        if self.pending.changes_schema {
+            self.run_pending_in_passing().await?;
+        }
+        let first = prepared.first_database.get();
+        if first != Some(database) || !runs_now {
+            self.try_typing(prepared, first.cloned()).await;
+        }
+        Ok(())
+    }
+
+    /// Fixes the types of a statement that will run only later, when its tables may have been altered.
+    /// A mistake in it is left for then.
+    async fn try_typing(&mut self, prepared: &Prepared, database: Option<Arc<str>>) {
+        let is_query = matches!(prepared.statement, Some(Scanned::Query(_)));
+        // Describing would first run the pending definitions, whose errors could not be put off.
+        if is_query && !prepared.is_typed() && !self.pending.changes_schema {
+            self.spent += TURN;
+            self.description_of_own(prepared, database).await.ok();
+        }
     }
 
     pub(super) async fn describe(&mut self, body: Fields<'_>, next: Option<Frame<'_>>) -> Result<()> {
@@ -85,7 +143,7 @@ impl<B: Backend> Session<'_, B> {
             && let Ok(portal) = self.portals.get(name)
             && matches!(
                 (&portal.state, &portal.prepared.statement),
-                (State::Bound(_), Some(Scanned::Query(_)))
+                (State::Bound(_), Some(Scanned::Query(Query { placement: Placement::Anywhere, .. })))
             )
         {
             let prepared = &portal.prepared;
@@ -100,7 +158,7 @@ impl<B: Backend> Session<'_, B> {
                 if let Object::Statement(_) = object {
                     self.replies.parameter_description(&prepared.declared);
                 }
-                portal.describe = Describe::Asked(prepared.clone());
+                portal.owes_description = true;
                 return Ok(());
             }
         }
@@ -113,7 +171,7 @@ impl<B: Backend> Session<'_, B> {
             Object::Statement(name) => {
                 let prepared = self.statements.get(name)?.clone();
                 let description = self.description(&prepared, None).await?;
-                self.tell_description(&prepared, description);
+                self.tell_description(&description);
             }
             Object::Portal(name) => {
                 let portal = self.portals.get(name)?;
@@ -123,20 +181,19 @@ impl<B: Backend> Session<'_, B> {
                     State::Rest(rest) => rest.columns.clone(),
                     _ => self.description(&prepared, database).await?.columns,
                 };
-                prepared.remember_columns(columns.as_deref());
                 self.replies.columns(columns.as_deref(), &formats);
             }
         }
         Ok(())
     }
 
-    fn tell_description(&mut self, prepared: &Prepared, description: Description) {
-        prepared.remember_columns(description.columns.as_deref());
-        self.replies.parameter_description(prepared.described.get_or_init(|| description.parameters));
+    fn tell_description(&mut self, description: &Description) {
+        self.replies.parameter_description(&description.parameters);
         self.replies.columns(description.columns.as_deref(), &TEXT);
     }
 
     /// Describes a statement in the database that a portal was bound to, or else where it leads now.
+    /// That fixes its types, or fails if they are no longer those that were fixed.
     pub(super) async fn description(
         &mut self,
         prepared: &Prepared,
@@ -146,6 +203,10 @@ impl<B: Backend> Session<'_, B> {
             let named = self.named_query(name)?;
             let columns = self.description_of_own(&named, None).await?.columns;
             return Ok(Description { parameters: prepared.declared.clone(), columns });
+        }
+        // Its first run may be pending, in another database.
+        if let Some(first) = prepared.first_database.get() {
+            self.try_typing(prepared, Some(first.clone())).await;
         }
         self.description_of_own(prepared, bound).await
     }
@@ -159,12 +220,18 @@ impl<B: Backend> Session<'_, B> {
             Some(Scanned::Query(query)) if !query.may_change_schema || query.parameters > 0 => {
                 self.check_not_failed(None)?;
                 let database = if bound.is_some() { bound } else { self.route(query)? };
+                if self.pending.changes_schema && database.is_some() {
+                    self.run_pending().await?;
+                }
                 let mut arguments = Arguments::default();
-                for &oid in prepared.described.get().unwrap_or(&prepared.declared) {
+                for &oid in prepared.parameter_types() {
                     arguments.push_parameter(oid, Format::Text, None);
                 }
                 arguments.append(&query.literals);
-                return self.describe_query(database, query, arguments).await;
+                let described =
+                    self.describe_query(database, query, arguments, prepared.expected_columns()).await?;
+                prepared.fix_types(described.parameters[..].into(), described.columns.as_deref());
+                return Ok(described);
             }
             Some(Scanned::Control(control)) => control::columns(control),
             _ => None,
@@ -172,17 +239,17 @@ impl<B: Backend> Session<'_, B> {
         Ok(Description { parameters: prepared.declared.clone(), columns })
     }
 
+    /// Sees none of the pending statements.
     pub(super) async fn describe_query(
         &mut self,
         database: Option<Arc<str>>,
         query: &Query,
         arguments: Arguments,
+        expected_columns: Option<u64>,
     ) -> Result<Description> {
-        let statement = self.statement(query, arguments, TEXT);
+        let mut statement = self.statement(query, arguments, TEXT);
+        statement.expected_columns = expected_columns;
         let Some(database) = database else { return Box::pin(self.describe_locally(statement)).await };
-        if self.pending.changes_schema {
-            self.run_pending().await?;
-        }
         let routed = self.routed(database, statement);
         match &mut self.block.interactive {
             Some(transaction) => transaction.describe(routed).await,
@@ -198,51 +265,74 @@ impl<B: Backend> Session<'_, B> {
             Ok(portal) => portal.prepared.clone(),
             Err(error) => return self.check_not_failed(None).and(Err(error)),
         };
-        self.check_not_failed(prepared.statement.as_ref())?;
+        let Some(statement) = &prepared.statement else {
+            self.replies.empty_query();
+            return Ok(());
+        };
+        self.begin_statement(Some(statement), false)?;
+        self.prepare_to_change(name).await?;
         if let State::Run = self.portals.get(name)?.state {
-            self.run_pending().await?;
+            Box::pin(self.run_pending_in_passing()).await?;
         }
         let portal = self.portals.get(name)?;
-        let describe = std::mem::replace(&mut portal.describe, Describe::No);
-        let expected_columns = prepared.expected_columns().filter(|_| matches!(describe, Describe::No));
+        self.position.portal = Some(portal.id);
+        let describe =
+            if std::mem::take(&mut portal.owes_description) { Describe::Asked } else { Describe::No };
         let (database, formats) = (portal.database.clone(), portal.formats.clone());
-        let reply =
-            Reply::Rows { describe, formats: formats.clone(), limit: limit.map(|limit| (portal.id, limit)) };
-        match (std::mem::replace(&mut portal.state, State::Run), &prepared.statement) {
-            (_, None) => self.replies.empty_query(),
-            (State::Bound(arguments), Some(Scanned::Query(query))) => {
+        let untyped =
+            (!prepared.is_typed() && matches!(statement, Scanned::Query(_))).then(|| prepared.clone());
+        let fetch = Some(Fetch { portal: portal.id, limit, untyped });
+        let reply = Reply::Rows { describe, formats: formats.clone(), fetch };
+        match (std::mem::replace(&mut portal.state, State::Run), statement) {
+            (State::Bound(binding), Scanned::Query(query)) => {
                 // Rights may have been revoked since Bind.
                 database
                     .iter()
                     .try_for_each(|database| self.check_access(|access| access.check(database, query)))?;
-                let mut statement = self.statement(query, arguments, formats);
-                statement.expected_columns = expected_columns;
+                self.check_not_overtaken(&binding, query)?;
+                let mut statement = self.statement(query, binding.arguments, formats);
+                statement.expected_columns = prepared.expected_columns();
                 self.submit(database, statement, query, reply).await?;
             }
-            (State::Bound(arguments), Some(Scanned::Control(control))) => {
-                self.control(control, &arguments, reply).await?
+            (State::Bound(binding), Scanned::Control(control)) => {
+                self.control(control, &binding.arguments, reply).await?
             }
-            (State::Bound(_), Some(Scanned::Copy(copy))) => Box::pin(self.copy(copy, true)).await?,
+            (State::Bound(_), Scanned::Copy(copy)) => Box::pin(self.copy(copy, true)).await?,
             (State::Rest(rest), _) => self.answer(reply, rest),
-            (State::Run, Some(Scanned::Query(Query { effect: Effect::Read, .. }))) => {
-                self.replies.command_complete("SELECT 0");
-            }
-            (State::Run, _) => fail!(WRONG_OBJECT_STATE, "portal \"{name}\" cannot be run"),
+            (State::Run | State::Failed, _) => fail!(WRONG_OBJECT_STATE, "portal \"{name}\" cannot be run"),
         }
         Ok(())
     }
 
-    pub(super) fn close(&mut self, body: Fields<'_>) -> Result<()> {
+    /// PostgreSQL reads the arguments and takes a query's snapshot at Bind, and we do both at Execute.
+    fn check_not_overtaken(&self, binding: &Binding, query: &Query) -> Result<()> {
+        fn zone(settings: &Option<Arc<sql::Settings>>) -> &str {
+            settings.as_ref().map_or("UTC", |settings| &settings.time_zone)
+        }
+        let change = match query.effect {
+            Effect::Read if binding.is_overtaken => "a write",
+            _ if zone(&binding.settings) != zone(&self.settings.current.for_statements) => {
+                "a change of time zone"
+            }
+            _ => return Ok(()),
+        };
+        Err(SqlError::unsupported(
+            format_args!("{change} between a portal's Bind and its first Execute"),
+            "Fetch the first row right after Bind.",
+        ))
+    }
+
+    pub(super) async fn close(&mut self, body: Fields<'_>) -> Result<()> {
         match body.object()? {
             Object::Statement(name) => self.statements.remove(name),
-            Object::Portal(name) => self.portals.close(name),
+            Object::Portal(name) => self.close_portal(name).await?,
         }
         self.replies.close_complete();
         Ok(())
     }
 }
 
-fn arguments(bind: &Bind, prepared: &Prepared, literals: &Arguments) -> Result<Arguments> {
+fn check_count(bind: &Bind, prepared: &Prepared) -> Result<()> {
     if bind.count != prepared.declared.len() {
         fail!(
             PROTOCOL_VIOLATION,
@@ -252,11 +342,15 @@ fn arguments(bind: &Bind, prepared: &Prepared, literals: &Arguments) -> Result<A
             prepared.declared.len()
         );
     }
+    Ok(())
+}
+
+fn arguments(bind: &Bind, prepared: &Prepared, literals: &Arguments) -> Arguments {
     let mut arguments =
         Arguments::with_capacity(bind.value_bytes() + 5 * bind.count + literals.size_in_bytes());
-    for ((format, value), &oid) in bind.values().zip(prepared.described.get().unwrap_or(&prepared.declared)) {
+    for ((format, value), &oid) in bind.values().zip(prepared.parameter_types()) {
         arguments.push_parameter(oid, format, value);
     }
     arguments.append(literals);
-    Ok(arguments)
+    arguments
 }

@@ -15,8 +15,10 @@ mod copying;
 mod extended;
 mod fairness;
 mod local;
+mod modes;
 mod named;
 mod pending;
+mod portal;
 mod prepared;
 mod rewind;
 mod savepoint;
@@ -26,19 +28,20 @@ use std::{sync::Arc, time::Duration};
 
 use sql::{
     Arguments, Format, Formats, Statement,
-    scan::{Control, Query, Scanned},
+    scan::{Control, Placement, Query, Scanned},
 };
 use values::{Result, SqlError, SqlState, fail};
 
 use self::{
     copying::CopyIn,
     pending::{Describe, Pending, Reply},
-    prepared::{Portals, Statements},
+    portal::{PortalId, Portals},
+    prepared::Statements,
     rewind::InDoubt,
     transaction::{Block, Status},
 };
 use crate::{
-    Backend, Cancel, Ending, Front,
+    Backend, Cancel, Front,
     link::{Closed, Link},
     registry::Seat,
     roles::Access,
@@ -62,6 +65,8 @@ struct Position {
     origin: Origin,
     /// How many requests have been ended with ReadyForQuery.
     request: u64,
+    /// The portal that the message is running.
+    portal: Option<PortalId>,
 }
 
 /// The kind of message being handled, which decides what follows an error.
@@ -228,7 +233,7 @@ impl<'a, B: Backend> Session<'a, B> {
             let handled = match Frame::first(&input[self.position.next..]) {
                 Some(frame) => {
                     self.position.next += frame.size();
-                    self.position.origin = Origin::Extended;
+                    (self.position.origin, self.position.portal) = (Origin::Extended, None);
                     match self.in_doubt.take() {
                         Some(doubt) => self.answer_in_doubt(doubt, frame),
                         None => self.handle(frame, Frame::first(&input[self.position.next..])).await,
@@ -263,10 +268,10 @@ impl<'a, B: Backend> Session<'a, B> {
                 self.interrupt_copy(frame)
             }
             b'P' => self.parse(frame.body, next).await,
-            b'B' => self.bind(frame.body),
+            b'B' => self.bind(frame.body, next).await,
             b'D' => self.describe(frame.body, next).await,
             b'E' => self.execute(frame.body).await,
-            b'C' => self.close(frame.body),
+            b'C' => self.close(frame.body).await,
             b'Q' => {
                 self.position.origin = Origin::Query;
                 self.query(frame.body.query()?).await
@@ -290,6 +295,7 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     async fn query(&mut self, text: &str) -> Result<()> {
+        self.statements.remove("");
         let mut scanned = self.scan(text, 0).await?;
         if let Some(Err(error)) =
             scanned.iter().find(|it| it.as_ref().is_err_and(|it| it.state == SqlState::SYNTAX_ERROR))
@@ -303,11 +309,14 @@ impl<'a, B: Backend> Session<'a, B> {
         }
         if scanned.is_empty() {
             self.replies.empty_query();
+        } else {
+            self.close_portal("").await?;
         }
+        let is_implicit = scanned.len() > 1;
         let mut statements = scanned.drain(..);
         while let Some(statement) = statements.next() {
             self.spend(1).await?;
-            self.check_not_failed(statement.as_ref().ok())?;
+            self.begin_statement(statement.as_ref().ok(), is_implicit)?;
             let reply = Reply::rows(Describe::IfAny, TEXT);
             match statement? {
                 Scanned::Query(Query { parameters: 1.., .. }) => {
@@ -325,15 +334,6 @@ impl<'a, B: Backend> Session<'a, B> {
         drop(statements);
         self.reuse(scanned);
         if self.copying.is_some() { Ok(()) } else { self.finish_request().await }
-    }
-
-    /// The end of a query or pipeline commits what it did outside BEGIN and COMMIT.
-    async fn finish_request(&mut self) -> Result<()> {
-        if matches!(self.block.status, Status::Idle) {
-            self.end_transaction(Ending::Commit).await?;
-        }
-        self.ready();
-        Ok(())
     }
 
     fn ready(&mut self) {
@@ -382,10 +382,6 @@ impl<'a, B: Backend> Session<'a, B> {
         statement
     }
 
-    fn is_read_only(&self) -> bool {
-        self.block.modes.read_only.unwrap_or(self.settings.current.read_only)
-    }
-
     async fn submit(
         &mut self,
         database: Option<Arc<str>>,
@@ -393,6 +389,7 @@ impl<'a, B: Backend> Session<'a, B> {
         query: &Query,
         reply: Reply,
     ) -> Result<()> {
+        self.check_placement(query.placement)?;
         match database {
             Some(mut database) => {
                 if query.reads_only_catalog() {
@@ -405,7 +402,13 @@ impl<'a, B: Backend> Session<'a, B> {
                 self.defer(self.routed(database, statement), reply)
             }
             None => Box::pin(self.run_locally(statement, reply)).await,
+        }?;
+        if let Placement::Alone(_) = query.placement {
+            self.commit_alone().await?;
+            // PostgreSQL counts it towards the rest of its pipeline.
+            self.block.statements = 1;
         }
+        Ok(())
     }
 
     fn time_limit(&self) -> Option<Duration> {

@@ -23,15 +23,12 @@ impl<B: Backend> Session<'_, B> {
         self.statements.add(name, prepared)
     }
 
-    /// The parameters' types, which stay as they were first found, like the columns.
     async fn settle_types<'p>(&mut self, prepared: &'p Prepared) -> Result<&'p [u32]> {
-        if let Some(types) = prepared.described.get() {
-            return Ok(types);
+        if !prepared.is_typed() {
+            self.spend(TURN).await?;
+            self.description(prepared, None).await?;
         }
-        self.spend(TURN).await?;
-        let description = self.description(prepared, None).await?;
-        prepared.remember_columns(description.columns.as_deref());
-        Ok(prepared.described.get_or_init(|| description.parameters))
+        Ok(prepared.parameter_types())
     }
 
     pub(super) fn named_query(&self, name: &str) -> Result<Arc<Prepared>> {

@@ -8,7 +8,13 @@ use std::{sync::Arc, time::Duration};
 use sql::{Answer, Formats, scan::CopyOptions};
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Session, prepared::Prepared, rewind::Mark, savepoint::Savepoint};
+use super::{
+    Session,
+    portal::{PortalId, State},
+    prepared::Prepared,
+    rewind::Mark,
+    savepoint::Savepoint,
+};
 use crate::{Backend, Outcome, Routed, copy, roles};
 
 /// Each takes some 300 bytes here besides its text and arguments.
@@ -21,8 +27,7 @@ pub enum Reply {
     Rows {
         describe: Describe,
         formats: Formats,
-        /// The portal that keeps the rows beyond this many.
-        limit: Option<(u64, usize)>,
+        fetch: Option<Fetch>,
     },
     Copy(Box<CopyOptions>),
     /// One of several statements behind a command that has its own tag.
@@ -35,13 +40,21 @@ pub enum Describe {
     No,
     /// In a simple query, the columns are described if there are any.
     IfAny,
-    /// The client asked, and will remember what it is told about this statement.
-    Asked(Arc<Prepared>),
+    Asked,
+}
+
+/// An Execute.
+pub struct Fetch {
+    /// It keeps the rows beyond the limit.
+    pub portal: PortalId,
+    pub limit: Option<usize>,
+    /// The portal's statement, if it has yet to learn its types.
+    pub untyped: Option<Arc<Prepared>>,
 }
 
 impl Reply {
     pub fn rows(describe: Describe, formats: Formats) -> Self {
-        Self::Rows { describe, formats, limit: None }
+        Self::Rows { describe, formats, fetch: None }
     }
 }
 
@@ -68,6 +81,8 @@ pub struct Pending {
     bytes: usize,
     /// Whether a description must wait for them.
     pub changes_schema: bool,
+    /// If one of them fails, a savepoint may spare the portals up to this one.
+    pub spares_portals: PortalId,
 }
 
 impl Pending {
@@ -99,7 +114,13 @@ impl Pending {
 
     /// The statements, to be answered by [`Session::fill_gaps`].
     pub fn take(&mut self) -> Batch {
-        (self.bytes, self.changes_schema) = (0, false);
+        (self.bytes, self.changes_schema, self.spares_portals) = Default::default();
+        // A statement may have been described since it was passed.
+        for (gap, routed) in self.gaps.iter().zip(&mut self.batch.statements) {
+            if let Reply::Rows { fetch: Some(Fetch { untyped: Some(prepared), .. }), .. } = &gap.reply {
+                routed.statement.expected_columns = prepared.expected_columns();
+            }
+        }
         std::mem::take(&mut self.batch)
     }
 }
@@ -120,7 +141,13 @@ impl<B: Backend> Session<'_, B> {
             pending.batch.statements.reserve(8);
             self.statements.note_changes();
         }
+        if routed.statement.may_write() {
+            self.portals.note_write(&routed.database);
+        }
         let (mark, pending) = (self.mark(), &mut self.pending);
+        if let Some(savepoint) = &mark.savepoint {
+            pending.spares_portals = pending.spares_portals.max(savepoint.newest_portal);
+        }
         pending.batch.time_limit = pending.batch.time_limit.into_iter().chain(time_limit).min();
         pending.batch.statements.push(routed);
         pending.gaps.push(Gap { at: self.replies.0.len(), reply, mark });
@@ -159,34 +186,33 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) fn answer(&mut self, reply: Reply, mut answer: Answer) {
-        let (describe, formats, limit) = match reply {
-            Reply::Rows { describe, formats, limit } => (describe, formats, limit),
+        let (describe, formats, fetch) = match reply {
+            Reply::Rows { describe, formats, fetch } => (describe, formats, fetch),
             Reply::Copy(options) => return copy::write(&mut self.replies, &answer, &options),
             Reply::Silent | Reply::Role(_) => return,
         };
+        if let Some(Fetch { untyped: Some(prepared), .. }) = &fetch {
+            prepared.fix_types(std::mem::take(&mut answer.parameters), answer.columns.as_deref());
+        }
         match (describe, answer.columns.as_deref()) {
             (Describe::No, _) | (Describe::IfAny, None) => {}
-            (Describe::IfAny, columns) => self.replies.columns(columns, &formats),
-            (Describe::Asked(prepared), columns) => {
-                prepared.remember_columns(columns);
-                self.replies.columns(columns, &formats);
-            }
+            (Describe::IfAny | Describe::Asked, columns) => self.replies.columns(columns, &formats),
         }
-        match limit.filter(|_| answer.columns.is_some()) {
-            None => {
-                self.replies.rows(&answer);
-                self.replies.command_complete(answer.tag());
+        let fetch = fetch.filter(|_| answer.columns.is_some());
+        if let Some(Fetch { portal, limit: Some(limit), .. }) = fetch {
+            let part = answer.split_off_rows(limit);
+            self.replies.rows(&part);
+            // Like PostgreSQL, we do not look ahead to see whether a full part was the last.
+            match part.count as usize == limit {
+                true => self.replies.portal_suspended(),
+                false => self.replies.command_complete(part.tag()),
             }
-            Some((portal, limit)) => {
-                let part = answer.split_off_rows(limit);
-                self.replies.rows(&part);
-                // Like PostgreSQL, we do not look ahead to see whether a full part was the last.
-                match part.count as usize == limit {
-                    true => self.replies.portal_suspended(),
-                    false => self.replies.command_complete(part.tag()),
-                }
-                self.portals.keep_rows(portal, answer);
-            }
+            return self.portals.set_state(portal, State::Rest(answer));
+        }
+        self.replies.rows(&answer);
+        self.replies.command_complete(answer.tag());
+        if let Some(Fetch { portal, .. }) = fetch {
+            self.portals.set_state(portal, State::Rest(answer.emptied()));
         }
     }
 }

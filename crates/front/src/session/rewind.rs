@@ -8,16 +8,18 @@
 
 use std::sync::Arc;
 
+use host::broken;
 use values::{Result, SqlError, SqlState};
 
 use super::{Origin, Position, Session, savepoint::Savepoint, transaction::Status};
 use crate::{Backend, settings::Values, wire::Frame};
 
-/// The session as it was at a statement. Settings are not here, because an error takes them back
-/// further: to a savepoint, or to the start of the transaction.
+/// The session as it was at a statement. Settings, modes and portals are not here, because an
+/// error takes them back further: to a savepoint, or to the start of the transaction.
 pub struct Mark {
     position: Position,
     in_block: bool,
+    has_snapshot: bool,
     pub savepoint: Option<Arc<Savepoint>>,
     changes_to_statements: usize,
     told: Option<Values>,
@@ -45,6 +47,7 @@ impl<B: Backend> Session<'_, B> {
         Mark {
             position: self.position,
             in_block: matches!(self.block.status, Status::Open),
+            has_snapshot: self.block.has_snapshot,
             savepoint: self.block.savepoint.clone(),
             changes_to_statements: self.statements.changes(),
             told: self.told.clone(),
@@ -53,10 +56,13 @@ impl<B: Backend> Session<'_, B> {
 
     /// Goes back to the statement on which `error` is to be reported.
     pub(super) fn rewind(&mut self, mark: Mark, error: &SqlError) {
-        let Mark { position, in_block, savepoint, changes_to_statements, told } = mark;
+        let Mark { position, in_block, has_snapshot, savepoint, changes_to_statements, told } = mark;
         let reached = std::mem::replace(&mut self.position, position);
         let spans_requests = reached.request != position.request;
-        if error.state == SqlState::OUTCOME_UNKNOWN && reached.next > position.next {
+        if error.state == SqlState::OUTCOME_UNKNOWN
+            && reached.next > position.next
+            && !broken("reread-in-doubt")
+        {
             let bytes = reached.next - position.next;
             self.in_doubt =
                 Some(Box::new(InDoubt { bytes, error: error.clone(), ends_block: spans_requests }));
@@ -66,7 +72,7 @@ impl<B: Backend> Session<'_, B> {
         let in_block = in_block || spans_requests && concerns_them_all(error);
         self.block.status = if in_block { Status::Open } else { Status::Idle };
         self.statements.undo_changes_after(changes_to_statements);
-        (self.block.savepoint, self.told) = (savepoint, told);
+        (self.block.has_snapshot, self.block.savepoint, self.told) = (has_snapshot, savepoint, told);
     }
 
     /// Gives a message that is in doubt the replies that the protocol requires, going by its tag alone.

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use sql::scan::Modes;
 use values::{Result, fail};
 
-use super::{Session, transaction::Status};
+use super::{Session, portal::PortalId, transaction::Status};
 use crate::{Backend, Transaction, settings::Scoped};
 
 const MAX_SAVEPOINTS: usize = 10_000;
@@ -17,8 +17,10 @@ const MAX_SAVEPOINTS: usize = 10_000;
 /// With those around it. They are shared, so that each pending statement can keep the ones it is under.
 pub struct Savepoint {
     name: String,
-    pub settings: Scoped,
+    settings: Scoped,
     modes: Modes,
+    /// Later portals end with it.
+    pub newest_portal: PortalId,
     /// The backend's, once a statement has run under it.
     mark: OnceLock<usize>,
     depth: usize,
@@ -28,6 +30,11 @@ pub struct Savepoint {
 impl Savepoint {
     fn outwards(self: &Arc<Self>) -> impl Iterator<Item = &Arc<Self>> {
         std::iter::successors(Some(self), |savepoint| savepoint.outer.as_ref())
+    }
+
+    /// The transaction's, before it had any savepoint.
+    pub fn outermost_modes(self: &Arc<Self>) -> Modes {
+        self.outwards().last().map_or(self.modes, |outermost| outermost.modes)
     }
 
     /// A statement is about to run under it.
@@ -77,6 +84,7 @@ impl<B: Backend> Session<'_, B> {
             name: name.into(),
             settings: self.settings.clone(),
             modes: self.block.modes,
+            newest_portal: self.portals.newest(),
             mark: OnceLock::new(),
             depth,
             outer: self.block.savepoint.take(),
@@ -86,8 +94,16 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) fn release(&mut self, name: &str) -> Result<()> {
         self.check_in_block("RELEASE SAVEPOINT")?;
-        self.block.savepoint = self.find_savepoint(name)?.outer.clone();
+        let savepoint = self.find_savepoint(name)?;
+        // READ ONLY lasts only as long as the savepoint that it was set under.
+        (self.block.savepoint, self.block.modes) = (savepoint.outer.clone(), savepoint.modes);
         Ok(())
+    }
+
+    /// Takes back what the session itself has done since the savepoint.
+    pub(super) fn restore(&mut self, savepoint: &Savepoint) {
+        (self.settings, self.block.modes) = (savepoint.settings.clone(), savepoint.modes);
+        self.portals.close_newer_than(savepoint.newest_portal);
     }
 
     pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<()> {
@@ -97,7 +113,7 @@ impl<B: Backend> Session<'_, B> {
         if let Some(&mark) = savepoint.mark.get() {
             self.block.interactive.as_mut().expect("a savepoint keeps its transaction").rollback_to(mark);
         }
-        (self.settings, self.block.modes) = (savepoint.settings.clone(), savepoint.modes);
+        self.restore(&savepoint);
         (self.block.status, self.block.savepoint) = (Status::Open, Some(savepoint));
         Ok(())
     }

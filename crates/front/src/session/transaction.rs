@@ -13,8 +13,9 @@ use sql::scan::{Control, Modes, Scanned};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{
-    Origin, Session,
+    Origin, Session, modes,
     pending::{Batch, Pending},
+    portal::State,
     savepoint::Savepoint,
 };
 use crate::{Backend, Cancel, Ending, Outcome, Routed, Transaction, wire::Severity};
@@ -33,6 +34,14 @@ pub enum Status {
 pub struct Block<T> {
     pub status: Status,
     pub modes: Modes,
+    /// Those that AND CHAIN handed on. They outlast an error, which undoes any set since.
+    inherited_modes: Modes,
+    /// PostgreSQL would have taken its snapshot by now.
+    pub has_snapshot: bool,
+    /// The current statement is one of several in its query.
+    pub is_implicit: bool,
+    /// How many it has begun.
+    pub statements: usize,
     /// There once a statement has had to run before the end was in sight.
     pub interactive: Option<T>,
     /// It has written to the roles, and may have made the first, which nobody else can see yet.
@@ -49,6 +58,10 @@ impl<T> Default for Block<T> {
         Self {
             status: Status::Idle,
             modes: Modes::default(),
+            inherited_modes: Modes::default(),
+            has_snapshot: false,
+            is_implicit: false,
+            statements: 0,
             interactive: None,
             changes_roles: false,
             savepoint: None,
@@ -68,11 +81,6 @@ impl<T> Block<T> {
         let received = *self.received.get_or_insert_with(|| host.wall_micros());
         let started = *self.started.get_or_insert(received);
         (started, received - started)
-    }
-
-    pub fn set_modes(&mut self, modes: Modes) {
-        self.modes.isolation = modes.isolation.or(self.modes.isolation);
-        self.modes.read_only = modes.read_only.or(self.modes.read_only);
     }
 }
 
@@ -128,10 +136,6 @@ impl<B: Backend> Session<'_, B> {
         if ending == Ending::Rollback {
             outcome = uncommitted(outcome);
         }
-        // A simple query's last statement is not reported complete unless it is committed.
-        if outcome.error.is_some() && self.position.origin == Origin::Query && !self.block.is_begun() {
-            outcome.answers.truncate(self.pending.len() - 1);
-        }
         let Some(again) = again.filter(|_| self.failed_under_savepoint(&outcome)) else {
             return self.take_outcome(outcome);
         };
@@ -173,13 +177,33 @@ impl<B: Backend> Session<'_, B> {
     /// After a statement's error the transaction is still there, to be aborted. After the commit's
     /// own error it is over.
     pub(super) async fn end_transaction(&mut self, ending: Ending) -> Result<()> {
+        self.try_ending(ending).await?.map_or(Ok(()), Err)
+    }
+
+    /// The end of a query or pipeline commits what it did outside BEGIN and COMMIT.
+    pub(super) async fn finish_request(&mut self) -> Result<()> {
+        if matches!(self.block.status, Status::Idle)
+            && let Some(refusal) = self.try_ending(Ending::Commit).await?
+        {
+            // A simple query's last statement is not reported complete unless it is committed.
+            if self.position.origin == Origin::Query {
+                self.replies.retract_completion();
+            }
+            return Err(refusal);
+        }
+        self.ready();
+        Ok(())
+    }
+
+    /// Gives the errors of [`Session::fill_gaps`].
+    async fn try_ending(&mut self, ending: Ending) -> Result<Option<SqlError>> {
         let refused = match self.block.interactive {
             Some(_) => Box::pin(self.end_interactive(ending)).await?,
             None if self.pending.is_empty() => None,
             None => self.run_whole(ending).await?,
         };
         self.forget_transaction(ending == Ending::Commit && refused.is_none());
-        refused.map_or(Ok(()), Err)
+        Ok(refused)
     }
 
     pub(super) fn forget_transaction(&mut self, committed: bool) {
@@ -198,11 +222,14 @@ impl<B: Backend> Session<'_, B> {
             Status::Open => self.block.status = Status::Failed(None),
             Status::Failed(_) => {}
         }
-        self.portals.drop_unfinished();
-        match &self.block.savepoint {
-            Some(savepoint) => self.settings = savepoint.settings.clone(),
+        if let Some(portal) = self.position.portal {
+            self.portals.set_state(portal, State::Failed);
+        }
+        match self.block.savepoint.clone() {
+            Some(savepoint) => self.restore(&savepoint),
             None => {
-                self.block.interactive = None;
+                (self.block.interactive, self.block.modes) = (None, self.block.inherited_modes);
+                self.portals.clear();
                 self.settings.end_transaction(false);
             }
         }
@@ -222,13 +249,23 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    pub(super) fn begin(&mut self, modes: Modes) {
+    /// Counts a statement that is about to run, or to be refused by the scanner.
+    pub(super) fn begin_statement(&mut self, statement: Option<&Scanned>, is_implicit: bool) -> Result<()> {
+        self.check_not_failed(statement)?;
+        self.block.has_snapshot |= statement.is_some_and(modes::runs_on_snapshot);
+        self.block.is_implicit = is_implicit;
+        self.block.statements += 1;
+        Ok(())
+    }
+
+    pub(super) fn begin(&mut self, modes: Modes) -> Result<()> {
         if matches!(self.block.status, Status::Open) {
             self.warn(SqlState::ACTIVE_TRANSACTION, "there is already a transaction in progress");
         }
+        self.set_modes(modes)?;
         self.block.status = Status::Open;
-        self.block.set_modes(modes);
         self.block.start(&self.front.host);
+        Ok(())
     }
 
     /// COMMIT or ROLLBACK. Returns its tag.
@@ -246,16 +283,20 @@ impl<B: Backend> Session<'_, B> {
                 (Ending::Rollback, unknown.clone().filter(|_| asked == Ending::Commit))
             }
         };
-        let modes = self.block.modes;
+        if let Some(savepoint) = self.block.savepoint.as_ref().filter(|_| ending == Ending::Rollback) {
+            self.block.modes = savepoint.outermost_modes();
+        }
+        let handed_on = chain.then(|| self.all_modes()).transpose()?;
         self.end_transaction(ending).await?;
         unknown.map_or(Ok(()), Err)?;
-        if chain {
-            self.begin(modes);
+        if let Some(modes) = handed_on {
+            self.begin(modes)?;
+            self.block.inherited_modes = modes;
         }
         Ok(if ending == Ending::Commit { "COMMIT" } else { "ROLLBACK" })
     }
 
-    fn warn(&mut self, state: SqlState, message: &str) {
+    pub(super) fn warn(&mut self, state: SqlState, message: &str) {
         self.replies.error(Severity::Warning, &SqlError::new(state, message));
     }
 }

@@ -6,6 +6,8 @@ use bytes::BufMut;
 use sql::{Answer, Column, Format, Formats};
 use values::{SqlError, Type};
 
+use super::Frame;
+
 #[derive(Clone, Copy)]
 pub enum Severity {
     Warning,
@@ -63,6 +65,17 @@ impl Replies {
 
     pub fn command_complete(&mut self, tag: impl Display) {
         self.message(b'C', |body| write!(body, "{tag}\0").expect("a vector takes any bytes"));
+    }
+
+    /// Takes back the last message, if it says that a statement is complete.
+    pub fn retract_completion(&mut self) {
+        let mut at = 0;
+        while let Some(message) = Frame::first(&self.0[at..]) {
+            if at + message.size() == self.0.len() && matches!(message.tag, b'C' | b'I') {
+                return self.0.truncate(at);
+            }
+            at += message.size();
+        }
     }
 
     pub fn parameter_description(&mut self, types: &[u32]) {

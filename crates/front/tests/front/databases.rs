@@ -10,12 +10,14 @@ use values::{SqlError, SqlState};
 
 type Images = BTreeMap<Arc<str>, Image>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub enum Fault {
     /// Nothing is answered or kept.
     Refuse(SqlState),
     /// Every statement is answered, and then the commit fails.
     FailCommit(SqlState),
+    /// The call does all its work, a commit too, and then reports an unknown outcome.
+    LoseReply,
     /// Waits to be cancelled, and gives up.
     Hang,
     /// Waits to be cancelled, and commits all the same, as when the commit was already in flight.
@@ -27,14 +29,15 @@ struct Shared {
     engine: Engine,
     images: Mutex<Images>,
     calls: Mutex<Vec<String>>,
-    fault: Mutex<Option<Fault>>,
+    /// With how many calls are to pass first.
+    fault: Mutex<Option<(usize, Fault)>>,
 }
 
 #[derive(Clone, Default)]
 pub struct Databases(Arc<Shared>);
 
 fn options(database: &str) -> RunOptions<'_> {
-    RunOptions { budget: Some(10_000_000), ..RunOptions::new(database) }
+    RunOptions { budget: Some(10_000_000), last: false, ..RunOptions::new(database) }
 }
 
 fn stopped(stop: sql::Stop) -> SqlError {
@@ -48,7 +51,19 @@ impl Databases {
     }
 
     pub fn fail_next(&self, fault: Fault) {
-        *self.0.fault.lock() = Some(fault);
+        self.fail_call(Some((0, fault)));
+    }
+
+    /// Counts from 0, from now on.
+    pub fn fail_call(&self, fault: Option<(usize, Fault)>) {
+        *self.0.fault.lock() = fault;
+    }
+
+    fn due_fault(&self) -> Option<Fault> {
+        let mut planned = self.0.fault.lock();
+        let (passing, fault) = planned.take()?;
+        *planned = passing.checked_sub(1).map(|passing| (passing, fault));
+        (passing == 0).then_some(fault)
     }
 
     pub async fn called(&self) {
@@ -76,7 +91,7 @@ impl Overlay {
 
     async fn apply(&mut self, call: &str, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
         self.databases.record(call, statements.iter().map(|routed| &*routed.database));
-        let fault = self.databases.0.fault.lock().take();
+        let fault = self.databases.due_fault();
         let mut outcome = Outcome::default();
         match fault {
             Some(Fault::Refuse(state)) => {
@@ -85,7 +100,7 @@ impl Overlay {
             Some(Fault::Hang) => return Outcome { error: Some(cancel.wait().await.clone()), ..outcome },
             Some(Fault::CommitLate) => drop(cancel.wait().await),
             Some(Fault::FailCommit(state)) => outcome.error = Some(SqlError::new(state, "injected")),
-            None => {}
+            Some(Fault::LoseReply) | None => {}
         }
         for Routed { database, statement, .. } in statements {
             let run = self.databases.0.engine.run(&self.image(&database), &[&statement], &options(&database));
@@ -94,18 +109,32 @@ impl Overlay {
                     self.changed.insert(database, image);
                     outcome.answers.extend(answers);
                 }
-                Err(error) => return Outcome { error: Some(error), ..outcome },
+                Err(error) => {
+                    outcome.error = Some(error);
+                    break;
+                }
             }
         }
-        outcome
+        if matches!(call, "whole" | "commit") && outcome.error.is_none() {
+            outcome.error = self.store().err();
+        }
+        match fault {
+            Some(Fault::LoseReply) => Outcome {
+                answers: Vec::new(),
+                error: Some(SqlError::new(SqlState::OUTCOME_UNKNOWN, "injected")),
+            },
+            _ => outcome,
+        }
     }
 
-    async fn finish(mut self, call: &str, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
-        let outcome = self.apply(call, statements, cancel).await;
-        if outcome.error.is_none() {
-            self.databases.0.images.lock().extend(self.changed);
+    /// Checks the deferred constraints, and commits.
+    fn store(&mut self) -> Result<(), SqlError> {
+        for (database, image) in &mut self.changed {
+            let options = RunOptions { last: true, ..options(database) };
+            *image = self.databases.0.engine.run(image, &[], &options).map_err(stopped)?.result?;
         }
-        outcome
+        self.databases.0.images.lock().append(&mut self.changed);
+        Ok(())
     }
 }
 
@@ -114,7 +143,7 @@ impl Backend for Databases {
 
     async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
         match ending {
-            Ending::Commit => self.begin().finish("whole", statements, cancel).await,
+            Ending::Commit => self.begin().apply("whole", statements, cancel).await,
             Ending::Rollback => self.begin().apply("undone", statements, cancel).await,
         }
     }
@@ -149,6 +178,12 @@ impl Transaction for Overlay {
         Routed { database, statement, .. }: Routed,
     ) -> Result<Description, SqlError> {
         self.databases.record("describe", [&*database]);
+        // No description is in doubt, since it cannot commit.
+        if let Some(Fault::Refuse(state @ (SqlState::RETRY | SqlState::CANCELED))) =
+            self.databases.due_fault()
+        {
+            return Err(SqlError::new(state, "injected"));
+        }
         let engine = &self.databases.0.engine;
         engine.describe(&self.image(&database), &statement, &options(&database)).map_err(stopped)?
     }
@@ -162,7 +197,7 @@ impl Transaction for Overlay {
         self.changed = self.savepoints[savepoint].clone();
     }
 
-    async fn commit(self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
-        self.finish("commit", statements, cancel).await
+    async fn commit(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        self.apply("commit", statements, cancel).await
     }
 }

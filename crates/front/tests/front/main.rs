@@ -3,7 +3,9 @@
 mod databases;
 mod faults;
 mod fuzz;
+mod model;
 mod roles;
+mod schemas;
 mod scripts;
 mod wire;
 

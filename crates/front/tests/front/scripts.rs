@@ -10,7 +10,7 @@ use crate::{Server, wire::Wire};
 const SET_UP: &str = "Q CREATE SCHEMA m1; CREATE SCHEMA m2; CREATE TABLE m1.t (a int PRIMARY KEY); \
                       CREATE TABLE m2.t (a int PRIMARY KEY); SET search_path = m1";
 
-async fn both() -> (Server, Postgres, [Wire; 2]) {
+pub async fn both() -> (Server, Postgres, [Wire; 2]) {
     let (server, postgres) = (Server::new(Config::default()), Postgres::start(&Default::default()).unwrap());
     let stream = TcpStream::connect(postgres.address()).await.unwrap();
     stream.set_nodelay(true).unwrap();
@@ -50,7 +50,8 @@ async fn written_conversations() {
     }
 }
 
-fn statement(random: &mut impl Rng) -> String {
+/// With a chance of `control`, it is one of [`transaction_control`].
+fn statement(random: &mut impl Rng, control: f64) -> String {
     const TEMPLATES: &[&str] = &[
         "BEGIN",
         "BEGIN",
@@ -72,14 +73,72 @@ fn statement(random: &mut impl Rng) -> String {
         "SHOW search_path",
         "DEALLOCATE p?",
     ];
-    TEMPLATES.choose(random).unwrap().replace('?', &random.random_range(1..=2).to_string())
+    let template = if random.random_bool(control) {
+        transaction_control(random)
+    } else {
+        TEMPLATES.choose(random).unwrap().to_string()
+    };
+    template.replace('?', &random.random_range(1..=2).to_string())
+}
+
+/// Modes, what they forbid, and the statements that mind whether they are in a block. In a template,
+/// `@` stands for modes and `~` for on or off.
+fn transaction_control(random: &mut impl Rng) -> String {
+    const MODES: &[&str] = &[
+        "READ ONLY",
+        "READ ONLY",
+        "READ WRITE",
+        "READ WRITE",
+        "ISOLATION LEVEL SERIALIZABLE",
+        "ISOLATION LEVEL REPEATABLE READ, READ ONLY",
+        "DEFERRABLE",
+        "NOT DEFERRABLE READ WRITE",
+    ];
+    const TEMPLATES: &[&str] = &[
+        "BEGIN @",
+        "START TRANSACTION @",
+        "SET TRANSACTION @",
+        "SET TRANSACTION @",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION @",
+        "SET transaction_read_only = ~",
+        "SET LOCAL default_transaction_read_only = ~",
+        "SELECT set_config('transaction_read_only', '~', true)",
+        "RESET default_transaction_read_only",
+        "COMMIT AND CHAIN",
+        "ROLLBACK AND CHAIN",
+        "SHOW transaction_read_only",
+        "SHOW transaction_isolation",
+        "SHOW transaction_deferrable",
+        "SELECT 1 AS a",
+        "SELECT nextval('s') > 0 AS drawn",
+        "SELECT setval('s', ?)",
+        "SELECT a FROM t ORDER BY a FOR UPDATE",
+        "SELECT a FROM (SELECT a FROM t FOR SHARE) locked ORDER BY a",
+        "WITH gone AS (DELETE FROM t WHERE a = ? RETURNING a) SELECT a FROM gone",
+        "UPDATE t SET a = a WHERE false",
+        "COPY (SELECT a FROM t ORDER BY a) TO STDOUT",
+        "COMMENT ON TABLE t IS 'c?'",
+        "ALTER SEQUENCE s CACHE 1",
+        "CREATE TABLE u (a int)",
+        "DROP TABLE u",
+        "CREATE INDEX CONCURRENTLY i? ON t (a)",
+        "DROP INDEX CONCURRENTLY i?",
+        "VACUUM t",
+        "ANALYZE t",
+        "LOCK TABLE t",
+        "SET CONSTRAINTS ALL DEFERRED",
+        "DISCARD PLANS",
+        "CLOSE ALL",
+    ];
+    let template = TEMPLATES.choose(random).unwrap().replace('@', MODES.choose(random).unwrap());
+    template.replace('~', ["on", "off"].choose(random).unwrap())
 }
 
 /// A simple query, or a pipeline with its Sync.
-fn request(random: &mut impl Rng) -> String {
+fn request(random: &mut impl Rng, control: f64) -> String {
     let count = random.random_range(1..=4);
     if random.random_bool(0.4) {
-        return format!("Q {}", Vec::from_iter((0..count).map(|_| statement(random))).join("; "));
+        return format!("Q {}", Vec::from_iter((0..count).map(|_| statement(random, control))).join("; "));
     }
     let step = |_| {
         let (name, limit) = (random.random_range(1..=2), random.random_range(1..=2));
@@ -88,28 +147,45 @@ fn request(random: &mut impl Rng) -> String {
             1 => format!("B - p{name} | E -"),
             2 => format!("CS p{name}"),
             3 => format!("P - SELECT a FROM t ORDER BY a | B - - >1 | DP - | E - {limit} | E - {limit}"),
-            4 => format!("P - {} | B - - | E - | H", statement(random)),
-            _ => format!("P - {} | B - - | DP - | E -", statement(random)),
+            4 => format!("P - {} | B - - | E - | H", statement(random, control)),
+            _ => format!("P - {} | B - - | DP - | E -", statement(random, control)),
         }
     };
-    Vec::from_iter((0..count).map(step)).join(" | ") + " | S"
+    let mut steps = Vec::from_iter((0..count).map(step));
+    // An error later in the pipeline would leave PostgreSQL with half an index, which we cannot have.
+    steps.truncate(steps.iter().position(|step| step.contains("CONCURRENTLY")).map_or(count, |at| at + 1));
+    steps.join(" | ") + " | S"
 }
 
 /// Running ahead must not show, wherever an error falls and however much has arrived.
 #[tokio::test]
 async fn generated_conversations() {
+    compare_generated(0.0, 5000).await;
+}
+
+#[tokio::test]
+async fn generated_transaction_control() {
+    compare_generated(0.6, 10_000).await;
+}
+
+async fn compare_generated(control: f64, rounds: u64) {
     let (server, _postgres, [mut ours, mut theirs]) = both().await;
+    for wire in [&mut ours, &mut theirs] {
+        wire.send(
+            "Q CREATE SEQUENCE m1.s; CREATE SEQUENCE m2.s; SET default_transaction_isolation = serializable",
+        )
+        .await;
+        assert!(wire.receive_until_ready(1).await.ends_with("C(SET) Z(I)"));
+    }
     let random = &mut SmallRng::seed_from_u64(fuzz::seed(1));
     let mut recent = std::collections::VecDeque::new();
-    for _ in fuzz::rounds(5000) {
+    for _ in fuzz::rounds(rounds) {
         let count = random.random_range(1..=3);
-        let requests = Vec::from_iter((0..count).map(|_| request(random))).join(" | ");
+        let requests = Vec::from_iter((0..count).map(|_| request(random, control))).join(" | ");
         ours.send(&requests).await;
         theirs.send(&requests).await;
-        // PostgreSQL warns of SET LOCAL outside a block in some cases, and we never do.
-        let [got, expected] =
-            [ours.receive_until_ready(count).await, theirs.receive_until_ready(count).await]
-                .map(|replies| replies.replace("N(25P01) C(SET)", "C(SET)"));
+        let (got, expected) =
+            (ours.receive_until_ready(count).await, theirs.receive_until_ready(count).await);
         assert_eq!(got, expected, "after {recent:#?}\nand {requests}");
         recent.push_back(format!("{requests} => {expected}"));
         recent.drain(..recent.len().saturating_sub(4));

@@ -7,6 +7,7 @@
 mod births;
 mod chains;
 mod collection;
+mod conversations;
 mod crowds;
 mod errands;
 mod failover;
@@ -96,6 +97,7 @@ pub const STORIES: &[Story] = &stories![
     errands::a_coordinator_cannot_read in crowds::prepare_twenty,
     crowds::successors_share_a_weaker_bucket in crowds::prepare_twenty,
     crowds::plain_writes_pass_three_way_payments in crowds::prepare,
+    conversations::conversations_follow_the_model in trio,
     births::a_database_is_created_behind_a_listing in trio,
     births::a_database_is_created_behind_a_savepoint in trio,
     sequences::a_reservation_dies_with_its_owner in trio,

@@ -10,7 +10,8 @@ use super::{
     writer::assignment,
 };
 use crate::{
-    catalog::{Fill, Table},
+    Column,
+    catalog::{self, Fill, Table},
     plan::{NewRows, OnConflict, Scalar, Slot, Upsert, WriteKind},
     sqlite::layout,
     syntax::{self, refuse},
@@ -94,6 +95,12 @@ impl Binder<'_> {
         let mut targets = targets(table, &columns.iter().map(syntax::name).collect::<Vec<_>>())?;
         targets.retain(|&at| !columns.is_empty() || !matches!(table.columns[at].fill, Fill::Generated(_)));
         self.parameters = targets.iter().map(|&at| table.columns[at].ty).collect();
+        let described = |column: &catalog::Column| Column {
+            name: column.name.as_str().into(),
+            oid: column.ty.oid(),
+            modifier: column.typmod.0,
+        };
+        self.copied = Some(targets.iter().map(|&at| described(&table.columns[at])).collect());
         let fields = targets.iter().enumerate().map(|(at, &target)| {
             let ty = table.columns[target].ty;
             (target, Some(Typed::slot(Slot::Input(at, ty), ty)))

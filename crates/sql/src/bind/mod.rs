@@ -180,6 +180,8 @@ pub struct Binder<'a> {
     pub mutable_calls: usize,
     pub volatile_calls: usize,
     writes: bool,
+    locks_rows: bool,
+    copied: Option<Arc<[Column]>>,
 }
 
 impl<'a> Binder<'a> {
@@ -214,6 +216,8 @@ impl<'a> Binder<'a> {
             mutable_calls: 0,
             volatile_calls: 0,
             writes: false,
+            locks_rows: false,
+            copied: None,
         }
     }
 
@@ -266,7 +270,7 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
         Tree::Parsed(statement) => binder.statement(schema, statement)?,
     };
 
-    let Binder { mut parameters, untyped, mut pinned, writes, .. } = binder;
+    let Binder { mut parameters, untyped, mut pinned, writes, locks_rows, copied, .. } = binder;
     pinned.sort_by_key(|pin| pin.argument);
     if let Some(index) = untyped {
         parameters[index] = Type::Unknown;
@@ -282,11 +286,15 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
         oid: value.ty.oid(),
         modifier: value.typmod.0,
     };
+    let columns: Option<Arc<[_]>> = fields.as_ref().map(|fields| fields.iter().map(column).collect());
     Ok(Plan {
         parameters,
         pinned,
         command,
-        columns: fields.as_ref().map(|fields| fields.iter().map(column).collect()),
+        fingerprint: Column::fingerprint(columns.as_deref().or(copied.as_deref()).unwrap_or_default()),
+        columns,
+        copied,
+        locks_rows,
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
         writes: writes || matches!(work, Work::Define(_)),
         work,

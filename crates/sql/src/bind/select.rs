@@ -56,7 +56,9 @@ impl Binder<'_> {
                 "another dialect's clause",
             ),
         ])?;
+        let earlier_reads = self.reads.len();
         let (from, names) = self.sources(&select.from, Namespace::default())?;
+        self.locks_rows |= locks && self.reads.len() > earlier_reads;
         let scope = Scope::new(names, Clause::WHERE);
         Ok(self.within(scope, |binder| binder.select_from(from, select, group_by, order, locks))?.0)
     }

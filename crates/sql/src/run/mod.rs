@@ -218,5 +218,5 @@ pub fn steps(
     changes.append(&mut unread);
     changer.apply_together(changes)?;
     changer.keep_foreign_keys()?;
-    Ok(Answer { command: plan.command, count, columns: plan.columns.clone(), rows: rows.into() })
+    Ok(Answer { columns: plan.columns.clone(), rows: rows.into(), ..Answer::counted(plan.command, count) })
 }

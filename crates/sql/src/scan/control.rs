@@ -57,11 +57,12 @@ pub enum Control {
     },
 }
 
-/// Every transaction is strictly serializable, so the isolation level is only kept to be shown.
+/// Every transaction is strictly serializable, so all but `read_only` are only kept to be shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Modes {
     pub isolation: Option<&'static str>,
     pub read_only: Option<bool>,
+    pub deferrable: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -180,7 +181,11 @@ fn modes(cursor: &mut Cursor) -> Modes {
             modes.read_only = Some(true);
         } else if cursor.eat("read write") {
             modes.read_only = Some(false);
-        } else if !cursor.eat_any(&["deferrable", "not deferrable", ","]) {
+        } else if cursor.eat("deferrable") {
+            modes.deferrable = Some(true);
+        } else if cursor.eat("not deferrable") {
+            modes.deferrable = Some(false);
+        } else if !cursor.eat(",") {
             return modes;
         }
     }
@@ -214,6 +219,9 @@ fn set(cursor: &mut Cursor) -> Result<Control> {
     let mut ahead = *cursor;
     if !ahead.eat("session authorization") {
         cursor.eat("session");
+    }
+    if cursor.eat("transaction snapshot") {
+        return Err(SqlError::unsupported("SET TRANSACTION SNAPSHOT", "Read in one transaction."));
     }
     if cursor.eat("transaction") {
         return Ok(Control::SetTransaction(modes(cursor)));

@@ -14,6 +14,7 @@ mod keyword;
 mod lexer;
 mod names;
 mod outline;
+mod placement;
 mod prepare;
 mod role;
 mod subject;
@@ -26,6 +27,7 @@ pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
 pub use cursor::identifier_list;
 pub use names::Names;
 pub(crate) use outline::Outline;
+pub use placement::Placement;
 pub use prepare::Constant;
 pub use role::{Right, RoleChange};
 pub use subject::Subject;
@@ -58,6 +60,7 @@ pub struct Query {
     /// CREATE, ALTER or DROP of a database or schema.
     pub manages_database: bool,
     pub drops_database: bool,
+    pub placement: Placement,
     pub names: Names,
 }
 

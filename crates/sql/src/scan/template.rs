@@ -3,7 +3,7 @@
 use values::{Result, fail};
 
 use super::{
-    Query, Subject,
+    Placement, Query, Subject,
     cursor::{self, Cursor},
     keyword::Keyword,
     lexer::{Kind, Lexer, Token, continues_word},
@@ -125,6 +125,7 @@ pub fn query(
         may_change_schema: !is_data,
         manages_database: walk.manages_database,
         drops_database: walk.manages_database && first == Kind::Word(Keyword::Drop),
+        placement: if is_data { Placement::Anywhere } else { Placement::of(Cursor::new(text, tokens)) },
         names,
     })
 }

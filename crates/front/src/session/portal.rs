@@ -1,0 +1,160 @@
+//! A transaction's portals.
+//!
+//! A rewind does not restore them. It need not: an error ends them all, except those older than the
+//! savepoint that it falls under, and those are never changed while such a statement is pending.
+
+use std::sync::Arc;
+
+use sql::{Answer, Arguments, Formats};
+use values::{Result, SqlError, SqlState, fail};
+
+use super::{Session, prepared::Prepared};
+use crate::Backend;
+
+const MAX_PORTALS: usize = 256;
+const MAX_PORTAL_BYTES: usize = 256 << 20;
+
+/// Counts up through the session, so it also tells which of two portals is older.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PortalId(u64);
+
+pub struct Portal {
+    pub id: PortalId,
+    name: Box<str>,
+    pub prepared: Arc<Prepared>,
+    /// Chosen at Bind, by the search path as it was then.
+    pub database: Option<Arc<str>>,
+    pub formats: Formats,
+    /// Its first Execute owes the client a description.
+    pub owes_description: bool,
+    pub state: State,
+}
+
+impl Portal {
+    /// Nearly every portal is unnamed, and `memcmp` is slow on an empty string's dangling pointer.
+    fn is_named(&self, name: &str) -> bool {
+        if name.is_empty() { self.name.is_empty() } else { *self.name == *name }
+    }
+}
+
+pub enum State {
+    Bound(Binding),
+    /// It is pending, or has run and is not one that returns rows.
+    Run,
+    /// The rows that the client has not fetched yet.
+    Rest(Answer),
+    Failed,
+}
+
+pub struct Binding {
+    pub arguments: Arguments,
+    /// The settings at Bind, under which PostgreSQL reads the arguments.
+    pub settings: Option<Arc<sql::Settings>>,
+    /// The transaction has written to its database since. PostgreSQL would not show a query that.
+    pub is_overtaken: bool,
+}
+
+#[derive(Default)]
+pub struct Portals {
+    open: Vec<Portal>,
+    newest: PortalId,
+}
+
+impl Portals {
+    pub fn open(
+        &mut self,
+        name: &str,
+        prepared: Arc<Prepared>,
+        database: Option<Arc<str>>,
+        binding: Binding,
+        formats: Formats,
+    ) -> Result<()> {
+        if self.open.iter().any(|portal| portal.is_named(name)) {
+            fail!(DUPLICATE_PORTAL, "cursor \"{name}\" already exists");
+        }
+        if self.open.len() == MAX_PORTALS {
+            fail!(LIMIT_EXCEEDED, "a transaction may hold at most {MAX_PORTALS} portals");
+        }
+        self.check_size()?;
+        self.newest.0 += 1;
+        let (id, name, state) = (self.newest, name.into(), State::Bound(binding));
+        self.open.push(Portal { id, name, prepared, database, formats, owes_description: false, state });
+        Ok(())
+    }
+
+    pub fn newest(&self) -> PortalId {
+        self.newest
+    }
+
+    pub fn find(&mut self, name: &str) -> Option<&mut Portal> {
+        self.open.iter_mut().find(|portal| portal.is_named(name))
+    }
+
+    pub fn get(&mut self, name: &str) -> Result<&mut Portal> {
+        self.find(name).ok_or_else(|| {
+            SqlError::new(SqlState::UNKNOWN_PORTAL, format!("portal \"{name}\" does not exist"))
+        })
+    }
+
+    pub fn check_size(&self) -> Result<()> {
+        let size = |portal: &Portal| match &portal.state {
+            State::Bound(binding) => binding.arguments.size_in_bytes(),
+            State::Run | State::Failed => 0,
+            State::Rest(rest) => rest.size_in_bytes(),
+        };
+        if self.open.iter().map(size).sum::<usize>() > MAX_PORTAL_BYTES {
+            fail!(LIMIT_EXCEEDED, "open portals may hold at most {} MiB", MAX_PORTAL_BYTES >> 20);
+        }
+        Ok(())
+    }
+
+    /// Does nothing if the portal has been closed.
+    pub fn set_state(&mut self, id: PortalId, state: State) {
+        if let Some(portal) = self.open.iter_mut().find(|portal| portal.id == id) {
+            portal.state = state;
+        }
+    }
+
+    pub fn note_write(&mut self, database: &str) {
+        for portal in &mut self.open {
+            if let State::Bound(binding) = &mut portal.state {
+                binding.is_overtaken |= portal.database.as_deref() == Some(database);
+            }
+        }
+    }
+
+    /// For a return to a savepoint.
+    pub fn close_newer_than(&mut self, id: PortalId) {
+        self.open.retain(|portal| portal.id <= id);
+        self.open.iter_mut().for_each(|portal| portal.owes_description = false);
+    }
+
+    pub fn clear(&mut self) {
+        self.open.clear();
+    }
+}
+
+impl<B: Backend> Session<'_, B> {
+    /// Must come before any change to the portal of this name.
+    pub(super) async fn prepare_to_change(&mut self, name: &str) -> Result<()> {
+        if self.portals.find(name).is_some_and(|portal| portal.id <= self.pending.spares_portals) {
+            Box::pin(self.run_pending_in_passing()).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn close_portal(&mut self, name: &str) -> Result<()> {
+        self.prepare_to_change(name).await?;
+        self.portals.open.retain(|portal| !portal.is_named(name));
+        Ok(())
+    }
+
+    /// All but the one that is running.
+    pub(super) async fn close_portals(&mut self) -> Result<()> {
+        if self.portals.open.iter().any(|portal| portal.id <= self.pending.spares_portals) {
+            Box::pin(self.run_pending_in_passing()).await?;
+        }
+        self.portals.open.retain(|portal| Some(portal.id) == self.position.portal);
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+//! One connection's generated conversations, each with a fault at a message or bucket request that
+//! the seed picks. What the client hears, and what it finds stored, must fit the model of a session.
+
+use std::io;
+
+use futures::join;
+use host::Stream;
+use lab::conversation::{Conversation, Line, check, set_up};
+use tokio::io::AsyncWriteExt;
+
+use super::Step;
+use crate::{Cluster, Halt, Point, Verb, millis, secs};
+
+const CONVERSATIONS: u32 = 12;
+
+pub async fn conversations_follow_the_model(cluster: &Cluster) -> Step {
+    let mut line = open(cluster, 0).await.map_err(|_| Halt::Astray)?;
+    let created = line.ask(&format!("Q {}", set_up())).await;
+    created.ok().filter(|replies| !has_error(replies)).ok_or(Halt::Astray)?;
+    if cluster.dice.chance(0.25) {
+        cluster.workload.start();
+    }
+    for number in 0..CONVERSATIONS {
+        let conversation = Conversation::generate(number, cluster.dice.bits());
+        match cluster.world.timeout(secs(300), converse(cluster, &conversation)).await {
+            Some(Ok(replies)) => {
+                let faults = check(&conversation, &replies).map_err(Halt::Wrong)?;
+                tracing::info!(?faults, "a conversation fits the model");
+            }
+            // A node that is cut off closes its sessions.
+            Some(Err(error)) => tracing::info!(%error, "a conversation was cut short"),
+            None => return Err(Halt::Wrong(format!("no end to the replies to\n{conversation}"))),
+        }
+    }
+    Ok(())
+}
+
+async fn open(cluster: &Cluster, node: usize) -> io::Result<Line<Box<dyn Stream>>> {
+    Line::open(cluster.connect(node)?).await
+}
+
+fn has_error(replies: &[String]) -> bool {
+    replies.iter().any(|reply| reply.starts_with('E'))
+}
+
+/// Returns the replies, with those of the audit.
+async fn converse(cluster: &Cluster, conversation: &Conversation) -> io::Result<Vec<String>> {
+    let gateway = cluster.dice.within(cluster.machines());
+    let mut line = open(cluster, gateway).await?;
+    let cancel_request = line.cancel_request.clone();
+    let pause = async || cluster.sleep(cluster.dice.any_scale(millis(1), millis(400))).await;
+    let (replies, ()) = join!(conversation.hold(&mut line, pause), strike(cluster, gateway, &cancel_request));
+    let replies = replies?;
+    loop {
+        let audit = conversation.audit(&mut line).await?;
+        if !has_error(&audit) {
+            return Ok([replies, audit].concat());
+        }
+        cluster.sleep(millis(200)).await;
+    }
+}
+
+/// Stops a node at some step, and lets something go wrong there.
+async fn strike(cluster: &Cluster, gateway: usize, cancel_request: &[u8]) {
+    let Cluster { dice, traps, world, .. } = cluster;
+    let (verb, about, most_passed) = dice.pick(&[
+        (Verb::Send, "", 16),
+        (Verb::Receive, "", 16),
+        (Verb::Create, "/log/", 5),
+        (Verb::Create, "/record/", 1),
+    ]);
+    let point = if dice.chance(0.5) { Point::before(verb, about) } else { Point::after(verb, about) };
+    let mut node = None;
+    for _ in 0..=dice.within(0..most_passed) {
+        let trap = traps.freeze(point.clone());
+        node.inspect(|&node| cluster.wake(node));
+        node = world.timeout(secs(1), trap.sprung()).await;
+        if node.is_none() {
+            return;
+        }
+    }
+    let Some(node) = node else { return };
+    match dice.within(0..8) {
+        0..3 if node != gateway => {
+            cluster.kill(node);
+            cluster.sleep(dice.up_to(secs(1))).await;
+            cluster.join(node).await;
+        }
+        0..5 => cluster.machines().for_each(|peer| cluster.wires.reset(gateway, peer)),
+        5 => cluster.sleep(dice.up_to(secs(3))).await,
+        6 => {
+            cluster.bucket.set_reachable(node, false);
+            cluster.wake(node);
+            cluster.sleep(dice.up_to(secs(5))).await;
+            cluster.bucket.set_reachable(node, true);
+        }
+        _ => {
+            if let Ok(mut stream) = cluster.connect(gateway) {
+                stream.write_all(cancel_request).await.ok();
+                cluster.sleep(dice.up_to(millis(200))).await;
+            }
+        }
+    }
+    cluster.wake(node);
+}
