@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use bucket::Bucket;
+use bucket::{Bucket, ClassReport};
 use host::Host;
 use node::NodeStatus;
 use protocol::{Lease, ShardId};
@@ -52,6 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             show_busiest(&nodes, args.databases);
             show_doubts(&nodes);
             show_requests(&nodes);
+            show_flow(&nodes);
         }
         Ok(())
     };
@@ -126,6 +127,30 @@ fn show_requests(nodes: &Nodes) {
             rate += its_count as f64 / node.uptime_seconds.max(1) as f64;
         }
         println!("{kind:<22} {count:>12} {rate:>10.1} {dollars:>10.4}");
+    }
+}
+
+fn show_flow(nodes: &Nodes) {
+    println!(
+        "\n{:<22} {:>12} {:>10} {:>10} {:>10}",
+        "by class", "queued", "in flight", "repeated", "refused"
+    );
+    for (index, class) in bucket::Class::ALL.into_iter().enumerate() {
+        let sum = |value: fn(&ClassReport) -> u64| -> u64 {
+            answering(nodes).filter_map(|node| node.flow.classes.get(index)).map(|(_, it)| value(it)).sum()
+        };
+        let (queued, in_flight) = (sum(|it| it.queued as u64), sum(|it| it.in_flight as u64));
+        let (name, repeated, refused) = (class.name(), sum(|it| it.repeated), sum(|it| it.refused));
+        println!("{name:<22} {queued:>12} {in_flight:>10} {repeated:>10} {refused:>10}");
+    }
+    for NodeStatus { address, flow, waiting_writers, .. } in answering(nodes) {
+        if let Some((limit, Some(value))) = flow.limits.iter().find(|(limit, _)| flow.binding == Some(*limit))
+        {
+            println!("{address} is held to its {} of {value}.", limit.name());
+        }
+        if *waiting_writers > 0 {
+            println!("{address} has {waiting_writers} writes waiting for the bucket to catch up.");
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use bucket::ClassReport;
 use parking_lot::Mutex;
 use protocol::{Incarnation, ShardId};
 
@@ -58,6 +59,7 @@ type Reason = (&'static str, Option<Incarnation>);
 pub struct Metrics {
     outcomes: [AtomicU64; OUTCOMES.len()],
     latencies: [Histogram; KINDS.len()],
+    refused_writes: AtomicU64,
     events: Mutex<BTreeMap<(Event, &'static str), u64>>,
     /// Not yet logged: how many, and the first of them.
     takeovers: Mutex<BTreeMap<Reason, (u64, ShardId)>>,
@@ -81,6 +83,10 @@ impl Metrics {
         self.outcomes[outcome as usize].fetch_add(1, Relaxed);
         histogram.counts[LATENCIES.partition_point(|bound| bound * 1000 < micros)].fetch_add(1, Relaxed);
         histogram.micros.fetch_add(micros, Relaxed);
+    }
+
+    pub fn refuse_write(&self) {
+        self.refused_writes.fetch_add(1, Relaxed);
     }
 
     pub fn count(&self, event: Event, cause: &'static str, times: u64) {
@@ -141,6 +147,23 @@ impl Exposition {
         values
             .into_iter()
             .for_each(|(name, value)| self.sample(format_args!("{{{label}=\"{name}\"}}"), value));
+    }
+
+    fn flow(&mut self, flow: &bucket::Report) {
+        let mut by_class = |name, help, value: fn(&ClassReport) -> u64| {
+            self.family(name, help)
+                .by("class", flow.classes.iter().map(|(class, it)| (class.name(), value(it))));
+        };
+        by_class("bucket_queued", "Requests that wait for their turn", |it| it.queued as u64);
+        by_class("bucket_in_flight", "Attempts that await an answer", |it| it.in_flight as u64);
+        by_class("bucket_repeated_total", "Retries and hedges", |it| it.repeated);
+        by_class("bucket_refused_total", "Attempts that the bucket answered with 503", |it| it.refused);
+        by_class("bucket_sent_bytes_total", "Bodies sent, repeats included", |it| it.bytes_sent);
+        let limits = || flow.limits.iter().map(|&(limit, value)| (limit, value.unwrap_or(0) as u64));
+        self.family("bucket_limit", "What the node allows itself now. 0 is no limit")
+            .by("limit", limits().map(|(limit, value)| (limit.name(), value)));
+        self.family("bucket_limit_binding", "1 for the limit that is keeping requests waiting")
+            .by("limit", limits().map(|(limit, _)| (limit.name(), u64::from(flow.binding == Some(limit)))));
     }
 
     fn histogram(&mut self, kind: &str, histogram: &Histogram) {
@@ -211,6 +234,12 @@ impl Node {
             .value(requests.dollars());
         out.family("bucket_round_trip_seconds", "After how long a small request counts as overdue")
             .value(self.shared.bucket.round_trip().as_secs_f64());
+
+        out.flow(&status.flow);
+        out.family("waiting_writers", "Writes that wait for the bucket to catch up")
+            .value(status.waiting_writers);
+        out.family("refused_writes_total", "Writes that waited too long for that, and got 40001")
+            .value(metrics.refused_writes.load(Relaxed));
 
         let cache = self.shared.pages.stats();
         out.family("cache_misses_total", "Times that a statement needed a page that was not in memory")

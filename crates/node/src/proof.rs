@@ -85,7 +85,13 @@ impl Counts {
 impl Life {
     /// Waits until an answer may be given. If it `appended` an entry, giving up is an unknown outcome.
     pub async fn settle(&self, ticket: Ticket, appended: bool) -> Result<Proof, Refusal> {
-        let doubt = match self.within_deadline(ticket.wait()).await {
+        let settlement = async {
+            if ticket.gate.is_deferred() {
+                Box::pin(self.await_staging(&ticket.gate)).await?;
+            }
+            self.within_deadline(ticket.wait()).await
+        };
+        let doubt = match settlement.await {
             Ok(Settlement::Settled) => return Ok(Proof(())),
             Ok(Settlement::Dropped) => return Err(Cause::Rewound.into()),
             Ok(Settlement::Unknown) => Cause::Fenced,

@@ -30,6 +30,9 @@ pub struct NodeStatus {
     /// Oldest first.
     pub doubts: Vec<Doubt>,
     pub requests: bucket::Counts,
+    pub flow: bucket::Report,
+    /// Writers that are waiting for the bucket to catch up.
+    pub waiting_writers: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +91,8 @@ impl Life {
             longest_doubt_ms: in_doubt.first().map_or(0, |(_, waited)| waited.as_millis() as u64),
             doubts: in_doubt.iter().take(MOST_DOUBTS).map(doubt).collect(),
             requests: self.bucket.counts(),
+            flow: self.bucket.flow(),
+            waiting_writers: self.owner.backpressure.waiting(),
         }
     }
 }

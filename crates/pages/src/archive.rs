@@ -18,7 +18,7 @@ use host::{Set, broken};
 use parking_lot::Mutex;
 
 use crate::{
-    Image, PageError, PageStore,
+    Image, PageError, PageStore, Staging,
     cache::Shelf,
     dirty::{Dirty, Pruned},
     image::{Generation, Version},
@@ -40,6 +40,7 @@ pub struct Archive {
     newest: Option<Arc<Snapshot>>,
     has_published: bool,
     uploads: Uploads,
+    staging: Staging,
     /// Earlier snapshots that images may still stand on.
     superseded: Vec<Weak<Snapshot>>,
     retired: Vec<Retired>,
@@ -95,8 +96,10 @@ impl PageStore {
         listed: &[SnapshotName],
         epoch: u64,
     ) -> Result<(Archive, Image, Option<Bytes>), PageError> {
+        let shelf = self.shelf(prefix);
         let mut archive = Archive {
-            shelf: self.shelf(prefix),
+            staging: Staging::new(&shelf, epoch),
+            shelf,
             epoch,
             newest: None,
             has_published: false,
@@ -147,6 +150,10 @@ impl Archive {
         self.newest.as_ref().map(|snapshot| snapshot.name)
     }
 
+    pub fn staging(&self) -> Staging {
+        self.staging.clone()
+    }
+
     /// How many snapshots our epoch has.
     fn own_count(&self) -> u64 {
         self.newest().filter(|name| name.epoch == self.epoch).map_or(0, |name| name.count)
@@ -173,7 +180,8 @@ impl Archive {
         };
         let before = previous.as_deref().zip(old_root.as_deref());
         let Draft { root, superseded, .. } =
-            Draft::write(&shelf, &image, before, &mut self.uploads, self.epoch).await?;
+            Draft::write(&shelf, &image, before, self.staging.through(&image), &mut self.uploads, self.epoch)
+                .await?;
 
         let pages = image.read(&root.inline).await?;
         let manifest = Manifest {
@@ -197,6 +205,7 @@ impl Archive {
         self.superseded.retain(|snapshot| snapshot.strong_count() > 0);
         self.superseded.extend(previous.as_ref().map(Arc::downgrade));
         self.retire_abandoned_uploads(&manifest.root);
+        self.retire_staged(&image, &manifest.root);
         // A database that has never left its manifests can have no orphans worth a LIST.
         if image.is_empty() || (self.own_count() == 0 && !needed.is_empty()) {
             self.next_sweep = 0;
@@ -257,6 +266,16 @@ impl Archive {
         self.retired.extend(abandoned.into_iter().map(Retired::unneeded));
     }
 
+    /// No image reads a staged object, and recovery from this snapshot on does not.
+    fn retire_staged(&mut self, image: &Image, root: &Root) {
+        let passed = self.staging.take_through(image);
+        let adopted: Set<_> = root.objects.iter().filter(|it| it.was_staged).map(|it| it.nonce).collect();
+        for object in passed.into_iter().filter(|object| !adopted.contains(&object.nonce)) {
+            self.shelf.store.forget_on_disk(object.nonce, object.bytes);
+            self.retired.push(Retired::unneeded(object.key(&self.shelf.prefix)));
+        }
+    }
+
     /// Fixes the list of keys that the newest snapshot, which we must have published ourselves (else
     /// the list is empty), does not need, sparing what live images use. The caller confirms, then
     /// deletes. Keys that it fails to delete turn up again in a later sweep.
@@ -308,6 +327,7 @@ impl Archive {
         known.extend(
             self.retired.iter().map(|retired| &retired.key).chain(&self.uploads.unpublished).cloned(),
         );
+        known.extend(self.staging.keys());
         let is_outranked = |folder: &String, key: &str| match *folder == manifests {
             true => {
                 SnapshotName::from_key(key).is_some_and(|name| name < newest.name && name.key(prefix) == key)

@@ -48,6 +48,15 @@ impl Encoder {
         self.patch(number, patched.checksum, |bytes| bytes.extend(&patched.ranges));
     }
 
+    pub fn copy(&mut self, patch: Patch) {
+        self.patch(patch.number, patch.checksum, |bytes| bytes.extend(patch.ranges));
+    }
+
+    /// Adds `patch` with one range in place of its own: the whole page, or nothing.
+    pub fn replace(&mut self, patch: Patch, page: &[u8]) {
+        self.patch(patch.number, patch.checksum, |bytes| push_range(bytes, 0, page));
+    }
+
     fn patch(&mut self, number: PageNumber, checksum: u32, push_ranges: impl FnOnce(&mut Vec<u8>)) {
         self.bytes.extend(number.to_le_bytes());
         self.bytes.extend(checksum.to_le_bytes());
@@ -147,6 +156,10 @@ impl<'a> Delta<'a> {
 }
 
 impl Patch<'_> {
+    pub fn len(&self) -> usize {
+        self.ranges.len()
+    }
+
     fn is_in_bounds(&self) -> bool {
         let size = if self.number == HEADER { HEADER_SIZE } else { PAGE_SIZE };
         let mut ranges = self.ranges;

@@ -54,11 +54,22 @@ impl Dirty {
     }
 
     pub fn get(&self, number: PageNumber) -> Option<&Content> {
+        self.find(number).map(|(_, content)| content)
+    }
+
+    /// The generation in which a page was last written.
+    pub fn written(&self, number: PageNumber) -> Option<Generation> {
+        self.find(number).map(|(written, _)| written)
+    }
+
+    fn find(&self, number: PageNumber) -> Option<(Generation, &Content)> {
         let (mut slot, mut path) = (&self.0, number as usize);
         loop {
             match slot {
                 Slot::Empty => return None,
-                Slot::Leaf(_, found, content) => return (*found == number).then_some(content),
+                Slot::Leaf(written, found, content) => {
+                    return (*found == number).then_some((*written, content));
+                }
                 Slot::Branch(_, node) => (slot, path) = (&node.slots[path % WIDTH], path >> BITS),
             }
         }

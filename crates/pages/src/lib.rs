@@ -1,7 +1,8 @@
 //! A versioned page store under SQLite: images, deltas, snapshots, caches and the VFS.
 //!
 //! An [`Image`] is one version of a database file. A [`Connection`] runs SQLite on an image and
-//! gives back its successor; the delta between the two is what goes in a log. From time to time an
+//! gives back its successor; the delta between the two is what goes in a log, or round it by
+//! [`Staging`] if it is large. From time to time an
 //! [`Archive`] publishes an image as a snapshot, after which its pages can leave memory and come
 //! back on demand through the node's [`PageStore`].
 //!
@@ -31,6 +32,7 @@ mod manifest;
 mod page;
 mod publish;
 mod snapshot;
+mod staging;
 mod store;
 mod trail;
 mod tuning;
@@ -45,6 +47,7 @@ pub use fetch::Held;
 pub use image::Image;
 pub use manifest::SnapshotName;
 pub use page::PAGE_SIZE;
+pub use staging::{Staging, is_staged};
 pub use store::{CacheConfig, CacheStats, PageStore};
 pub use trail::Miss;
 pub use tuning::Tuning;

@@ -51,6 +51,10 @@ pub fn parse_pair(name: &str) -> Option<(u64, u64)> {
     Some((number(first)?, number(second)?))
 }
 
+pub fn lane(nonce: u64, is_wide: bool) -> u8 {
+    if is_wide { nonce as u8 % LANES } else { 0 }
+}
+
 /// Where a shard's objects in one lane are listed.
 pub fn lane_prefix(prefix: &str, lane: u8) -> String {
     format!("{}/pages/{prefix}", bucket::spread(format!("{prefix}{lane}")))
@@ -72,6 +76,8 @@ pub struct Object {
     pub pages: u32,
     /// How many of its pages the snapshot uses.
     pub live: u32,
+    /// Whether a large transaction uploaded it, and not a snapshot.
+    pub was_staged: bool,
 }
 
 impl Object {

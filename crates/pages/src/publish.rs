@@ -22,6 +22,7 @@ use crate::{
     manifest::{Object, Place, Root, Section},
     page::{PAGE_SIZE, Page, PageNumber},
     snapshot::Snapshot,
+    staging::{Staged, StagedPage},
     store::Urgency,
     upload::{Uploader, Uploads},
     warm,
@@ -51,6 +52,7 @@ impl<'a> Draft<'a> {
         shelf: &'a Arc<Shelf>,
         image: &'a Image,
         previous: Option<Previous<'a>>,
+        staged: Vec<Staged>,
         uploads: &mut Uploads,
         epoch: u64,
     ) -> Result<Self, PageError> {
@@ -70,7 +72,7 @@ impl<'a> Draft<'a> {
         let crowded = inline.len() > draft.root.warm.saturating_add(tuning.inline_pages);
         if crowded || compact::excess(&draft.root, page_count) > 0 {
             let mut uploader = Uploader::new(shelf, uploads, epoch, wide, draft.root.section_pages);
-            inline = draft.spill(inline, &mut uploader).await?;
+            inline = draft.spill(inline, staged, &mut uploader).await?;
             draft.root.warm = inline.len();
             uploader.finish().await;
         }
@@ -98,13 +100,17 @@ impl<'a> Draft<'a> {
     async fn spill(
         &mut self,
         mut placeless: BTreeSet<PageNumber>,
+        staged: Vec<Staged>,
         uploader: &mut Uploader<'_>,
     ) -> Result<BTreeSet<PageNumber>, PageError> {
         let (store, image) = (&self.shelf.store, self.image);
         let warm = warm::choose(image, store.tuning.warm_pages).await;
         self.displace(warm.difference(&placeless).copied()).await?;
-        let outgoing: Vec<_> = placeless.difference(&warm).copied().collect();
+        let mut outgoing: BTreeSet<_> = placeless.difference(&warm).copied().collect();
+        let changed = outgoing.len();
         placeless.extend(&warm);
+        staged.into_iter().for_each(|staged| adopt(image, staged, &mut outgoing, uploader));
+        let outgoing = Vec::from_iter(outgoing);
 
         let batches: Vec<_> =
             outgoing.chunks(BATCH_PAGES).map(|numbers| compress(self.shelf, image, numbers)).collect();
@@ -114,7 +120,7 @@ impl<'a> Draft<'a> {
                 uploader.add(packed, Some(page)).await;
             }
         }
-        let victims = compact::victims(&self.root, image.page_count(), outgoing.len(), &store.tuning);
+        let victims = compact::victims(&self.root, image.page_count(), changed, &store.tuning);
         self.rescue(victims, &placeless, uploader).await;
 
         let (objects, extents) = uploader.take_objects().await;
@@ -177,6 +183,19 @@ impl<'a> Draft<'a> {
         }
         self.root.recent = Index::new(staying);
         Ok(())
+    }
+}
+
+/// Lets a staged object be the place of those `outgoing` pages that have not changed since, if it is mostly such.
+fn adopt(image: &Image, staged: Staged, outgoing: &mut BTreeSet<PageNumber>, uploader: &mut Uploader) {
+    let is_current = |page: &&StagedPage| {
+        outgoing.contains(&page.number) && image.0.dirty.written(page.number) == Some(page.written)
+    };
+    let current: Vec<_> = staged.pages.iter().filter(is_current).collect();
+    if 2 * current.len() >= staged.object.pages as usize {
+        current.iter().for_each(|page| _ = outgoing.remove(&page.number));
+        let place = |page: &StagedPage| (page.number, page.frame, image.0.own(page.number).cloned());
+        uploader.adopt(staged.object, current.into_iter().map(place).collect());
     }
 }
 

@@ -14,6 +14,10 @@ pub struct Tuning {
     pub frame_pages: usize,
     /// Small objects are merged when there are more than this.
     pub small_objects: usize,
+    /// A delta of this many bytes goes round the log. That costs it a PUT and a round trip more.
+    pub staged_bytes: usize,
+    /// How many small objects of such transactions are left unmerged, at 30 bytes of manifest each.
+    pub staged_objects: usize,
     /// The page range that one section of the index covers.
     pub section_pages: u32,
     /// Index entries that the manifest holds before some move to their sections. Large databases
@@ -40,6 +44,8 @@ impl Default for Tuning {
             object_bytes: 8 << 20,
             frame_pages: 1024,
             small_objects: 8,
+            staged_bytes: 64 << 10,
+            staged_objects: 4096,
             section_pages: 32 << 10,
             recent_extents: 4096,
             wide_pages: 16 << 10,
@@ -60,6 +66,8 @@ impl Tuning {
             object_bytes: 2 << 10,
             frame_pages: 2,
             small_objects: 2,
+            staged_bytes: 512,
+            staged_objects: 2,
             section_pages: 4,
             recent_extents: 3,
             wide_pages: 8,

@@ -9,8 +9,8 @@ use crate::{
     cache::{Cached, Key, Shelf},
     frame::{self, Packed},
     index::Extent,
-    manifest::{LANES, Object, ObjectNumber},
-    page::Page,
+    manifest::{self, Object, ObjectNumber},
+    page::{Page, PageNumber},
 };
 
 const PARALLEL_UPLOADS: usize = 8;
@@ -75,6 +75,13 @@ impl<'a> Uploader<'a> {
         }
     }
 
+    /// Takes an object that is in the bucket already, for the sake of these pages in these frames.
+    pub fn adopt(&mut self, object: Object, pages: Vec<(PageNumber, u16, Option<Page>)>) {
+        let object = Object { number: self.uploads.take_number(), live: pages.len() as u32, ..object };
+        self.extents.extend(place(self.shelf, object.number, self.section_pages, pages));
+        self.objects.push(object);
+    }
+
     /// The page objects so far, and where each page went.
     pub async fn take_objects(&mut self) -> (Vec<Object>, Vec<Extent>) {
         self.close_object().await;
@@ -104,9 +111,8 @@ impl<'a> Uploader<'a> {
     /// Starts the PUT. Nobody else ever writes this key, so it needs no condition.
     async fn send(&mut self, number: ObjectNumber, nonce: u64, body: Bytes) -> Object {
         self.drain_to(PARALLEL_UPLOADS - 1).await;
-        let lane = if self.wide { nonce as u8 % LANES } else { 0 };
-        let object =
-            Object { number, epoch: self.epoch, nonce, lane, bytes: body.len() as u32, pages: 0, live: 0 };
+        let (epoch, lane, bytes) = (self.epoch, manifest::lane(nonce, self.wide), body.len() as u32);
+        let object = Object { number, epoch, nonce, lane, bytes, pages: 0, live: 0, was_staged: false };
         let (key, store) = (object.key(&self.shelf.prefix), self.shelf.store.clone());
         self.uploads.unpublished.push(key.clone());
         store.count(|totals| totals.bucket_bytes_written += body.len() as u64);
@@ -138,7 +144,7 @@ impl<'a> Uploader<'a> {
     }
 }
 
-/// An object's body, and where each page is in it. Those that come with their content are cached.
+/// An object's body, and where each page is in it.
 fn pack(
     shelf: &Shelf,
     object: ObjectNumber,
@@ -149,8 +155,19 @@ fn pack(
     pages.sort_unstable_by_key(|(packed, _)| packed.number);
     let (packed, contents): (Vec<_>, Vec<_>) = pages.into_iter().unzip();
     let (body, frames) = frame::pack(nonce, &packed, shelf.store.tuning.frame_pages);
+    let pages = packed.into_iter().zip(frames).zip(contents);
+    (body, place(shelf, object, section_pages, pages.map(|((it, frame), page)| (it.number, frame, page))))
+}
+
+/// The extents of an object's pages, which are in order. Those that come with their content are cached.
+fn place(
+    shelf: &Shelf,
+    object: ObjectNumber,
+    section_pages: u32,
+    pages: impl IntoIterator<Item = (PageNumber, u16, Option<Page>)>,
+) -> Vec<Extent> {
     let mut extents: Vec<Extent> = Vec::new();
-    for ((Packed { number, .. }, content), frame) in packed.into_iter().zip(contents).zip(frames) {
+    for (number, frame, content) in pages {
         let begins_section = number.is_multiple_of(section_pages);
         match extents.last_mut() {
             Some(last) if (last.end(), last.frame) == (number, frame) && !begins_section => last.count += 1,
@@ -160,5 +177,5 @@ fn pack(
             shelf.insert(Key(object, number), Cached::Page(page));
         }
     }
-    (body, extents)
+    extents
 }

@@ -4,6 +4,9 @@
 //! told waits instead. A version is settled when it is durable and the nearest prepare in it has
 //! committed: durability is a prefix of the log, and a prepare commits only if all that it follows
 //! do. So a [`Ticket`] of two things stands for the whole past, and nobody keeps lists of waiters.
+//!
+//! A large change is uploaded apart from the log, and its entry is *deferred* until that is done. The
+//! shard's later entries queue behind it, so they reach the log in order, and no other shard waits.
 
 use std::collections::VecDeque;
 
@@ -19,13 +22,17 @@ pub struct Tip<S> {
     pub state: S,
     /// The nearest prepare in this version that is not known to have committed.
     pub follows: Option<Outcome>,
+    /// The gate of its entry, if that had not been given to the log when we noted this version.
+    deferred: Option<Gate>,
 }
 
 impl<S> Tip<S> {
     /// For an answer that changed nothing: it may be given once this version is settled, and we
     /// are confirmed to have been the owner when we noted it.
     pub fn read(&self, log: &Log) -> Ticket {
-        Ticket { gate: log.confirm(), follows: self.follows.clone() }
+        // A deferred entry is first sent after we noted it, so it confirms as well.
+        let deferred = self.deferred.clone().filter(|_| !broken("read-past-deferred"));
+        Ticket { gate: deferred.unwrap_or_else(|| log.confirm()), follows: self.follows.clone() }
     }
 }
 
@@ -78,10 +85,21 @@ impl<S> Unsettled<S> {
     }
 }
 
+/// An entry that has yet to be given to the log.
+struct Deferred {
+    entry: Entry,
+    prepare: Option<Outcome>,
+    gate: Gate,
+    /// Whether it has its delta, and waits only for those before it.
+    is_ready: bool,
+}
+
 pub struct History<S> {
     shard: ShardId,
     settled: Tip<S>,
     unsettled: VecDeque<Unsettled<S>>,
+    /// The entries of the last few unsettled versions, in order.
+    deferred: VecDeque<Deferred>,
     /// The last version given out, rewound or not.
     newest: Version,
 }
@@ -89,8 +107,14 @@ pub struct History<S> {
 impl<S: Clone> History<S> {
     /// Begins `epoch` on a recovered version.
     pub fn new(shard: ShardId, epoch: Epoch, version: Version, state: S) -> Self {
-        let settled = Tip { version, state, follows: None };
-        Self { shard, settled, unsettled: VecDeque::new(), newest: Version { epoch, counter: 0 } }
+        let settled = Tip { version, state, follows: None, deferred: None };
+        Self {
+            shard,
+            settled,
+            unsettled: VecDeque::new(),
+            deferred: VecDeque::new(),
+            newest: Version { epoch, counter: 0 },
+        }
     }
 
     /// Reads use this too. The settled version would be stale: a coordinator may have
@@ -98,6 +122,7 @@ impl<S: Clone> History<S> {
     pub fn tip(&self) -> Tip<S> {
         let mut tip = self.last().clone();
         tip.follows.take_if(|outcome| outcome.get() == Some(Verdict::Commit));
+        tip.deferred = self.deferred.back().map(|last| last.gate.clone());
         tip
     }
 
@@ -130,13 +155,14 @@ impl<S: Clone> History<S> {
     }
 
     /// Makes `state` the tip. The ticket is for the entry itself and for what it follows: if it is
-    /// a prepare, that is what its vote waits for and names.
+    /// a prepare, that is what its vote waits for and names. Without a `delta`, the entry is deferred
+    /// until it is [supplied](Self::supply).
     pub fn append(
         &mut self,
         log: &Log,
         base: &Tip<S>,
         state: S,
-        delta: Bytes,
+        delta: Option<Bytes>,
         prepare: Option<Outcome>,
     ) -> Result<Ticket, Rewound> {
         let doomed = base.follows.as_ref().is_some_and(|outcome| outcome.get() == Some(Verdict::Abort));
@@ -144,19 +170,42 @@ impl<S: Clone> History<S> {
             return Err(Rewound);
         }
         self.newest.counter += 1;
+        let is_ready = delta.is_some();
         let entry = Entry {
             shard: self.shard.clone(),
             version: self.newest,
             base: base.version,
             settled: self.settled.version,
             prepare: prepare.as_ref().map(Outcome::txn),
-            delta,
+            delta: delta.unwrap_or_default(),
         };
-        let gate = log.append(entry, prepare.clone());
+        let gate = if is_ready && self.deferred.is_empty() {
+            log.append(entry, prepare.clone())
+        } else {
+            let gate = Gate::deferred();
+            self.deferred.push_back(Deferred {
+                entry,
+                prepare: prepare.clone(),
+                gate: gate.clone(),
+                is_ready,
+            });
+            gate
+        };
         let is_prepare = prepare.is_some();
-        let tip = Tip { version: self.newest, state, follows: prepare.or_else(|| base.follows.clone()) };
+        let follows = prepare.or_else(|| base.follows.clone());
+        let tip = Tip { version: self.newest, state, follows, deferred: None };
         self.unsettled.push_back(Unsettled { tip, gate: gate.clone(), is_prepare });
         Ok(Ticket { gate, follows: base.follows.clone() })
+    }
+
+    /// Gives a deferred entry its delta, unless it has been rewound, and logs all that waited only for it.
+    pub fn supply(&mut self, log: &Log, version: Version, delta: Bytes) {
+        if let Some(deferred) = self.deferred.iter_mut().find(|it| it.entry.version == version) {
+            (deferred.entry.delta, deferred.is_ready) = (delta, true);
+        }
+        while let Some(Deferred { entry, prepare, gate, .. }) = self.deferred.pop_front_if(|it| it.is_ready) {
+            gate.join(&log.append(entry, prepare));
+        }
     }
 
     /// Catches up with what has settled, as far as the first version that we do not know to have.
@@ -183,6 +232,10 @@ impl<S: Clone> History<S> {
         let is_it =
             |version: &Unsettled<S>| version.tip.follows.as_ref().is_some_and(|it| it.txn() == aborted.txn());
         let Some(index) = self.unsettled.iter().position(is_it) else { return Vec::new() };
+        let first = self.unsettled[index].tip.version;
+        while let Some(dropped) = self.deferred.pop_back_if(|it| it.entry.version >= first) {
+            dropped.gate.join(&Gate::decided(Durability::NeverSent));
+        }
         if broken("reuse-versions") {
             self.newest.counter = self.unsettled[index].tip.version.counter - 1;
         }

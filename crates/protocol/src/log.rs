@@ -21,39 +21,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
 use crate::{
-    Entry, Incarnation, Outcome, Position, Tuning, TxnId, Verdict,
+    Durability, Entry, Gate, Incarnation, Outcome, Position, Tuning, TxnId, Verdict,
     entry::{Batch, LogObject},
+    gate::Fate,
     pacer::Pacer,
 };
 
 /// A batch this large is sent without waiting for its window, and encoded on another thread.
 const LARGE_BATCH: usize = 1 << 20;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Durability {
-    Durable,
-    /// The log ended with this position in flight. It may be before the seal or after it.
-    Unknown,
-    NeverSent,
-}
-
-/// The fate of one position, shared by everyone who waits for it.
-#[derive(Clone, Default)]
-pub struct Gate(Arc<SetOnce<Durability>>);
-
-impl Gate {
-    pub async fn wait(&self) -> Durability {
-        *self.0.wait().await
-    }
-
-    pub fn is_durable(&self) -> bool {
-        self.0.get() == Some(&Durability::Durable)
-    }
-
-    fn open(&self, fate: Durability) {
-        let _ = self.0.set(fate);
-    }
-}
 
 /// A batch, and the outcomes of the prepares in it.
 struct Written {
@@ -77,12 +52,12 @@ struct Open {
     bytes: usize,
     /// Appends and confirmations waiting for it.
     demand: usize,
-    gate: Gate,
+    gate: Fate,
 }
 
 struct Flight {
     written: Written,
-    gate: Gate,
+    gate: Fate,
     sent_at: Instant,
     ours: bool,
 }
@@ -104,6 +79,8 @@ pub struct Log {
     state: Mutex<State>,
     /// The size of the deltas in `state.durable`.
     durable_bytes: AtomicUsize,
+    /// The same for those that are not yet durable.
+    pending_bytes: AtomicUsize,
     work: Notify,
     grew: Notify,
     ended: SetOnce<&'static str>,
@@ -117,6 +94,7 @@ impl Log {
             writer,
             state: Mutex::default(),
             durable_bytes: AtomicUsize::new(0),
+            pending_bytes: AtomicUsize::new(0),
             work: Notify::new(),
             grew: Notify::new(),
             ended: SetOnce::new(),
@@ -132,6 +110,7 @@ impl Log {
     pub(crate) fn append(&self, entry: Entry, prepare: Option<Outcome>) -> Gate {
         self.demand(|open| {
             open.bytes += entry.delta.len();
+            self.pending_bytes.fetch_add(entry.delta.len(), Relaxed);
             open.entries.push(entry);
             open.prepares.extend(prepare);
         })
@@ -143,9 +122,9 @@ impl Log {
         if broken("resend-confirms")
             && let Some(flight) = self.state.lock().flights.back()
         {
-            return flight.gate.clone();
+            return flight.gate.gate();
         } else if broken("unconfirmed-read") && self.lag().is_zero() {
-            return Gate(Arc::new(Durability::Durable.into()));
+            return Gate::decided(Durability::Durable);
         }
         self.demand(|_| {})
     }
@@ -159,7 +138,7 @@ impl Log {
                 self.work.notify_one();
             }
         }
-        state.open.gate.clone()
+        state.open.gate.gate()
     }
 
     /// Notes a prepare's verdict in the next batch, if there ever is one.
@@ -167,12 +146,9 @@ impl Log {
         self.state.lock().open.verdicts.push((txn, verdict));
     }
 
-    /// How long the oldest position has been in flight, less what its size explains.
+    /// How long the oldest position has been in flight.
     pub fn lag(&self) -> Duration {
-        self.state.lock().flights.front().map_or(Duration::ZERO, |flight| {
-            // 20 MB a second.
-            self.host.now() - (flight.sent_at + Duration::from_nanos(flight.written.bytes as u64 * 50))
-        })
+        self.state.lock().flights.front().map_or(Duration::ZERO, |flight| self.host.now() - flight.sent_at)
     }
 
     /// Stops writing for good. Whatever is in flight has an unknown outcome.
@@ -207,6 +183,11 @@ impl Log {
         while self.state.lock().durable.is_empty() {
             self.grew.notified().await;
         }
+    }
+
+    /// What has been appended, and is not yet durable.
+    pub fn pending_bytes(&self) -> usize {
+        self.pending_bytes.load(Relaxed)
     }
 
     /// What is durable, and stays in memory until it has been rolled up.
@@ -280,6 +261,7 @@ impl Log {
         }
         while let Some(flight) = state.flights.pop_front_if(|flight| flight.ours) {
             self.durable_bytes.fetch_add(flight.written.bytes, Relaxed);
+            self.pending_bytes.fetch_sub(flight.written.bytes, Relaxed);
             state.durable.push_back(flight.written);
             gates.push(flight.gate);
         }

@@ -45,6 +45,9 @@ pub trait Snapshots: Sync {
         keys: &[String],
         epoch: Epoch,
     ) -> impl Future<Output = Result<Opened<Self::State>, Trouble>> + Send;
+
+    /// The delta that an entry's stands for. That of a large change only names the objects that hold it.
+    fn unstage(&self, shard: &ShardId, logged: Bytes) -> impl Future<Output = Result<Bytes, Trouble>> + Send;
 }
 
 /// Decides when to claim. Safety does not depend on it.
@@ -226,7 +229,9 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         let (deltas, version) = replay(snapshot.version, entries?.into_iter().flatten()).map_err(|lost| {
             Trouble::Missing(format!("{}, the log entry for {lost:?},", keys::shard(self.shard)))
         })?;
-        Ok(Some((snapshot, deltas, version)))
+        let deltas =
+            try_join_all(deltas.into_iter().map(|logged| self.snapshots.unstage(self.shard, logged)));
+        Ok(Some((snapshot, deltas.await?, version)))
     }
 
     async fn entries(&self, estate: &Estate, epoch: Epoch, after: Version) -> Result<Vec<Entry>, Trouble> {

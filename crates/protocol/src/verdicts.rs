@@ -128,9 +128,10 @@ impl Verdicts {
         Arc::new(Self { host, bucket, state: Mutex::default(), doubt: Notify::new() })
     }
 
-    /// How long a coordinator waits for votes: a batch window and a few resent PUTs.
+    /// How long a coordinator waits for votes: the gap before a batch, and a few resent PUTs.
     pub fn vote_deadline(&self) -> Duration {
-        (self.bucket.round_trip() * 6).clamp(Duration::from_millis(600), Duration::from_secs(6))
+        (self.bucket.round_trip() * 6 + self.bucket.batch_gap() * 3)
+            .clamp(Duration::from_millis(600), Duration::from_secs(6))
     }
 
     /// Longer than the vote deadline plus a PUT, or we would abort healthy records. No longer than

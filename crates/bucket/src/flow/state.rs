@@ -38,11 +38,15 @@ pub enum Cause {
 /// What has been heard from the bucket in one direction.
 #[derive(Default)]
 struct Heard {
-    /// The latest-sent attempt that has been answered.
+    /// The latest-sent attempt that has been answered, and the latest-sent transfer.
     newest: u64,
+    newest_transfer: u64,
     answered_at: Instant,
     /// When the first request was sent after the last was answered.
     awaited_since: Option<Instant>,
+    /// When a transfer last ended or was repeated on no evidence, and how many have been since one ended.
+    transferred_at: Instant,
+    transfer_probes: u32,
 }
 
 #[derive(Default)]
@@ -168,7 +172,11 @@ impl State {
     pub fn answered(&mut self, request: &Request, sent: Sent, now: Instant) {
         let (took, direction) = (now - sent.at, request.direction() as usize);
         let heard = &mut self.heard[direction];
-        *heard = Heard { newest: heard.newest.max(sent.serial), answered_at: now, awaited_since: None };
+        (heard.newest, heard.answered_at, heard.awaited_since) = (heard.newest.max(sent.serial), now, None);
+        if request.is_transfer() {
+            heard.newest_transfer = heard.newest_transfer.max(sent.serial);
+            (heard.transferred_at, heard.transfer_probes) = (now, 0);
+        }
         self.budget.earn();
         self.rate.note(false, now);
         // Only transfers narrow the bytes, and only small requests the other window. Either kind widens both.
@@ -213,15 +221,15 @@ impl State {
         now: Instant,
     ) -> bool {
         let (is_overtaken, is_urgent) = (self.is_overtaken(request, last), request.class.is_urgent());
-        // We cannot see a transfer move, so each that seemed lost makes us wait twice as long for the next.
-        let doublings = if request.is_transfer() { pending.saturating_sub(1) } else { 0 };
-        let is_lost = now - last.at >= self.timing.lost_after(request) * (1 << doublings);
+        let is_lost = now - last.at >= self.timing.lost_after(request);
         let is_worth_hedging = self.is_worth_hedging(request, now);
         let may = match cause {
             // The node stands still until an urgent one is through, and a retry adds nothing in flight.
             Cause::Failure if is_overtaken => self.buy(request) || is_urgent || is_lost,
             Cause::Failure => self.buy(request) || self.may_probe(request, now),
-            Cause::Silence if is_overtaken => is_lost || (is_worth_hedging && self.buy(request)),
+            Cause::Silence if is_overtaken && is_worth_hedging && self.buy(request) => true,
+            Cause::Silence if request.is_transfer() => self.is_transfer_lost(request, last, pending, now),
+            Cause::Silence if is_overtaken => is_lost,
             Cause::Silence => (is_lost || is_worth_hedging) && self.may_probe(request, now),
         };
         self.count_repeat(request, cause, may)
@@ -246,9 +254,28 @@ impl State {
     }
 
     fn is_worth_hedging(&self, request: &Request, now: Instant) -> bool {
-        let largest = if request.class < Class::Bulk { LARGEST_HEDGE } else { SMALL_BYTES };
+        let is_link_free = self.limits.bytes[request.direction() as usize].size >= BYTES.1 / 2;
+        let largest = if request.class < Class::Bulk && is_link_free { LARGEST_HEDGE } else { SMALL_BYTES };
         let is_congested = self.rate.limit(now).is_some() || self.timing.shows_queue(self.timing.latency());
         self.hedges && request.bytes <= largest && !is_congested
+    }
+
+    /// We cannot see a transfer move, so we judge it by those that end. If none sent after it has, the link
+    /// may have slowed by any amount. Then the node repeats just one, and waits twice as long for the next.
+    fn is_transfer_lost(&mut self, request: &Request, last: Sent, pending: usize, now: Instant) -> bool {
+        let direction = request.direction() as usize;
+        let heard = &mut self.heard[direction];
+        if heard.newest_transfer > last.serial {
+            return now - last.at >= self.timing.lost_after(request) * (1 << pending.saturating_sub(1));
+        }
+        let all = Request { bytes: self.limits.bytes[direction].used.max(request.bytes), ..*request };
+        let patience = self.timing.lost_after(if request.class.is_urgent() { request } else { &all });
+        let is_lost =
+            now - heard.transferred_at.max(last.at) >= patience * (1 << heard.transfer_probes.min(3));
+        if is_lost {
+            (heard.transferred_at, heard.transfer_probes) = (now, heard.transfer_probes + 1);
+        }
+        is_lost
     }
 
     /// While nothing at all is answered there is no evidence, so each class sends one repeat now and

@@ -33,6 +33,8 @@ pub struct Timing {
     sampled_at: Instant,
     /// Decaying sums over recent transfers: their bytes, and the seconds that those added.
     transferred: (f64, f64),
+    /// Seconds a byte for the last one alone, which shows a sudden change sooner.
+    last_pace: f64,
 }
 
 impl Default for Timing {
@@ -45,6 +47,7 @@ impl Default for Timing {
             baseline: USUAL_ROUND_TRIP / 2,
             sampled_at: Instant::default(),
             transferred: (CROWDED_RATE / 100.0, 0.01),
+            last_pace: 0.0,
         }
     }
 }
@@ -54,7 +57,9 @@ impl Timing {
         if request.is_transfer() {
             let (bytes, seconds) = &mut self.transferred;
             *bytes = *bytes * 0.875 + request.bytes as f64;
-            *seconds = *seconds * 0.875 + took.saturating_sub(self.latency).as_secs_f64();
+            let added = took.saturating_sub(self.latency).as_secs_f64();
+            *seconds = *seconds * 0.875 + added;
+            self.last_pace = added / request.bytes as f64;
         } else if request.keys <= FEW_KEYS {
             self.note_latency(took, now);
         }
@@ -99,7 +104,8 @@ impl Timing {
 
     /// The silence after which a request is taken to be lost.
     pub fn lost_after(&self, request: &Request) -> Duration {
-        SLOWEST.max(3 * self.overdue_after(request))
+        let at_last_pace = if request.is_transfer() { request.bytes as f64 * self.last_pace } else { 0.0 };
+        SLOWEST.max(3 * self.overdue_after(request).max(Duration::from_secs_f64(at_last_pace)))
     }
 
     /// The silence that a queue would not explain. The round trip lags behind one that is growing.

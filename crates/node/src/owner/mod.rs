@@ -4,6 +4,7 @@
 //! from is settled and confirmed. Errors and "0 rows" wait like rows do: a retried payment that
 //! hits a duplicate key concludes that it has been paid.
 
+mod backpressure;
 mod lock;
 mod open;
 mod participant;
@@ -30,13 +31,14 @@ pub use open::{Shards, Snapshotted};
 use pages::Image;
 use protocol::{Outcome, ShardId, Ticket, Tip};
 use run::Effort;
+use shard::State;
 pub use shard::{Shard, Tenure};
 
 use crate::{
     admission::Door,
     budget::Budget,
     life::Life,
-    message::{Bid, Cause, Goal, Part, Patience, Refusal, Reply, Response, Task},
+    message::{Bid, Cause, Goal, Part, Patience, Refusal, Reply, Response, Task, Told},
 };
 
 /// With the log this far behind, new work is refused at once rather than left to time out.
@@ -50,12 +52,13 @@ pub struct Owner {
     /// What [`readers`] keep.
     old_versions: Arc<sql::Pool>,
     pub backlog: snapshots::Backlog,
+    pub backpressure: backpressure::Backpressure,
     load: AtomicU32,
 }
 
 impl Owner {
     pub fn new(budget: &Budget) -> Self {
-        let (shards, holds, pins, turns, backlog, load) = Default::default();
+        let (shards, holds, pins, turns, backlog, backpressure, load) = Default::default();
         Self {
             shards,
             holds,
@@ -63,6 +66,7 @@ impl Owner {
             turns,
             old_versions: Arc::new(sql::Pool::new(budget.old_versions)),
             backlog,
+            backpressure,
             load,
         }
     }
@@ -139,15 +143,7 @@ impl Life {
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         let (ticket, appended, told) = if goal == Goal::Commit && part.may_write() {
-            let (lock, tip, ran) =
-                self.unless_canceled(cancel, self.run_locked(shard, &part, goal, Patience::Free)).await?;
-            let (ticket, appended) = match ran.change(&tip.state) {
-                Some((image, delta)) => (self.append(shard, &tip, image, delta, None)?, true),
-                // A transaction that fails or changes nothing is a read.
-                None => (tip.read(&self.log), false),
-            };
-            drop(lock);
-            (ticket, appended, ran.told)
+            self.unless_canceled(cancel, self.write(shard, &part)).await?
         } else {
             let tip = shard.tip(self.host.now())?;
             let tip = if broken("read-last-settled") { shard.settled() } else { tip };
@@ -166,9 +162,33 @@ impl Life {
         Ok(Reply::Told(proof.covers(told)))
     }
 
+    /// Also says whether it appended anything, which it does only after its last await.
+    async fn write(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        part: &Arc<Part>,
+    ) -> Result<(Ticket, bool, Told), Refusal> {
+        // What it sends is our first guess at what it will write.
+        let mut expected_bytes = part.size_in_bytes();
+        loop {
+            let _admitted = self.admit_write(shard, expected_bytes).await?;
+            let (_lock, tip, ran) = self.run_locked(shard, part, Goal::Commit, Patience::Free).await?;
+            match ran.change(&tip.state) {
+                // A transaction that fails or changes nothing is a read.
+                None => return Ok((tip.read(&self.log), false, ran.told)),
+                Some((_, delta)) if self.must_queue_again(expected_bytes, delta.len()) => {
+                    expected_bytes = delta.len()
+                }
+                Some((image, delta)) => {
+                    return Ok((self.append(shard, &tip, image, delta, None)?, true, ran.told));
+                }
+            }
+        }
+    }
+
     /// Makes `image` the shard's tip. The caller holds its lock.
     fn append(
-        &self,
+        self: &Arc<Self>,
         shard: &Arc<Shard>,
         base: &Tip<Image>,
         image: Image,
@@ -178,10 +198,33 @@ impl Life {
         // An entry takes room in the log even if its delta is empty.
         let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
         let image = state.published.take().map(|snapshot| snapshot.rebase(&image)).unwrap_or(image);
+        let (logged, staged) = match self.shared.pages.should_stage(delta.len()) {
+            true => (None, Some((image.clone(), delta))),
+            false => (Some(delta), None),
+        };
         let ticket =
-            state.history.append(&self.log, base, image, delta, prepare).map_err(|_| Cause::Rewound)?;
+            state.history.append(&self.log, base, image, logged, prepare).map_err(|_| Cause::Rewound)?;
+        if let Some((image, delta)) = staged {
+            self.stage(shard, &mut state, image, delta);
+        }
         self.note_change(shard, &mut state, logged_bytes);
         Ok(ticket)
+    }
+
+    /// Uploads the change that was just appended, and then lets its entry go to the log.
+    fn stage(self: &Arc<Self>, shard: &Arc<Shard>, state: &mut State, image: Image, delta: Bytes) {
+        let (life, shard, version, bytes) =
+            (self.clone(), shard.clone(), state.history.newest(), delta.len());
+        state.staged = Some(version);
+        state.staging_bytes += bytes;
+        self.owner.backpressure.staging_bytes.fetch_add(bytes, Ordering::Relaxed);
+        self.host.duty(async move {
+            let logged = shard.staging.stage(&image, delta).await;
+            let mut state = shard.state.lock();
+            state.history.supply(&life.log, version, logged);
+            state.staging_bytes -= bytes;
+            life.owner.backpressure.staging_bytes.fetch_sub(bytes, Ordering::Relaxed);
+        });
     }
 
     async fn warm(self: &Arc<Self>, shard: &Arc<Shard>, part: &Arc<Part>) -> Result<Reply, Refusal> {

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bucket::{Class, envelope};
+use bytes::Bytes;
 use host::{Map, broken};
 use pages::{Archive, Image, PageError, PageStore, SnapshotName};
 use parking_lot::RwLock;
@@ -196,12 +197,23 @@ impl Snapshots for Snapshotted<'_> {
         epoch: Epoch,
     ) -> Result<Opened<Self::State>, Trouble> {
         let (prefix, names) = (keys::shard(shard), keys.iter().filter_map(|key| SnapshotName::from_key(key)));
-        let (archive, image, note) = match self.0.open(&prefix, &names.collect::<Vec<_>>(), epoch.0).await {
-            Ok(opened) => opened,
-            Err(PageError::Missing(key)) => return Err(Trouble::Missing(key)),
-            Err(PageError::Corrupt(corrupt)) => return Err(corrupt.into()),
-        };
+        let (archive, image, note) =
+            self.0.open(&prefix, &names.collect::<Vec<_>>(), epoch.0).await.map_err(trouble)?;
         let version = note.map_or(Ok(Version::default()), |note| envelope::unwrap(&prefix, &note))?;
         Ok(Opened { id: archive.newest().map(Self::id), state: (archive, image), version })
+    }
+
+    async fn unstage(&self, shard: &ShardId, logged: Bytes) -> Result<Bytes, Trouble> {
+        match pages::is_staged(&logged) {
+            true => Box::pin(self.0.unstage(&keys::shard(shard), logged)).await.map_err(trouble),
+            false => Ok(logged),
+        }
+    }
+}
+
+fn trouble(error: PageError) -> Trouble {
+    match error {
+        PageError::Missing(key) => Trouble::Missing(key),
+        PageError::Corrupt(corrupt) => corrupt.into(),
     }
 }

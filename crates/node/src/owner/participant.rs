@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     life::Life,
-    message::{Bid, Cause, Goal, Notice, Refusal, Reply, Token, Told, Vote},
+    message::{Bid, Cause, Goal, Notice, Patience, Refusal, Reply, Token, Told, Vote},
 };
 
 /// A lock lapses when its coordinator has been quiet this long.
@@ -72,6 +72,13 @@ impl Holds {
 
 impl Life {
     pub(super) async fn lock(&self, shard: &Arc<Shard>, bid: Bid) -> Result<Reply, Refusal> {
+        // One that holds other locks must not wait, and has been let in at its first.
+        let is_new_write =
+            bid.patience == Patience::First && bid.goal == Goal::Commit && bid.part.may_write();
+        let _admitted = match is_new_write {
+            true => Some(self.admit_write(shard, bid.part.size_in_bytes()).await?),
+            false => None,
+        };
         if self.would_spread_trouble(shard) {
             return Err(Cause::BucketSlow.into());
         }
@@ -98,8 +105,13 @@ impl Life {
     fn would_spread_trouble(&self, shard: &Shard) -> bool {
         // Our vote would come too late, and the abort would rewind healthy shards.
         let is_late = self.log.lag() > self.verdicts.vote_deadline() * 2 / 3;
+        // So it would behind more of this shard's own uploads than go in a round trip or two.
+        let (staging_bytes, held_up_by) = {
+            let state = shard.state.lock();
+            (state.staging_bytes, state.history.held_up_by())
+        };
+        let is_late = is_late || (staging_bytes > 0 && staging_bytes > self.bucket.upload_window());
         // Each payment that joined the chain would stall another shard, and be one more to walk back through.
-        let held_up_by = shard.state.lock().history.held_up_by();
         let is_stalled = |outcome| self.verdicts.is_stalled(&outcome) || !self.bucket.is_answering();
         is_late || (held_up_by.is_some_and(is_stalled) && !broken("endless-chains"))
     }

@@ -22,7 +22,7 @@ use crate::{
 
 impl Life {
     pub(super) async fn reserve(
-        &self,
+        self: &Arc<Self>,
         shard: &Arc<Shard>,
         part: &Arc<Part>,
         shortage: &Shortage,

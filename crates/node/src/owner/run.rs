@@ -29,7 +29,7 @@ const INLINE_STEPS: u64 = 100_000;
 const DEBTORS_STEPS: u64 = 10_000;
 /// After this many fetches it is a scan, and starting again each time would be quadratic.
 const INLINE_MISSES: u32 = 24;
-/// How long a transaction that holds nothing waits for a lock or for memory.
+/// How long a transaction that holds nothing waits for a lock.
 pub(super) const QUEUE_PATIENCE: Duration = Duration::from_secs(2);
 /// Ends the deadlock that a change of heat can cause among those who were already waiting.
 const HOLDER_PATIENCE: Duration = Duration::from_millis(200);
@@ -81,11 +81,6 @@ impl Life {
             Patience::Holding { least, .. } if shard.heat() >= least => HOLDER_PATIENCE,
             Patience::Holding { .. } => Duration::ZERO,
         };
-        if !matches!(patience, Patience::Holding { .. }) && self.is_short_of_memory() {
-            Box::pin(self.host.timeout(QUEUE_PATIENCE, self.await_memory()))
-                .await
-                .ok_or(Cause::Overloaded)?;
-        }
         let queue = match patience {
             Patience::Free => Queue::Brief,
             Patience::First => Queue::Lengthy,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use host::{Host, Instant, broken};
-use pages::{Archive, Image, Published};
+use pages::{Archive, Image, Published, Staging};
 use parking_lot::Mutex;
 use protocol::{Epoch, History, Outcome, ShardId, Tip, Version};
 
@@ -45,6 +45,7 @@ pub struct Shard {
     pub state: Mutex<State>,
     /// Held while a snapshot is written or collected.
     pub archive: tokio::sync::Mutex<Archive>,
+    pub staging: Staging,
     lock: Arc<Lock>,
     /// Changed only while `state` is locked.
     rewinds: AtomicU64,
@@ -57,8 +58,12 @@ pub struct State {
     /// How far our newest snapshot covers the log. `None` until there is one in this epoch.
     pub covered: Option<Version>,
     pub logged_bytes: usize,
-    /// What this shard has added to the node's total.
+    /// What this shard has added to the node's total, and whether it has counted that as a load's.
     pub dirty_bytes: usize,
+    pub is_loaded: bool,
+    /// The newest version that went round the log, and the size of those that are still on their way.
+    pub staged: Option<Version>,
+    pub staging_bytes: usize,
     pub snapshot_due: Option<Instant>,
     /// Our newest snapshot, until the next append, whose writer may have begun before it was published.
     pub published: Option<Published>,
@@ -81,6 +86,9 @@ impl Shard {
             covered: None,
             logged_bytes: 0,
             dirty_bytes: 0,
+            is_loaded: false,
+            staged: None,
+            staging_bytes: 0,
             snapshot_due: None,
             published: None,
             readers: Weak::new(),
@@ -91,6 +99,7 @@ impl Shard {
             for_load,
             opened_at: now,
             state: Mutex::new(state),
+            staging: archive.staging(),
             archive: archive.into(),
             lock: Arc::default(),
             rewinds: AtomicU64::new(0),

@@ -39,12 +39,18 @@ const LOOK_AGAIN: Duration = Duration::from_secs(10);
 pub struct Backlog {
     due: Mutex<BTreeMap<(Instant, ShardId), Arc<Shard>>>,
     dirty_bytes: AtomicUsize,
+    /// The part of that in shards with a large transaction since their last snapshot.
+    loaded_bytes: AtomicUsize,
     changed: Notify,
 }
 
 impl Backlog {
     pub fn dirty_bytes(&self) -> usize {
         self.dirty_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn loaded_bytes(&self) -> usize {
+        self.loaded_bytes.load(Ordering::Relaxed)
     }
 
     fn schedule(&self, shard: &Arc<Shard>, state: &mut State, at: Instant) {
@@ -59,6 +65,12 @@ impl Backlog {
     fn account(&self, state: &mut State, dirty_bytes: usize) {
         let before = std::mem::replace(&mut state.dirty_bytes, dirty_bytes);
         self.dirty_bytes.fetch_add(dirty_bytes.wrapping_sub(before), Ordering::Relaxed);
+        let was_loaded = std::mem::replace(&mut state.is_loaded, state.staged > state.covered);
+        if was_loaded || state.is_loaded {
+            let (before, after) =
+                (before * usize::from(was_loaded), dirty_bytes * usize::from(state.is_loaded));
+            self.loaded_bytes.fetch_add(after.wrapping_sub(before), Ordering::Relaxed);
+        }
     }
 }
 
@@ -75,20 +87,6 @@ impl Life {
             backlog.schedule(shard, state, self.host.now());
         } else if state.snapshot_due.is_none() {
             backlog.schedule(shard, state, self.host.now() + self.host.jitter(tuning.snapshot_after));
-        }
-    }
-
-    /// Whether writers must wait for snapshots or roll-ups to catch up.
-    pub(super) fn is_short_of_memory(&self) -> bool {
-        let budget = &self.shared.budget;
-        self.owner.backlog.dirty_bytes() > budget.most_dirty
-            || self.log.unrolled_bytes() > budget.most_unrolled
-    }
-
-    pub(super) async fn await_memory(&self) {
-        while self.is_short_of_memory() {
-            self.owner.backlog.changed.notify_one();
-            self.host.sleep(Duration::from_millis(20)).await;
         }
     }
 

@@ -1,0 +1,209 @@
+//! Writers wait here, before they run, while the bucket is behind.
+//!
+//! What has been written and is not yet stored may fill the node's upload window, and less as memory
+//! fills with changes that await a snapshot or a roll-up. So a slow bucket slows the writers down,
+//! and nothing piles up behind it.
+//!
+//! Whoever causes the pressure waits first. Large writes have a queue of their own, which closes
+//! sooner, so a load never makes a payment wait. Within a queue, databases take turns by the bytes
+//! that they write. A write is refused after a wait in proportion to its size: a payment's client
+//! would rather hear soon, and a loader would rather be slowed than failed.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use host::{Instant, Map};
+use parking_lot::Mutex;
+use protocol::ShardId;
+use tokio::sync::{Notify, oneshot};
+
+use super::Shard;
+use crate::{life::Life, message::Cause};
+
+/// Every write may wait this long, and as long again for each 500 bytes.
+const LEAST_PATIENCE: Duration = Duration::from_millis(250);
+const PATIENT_BYTES: f64 = 500.0;
+/// A writer that has been let in counts as written until it has run, or has had this long and as long
+/// again for each megabyte. A slow statement must not keep the others out.
+const PROMISE_TERM: Duration = Duration::from_millis(100);
+const SERVE_EVERY: Duration = Duration::from_millis(5);
+
+/// The way that a write takes to the bucket.
+#[derive(Clone, Copy)]
+enum Route {
+    Log,
+    Staged,
+}
+
+/// Held from when a write is let in until it has been appended.
+#[derive(Default)]
+pub struct Admitted {
+    _promise: Option<Arc<()>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// By when each would end if all waiting databases were served byte by byte in turn, then by arrival.
+    waiters: BTreeMap<(usize, u64), (usize, oneshot::Sender<Admitted>)>,
+    /// That moment for the last waiter of each database, and for the last one let in.
+    ends: Map<ShardId, usize>,
+    served: usize,
+    arrivals: u64,
+    promised: Vec<(Weak<()>, usize, Instant)>,
+}
+
+impl Queue {
+    fn join(&mut self, shard: &ShardId, bytes: usize) -> oneshot::Receiver<Admitted> {
+        let (end, (admit, admitted)) = (self.ends.entry(shard.clone()).or_default(), oneshot::channel());
+        *end = self.served.max(*end) + bytes;
+        self.arrivals += 1;
+        self.waiters.insert((*end, self.arrivals), (bytes, admit));
+        admitted
+    }
+
+    /// Lets in as many as there is `room` for. The last may be of any size.
+    fn serve(&mut self, room: usize, now: Instant) {
+        self.promised.retain(|(promise, _, lapses)| promise.strong_count() > 0 && now < *lapses);
+        let mut promised: usize = self.promised.iter().map(|(_, bytes, _)| bytes).sum();
+        while let Some(first) = self.waiters.first_entry()
+            && (promised < room || first.get().1.is_closed())
+        {
+            let (((end, _), (bytes, admit)), promise) = (first.remove_entry(), Arc::new(()));
+            let lapses = now + PROMISE_TERM.mul_f64(1.0 + bytes as f64 / 1e6);
+            self.promised.push((Arc::downgrade(&promise), bytes, lapses));
+            if admit.send(Admitted { _promise: Some(promise) }).is_ok() {
+                (promised, self.served) = (promised + bytes, end);
+            }
+        }
+        if self.waiters.is_empty() {
+            self.ends.clear();
+        }
+    }
+
+    /// A database is not charged for a write that was refused.
+    fn refund(&mut self, shard: &ShardId, bytes: usize) {
+        self.ends.entry(shard.clone()).and_modify(|end| *end = end.saturating_sub(bytes));
+    }
+}
+
+#[derive(Default)]
+pub struct Backpressure {
+    queues: [Mutex<Queue>; 2],
+    waiting: [AtomicUsize; 2],
+    /// The deltas that are being staged.
+    pub staging_bytes: AtomicUsize,
+    /// A copy of the scheduler's, which writers can read without taking its lock.
+    upload_window: AtomicUsize,
+    joined: Notify,
+}
+
+impl Backpressure {
+    pub fn waiting(&self) -> usize {
+        self.waiting.iter().map(|waiting| waiting.load(Relaxed)).sum()
+    }
+}
+
+impl Life {
+    /// Waits until a write of about `bytes` may run.
+    pub(super) async fn admit_write(&self, shard: &Shard, bytes: usize) -> Result<Admitted, Cause> {
+        let route = if self.shared.pages.should_stage(bytes) { Route::Staged } else { Route::Log };
+        match route {
+            Route::Log if self.is_open(route) => Ok(Admitted::default()),
+            _ => Box::pin(self.queue_write(route, shard, bytes)).await,
+        }
+    }
+
+    /// Whether a write that turned out to be large should be dropped, to wait its turn and run again.
+    pub(super) fn must_queue_again(&self, expected_bytes: usize, bytes: usize) -> bool {
+        self.shared.pages.should_stage(bytes) && bytes / 4 > expected_bytes && !self.is_open(Route::Staged)
+    }
+
+    fn is_open(&self, route: Route) -> bool {
+        self.owner.backpressure.waiting[route as usize].load(Relaxed) == 0 && self.room(route) > 0
+    }
+
+    async fn queue_write(&self, route: Route, shard: &Shard, bytes: usize) -> Result<Admitted, Cause> {
+        let pressure = &self.owner.backpressure;
+        let admitted = pressure.queues[route as usize].lock().join(&shard.id, bytes);
+        self.serve_queue(route);
+        pressure.joined.notify_one();
+        let patience = LEAST_PATIENCE.mul_f64(1.0 + bytes as f64 / PATIENT_BYTES);
+        let Some(admitted) = self.host.timeout(patience, admitted).await.and_then(Result::ok) else {
+            pressure.queues[route as usize].lock().refund(&shard.id, bytes);
+            self.shared.metrics.refuse_write();
+            return Err(Cause::Overloaded);
+        };
+        self.check_health().map(|()| admitted)
+    }
+
+    /// How many more bytes may be written.
+    fn room(&self, route: Route) -> usize {
+        let (pressure, budget, backlog) =
+            (&self.owner.backpressure, &self.shared.budget, &self.owner.backlog);
+        let window = pressure.upload_window.load(Relaxed) as f64;
+        // From 0 where snapshots or roll-ups are hurried, to 1 where nothing more may be written.
+        let fullness = |bytes: usize, hurried, most: usize| {
+            bytes.saturating_sub(hurried) as f64 / (most - hurried) as f64
+        };
+        let (limit, used) = match route {
+            Route::Log => {
+                // Loads are held back by the other queue, so all that they have dirtied counts for little here.
+                let excused = backlog.loaded_bytes().saturating_sub((budget.most_dirty - budget.dirty) / 2);
+                let dirty =
+                    fullness(backlog.dirty_bytes().saturating_sub(excused), budget.dirty, budget.most_dirty);
+                let unrolled = fullness(self.log.unrolled_bytes(), budget.roll_up, budget.most_unrolled);
+                (window * (1.0 - dirty.max(unrolled)), self.log.pending_bytes())
+            }
+            Route::Staged => {
+                // Twice the window, so that the next upload is ready when one ends.
+                let dirty = fullness(backlog.dirty_bytes(), budget.dirty, budget.most_dirty);
+                (2.0 * window * (1.0 - 1.5 * dirty), pressure.staging_bytes.load(Relaxed))
+            }
+        };
+        (limit as usize).saturating_sub(used)
+    }
+
+    fn serve_queue(&self, route: Route) {
+        let (pressure, room) = (&self.owner.backpressure, self.room(route));
+        let mut queue = pressure.queues[route as usize].lock();
+        queue.serve(room, self.host.now());
+        pressure.waiting[route as usize].store(queue.waiters.len(), Relaxed);
+    }
+
+    pub async fn serve_writers(self: Arc<Self>) {
+        let pressure = &self.owner.backpressure;
+        loop {
+            pressure.upload_window.store(self.bucket.upload_window(), Relaxed);
+            [Route::Log, Route::Staged].into_iter().for_each(|route| self.serve_queue(route));
+            match pressure.waiting() {
+                0 => drop(self.host.timeout(PROMISE_TERM, pressure.joined.notified()).await),
+                _ => self.host.sleep(SERVE_EVERY).await,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quiet_database_passes_a_busy_one_and_a_slow_writer_keeps_nobody_out() {
+        let (mut queue, now) = (Queue::default(), Instant::default());
+        let mut busy: Vec<_> = (0..10).map(|_| queue.join(&ShardId("busy".into()), 1000)).collect();
+        let mut quiet = queue.join(&ShardId("quiet".into()), 1500);
+        queue.serve(2000, now);
+        let _running = [busy[0].try_recv().unwrap(), quiet.try_recv().unwrap()];
+        queue.serve(2000, now);
+        assert!(busy[1].try_recv().is_err(), "those who are running count as written");
+
+        queue.serve(2000, now + 2 * PROMISE_TERM);
+        assert_eq!(busy[1..].iter_mut().filter_map(|it| it.try_recv().ok()).count(), 2);
+    }
+}

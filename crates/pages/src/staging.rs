@@ -1,0 +1,235 @@
+//! Large transactions go round the log.
+//!
+//! Through the log, a loaded byte is sent three times: in a batch, in a roll-up and in a snapshot. And
+//! every database on the node waits behind that batch. So the pages that a large transaction fills
+//! are *staged*: uploaded as page objects, which a small log entry then names. The next snapshot
+//! adopts those objects as they are, so each byte is sent once.
+//!
+//! - An entry is logged only after all that it names is stored.
+//! - A staged object is kept until our own snapshot is past its transaction. By then the snapshot
+//!   either names it, or holds what it held, or the transaction was rewound.
+//! - A successor that replays the entry copies the pages into its image. The objects are then orphans
+//!   like any other, which it collects once it has a snapshot of its own.
+
+use std::sync::Arc;
+
+use bucket::envelope::{self, Corrupt};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use host::{Map, broken};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Image, PageError, PageStore,
+    cache::Shelf,
+    delta::{self, Delta, Encoder},
+    frame::{self, Packed},
+    image::Generation,
+    manifest::{self, Object},
+    page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of},
+    store::Urgency,
+};
+
+/// Where an ordinary delta has the length of the file, which is never this.
+const MARK: [u8; 4] = u32::MAX.to_le_bytes();
+/// Objects of one transaction that are being compressed, sent or fetched at once.
+const AT_ONCE: usize = 8;
+
+/// What the log holds in place of a large delta.
+#[derive(Serialize, Deserialize)]
+struct Pointer {
+    /// The pages that were mostly rewritten, whole.
+    pages: Vec<Object>,
+    /// The delta without the ranges of those pages.
+    rest: Rest,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Rest {
+    Inline(Bytes),
+    /// This many bytes, cut into pieces that are stored as if they were pages.
+    Stored(usize, Vec<Object>),
+}
+
+/// An object that a snapshot may adopt.
+#[derive(Clone)]
+pub(crate) struct Staged {
+    /// That of the transaction's image.
+    generation: Generation,
+    /// It has no number until it is adopted.
+    pub object: Object,
+    /// In order of number. Empty until the object is stored.
+    pub pages: Arc<[StagedPage]>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct StagedPage {
+    pub number: PageNumber,
+    pub frame: u16,
+    /// An image whose page was written in this generation has these very bytes.
+    pub written: Generation,
+}
+
+/// One owner's staged objects for one shard.
+#[derive(Clone)]
+pub struct Staging {
+    shelf: Arc<Shelf>,
+    epoch: u64,
+    staged: Arc<Mutex<Vec<Staged>>>,
+}
+
+impl Staging {
+    pub(crate) fn new(shelf: &Arc<Shelf>, epoch: u64) -> Self {
+        Self { shelf: shelf.clone(), epoch, staged: Arc::default() }
+    }
+
+    /// Uploads the bulk of `delta`, which gave `image`, and returns what to log in its place.
+    pub async fn stage(&self, image: &Image, delta: Bytes) -> Bytes {
+        let (store, whole) = (&self.shelf.store, image.clone());
+        let (pages, rest) = store.compute(delta.len(), move || split(&whole, &delta)).await;
+        let rest = async {
+            if rest.len() < store.tuning.staged_bytes {
+                return Rest::Inline(rest.into());
+            }
+            let piece = |bytes: &[u8]| copy_of(&[bytes, &ZEROS[bytes.len()..]].concat());
+            let pieces = (1..).zip(rest.chunks(PAGE_SIZE).map(piece)).collect();
+            Rest::Stored(rest.len(), self.upload(image, pieces, false).await)
+        };
+        let (pages, rest) = futures::join!(self.upload(image, pages, true), rest);
+        [&MARK[..], &envelope::wrap(&Pointer { pages, rest })].concat().into()
+    }
+
+    async fn upload(&self, image: &Image, pages: Vec<(PageNumber, Page)>, are_pages: bool) -> Vec<Object> {
+        let per_object = self.shelf.store.tuning.object_bytes.div_ceil(PAGE_SIZE);
+        let uploads: Vec<_> =
+            pages.chunks(per_object).map(|pages| self.upload_one(image, pages.to_vec(), are_pages)).collect();
+        stream::iter(uploads).buffered(AT_ONCE).collect().await
+    }
+
+    async fn upload_one(&self, image: &Image, pages: Vec<(PageNumber, Page)>, are_pages: bool) -> Object {
+        let (store, generation) = (&self.shelf.store, image.0.generation);
+        let numbers: Vec<_> = pages.iter().map(|(number, _)| *number).collect();
+        let (nonce, frame_pages) = (store.host.random(), store.tuning.frame_pages);
+        let pack = move || {
+            let packed: Vec<_> = pages.iter().map(|(number, page)| Packed::new(*number, page)).collect();
+            frame::pack(nonce, &packed, frame_pages)
+        };
+        let (body, frames) = store.compute(numbers.len() * PAGE_SIZE, pack).await;
+
+        // Orphans are looked for only in the lanes that a published snapshot has opened.
+        let is_wide = image.0.base.as_ref().is_some_and(|base| base.page_count > store.tuning.wide_pages);
+        let (lane, bytes, pages) = (manifest::lane(nonce, is_wide), body.len() as u32, numbers.len() as u32);
+        let object =
+            Object { number: 0, epoch: self.epoch, nonce, lane, bytes, pages, live: 0, was_staged: true };
+        // Noted before it can be listed, so that it is never taken for an orphan.
+        self.staged.lock().push(Staged { generation, object, pages: Arc::default() });
+        store.count(|totals| totals.bucket_bytes_written += body.len() as u64);
+        if are_pages {
+            store.keep_on_disk(nonce, 0, body.clone());
+        }
+        store.bucket.put(&object.key(&self.shelf.prefix), body).await;
+
+        let place =
+            |(number, frame)| Some(StagedPage { number, frame, written: image.0.dirty.written(number)? });
+        let pages = numbers.into_iter().zip(frames).filter(|_| are_pages).filter_map(place).collect();
+        if let Some(staged) = self.staged.lock().iter_mut().find(|staged| staged.object.nonce == nonce) {
+            staged.pages = pages;
+        }
+        object
+    }
+
+    /// The objects of the transactions that a snapshot of `image` would be past.
+    pub(crate) fn through(&self, image: &Image) -> Vec<Staged> {
+        self.staged.lock().iter().filter(|staged| staged.generation <= image.0.generation).cloned().collect()
+    }
+
+    /// Forgets those same objects, now that the snapshot is published.
+    pub(crate) fn take_through(&self, image: &Image) -> Vec<Object> {
+        let is_passed =
+            |staged: &mut Staged| staged.generation <= image.0.generation || broken("collect-staged-early");
+        self.staged.lock().extract_if(.., is_passed).map(|staged| staged.object).collect()
+    }
+
+    pub(crate) fn keys(&self) -> Vec<String> {
+        self.staged.lock().iter().map(|staged| staged.object.key(&self.shelf.prefix)).collect()
+    }
+}
+
+/// The pages that are worth storing whole, and the delta with their patches emptied. The checksums stay.
+fn split(image: &Image, delta: &[u8]) -> (Vec<(PageNumber, Page)>, Vec<u8>) {
+    let delta = Delta::parse(delta).expect("we have just made it");
+    let (mut pages, mut rest) = (Vec::new(), Encoder::new(delta.pages_before, delta.pages_after));
+    for patch in delta.patches {
+        let is_rewritten = patch.number > delta.pages_before || patch.len() >= PAGE_SIZE / 2;
+        match image.0.own(patch.number).filter(|_| is_rewritten && patch.number != delta::HEADER) {
+            Some(page) => {
+                pages.push((patch.number, page.clone()));
+                rest.replace(patch, &[]);
+            }
+            None => rest.copy(patch),
+        }
+    }
+    (pages, rest.finish())
+}
+
+/// Whether a logged delta only points to the real one.
+pub fn is_staged(logged: &[u8]) -> bool {
+    logged.starts_with(&MARK)
+}
+
+impl PageStore {
+    pub fn should_stage(&self, bytes: usize) -> bool {
+        bytes >= self.tuning.staged_bytes
+    }
+
+    /// The delta that a log entry of the shard under `prefix` stands for.
+    pub async fn unstage(&self, prefix: &str, logged: Bytes) -> Result<Bytes, PageError> {
+        let Some(pointer) = logged.strip_prefix(&MARK) else { return Ok(logged) };
+        let Pointer { pages, rest } = envelope::unwrap(prefix, pointer)?;
+        let rest = async {
+            match rest {
+                Rest::Inline(rest) => Ok(rest),
+                Rest::Stored(length, objects) => {
+                    let pieces = self.fetch_staged(prefix, &objects).await?;
+                    let rest = pieces.iter().flat_map(|(_, piece)| piece.iter().copied());
+                    Ok(rest.take(length).collect())
+                }
+            }
+        };
+        let (pages, rest) = futures::try_join!(self.fetch_staged(prefix, &pages), rest)?;
+        let size = pages.len() * PAGE_SIZE + rest.len();
+        let join = move || {
+            let (pages, delta) = (Map::from_iter(pages), Delta::parse(&rest)?);
+            let mut joined = Encoder::new(delta.pages_before, delta.pages_after);
+            delta.patches.into_iter().for_each(|patch| match pages.get(&patch.number) {
+                Some(page) => joined.replace(patch, &page[..]),
+                None => joined.copy(patch),
+            });
+            Some(joined.finish().into())
+        };
+        let joined = self.compute(size, join).await;
+        joined.ok_or_else(|| Corrupt::new(prefix, "a staged delta is malformed").into())
+    }
+
+    async fn fetch_staged(
+        &self,
+        prefix: &str,
+        objects: &[Object],
+    ) -> Result<Vec<(PageNumber, Page)>, PageError> {
+        let fetch = async |object: Object| {
+            let key = object.key(prefix);
+            let body = self.download(&key, Some(0..object.bytes.into()), Urgency::Demand).await?;
+            let inflate = move || {
+                let packed =
+                    frame::unpack(object.nonce, 0, &body).map_err(|problem| Corrupt::new(&key, problem))?;
+                let pages: Vec<_> = packed.iter().filter_map(|it| Some((it.number, it.inflate()?))).collect();
+                let is_whole = pages.len() == object.pages as usize;
+                is_whole.then_some(pages).ok_or_else(|| Corrupt::new(&key, "it lacks pages").into())
+            };
+            self.compute(object.bytes as usize, inflate).await
+        };
+        let fetches: Vec<_> = objects.iter().copied().map(fetch).collect();
+        stream::iter(fetches).buffered(AT_ONCE).try_concat().await
+    }
+}
