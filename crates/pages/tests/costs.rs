@@ -185,3 +185,26 @@ async fn a_run_that_outgrows_what_it_may_hold_is_told_so() {
         owner.fetch(miss, &mut held).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_load_in_large_transactions_is_sent_once() {
+    let world = World::new(1, Tuning::default());
+    let node = world.node(256 * MIB);
+    let mut owner = world.open(&node, 1).await.unwrap();
+    owner.write("CREATE TABLE t (id INTEGER PRIMARY KEY, v BLOB); PRAGMA user_version = 1").await;
+    for transaction in 1..=64 {
+        let insert = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 500)
+            INSERT INTO t (v) SELECT randomblob(1000) FROM n";
+        let delta = owner.write(insert).await;
+        let logged = owner.archive.staging().stage(&owner.tip, delta).await;
+        assert!(logged.len() < 8 << 10, "{} bytes are left for the log", logged.len());
+        if transaction % 16 == 0 {
+            owner.publish().await;
+            owner.collect().await;
+        }
+    }
+    let (sent, loaded) = (node.stats().bucket_bytes_written as f64, 64.0 * 500.0 * 1000.0);
+    assert!(sent < 1.25 * loaded, "{sent} bytes were sent for {loaded}");
+    let cold = world.open(&world.node(MIB), 2).await.unwrap();
+    assert!(exported(&cold).await == exported(&owner).await);
+}

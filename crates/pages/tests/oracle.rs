@@ -1,6 +1,6 @@
 //! Random lives of one shard, checked against plain SQLite.
 //!
-//! Each life commits, rewinds, forks, publishes, abandons uploads, collects, and changes owner with
+//! Each life commits, stages, rewinds, forks, publishes, abandons uploads, collects, and changes owner with
 //! the old one still writing, under caches as small as nothing. Whatever happens, every image still
 //! held must answer as SQLite does, and a fresh node must recover the same bytes.
 
@@ -9,7 +9,7 @@ mod common;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use common::{Owner, World, ask, exported, rows, run, transaction};
+use common::{Owner, PREFIX, World, ask, exported, rows, run, transaction};
 use pages::{CacheConfig, Connection, Image, PageStore, Tuning};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -41,6 +41,8 @@ struct Life {
     world: World,
     folder: tempfile::TempDir,
     epoch: u64,
+    /// Whether large deltas go round the log.
+    stages: bool,
     owner: Owner,
     zombie: Option<(Owner, usize)>,
     connections: [Connection; 2],
@@ -85,6 +87,7 @@ impl Life {
             world,
             folder,
             epoch: 1,
+            stages: seed % 96 >= 48,
             owner,
             zombie: None,
             connections,
@@ -154,7 +157,11 @@ impl Life {
             script.extend(outcome.ok().map(|()| sql));
             image = after;
         }
-        self.versions.push(Version { delta: image.delta_from(&before), image, script });
+        let mut delta = image.delta_from(&before);
+        if self.stages && delta.len() > 2000 {
+            delta = self.owner.archive.staging().stage(&image, delta).await;
+        }
+        self.versions.push(Version { delta, image, script });
     }
 
     fn rewind(&mut self) {
@@ -223,7 +230,9 @@ impl Life {
         let node = node(&self.world, &mut self.random, &self.folder);
         let mut owner = self.world.open(&node, epoch).await.unwrap();
         let held = owner.note.as_ref().map_or(0, |note| str::from_utf8(note).unwrap().parse().unwrap());
-        self.log[held..].iter().for_each(|delta| owner.tip.apply(delta).unwrap());
+        for logged in &self.log[held..] {
+            owner.tip.apply(&node.unstage(PREFIX, logged.clone()).await.unwrap()).unwrap();
+        }
         assert_eq!(owner.header(), self.versions[0].image.header());
         owner
     }
@@ -291,7 +300,7 @@ async fn live(seed: u64) {
 /// `PAGES_SEEDS=1000..5000` runs others.
 #[test]
 fn every_image_answers_as_sqlite_does_and_recovers_to_the_same_bytes() {
-    let seeds = std::env::var("PAGES_SEEDS").unwrap_or("0..48".into());
+    let seeds = std::env::var("PAGES_SEEDS").unwrap_or("0..96".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let seeds = parking_lot::Mutex::new(first.parse::<u64>().unwrap()..end.parse().unwrap());
     std::thread::scope(|scope| {

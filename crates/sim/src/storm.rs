@@ -78,6 +78,9 @@ enum Blow {
 /// As in a large cluster, if the story's setup says so.
 pub use storm as storm_with_a_teller;
 
+/// Every write goes round the log, if the setup says so.
+pub use storm as storm_of_large_transactions;
+
 /// The bucket has little to spare, so that the work that nodes leave to each other takes long.
 pub async fn storm_of_errands(cluster: &Cluster) -> Result<(), Halt> {
     cluster.bucket.limit_rate(cluster.dice.pick(&[100, 300, 1000, 100_000]));

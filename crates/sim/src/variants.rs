@@ -25,9 +25,9 @@ pub const VARIANTS: &[Variant] = &variants![
     "resend-confirms": "let a position that was first sent before a read confirm it",
         an_old_write_is_answered_after_the_seal;
     "read-past-deferred": "answer a read of a version whose entry is still waiting for its upload",
-        storm;
+        the_owner_dies_during_an_upload;
     "collect-staged-early": "collect the objects of a large transaction that no snapshot has passed",
-        storm;
+        storm_of_large_transactions;
     "trust-own-seal": "step over others' seals, to the first position that was free",
         a_write_lands_after_its_log_is_collected;
     "no-floor-recheck": "trust our last floor without looking for a newer one",

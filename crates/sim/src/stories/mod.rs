@@ -15,6 +15,7 @@ mod handovers;
 mod payments;
 mod sealing;
 mod sequences;
+mod staging;
 mod tenants;
 
 use std::time::Duration;
@@ -39,6 +40,7 @@ pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
     storm::storm_with_a_teller in |setup| setup.node.largest_audience = 0,
     storm::storm_of_errands in |setup| setup.node.protocol.short_walk = 0,
+    storm::storm_of_large_transactions in staging::stage_everything,
     errands::aborts_of_referrals in errands::refer_aborts,
     errands::delays_of_referrals in errands::refer_delays,
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
@@ -98,6 +100,8 @@ pub const STORIES: &[Story] = &stories![
     crowds::successors_share_a_weaker_bucket in crowds::prepare_twenty,
     crowds::plain_writes_pass_three_way_payments in crowds::prepare,
     conversations::conversations_follow_the_model in trio,
+    staging::the_owner_dies_during_an_upload in staging::prepare,
+    staging::an_upload_hangs in staging::prepare,
     births::a_database_is_created_behind_a_listing in trio,
     births::a_database_is_created_behind_a_savepoint in trio,
     sequences::a_reservation_dies_with_its_owner in trio,
