@@ -8,7 +8,7 @@
 
 use postgresql_cst_parser::ParserError;
 use sqlparser::{
-    ast::{BinaryOperator, Expr, UnaryOperator},
+    ast::{BinaryOperator, CastKind, Expr, UnaryOperator},
     dialect::PostgreSqlDialect,
     keywords::Keyword,
     tokenizer::{Token, TokenWithSpan, Tokenizer},
@@ -43,8 +43,22 @@ pub fn check(template: &str) -> Result<()> {
                 None => fail!(SYNTAX_ERROR, "syntax error at end of input"),
             }
         }
-        _ => Ok(()),
+        _ => check_operators(&outline.text),
     }
+}
+
+/// The parser reads `!=-` as two operators and `==` as `=`. To PostgreSQL each is one, which does not exist.
+fn check_operators(outline: &str) -> Result<()> {
+    let runs = outline.split(|sign| !"+-*/<>=~!@#%^&|?".contains(sign)).filter(|run| run.len() > 1);
+    for run in runs {
+        let parted = part_signs(run);
+        let operator = parted.as_deref().and_then(|parted| parted.split(' ').next()).unwrap_or(run);
+        if !["", "!=", "=>"].contains(&operator) && !values::is_builtin(operator) {
+            let hint = "If it is meant as two operators, put a space between them.";
+            return Err(SqlError::unsupported(format_args!("the operator {operator:.60}"), hint));
+        }
+    }
+    Ok(())
 }
 
 /// `_` is any one token, and `'` any string.
@@ -160,28 +174,53 @@ pub fn check_precedence(expr: &Expr) -> Result<()> {
     };
     let compares = |operator: &BinaryOperator| matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq);
     match expr {
-        Expr::BinaryOp { op: PGExp, right, .. }
-            if let Expr::UnaryOp { expr, .. } = &**right
-                && matches!(**expr, Expr::BinaryOp { op: PGExp, .. }) =>
+        // The parser ties NOT to EXISTS, and PostgreSQL to all that follows.
+        _ if matches!(left_operand(expr), Some(Expr::Exists { negated: true, subquery: _ })) => {
+            needs_brackets()
+        }
+        Expr::BinaryOp { left: _, op: PGExp, right }
+            if let Expr::UnaryOp { op: _, expr } = &**right
+                && operator_of(expr) == Some(&PGExp) =>
         {
             needs_brackets()
         }
-        Expr::BinaryOp { left, op: Plus | Minus, .. } if ends_with_loose_prefix(left) => needs_brackets(),
+        Expr::BinaryOp { left, op: Plus | Minus, right: _ } if ends_with_loose_prefix(left) => {
+            needs_brackets()
+        }
         // The parser ranks these with `=` or BETWEEN, and PostgreSQL with `||`.
         Expr::BinaryOp { left, op, right }
             if is_pattern_match(op)
-                && (matches!(&**left, Expr::BinaryOp { op, .. } if compares(op))
-                    || is_looser_than_a_sum(right)) =>
+                && (operator_of(left).is_some_and(compares) || is_looser_than_a_sum(right)) =>
         {
             needs_brackets()
         }
-        Expr::BinaryOp { left, op, .. }
-            if compares(op) && matches!(&**left, Expr::BinaryOp { op, .. } if compares(op)) =>
-        {
+        Expr::BinaryOp { left, op, right: _ } if compares(op) && operator_of(left).is_some_and(compares) => {
             fail!(SYNTAX_ERROR, "syntax error at or near \"{op}\"")
         }
-        Expr::BinaryOp { op: Overlaps, .. } => refuse("OVERLAPS"),
+        Expr::BinaryOp { left: _, op: Overlaps, right: _ } => refuse("OVERLAPS"),
         _ => Ok(()),
+    }
+}
+
+fn operator_of(expr: &Expr) -> Option<&BinaryOperator> {
+    if let Expr::BinaryOp { left: _, op, right: _ } = expr { Some(op) } else { None }
+}
+
+/// The first operand of whatever could follow a truth value and binds more tightly than NOT.
+fn left_operand(expr: &Expr) -> Option<&Expr> {
+    use Expr::*;
+    match expr {
+        BinaryOp { left: _, op: BinaryOperator::And | BinaryOperator::Or, right: _ } => None,
+        IsNull(left) | IsNotNull(left) | IsUnknown(left) | IsNotUnknown(left) => Some(left),
+        IsDistinctFrom(left, _) | IsNotDistinctFrom(left, _) | BinaryOp { left, op: _, right: _ } => {
+            Some(left)
+        }
+        Cast { expr: left, kind: CastKind::DoubleColon, data_type: _, format: _ }
+        | In { expr: left, target: _, negated: _, global: _ }
+        | Between { expr: left, negated: _, low: _, high: _ }
+        | AnyOp { left, compare_op: _, right: _, is_some: _ }
+        | AllOp { left, compare_op: _, right: _ } => Some(left),
+        _ => None,
     }
 }
 
@@ -196,9 +235,15 @@ fn is_pattern_match(operator: &BinaryOperator) -> bool {
 fn is_looser_than_a_sum(expr: &Expr) -> bool {
     use BinaryOperator::*;
     match expr {
-        Expr::BinaryOp { op, .. } => !matches!(op, Plus | Minus | Multiply | Divide | Modulo | PGExp),
-        Expr::Like { .. } | Expr::ILike { .. } | Expr::SimilarTo { .. } => true,
-        other => matches!(other, Expr::Between { .. } | Expr::In { .. }),
+        Expr::BinaryOp { left: _, op, right: _ } => {
+            !matches!(op, Plus | Minus | Multiply | Divide | Modulo | PGExp)
+        }
+        Expr::Like { negated: _, any: _, expr: _, pattern: _, escape_char: _ }
+        | Expr::ILike { negated: _, any: _, expr: _, pattern: _, escape_char: _ }
+        | Expr::SimilarTo { negated: _, expr: _, pattern: _, escape_char: _ }
+        | Expr::Between { expr: _, negated: _, low: _, high: _ }
+        | Expr::In { expr: _, target: _, negated: _, global: _ } => true,
+        _ => false,
     }
 }
 
@@ -206,9 +251,9 @@ fn is_looser_than_a_sum(expr: &Expr) -> bool {
 fn ends_with_loose_prefix(mut expr: &Expr) -> bool {
     loop {
         match expr {
-            Expr::BinaryOp { right, .. } => expr = right,
+            Expr::BinaryOp { left: _, op: _, right } => expr = right,
             Expr::UnaryOp { op: UnaryOperator::Minus | UnaryOperator::Plus, expr: operand } => expr = operand,
-            other => return matches!(other, Expr::UnaryOp { .. }),
+            other => return matches!(other, Expr::UnaryOp { op: _, expr: _ }),
         }
     }
 }

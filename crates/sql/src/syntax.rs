@@ -1,7 +1,7 @@
 //! From text to a syntax tree, and the names and types written in one.
 
 use sqlparser::{
-    ast::{self, DataType, Expr, Ident, ObjectName, ObjectNamePart},
+    ast::{self, ArrayElemTypeDef, DataType, Expr, Ident, ObjectName, ObjectNamePart},
     dialect::PostgreSqlDialect,
     keywords::Keyword,
     parser::{Parser, ParserError},
@@ -176,7 +176,7 @@ pub fn refuse<T>(what: impl std::fmt::Display) -> Result<T> {
     Err(refusal(what))
 }
 
-fn refusal(what: impl std::fmt::Display) -> SqlError {
+pub fn refusal(what: impl std::fmt::Display) -> SqlError {
     SqlError::unsupported(what, "docs/sql.md says what works, and what to write instead.")
 }
 
@@ -276,13 +276,34 @@ pub fn data_type(data_type: &DataType) -> Result<(Type, Typmod)> {
     let (name, numbers) = type_name(data_type);
     let numbers = match (name.trim_end_matches("[]"), &numbers[..]) {
         ("char" | "character", []) => &[1][..],
-        ("float", [1..=24]) => return Ok((Type::Float4, Typmod::NONE)),
+        ("float", [1..=24]) if name == "float" => return Ok((Type::Float4, Typmod::NONE)),
+        ("float", [1..=24]) => return Ok((Type::Array(&Type::Float4), Typmod::NONE)),
         ("float", [25..=53]) => &[],
+        ("float", [_]) => fail!(INVALID_PARAMETER, "precision for type float must be between 1 and 53 bits"),
         (_, numbers) => numbers,
     };
+    // In quotes or after a schema, only the catalog's own name for a type will do: `int4`, and not `integer`.
+    let mut element = data_type;
+    while let DataType::Array(ArrayElemTypeDef::SquareBracket(inner, _)) = element {
+        element = inner;
+    }
+    if let DataType::Custom(written, _) = element
+        && written.to_string().contains(['"', '.'])
+    {
+        let (schema, own) = qualified(written)?;
+        let is_known = values::is_builtin(own.trim_start_matches('_'));
+        match schema.as_deref() {
+            Some("information_schema") => return refuse(format_args!("type {written}")),
+            None | Some("pg_catalog") if is_known && own == "char" && numbers == [1] => {
+                return refuse(format_args!("type {written}"));
+            }
+            None | Some("pg_catalog") if is_known => {}
+            _ => fail!(UNDEFINED_OBJECT, "type \"{own}\" does not exist"),
+        }
+    }
     match Type::from_name(&name) {
         Some(ty) => Ok((ty, ty.typmod(numbers)?)),
-        None if matches!(data_type, DataType::Custom(..))
+        None if matches!(data_type, DataType::Custom(_, _))
             && !values::is_builtin(name.trim_end_matches("[]")) =>
         {
             fail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")

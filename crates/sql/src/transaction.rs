@@ -195,6 +195,16 @@ fn check(plan: &Plan, statement: &Statement) -> Result<()> {
                 formats.len()
             )
         }
+        // Such a column holds its name, and its binary form would be its oid.
+        (formats, _)
+            if (plan.columns.iter().flat_map(|columns| columns.iter()).zip(&plan.types).enumerate())
+                .any(|(at, (column, ty))| column.oid != ty.oid() && formats.of(at) == Format::Binary) =>
+        {
+            Err(SqlError::unsupported(
+                "the binary form of a regclass or its kin",
+                "Cast it to text or to oid.",
+            ))
+        }
         _ => Ok(()),
     }
 }

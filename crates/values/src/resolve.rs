@@ -3,7 +3,10 @@
 //! The rules are those of "Type Conversion" in its manual. They only give its choice if we know all
 //! of its candidates, so an overload that we do not implement is still declared, and refused if picked.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::LazyLock,
+};
 
 use crate::{
     Category, Coercion, Native, Result, Routine, SqlError, SqlState, Type, Typmod, Volatility, can_cast,
@@ -17,7 +20,8 @@ const BUILTINS: &str = include_str!("builtins.txt");
 /// Whether PostgreSQL has a function, operator or type of this name. One that we lack is refused, and
 /// any other name is a mistake.
 pub fn is_builtin(name: &str) -> bool {
-    BUILTINS.split_whitespace().any(|builtin| builtin == name)
+    static NAMES: LazyLock<BTreeSet<&str>> = LazyLock::new(|| BUILTINS.split_whitespace().collect());
+    NAMES.contains(name)
 }
 
 /// What an overload declares for an argument or its result.

@@ -262,6 +262,12 @@ pub struct Typmod(pub i32);
 impl Typmod {
     pub const NONE: Self = Self(-1);
 
+    /// What `INTERVAL '1' DAY` reports, for a unit in capitals. No cast applies such a modifier.
+    pub fn of_interval_unit(unit: &str) -> Option<Self> {
+        let bits = [("MONTH", 1), ("YEAR", 2), ("DAY", 3), ("HOUR", 10), ("MINUTE", 11), ("SECOND", 12)];
+        bits.iter().find(|(name, _)| *name == unit).map(|(_, bit)| Self(1 << (16 + bit) | 0xffff))
+    }
+
     /// Of `varchar(n)` or `char(n)`.
     pub fn length(self) -> usize {
         (self.0 - 4).max(0) as usize

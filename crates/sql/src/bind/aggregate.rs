@@ -1,15 +1,15 @@
 //! Aggregates and window functions.
 
 use sqlparser::ast::{
-    self, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
-    NamedWindowExpr, OrderByExpr, WindowFrameBound, WindowFrameUnits, WindowType,
+    self, Expr, FunctionArg, FunctionArgExpr, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowType,
 };
 use values::{Native, Result, Type, Typmod, fail};
 
 use super::{
     Binder, Typed,
+    clauses::{Call, Form},
     coerce::{call_arguments, types},
-    function::plain_arguments,
+    collation::is_collatable,
     order::{SortKey, comparable_key, order_clause},
     scope::Clause,
 };
@@ -51,43 +51,23 @@ impl Window {
     }
 }
 
-/// What stands between an aggregate's brackets.
-struct Inside<'e> {
-    arguments: Vec<&'e Expr>,
-    distinct: bool,
-    order: &'e [OrderByExpr],
-}
-
-fn inside<'e>(name: &str, call: &'e ast::Function) -> Result<Inside<'e>> {
-    let FunctionArguments::List(list) = &call.args else { fail!(SYNTAX_ERROR, "syntax error in {name}") };
-    syntax::refuse_any(&[
-        (!call.within_group.is_empty(), "WITHIN GROUP"),
-        (call.null_treatment.is_some(), "IGNORE NULLS"),
-    ])?;
-    let arguments = match &list.args[..] {
-        [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] => Vec::new(),
-        [] if name == "count" => {
+/// None for a `*`.
+fn arguments<'e>(call: &Call<'e>) -> Result<Vec<&'e Expr>> {
+    match call.form {
+        Form::List([FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) => Ok(Vec::new()),
+        Form::List([]) if call.name == "count" => {
             fail!(WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function")
         }
-        arguments => plain_arguments(arguments)?,
-    };
-    let order = match &list.clauses[..] {
-        [] => &[][..],
-        [FunctionArgumentClause::OrderBy(order)] => order,
-        _ => fail!(SYNTAX_ERROR, "syntax error in {name}"),
-    };
-    Ok(Inside { arguments, distinct: list.duplicate_treatment == Some(DuplicateTreatment::Distinct), order })
+        _ => call.arguments(),
+    }
 }
 
 impl Binder<'_> {
-    pub(super) fn aggregate_or_window(&mut self, name: &str, call: &ast::Function) -> Result<Typed> {
-        let inside = inside(name, call)?;
-        match (&call.over, self.scope().clause) {
+    pub(super) fn aggregate_or_window(&mut self, call: &Call) -> Result<Typed> {
+        match (call.over, self.scope().clause) {
             (Some(over), Clause::Outputs) => {
                 self.scope().windowed = true;
-                self.in_clause(Clause::Grouped("window functions"), |binder| {
-                    binder.windowed(name, &inside, call, over)
-                })
+                self.in_clause(Clause::Grouped("window functions"), |binder| binder.windowed(call, over))
             }
             (Some(_), Clause::AGGREGATE) => {
                 fail!(GROUPING_ERROR, "aggregate function calls cannot contain window function calls")
@@ -97,9 +77,9 @@ impl Binder<'_> {
             }
             (None, clause) => {
                 let before = (self.scope().references, self.references());
-                let matched = inside.distinct && !inside.order.is_empty();
+                let matched = call.distinct && !call.order.is_empty();
                 let value = self.in_clause(Clause::AGGREGATE, |binder| {
-                    binder.inlining(matched, |binder| binder.aggregate(name, &inside, call, false))
+                    binder.inlining(matched, |binder| binder.aggregate(call, false))
                 })?;
                 if self.scope().references == before.0 && self.references() > before.1 {
                     return refuse("an aggregate over an outer query's columns alone");
@@ -113,28 +93,29 @@ impl Binder<'_> {
         }
     }
 
-    fn aggregate(
-        &mut self,
-        name: &str,
-        inside: &Inside,
-        call: &ast::Function,
-        moving: bool,
-    ) -> Result<Typed> {
-        let written = self.expressions(inside.arguments.iter().copied())?;
-        let mut order = self.sort_keys(inside.order)?;
-        if inside.distinct && !order.iter().all(|key| written.iter().any(|value| value.sql == key.value.sql))
-        {
+    fn aggregate(&mut self, call: &Call, moving: bool) -> Result<Typed> {
+        let name = &*call.name;
+        let mut written = self.expressions(arguments(call)?)?;
+        let mut order = self.sort_keys(call.order)?;
+        if call.distinct && !order.iter().all(|key| written.iter().any(|value| value.sql == key.value.sql)) {
             fail!(
                 INVALID_COLUMN_REFERENCE,
                 "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
             );
         }
+        if written.iter().any(|value| value.alias.is_some()) {
+            let result = values::aggregate(name, &types(&written))?.result;
+            written = self.spell_aliases(written, result)?;
+        }
         let aggregate = values::aggregate(name, &types(&written))?;
-        let arguments = match inside.distinct {
+        let alias = written.first().and_then(|value| value.alias).filter(|_| name == "array_agg");
+        let collation =
+            written.first().and_then(|value| value.collation).filter(|_| is_collatable(aggregate.result));
+        let arguments = match call.distinct {
             true => self.coerce_all(written, &aggregate.args)?,
             false => self.fit_arguments(written, &aggregate)?,
         };
-        if inside.distinct {
+        if call.distinct {
             // Equal rows must come together, for the callback to skip all but the first.
             order.extend(
                 arguments
@@ -150,10 +131,10 @@ impl Binder<'_> {
         let mut sql = match (native.or(aggregate.native), &arguments[..]) {
             (Some(Native::Aggregate), []) => format!("{name}(*)"),
             (Some(Native::Aggregate), [value]) => {
-                format!("{name}({}{})", if inside.distinct { "DISTINCT " } else { "" }, value.collated())
+                format!("{name}({}{})", if call.distinct { "DISTINCT " } else { "" }, value.collated())
             }
             _ => {
-                let callback = match (inside.distinct, moving) {
+                let callback = match (call.distinct, moving) {
                     (true, _) => names::FOLD_DISTINCT,
                     (_, true) => names::FOLD_MOVING,
                     _ => names::FOLD,
@@ -165,33 +146,27 @@ impl Binder<'_> {
                 )
             }
         };
-        if let Some(filter) = &call.filter {
+        if let Some(filter) = call.filter {
             sql += &format!(" FILTER (WHERE {})", self.condition(filter, "FILTER")?.sql);
         }
-        Ok(Typed::new(sql, aggregate.result))
+        Ok(Typed { alias, collation, ..Typed::new(sql, aggregate.result) })
     }
 
-    fn windowed(
-        &mut self,
-        name: &str,
-        inside: &Inside,
-        call: &ast::Function,
-        over: &WindowType,
-    ) -> Result<Typed> {
+    fn windowed(&mut self, call: &Call, over: &WindowType) -> Result<Typed> {
         syntax::refuse_any(&[(
-            inside.distinct || !inside.order.is_empty(),
+            call.distinct || !call.order.is_empty(),
             "DISTINCT or ORDER BY in a window function",
         )])?;
         let window = match over {
             WindowType::NamedWindow(name) => self.named_window(name)?,
             WindowType::WindowSpec(specification) => self.window(specification)?,
         };
-        let value = match values::is_aggregate(name) {
-            true => self.aggregate(name, inside, call, window.moving)?,
+        let value = match values::is_aggregate(&call.name) {
+            true => self.aggregate(call, window.moving)?,
             false if call.filter.is_some() => {
                 return refuse("FILTER on a window function that is no aggregate");
             }
-            false => self.window_function(name, &inside.arguments)?,
+            false => self.window_function(&call.name, &arguments(call)?)?,
         };
         Ok(Typed { nullable: true, ..value.moved_to(format!("{} {}", value.sql, window.sql())) })
     }
@@ -217,13 +192,7 @@ impl Binder<'_> {
                     format!("{name}({}, {}, {})", values[0].sql, self.offset(offset, 0)?, values[1].sql);
                 Typed::new(sql, values[0].ty)
             }
-            _ if is_window_function(name) => {
-                fail!(UNDEFINED_FUNCTION, "function {name} does not take these arguments")
-            }
-            _ => fail!(
-                WRONG_OBJECT_TYPE,
-                "OVER specified, but {name} is not a window function nor an aggregate function"
-            ),
+            _ => fail!(UNDEFINED_FUNCTION, "function {name} does not take these arguments"),
         })
     }
 
@@ -232,7 +201,7 @@ impl Binder<'_> {
         if value.ty == Type::Unknown {
             fail!(DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
         }
-        Ok(Typed::new(format!("{name}({}{more})", value.sql), value.ty))
+        Ok(Typed { typmod: Typmod::NONE, ..value.moved_to(format!("{name}({}{more})", value.sql)) })
     }
 
     /// SQLite and PostgreSQL part ways on offsets that are negative, NULL or differ from row to row.
@@ -245,6 +214,9 @@ impl Binder<'_> {
 
     pub(super) fn define_windows(&mut self, definitions: &[ast::NamedWindowDefinition]) -> Result<()> {
         for ast::NamedWindowDefinition(name, definition) in definitions {
+            if self.named_window(name).is_ok() {
+                fail!(WINDOWING_ERROR, "window \"{}\" is already defined", syntax::name(name));
+            }
             let window = match definition {
                 NamedWindowExpr::NamedWindow(other) => self.named_window(other)?,
                 NamedWindowExpr::WindowSpec(specification) => self.window(specification)?,
@@ -274,12 +246,18 @@ impl Binder<'_> {
             window.partition.push(comparable_key(&self.resolved(key)?)?);
         }
         window.order.extend(self.sort_keys(order_by)?);
-        if let Some(frame) = window_frame {
-            let start = self.frame_bound(&frame.start_bound, frame.units, &window)?;
-            let end = frame.end_bound.as_ref().unwrap_or(&WindowFrameBound::CurrentRow);
-            let end = self.frame_bound(end, frame.units, &window)?;
-            window.frame = format!("{} BETWEEN {start} AND {end}", frame.units);
-            window.moving = frame.start_bound != WindowFrameBound::Preceding(None);
+        if let Some(ast::WindowFrame { units, start_bound, end_bound }) = window_frame {
+            if *units == WindowFrameUnits::Groups && window.order.is_empty() {
+                fail!(WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
+            }
+            let start = self.frame_bound(start_bound, *units, &window)?;
+            let end = self.frame_bound(
+                end_bound.as_ref().unwrap_or(&WindowFrameBound::CurrentRow),
+                *units,
+                &window,
+            )?;
+            window.frame = format!("{units} BETWEEN {start} AND {end}");
+            window.moving = *start_bound != WindowFrameBound::Preceding(None);
         }
         Ok(window)
     }

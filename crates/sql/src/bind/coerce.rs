@@ -8,14 +8,15 @@ use values::{
     Volatility, Zone, fail,
 };
 
-use super::{Binder, Typed, join, string};
+use super::{Binder, Typed, collation, join, scope::Clause, string};
 use crate::{
-    Argument, Source, catalog,
+    Argument, Source,
+    catalog::{self, Relation},
     plan::{Direct, Slot},
     sqlite::names,
     statement::MAX_PARAMETERS,
     syntax::{self, refuse},
-    system::Alias,
+    system::{self, Alias},
 };
 
 impl Binder<'_> {
@@ -24,6 +25,9 @@ impl Binder<'_> {
         let unknown = |text: &str| Ok(Typed::constant(text.into(), Type::Unknown));
         match value {
             Number(digits, _) => number(digits),
+            UnicodeStringLiteral(text) if text.contains('\0') => {
+                fail!(SYNTAX_ERROR, "invalid Unicode escape value")
+            }
             SingleQuotedString(text) | EscapedStringLiteral(text) | UnicodeStringLiteral(text) => {
                 unknown(text)
             }
@@ -63,7 +67,12 @@ impl Binder<'_> {
 
     /// Gives a literal or parameter of unknown type its type.
     fn decide(&mut self, unknown: Typed, ty: Type) -> Result<Typed> {
-        match unknown.direct {
+        let collation = unknown.collation.filter(|_| collation::is_collatable(ty));
+        Ok(Typed { collation, ..self.read_as(unknown.direct, ty)? })
+    }
+
+    fn read_as(&mut self, unknown: Option<Direct>, ty: Type) -> Result<Typed> {
+        match unknown {
             Some(Direct::Slot(Slot::Argument(index))) => {
                 let decided = &mut self.parameters[index];
                 if *decided != Type::Unknown && *decided != ty {
@@ -71,7 +80,7 @@ impl Binder<'_> {
                 }
                 *decided = ty;
                 // It is read again for each run. This puts its error before those of what follows it.
-                if let Some(Argument { source: Source::Literal, bytes: Some(text), .. }) =
+                if let Some(Argument { source: Source::Literal, bytes: Some(text), oid: _ }) =
                     self.arguments.get(index)
                 {
                     ty.read_text(text, &Env::default())?;
@@ -113,6 +122,9 @@ impl Binder<'_> {
         match value.alias {
             _ if value.ty == ty => Ok(value),
             _ if value.ty == Type::Unknown => self.decide(value, ty),
+            Some(alias) if alias != Alias::Vector && value.ty.is_array() => {
+                refuse("this use of an array of regclass or its kin")
+            }
             Some(alias) if ty.category() == Category::String => {
                 let name = self.builtin(alias.output(), vec![value])?;
                 self.coerce(name, ty, context)
@@ -134,9 +146,17 @@ impl Binder<'_> {
         if let (Some(Direct::Constant(constant)), Volatility::Immutable) = (&value.direct, cast.volatility)
             && let Ok(converted) = cast.call(std::slice::from_ref(constant), &Env::default())
         {
-            return Typed { typmod: cast.typmod, ..Typed::constant(converted, cast.result) };
+            let collation = value.collation.filter(|_| collation::is_collatable(cast.result));
+            return Typed { typmod: cast.typmod, collation, ..Typed::constant(converted, cast.result) };
         }
-        self.apply(cast, vec![value])
+        // A key may spell out a cast that another use of its column leaves unsaid.
+        let operand = self.scope().ungrouped.iter().rposition(|field| field.value.sql == value.sql);
+        let value = self.apply(cast, vec![value]);
+        let scope = self.scope();
+        if let Some(at) = operand.filter(|_| scope.keys.contains(&value.sql)) {
+            scope.ungrouped.remove(at);
+        }
+        value
     }
 
     /// Makes a value fit for a column.
@@ -160,7 +180,9 @@ impl Binder<'_> {
 
     pub(super) fn condition(&mut self, expr: &Expr, place: &str) -> Result<Typed> {
         let value = self.expression(expr)?;
-        self.require(value, Type::Bool, place)
+        let value = self.require(value, Type::Bool, place)?;
+        self.check_single(std::slice::from_ref(&value), place)?;
+        Ok(value)
     }
 
     pub(super) fn coerce_all(&mut self, values: Vec<Typed>, types: &[Type]) -> Result<Vec<Typed>> {
@@ -180,23 +202,70 @@ impl Binder<'_> {
                 self.untyped.get_or_insert(index);
             }
         }
+        collation::check_call(routine.name, &values)?;
         self.coerce_all(values, &routine.args)
     }
 
     /// Gives the branches of a CASE, a UNION or the like one type, and one modifier if they share it.
     pub(super) fn unify(&mut self, construct: &str, values: Vec<Typed>) -> Result<Vec<Typed>> {
         let common = vec![values::common_type(construct, &types(&values))?; values.len()];
+        let collation = collation::common(&values)?;
+        let values = self.like_aliases(values)?;
         let mut values = self.coerce_all(values, &common)?;
+        values.iter_mut().for_each(|value| value.collation = collation);
         if values.windows(2).any(|pair| pair[0].typmod != pair[1].typmod) {
             values.iter_mut().for_each(|value| value.typmod = Typmod::NONE);
         }
         Ok(values)
     }
 
+    /// Among values of a type such as `regclass`, a literal or a number is one of them too.
+    pub(super) fn like_aliases(&mut self, values: Vec<Typed>) -> Result<Vec<Typed>> {
+        let alias = values.iter().find(|value| value.ty == Type::Oid).and_then(|value| value.alias);
+        let Some(alias) =
+            alias.filter(|_| values.iter().all(|value| value.ty != Type::Oid || value.alias == alias))
+        else {
+            let plain =
+                |value: Typed| Typed { alias: value.alias.filter(|_| value.ty != Type::Oid), ..value };
+            return Ok(values.into_iter().map(plain).collect());
+        };
+        values.into_iter().map(|value| self.cast_to_alias(value, alias)).collect()
+    }
+
+    /// A routine that makes text or JSON of any type takes a `regclass` for its name, and not for its oid.
+    pub(super) fn spell_aliases(&mut self, values: Vec<Typed>, result: Type) -> Result<Vec<Typed>> {
+        let spell = |value: Typed| match result {
+            Type::Text | Type::Json | Type::Jsonb
+                if value.alias.is_some_and(|alias| alias != Alias::Vector) =>
+            {
+                self.coerce(value, Type::Text, Coercion::Explicit)
+            }
+            _ => Ok(value),
+        };
+        values.into_iter().map(spell).collect()
+    }
+
+    /// Every table's row is a type too.
+    fn data_type(&self, data_type: &DataType) -> Result<(Type, Typmod)> {
+        syntax::data_type(data_type).map_err(|error| {
+            match self.catalog.find(syntax::type_name(data_type).0.trim_end_matches("[]")) {
+                Some(Relation::Table(_) | Relation::View(_)) => syntax::refusal("a row as a value"),
+                _ => error,
+            }
+        })
+    }
+
     pub(super) fn cast(&mut self, expr: &Expr, data_type: &DataType) -> Result<Typed> {
-        if let Expr::Array(array) = expr
-            && let (ty @ Type::Array(element), typmod) = syntax::data_type(data_type)?
-        {
+        if let Some(alias) = Alias::named(&syntax::type_name(data_type).0) {
+            let is_literal = matches!(syntax::unparenthesized(expr), Expr::Value(_));
+            let value = self.inlining(is_literal, |binder| binder.expression(expr))?;
+            return self.cast_to_alias(value, alias);
+        }
+        let (ty, typmod) = self.data_type(data_type)?;
+        if let (Expr::Array(array), Type::Array(element)) = (syntax::unparenthesized(expr), ty) {
+            if array.elem.iter().any(|element| matches!(element, Expr::Array(_))) {
+                return refuse("an array of arrays");
+            }
             let elements = self.expressions(&array.elem)?;
             if elements.iter().any(|value| value.ty.element().is_some()) {
                 return refuse("an array of arrays");
@@ -209,18 +278,35 @@ impl Binder<'_> {
             return self.coerce_to_fit(array, ty, typmod, Coercion::Explicit);
         }
         let value = self.expression(expr)?;
-        self.cast_value(value, data_type)
+        self.coerce_to_fit(value, ty, typmod, Coercion::Explicit)
     }
 
     pub(super) fn cast_value(&mut self, value: Typed, data_type: &DataType) -> Result<Typed> {
         if let Some(alias) = Alias::named(&syntax::type_name(data_type).0) {
             return self.cast_to_alias(value, alias);
         }
-        let (ty, typmod) = syntax::data_type(data_type)?;
+        let (ty, typmod) = self.data_type(data_type)?;
         self.coerce_to_fit(value, ty, typmod, Coercion::Explicit)
     }
 
     pub(super) fn cast_to_alias(&mut self, value: Typed, alias: Alias) -> Result<Typed> {
+        // PostgreSQL looks a literal up at once, so a wrong name fails even if no row needs it.
+        if let (Type::Unknown, Some(Direct::Constant(Value::Text(name))), None) =
+            (value.ty, &value.direct, self.stored)
+            && syntax::is_plain(name)
+        {
+            match alias {
+                Alias::Class
+                    if system::class(self.catalog, "", name).is_none() && !name.starts_with("pg_") =>
+                {
+                    return Err(catalog::no_relation(name));
+                }
+                Alias::Type if Alias::named(name).is_none() => {
+                    self.data_type(&syntax::parse(name, |parser| parser.parse_data_type())?)?;
+                }
+                _ => {}
+            }
+        }
         let oid = match value.ty.category() {
             Category::String | Category::Unknown => self.builtin(alias.input(), vec![value])?,
             _ => self.coerce(value, Type::Oid, Coercion::Explicit)?,
@@ -231,9 +317,21 @@ impl Binder<'_> {
     /// Calls a function on arguments that have the types it wants.
     pub(super) fn apply(&mut self, function: Function, mut arguments: Vec<Typed>) -> Typed {
         let (ty, typmod) = (function.result, function.typmod);
+        let collation =
+            arguments.iter().find_map(|value| value.collation).filter(|_| collation::is_collatable(ty));
         if function.native == Some(Native::Identity) {
-            return Typed { ty, typmod, alias: None, ..arguments.swap_remove(0) };
+            let mut value = arguments.swap_remove(0);
+            // Outputs and keys are matched by their SQL, so there even a cast that does nothing must show.
+            if matches!(
+                self.scope().clause,
+                Clause::Outputs | Clause::Grouped(_) | Clause::GROUP_BY | Clause::AGGREGATE
+            ) {
+                value.sql += &format!("/*{}*/", ty.oid());
+            }
+            return Typed { ty, typmod, alias: None, collation, ..value };
         }
+        // An array of them is still written as names.
+        let alias = arguments.iter().find_map(|value| value.alias).filter(|_| ty == Type::Array(&Type::Oid));
         self.note(function.volatility);
         let sql = match function.native {
             Some(Native::Comparison) => {
@@ -245,7 +343,7 @@ impl Binder<'_> {
             _ => call(names::CALL, &function.symbol(), &arguments),
         };
         let direct = directs(arguments).map(|arguments| Direct::Call(Arc::new(function), arguments));
-        Typed { typmod, direct, ..Typed::new(sql, ty) }
+        Typed { typmod, direct, alias, collation, ..Typed::new(sql, ty) }
     }
 
     pub(super) fn note(&mut self, volatility: Volatility) {

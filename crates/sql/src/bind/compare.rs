@@ -3,11 +3,12 @@
 //! Wherever PostgreSQL's operator is one that SQLite has too, SQLite's is written, so that it can
 //! use an index.
 
-use sqlparser::ast::{self, Expr, FunctionArguments, InTarget};
-use values::{Coercion, Function, Native, Result, Type, Value, fail};
+use sqlparser::ast::{self, Expr, InTarget};
+use values::{Coercion, Native, Result, Type, Value, fail};
 
 use super::{
     Binder, Typed,
+    clauses::Call,
     coerce::{call_arguments, types},
     expression::{boolean, connect, negate},
     join, string,
@@ -22,8 +23,20 @@ use crate::{
 impl Binder<'_> {
     pub(super) fn operator(&mut self, left: Typed, name: &str, right: Typed) -> Result<Typed> {
         let function = values::operator(name, Some(left.ty), right.ty)?;
+        if left.alias.or(right.alias).is_some() && function.result == Type::Text {
+            return self.function(name, vec![left, right]);
+        }
         let written = [left, right];
-        let cast = self.fit_arguments(written.to_vec(), &function)?;
+        let widened = written.iter().zip(&function.args).map(|(value, &ty)| match (value.ty, ty) {
+            (Type::Date, Type::Timestamp) | (Type::Date | Type::Timestamp, Type::Timestamptz)
+                if function.native == Some(Native::Comparison) =>
+            {
+                self.function(&format!("compared_as_{}", ty.name()), vec![value.clone()])
+            }
+            _ => Ok(value.clone()),
+        });
+        let widened = widened.collect::<Result<_>>()?;
+        let cast = self.fit_arguments(widened, &function)?;
         let mut conditions = self.bounds(name, &written, &cast);
         let value = self.apply(function, cast);
         if conditions.is_empty() {
@@ -34,16 +47,20 @@ impl Binder<'_> {
     }
 
     pub(super) fn infix(&mut self, left: &Expr, name: &str, right: &Expr) -> Result<Typed> {
-        let (left, right) = (self.row(left)?, self.row(right)?);
+        let left = self.row(left)?;
+        if left.len() > 1 && matches!(syntax::unparenthesized(right), Expr::Subquery(_)) {
+            return refuse("comparing a row with a subquery");
+        }
+        let right = self.row(right)?;
         self.compare(left, name, right)
     }
 
-    /// The members of a row constructor, or else the one value.
+    /// The members of a row constructor, of which there are several, or else the one value.
     fn row(&mut self, expr: &Expr) -> Result<Vec<Typed>> {
         match syntax::unparenthesized(expr) {
-            Expr::Tuple(members) => self.expressions(members),
-            Expr::Function(row) if row.name.to_string().eq_ignore_ascii_case("row") => {
-                self.expressions(super::function::arguments(&row.args)?)
+            Expr::Tuple(members) if members.len() > 1 => self.expressions(members),
+            Expr::Function(row) if let Some(members @ [_, _, ..]) = arguments_of("row", row)?.as_deref() => {
+                self.expressions(members.iter().copied())
             }
             _ => Ok(vec![self.expression(expr)?]),
         }
@@ -54,6 +71,7 @@ impl Binder<'_> {
             return self.operator(left.remove(0), name, right.remove(0));
         }
         let (left, right) = self.comparable(left, name, right)?;
+        self.check_single(&[&left[..], &right].concat(), "a row comparison")?;
         Ok(boolean(format!("({} {name} {})", collated_row(&left), collated_row(&right))))
     }
 
@@ -64,7 +82,9 @@ impl Binder<'_> {
         name: &str,
         right: Vec<Typed>,
     ) -> Result<(Vec<Typed>, Vec<Typed>)> {
-        if left.len() != right.len() || left.is_empty() {
+        if (left.len() == 1) != (right.len() == 1) {
+            return refuse("a row as a value");
+        } else if left.len() != right.len() {
             fail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
         }
         let pair = |(left, right): (Typed, Typed)| {
@@ -98,14 +118,20 @@ impl Binder<'_> {
 
     pub(super) fn distinct_test(&mut self, left: &Expr, test: &str, right: &Expr) -> Result<Typed> {
         let (left, right) = (self.row(left)?, self.row(right)?);
-        let (left, right) = self.comparable(left, "=", right)?;
+        // Beside a bare NULL it needs no equality, which some types lack.
+        let is_null =
+            |row: &[Typed]| matches!(row, [value] if value.ty == Type::Unknown && value.sql == "NULL");
+        let needs_equality = !(left.len() == right.len() && (is_null(&left) || is_null(&right)));
+        let (left, right) = if needs_equality { self.comparable(left, "=", right)? } else { (left, right) };
         Ok(boolean(format!("({} {test} {})", collated_row(&left), collated_row(&right))))
     }
 
     pub(super) fn between(&mut self, operand: &Expr, low: &Expr, high: &Expr) -> Result<Typed> {
         let (operand, low, high) = (self.row(operand)?, self.row(low)?, self.row(high)?);
         let above = self.compare(operand.clone(), ">=", low)?;
-        Ok(connect(&[above, self.compare(self.again(&operand), "<=", high)?], "AND"))
+        let both = [above, self.compare(self.again(&operand), "<=", high)?];
+        self.check_single(&both, "AND")?;
+        Ok(connect(&both, "AND"))
     }
 
     /// The operand and the candidates in their common type, if they have one with an equality.
@@ -114,11 +140,13 @@ impl Binder<'_> {
         let equality =
             values::common_type("IN", &types(&all)).and_then(|ty| values::operator("=", Some(ty), ty));
         match equality {
-            Ok(Function { native: Some(Native::Comparison), args, .. }) if candidates.len() > 1 => {
+            Ok(equality) if equality.native == Some(Native::Comparison) && candidates.len() > 1 => {
                 // A parameter among the candidates gets the common type, and the operand the operator's.
                 let common = vec![values::common_type("IN", &types(&all))?; candidates.len()];
-                let all = [vec![operand.clone()], self.coerce_all(candidates.to_vec(), &common)?].concat();
-                self.coerce_all(all, &vec![args[0]; candidates.len() + 1]).map(Some)
+                let mut all = self.like_aliases(all)?;
+                let candidates = self.coerce_all(all.split_off(1), &common)?;
+                all.extend_from_slice(&candidates);
+                self.coerce_all(all, &vec![equality.args[0]; candidates.len() + 1]).map(Some)
             }
             _ => Ok(None),
         }
@@ -170,7 +198,9 @@ impl Binder<'_> {
         let (operand, rows) =
             if tests.is_empty() { (operand, rows) } else { (self.again(&operand), varying) };
         for row in rows {
-            tests.push(self.compare(operand.clone(), "=", row)?);
+            let test = self.compare(operand.clone(), "=", row)?;
+            self.check_single(std::slice::from_ref(&test), "IN")?;
+            tests.push(test);
         }
         Ok(connect(&tests, "OR"))
     }
@@ -182,6 +212,7 @@ impl Binder<'_> {
             let problem = if query.outputs.len() > operand.len() { "many" } else { "few" };
             fail!(SYNTAX_ERROR, "subquery has too {problem} columns");
         }
+        self.check_single(&operand, "IN")?;
         let (operand, outputs) = self.comparable(operand, "=", query.values())?;
         query.set_values(outputs);
         Ok(boolean(format!("({} IN ({}))", collated_row(&operand), query.sql())))
@@ -252,12 +283,13 @@ impl Binder<'_> {
         pattern: &Expr,
         escape: Option<&Expr>,
     ) -> Result<Typed> {
-        if let Expr::Function(all) = pattern
-            && all.name.to_string().eq_ignore_ascii_case("all")
-            && matches!(all.args, FunctionArguments::List(_))
-            && let [array] = super::function::arguments(&all.args)?[..]
-        {
-            return self.quantified(operand, name, array, false);
+        // The parser takes these two words for functions.
+        for (word, any) in [("all", false), ("some", true)] {
+            if let Expr::Function(call) = pattern
+                && let Some([array]) = arguments_of(word, call)?.as_deref()
+            {
+                return self.quantified(operand, name, array, any);
+            }
         }
         let (operand, mut pattern) = (self.expression(operand)?, self.expression(pattern)?);
         if let Some(escape) = escape {
@@ -270,4 +302,10 @@ impl Binder<'_> {
 
 fn collated_row(values: &[Typed]) -> String {
     format!("({})", join(values.iter().map(Typed::collated), ", "))
+}
+
+/// What stands in the brackets after a keyword, if this is that keyword.
+fn arguments_of<'e>(keyword: &str, function: &'e ast::Function) -> Result<Option<Vec<&'e Expr>>> {
+    let call = Call::of(function)?;
+    call.is_keyword(keyword).then(|| call.arguments()).transpose()
 }

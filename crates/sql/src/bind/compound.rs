@@ -1,13 +1,14 @@
 //! UNION, INTERSECT and EXCEPT.
 
 use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
-use values::{Result, SqlError, Type, fail};
+use values::{Result, Type, fail};
 
 use super::{
     Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed,
     aggregate::Window,
     order::comparable_key,
     query::{Query, seen_as},
+    select::nothing_to_lock,
 };
 use crate::syntax::{self, refuse};
 
@@ -21,7 +22,7 @@ impl Binder<'_> {
         }
         let arm = |binder: &mut Self, body: &SetExpr| {
             let query = binder.nested(QUERY_DEPTH, |binder| binder.body(body))?;
-            Ok::<_, SqlError>(binder.open(query))
+            if query.locks { Err(nothing_to_lock()) } else { Ok(binder.open(query)) }
         };
         let mut result = arm(self, body)?;
         let mut compound = String::new();

@@ -1,13 +1,14 @@
 //! Expressions, and the names that they give to columns.
 
 use sqlparser::ast::{self, AccessExpr, BinaryOperator, CastKind, Expr, Subscript, UnaryOperator};
-use values::{Category, Result, Type, Value, fail};
+use values::{Result, Type, Typmod, Value, fail};
 
-use super::{Binder, MAX_SQL_BYTES, Typed, coerce::number, join, scope::Clause};
+use super::{Binder, MAX_SQL_BYTES, Typed, clauses::Call, coerce::number, join, scope::Clause};
 use crate::{
     plan::Direct,
     sqlite::names,
     syntax::{self, refuse},
+    system::Alias,
 };
 
 pub fn boolean(sql: String) -> Typed {
@@ -60,6 +61,7 @@ impl Binder<'_> {
             Expr::Identifier(ident) if is_keyword_function(ident) => {
                 self.keyword_function(&syntax::name(ident))
             }
+            _ if is_default(expr) => fail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
             Expr::Identifier(ident) => self.column(std::slice::from_ref(ident)),
             Expr::CompoundIdentifier(parts) => self.column(parts),
             Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
@@ -68,24 +70,24 @@ impl Binder<'_> {
             Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
                 self.cast(expr, data_type)
             }
-            Expr::TypedString(typed) => {
-                let text = self.literal(&typed.value.value)?;
-                match typed.data_type {
+            Expr::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
+                let text = self.literal(&value.value)?;
+                match data_type {
                     // Only here is a bare `char` not `char(1)`.
                     ast::DataType::Char(None) | ast::DataType::Character(None) => {
                         self.coerce(text, Type::Bpchar, values::Coercion::Explicit)
                     }
-                    _ => self.cast_value(text, &typed.data_type),
+                    _ => self.cast_value(text, data_type),
                 }
             }
             Expr::Interval(interval) => self.interval(interval),
-            Expr::Collate { expr, collation } => self.collation(expr, collation),
+            Expr::Collate { expr, collation } => self.collate(expr, collation),
 
             Expr::UnaryOp { op, expr } => self.prefix(op, expr),
-            Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
+            Expr::BinaryOp { left: _, op: op @ (BinaryOperator::And | BinaryOperator::Or), right: _ } => {
                 self.connective(op, expr)
             }
-            Expr::BinaryOp { left, op, right } => self.infix(left, &operator_name(op), right),
+            Expr::BinaryOp { left, op, right } => self.infix(left, &operator_name(op)?, right),
             Expr::IsNull(operand) => self.null_test(operand, "IS"),
             Expr::IsNotNull(operand) => self.null_test(operand, "IS NOT"),
             Expr::IsTrue(operand) => self.truth_test(operand, "IS TRUE", "IS 1"),
@@ -99,22 +101,25 @@ impl Binder<'_> {
             Expr::Between { expr, negated, low, high } => {
                 Ok(negate(self.between(expr, low, high)?, *negated))
             }
-            Expr::In { expr, target, negated, .. } => Ok(negate(self.membership(expr, target)?, *negated)),
-            Expr::AnyOp { left, compare_op, right, .. } => {
-                self.quantified(left, &operator_name(compare_op), right, true)
+            Expr::In { expr, target, negated, global: false } => {
+                Ok(negate(self.membership(expr, target)?, *negated))
+            }
+            Expr::AnyOp { left, compare_op, right, is_some: _ } => {
+                self.quantified(left, &operator_name(compare_op)?, right, true)
             }
             Expr::AllOp { left, compare_op, right } => {
-                self.quantified(left, &operator_name(compare_op), right, false)
+                self.quantified(left, &operator_name(compare_op)?, right, false)
             }
 
-            Expr::Case { operand, conditions, else_result, .. } => {
-                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            Expr::Case { operand, conditions, else_result, case_token: _, end_token: _ } => {
+                let value = self.case(operand.as_deref(), conditions, else_result.as_deref())?;
+                self.check_lazy(value, "CASE")
             }
             Expr::Exists { subquery, negated } => {
                 Ok(negate(boolean(format!("(EXISTS ({}))", self.subquery(subquery)?.sql())), *negated))
             }
             Expr::Subquery(query) => self.scalar_subquery(query),
-            Expr::Function(function) => self.call(function),
+            Expr::Function(function) => self.call(&Call::of(function)?),
             other => self.special_call(other),
         }
     }
@@ -149,7 +154,12 @@ impl Binder<'_> {
     fn prefix(&mut self, operator: &UnaryOperator, operand: &Expr) -> Result<Typed> {
         match (operator, operand) {
             (UnaryOperator::Not, _) => Ok(negate(self.condition(operand, "NOT")?, true)),
-            (UnaryOperator::Minus, _) if let Some(negated) = negated_number(operand) => number(&negated),
+            (UnaryOperator::Minus, _)
+                if let Some((is_negative, digits)) = negated_number(operand, true)
+                    && digits.starts_with(|first| first != '$') =>
+            {
+                number(&format!("{}{digits}", if is_negative { "-" } else { "" }))
+            }
             // The parser lets `^` bind tighter than a sign, and PostgreSQL does not.
             (UnaryOperator::Minus, Expr::BinaryOp { left, op: BinaryOperator::PGExp, right }) => {
                 let (base, power) =
@@ -220,7 +230,7 @@ impl Binder<'_> {
         };
         match array.ty {
             Type::Array(_) => {}
-            Type::Jsonb => return refuse("subscripting jsonb"),
+            Type::Jsonb | Type::Name => return refuse(format_args!("subscripting {}", array.ty)),
             ty => fail!(
                 DATATYPE_MISMATCH,
                 "cannot subscript type {ty} because it does not support subscripting"
@@ -232,74 +242,78 @@ impl Binder<'_> {
             }
             None => Ok(Typed::constant(absent.into(), Type::Int4)),
         };
+        let (typmod, is_vector) = (array.typmod, array.alias == Some(Alias::Vector));
+        let alias = array.alias.filter(|_| !is_vector);
         let (name, arguments) = match subscript {
-            Subscript::Index { index } if array.alias.is_some() => {
+            Subscript::Index { index } if is_vector => {
                 let from_zero = position(Some(index), 0)?;
                 (
                     "subscript",
                     vec![array, self.operator(from_zero, "+", Typed::constant(1.into(), Type::Int4))?],
                 )
             }
-            _ if array.alias.is_some() => return refuse("slicing an int2vector"),
+            _ if is_vector => return refuse("slicing an int2vector"),
             Subscript::Index { index } => ("subscript", vec![array, position(Some(index), 1)?]),
-            Subscript::Slice { lower_bound, upper_bound, .. } => (
+            Subscript::Slice { lower_bound, upper_bound, stride: None } => (
                 "slice",
                 vec![array, position(lower_bound.as_ref(), 1)?, position(upper_bound.as_ref(), i32::MAX)?],
             ),
+            Subscript::Slice { lower_bound: _, upper_bound: _, stride: Some(_) } => {
+                return refuse("a slice with a stride");
+            }
         };
-        self.function(name, arguments)
+        Ok(Typed { typmod, alias, ..self.function(name, arguments)? })
     }
 
     fn interval(&mut self, interval: &ast::Interval) -> Result<Typed> {
-        let Expr::Value(literal) = &*interval.value else {
-            fail!(SYNTAX_ERROR, "syntax error after INTERVAL")
+        let ast::Interval {
+            value,
+            leading_field,
+            leading_precision,
+            last_field,
+            fractional_seconds_precision,
+        } = interval;
+        let Expr::Value(literal) = &**value else { return refuse("this form of INTERVAL") };
+        let text = self.inlining(leading_field.is_some(), |binder| binder.literal(&literal.value))?;
+        let Some(unit) = leading_field else {
+            return self.coerce(text, Type::Interval, values::Coercion::Explicit);
         };
-        let has_unit = interval.leading_field.is_some();
-        let text = self.inlining(has_unit, |binder| binder.literal(&literal.value))?;
-        let text = match (&interval.leading_field, &text.direct) {
-            (None, _) => text,
-            (Some(unit), Some(Direct::Constant(Value::Text(count))))
-                if count.parse::<i64>().is_ok() && interval.last_field.is_none() =>
+        let is_one_unit =
+            last_field.is_none() && leading_precision.or(*fractional_seconds_precision).is_none();
+        match (&text.direct, Typmod::of_interval_unit(&unit.to_string())) {
+            (Some(Direct::Constant(Value::Text(count))), Some(typmod))
+                if is_one_unit && count.parse::<i64>().is_ok() =>
             {
-                Typed::constant(format!("{count} {unit}").into(), Type::Unknown)
+                let text = Typed::constant(format!("{count} {unit}").into(), Type::Unknown);
+                let value = self.coerce(text, Type::Interval, values::Coercion::Explicit)?;
+                // A column cannot be limited to a unit here, so a definition does not hand the modifier on.
+                Ok(if self.stored.is_none() { Typed { typmod, ..value } } else { value })
             }
-            _ => return refuse("an interval with a unit and more than a whole number"),
-        };
-        self.coerce(text, Type::Interval, values::Coercion::Explicit)
-    }
-
-    /// Every database sorts as "C" does.
-    fn collation(&mut self, expr: &Expr, collation: &ast::ObjectName) -> Result<Typed> {
-        let value = self.expression(expr)?;
-        check_collation(collation)?;
-        match value.ty.element().unwrap_or(value.ty).category() {
-            Category::String | Category::Unknown => Ok(value),
-            _ => fail!(DATATYPE_MISMATCH, "collations are not supported by type {}", value.ty),
+            _ => refuse("an interval with a unit and more than a whole number"),
         }
     }
 }
 
-/// A minus is part of the number after it, and so may change its type.
-fn negated_number(mut expr: &Expr) -> Option<String> {
-    let mut negative = true;
+/// A minus is part of the number after it, and so may change its type. Returns whether an odd number of
+/// them stand before a number or a parameter, counting one more if `negative`, and how that is written.
+pub fn negated_number(mut expr: &Expr, mut negative: bool) -> Option<(bool, &str)> {
     loop {
         match syntax::unparenthesized(expr) {
             Expr::UnaryOp { op: UnaryOperator::Minus, expr: operand } => {
                 (expr, negative) = (operand, !negative)
             }
-            Expr::Value(value) if let ast::Value::Number(digits, _) = &value.value => {
-                return Some(format!("{}{digits}", if negative { "-" } else { "" }));
+            Expr::Value(value)
+                if let ast::Value::Number(text, _) | ast::Value::Placeholder(text) = &value.value =>
+            {
+                return Some((negative, text));
             }
             _ => return None,
         }
     }
 }
 
-pub fn check_collation(collation: &ast::ObjectName) -> Result<()> {
-    match &*syntax::qualified(collation)?.1 {
-        "default" | "C" | "POSIX" | "ucs_basic" => Ok(()),
-        other => refuse(format_args!("collation \"{other}\"")),
-    }
+pub fn is_default(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }
 
 fn is_keyword_function(ident: &ast::Ident) -> bool {
@@ -307,10 +321,14 @@ fn is_keyword_function(ident: &ast::Ident) -> bool {
     ident.quote_style.is_none() && keywords.iter().any(|keyword| keyword.eq_ignore_ascii_case(&ident.value))
 }
 
-fn operator_name(operator: &BinaryOperator) -> String {
+fn operator_name(operator: &BinaryOperator) -> Result<String> {
     match operator {
-        BinaryOperator::PGCustomBinaryOperator(parts) => parts.last().cloned().unwrap_or_default(),
-        other => other.to_string(),
+        BinaryOperator::PGCustomBinaryOperator(parts) => match &parts[..] {
+            [name] => Ok(name.clone()),
+            [schema, name] if schema.eq_ignore_ascii_case("pg_catalog") => Ok(name.clone()),
+            _ => refuse(operator),
+        },
+        other => Ok(other.to_string()),
     }
 }
 
@@ -324,16 +342,16 @@ pub fn column_name(mut expr: &Expr) -> String {
     let mut fallback = None;
     let name = loop {
         expr = match expr {
-            Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => inner,
+            Expr::Nested(inner) | Expr::Collate { expr: inner, collation: _ } => inner,
             Expr::CompoundFieldAccess { root, access_chain } => match access_chain.first() {
                 Some(AccessExpr::Dot(field)) => field,
                 _ => root,
             },
-            Expr::Cast { expr: inner, data_type, .. } => {
+            Expr::Cast { expr: inner, data_type, kind: _, format: _ } => {
                 fallback.get_or_insert_with(|| of_type(data_type));
                 inner
             }
-            Expr::Case { else_result, .. } => {
+            Expr::Case { else_result, case_token: _, end_token: _, operand: _, conditions: _ } => {
                 fallback.get_or_insert_with(|| "case".into());
                 let Some(otherwise) = else_result else { break None };
                 otherwise
@@ -344,7 +362,7 @@ pub fn column_name(mut expr: &Expr) -> String {
             Expr::CompoundIdentifier(parts) => break parts.last().map(syntax::name),
             Expr::Function(function) => break syntax::qualified(&function.name).ok().map(|(_, name)| name),
             Expr::Subquery(query) => break first_output(&query.body),
-            Expr::Exists { negated: false, .. } => break Some("exists".into()),
+            Expr::Exists { negated: false, subquery: _ } => break Some("exists".into()),
             Expr::Array(_) => break Some("array".into()),
             other => break super::function::special_name(other).map(String::from),
         };
@@ -356,9 +374,9 @@ fn first_output(mut body: &ast::SetExpr) -> Option<String> {
     loop {
         match body {
             ast::SetExpr::Query(query) => body = &query.body,
-            ast::SetExpr::SetOperation { left, .. } => body = left,
+            ast::SetExpr::SetOperation { left, op: _, set_quantifier: _, right: _ } => body = left,
             ast::SetExpr::Select(select) => match select.projection.first()? {
-                ast::SelectItem::ExprWithAlias { alias, .. } => return Some(syntax::name(alias)),
+                ast::SelectItem::ExprWithAlias { alias, expr: _ } => return Some(syntax::name(alias)),
                 ast::SelectItem::UnnamedExpr(expr) => return Some(column_name(expr)),
                 _ => return None,
             },

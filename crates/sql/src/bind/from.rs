@@ -1,21 +1,23 @@
 //! FROM: tables, views, subqueries, functions and joins.
 
-use sqlparser::ast::{self, Expr, JoinConstraint, JoinOperator, TableAlias, TableFactor, TableWithJoins};
+use sqlparser::ast::{
+    self, BinaryOperator, Expr, JoinConstraint, JoinOperator, TableAlias, TableFactor, TableWithJoins,
+};
 use values::{Result, Type, fail};
 
 use super::{
     Binder, Field, Place, QUERY_DEPTH, Typed,
+    clauses::{Named, foreign, function_name, plain_arguments},
     coerce::call_arguments,
     expression::connect,
-    function::{function_name, plain_arguments},
     join,
     query::{Query, seen_as},
-    scope::{Clause, Namespace, Scope, only, table_fields},
+    scope::{Clause, Kind, Namespace, Scope, only, table_fields},
     string,
-    with::Rows,
+    with::{Rows, misplaced_recursion},
 };
 use crate::{
-    catalog::{Id, Part, Relation, View, no_relation},
+    catalog::{Id, Part, Relation, no_relation},
     sqlite::{layout, names},
     syntax::{self, refuse},
     system,
@@ -29,6 +31,7 @@ const MAX_JOINED: usize = 64;
 /// A part of a FROM clause.
 struct Source {
     sql: String,
+    kind: Kind,
     fields: Vec<Field>,
 }
 
@@ -39,14 +42,16 @@ impl Binder<'_> {
         list: &[TableWithJoins],
         mut names: Namespace,
     ) -> Result<(Vec<String>, Namespace)> {
-        let mut entries = Vec::new();
+        // Only the target of an UPDATE or a DELETE is there from the start.
+        let (mut entries, mut lateral) = (Vec::new(), names.clone().barred(true));
         for entry in list {
-            let (sql, added) = self.joins(entry, &names)?;
+            let (sql, added) = self.joins(entry, &lateral)?;
             // SQLite's comma is just another join, so it must not come under an outer join's left side.
             let keeps_right =
                 |join: &ast::Join| join_kind(&join.join_operator).is_ok_and(|(kind, _)| kind.keeps_right);
             let grouped = !names.relations.is_empty() && entry.joins.iter().any(keeps_right);
             entries.push(if grouped { format!("({sql})") } else { sql });
+            lateral.overlay(added.clone());
             names.extend(added)?;
         }
         Ok((entries, names))
@@ -54,12 +59,14 @@ impl Binder<'_> {
 
     /// `before` is what a lateral reference may see.
     fn joins(&mut self, entry: &TableWithJoins, before: &Namespace) -> Result<(String, Namespace)> {
-        let (mut sql, mut left) = self.factor(&entry.relation, before)?;
-        for join in &entry.joins {
-            let (kind, constraint) = join_kind(&join.join_operator)?;
+        let TableWithJoins { relation, joins } = entry;
+        let (mut sql, mut left) = self.factor(relation, before)?;
+        for join in joins {
+            let ast::Join { relation, global: false, join_operator } = join else { return foreign() };
+            let (kind, constraint) = join_kind(join_operator)?;
             let mut lateral = before.clone();
-            lateral.extend(left.clone())?;
-            let (right_sql, right) = self.factor(&join.relation, &lateral)?;
+            lateral.overlay(left.clone().barred(kind.keeps_right));
+            let (right_sql, right) = self.factor(relation, &lateral)?;
             let on;
             (on, left) = self.join(left, kind, right, constraint)?;
             sql += &format!(" {} {right_sql} ON {on}", kind.sql());
@@ -80,14 +87,20 @@ impl Binder<'_> {
                 let on_right = |name: &&String| right.visible.iter().any(|field| field.name == **name);
                 left.visible.iter().map(|field| &field.name).filter(on_right).cloned().collect()
             }
-            JoinConstraint::UsingAlias(..) => return refuse("USING (...) AS"),
+            JoinConstraint::UsingAlias(_, _) => return refuse("USING (...) AS"),
             JoinConstraint::On(_) | JoinConstraint::None => Vec::new(),
         };
-        left.fields_mut().for_each(|field| field.value.nullable |= kind.keeps_right);
-        right.fields_mut().for_each(|field| field.value.nullable |= kind.keeps_left);
+        for (side, _) in
+            [(&mut left, kind.keeps_right), (&mut right, kind.keeps_left)].into_iter().filter(|it| it.1)
+        {
+            make_nullable(side)?;
+        }
 
-        let (mut merged, mut conditions) = (Vec::new(), Vec::new());
+        let (mut merged, mut conditions) = (Vec::<Field>::new(), Vec::new());
         for name in shared {
+            if merged.iter().any(|field| field.name == name) {
+                fail!(DUPLICATE_COLUMN, "column name \"{name}\" appears more than once in USING clause");
+            }
             let mut take = |side: &mut Namespace, which| {
                 let Some(field) = only(&side.visible, &name)?.cloned() else {
                     fail!(
@@ -102,15 +115,17 @@ impl Binder<'_> {
             let (mut field, other) = (take(&mut left, "left")?, take(&mut right, "right")?);
             let mut pair = self.unify("JOIN/USING", vec![field.value.clone(), other.value.clone()])?;
             conditions.push(self.operator(field.value.clone(), "=", other.value.clone())?);
-            match (kind.keeps_left, kind.keeps_right) {
-                (true, true) => {
-                    field = Field::new(
-                        name,
-                        pair[0].moved_to(format!("coalesce({}, {})", pair[0].sql, pair[1].sql)),
-                    );
+            let is_uncast = |own: &Typed| (own.ty, own.typmod) == (pair[0].ty, pair[0].typmod);
+            // Equal values may be spelt differently. An inner join shows the one that needs no cast.
+            let prefers_right = !is_uncast(&field.value) && is_uncast(&other.value);
+            match (kind.keeps_left, kind.keeps_right, prefers_right) {
+                (true, true, _) => {
+                    let either = pair[0].moved_to(format!("coalesce({}, {})", pair[0].sql, pair[1].sql));
+                    let key = Some([field.value.sql, other.value.sql].into());
+                    field = Field { key, ..Field::new(name, either) };
                 }
-                (false, true) => field = Field { value: pair.remove(1), ..other },
-                (_, false) => field.value = pair.remove(0),
+                (false, true, _) | (false, false, true) => field = Field { value: pair.remove(1), ..other },
+                (true, false, _) | (false, false, false) => field.value = pair.remove(0),
             }
             merged.push(field);
         }
@@ -118,8 +133,12 @@ impl Binder<'_> {
         left.visible.splice(..0, merged);
         if let JoinConstraint::On(condition) = constraint {
             let scope = Scope::new(left, Clause::JOIN);
-            let (condition, scope) = self.within(scope, |binder| binder.condition(condition, "JOIN/ON"))?;
-            return Ok((condition.sql, scope.names));
+            let (bound, scope) = self.within(scope, |binder| binder.condition(condition, "JOIN/ON"))?;
+            if kind.keeps_left && kind.keeps_right && scope.references > 0 && !has_equality(condition) {
+                // PostgreSQL refuses this too.
+                return refuse("a FULL JOIN without an equality among its conditions");
+            }
+            return Ok((bound.sql, scope.names));
         }
         Ok((if conditions.is_empty() { "1".into() } else { connect(&conditions, "AND").sql }, left))
     }
@@ -129,63 +148,77 @@ impl Binder<'_> {
             return Err(syntax::too_deep());
         }
         let (name, source, alias) = match factor {
-            TableFactor::Table { sample: Some(_), .. } => return refuse("TABLESAMPLE"),
-            TableFactor::Table { name, alias, args: None, .. } => {
-                let (schema, name) = syntax::qualified(name)?;
-                let source = self.named(schema.as_deref(), &name)?;
-                (name, source, alias)
-            }
-            TableFactor::Table {
-                name,
+            TableFactor::UNNEST {
                 alias,
-                args: Some(ast::TableFunctionArgs { args, .. }),
+                array_exprs,
                 with_ordinality,
-                ..
-            }
-            | TableFactor::Function { name, alias, args, with_ordinality, .. } => {
-                let (name, arguments) = (function_name(name)?, plain_arguments(args)?);
-                let source =
-                    self.function_source(&name, &arguments, *with_ordinality, alias.as_ref(), before)?;
-                (name, source, alias)
-            }
-            TableFactor::UNNEST { alias, array_exprs, with_ordinality, with_offset: false, .. } => {
-                let arrays: Vec<_> = array_exprs.iter().collect();
+                with_offset: false,
+                with_offset_alias: None,
+            } => {
+                let (arrays, alias) = (Vec::from_iter(array_exprs), alias.as_ref());
                 (
                     "unnest".into(),
-                    self.function_source("unnest", &arrays, *with_ordinality, alias.as_ref(), before)?,
+                    self.function_source("unnest", &arrays, *with_ordinality, alias, before)?,
                     alias,
                 )
             }
-            TableFactor::Derived { alias: None, .. } => {
-                fail!(SYNTAX_ERROR, "subquery in FROM must have an alias")
-            }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
+                if alias.is_none() {
+                    fail!(SYNTAX_ERROR, "subquery in FROM must have an alias");
+                }
                 let names = if *lateral { before.clone() } else { Namespace::default() };
-                (String::new(), self.subquery_source(subquery, names)?, alias)
+                (String::new(), self.subquery_source(subquery, names)?, alias.as_ref())
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
                 let (sql, names) =
                     self.nested(QUERY_DEPTH, |binder| binder.joins(table_with_joins, before))?;
-                let Some(_) = alias else { return Ok((format!("({sql})"), names)) };
-                (String::new(), Source { sql: format!("({sql})"), fields: names.visible }, alias)
+                let Some(alias) = alias else { return Ok((format!("({sql})"), names)) };
+                let kind = [Kind::Recursion, Kind::Merged].into_iter().find(|&kind| names.has(kind));
+                let source = Source {
+                    sql: format!("({sql})"),
+                    kind: kind.unwrap_or(Kind::Stored),
+                    fields: names.visible,
+                };
+                (String::new(), source, Some(alias))
             }
-            other => return refuse(format_args!("{:.60}", other.to_string())),
+            other => match Named::of(other)? {
+                Named { name, alias, arguments: None, with_ordinality: _ } => {
+                    let (schema, name) = syntax::qualified(name)?;
+                    let source = self.named(schema.as_deref(), &name)?;
+                    (name, source, alias)
+                }
+                Named { name, alias, arguments: Some(arguments), with_ordinality } => {
+                    let is_qualified = name.0.len() > 1;
+                    let (name, arguments) = (function_name(name)?, plain_arguments(arguments)?);
+                    if is_qualified && name == "unnest" && arguments.len() > 1 {
+                        fail!(UNDEFINED_FUNCTION, "function pg_catalog.unnest takes one array");
+                    }
+                    let source = self.function_source(&name, &arguments, with_ordinality, alias, before)?;
+                    (name, source, alias)
+                }
+            },
         };
-        Ok((source.sql, Namespace::aliased(&name, source.fields, alias.as_ref())?))
+        Ok((source.sql, Namespace::aliased(&name, source.kind, source.fields, alias)?))
     }
 
     fn named(&mut self, schema: Option<&str>, name: &str) -> Result<Source> {
         if schema.is_none()
-            && let Some(member) = self.common_tables.iter_mut().rfind(|member| member.name == name)
+            && let Some(member) = self.member_named(name)?
         {
             member.references += 1;
             let (fields, rows) = (member.fields.clone(), member.rows.clone());
             let source = self.new_source();
+            let named = |name, kind| Source {
+                sql: format!("{name} {source}"),
+                kind,
+                fields: seen_as(&source, &fields),
+            };
             return match rows {
                 Rows::Named(name, bytes) => {
                     self.copied_bytes += bytes;
-                    Ok(Source { sql: format!("{name} {source}"), fields: seen_as(&source, &fields) })
+                    Ok(named(name, Kind::Computed))
                 }
+                Rows::Recursing(name) => Ok(named(name, Kind::Recursion)),
                 Rows::Member(index) => {
                     Ok(self.shelved(&format!("{}({index})", names::MEMBER), fields, false))
                 }
@@ -197,7 +230,8 @@ impl Binder<'_> {
                 .columns()
                 .map(|(name, ty, alias)| Field::new(name, Typed { alias, ..Typed::new(String::new(), ty) }))
                 .collect();
-            return Ok(self.shelved(&format!("{}({})", names::SYSTEM, string(table.name)), fields, false));
+            let source = self.shelved(&format!("{}({})", names::SYSTEM, string(table.name)), fields, false);
+            return Ok(Source { kind: Kind::System, ..source });
         }
         let relation = match (schema, self.catalog.find(name)) {
             (None, Some(relation)) => relation,
@@ -213,11 +247,11 @@ impl Binder<'_> {
                 self.note_indexes(table);
                 let source = self.new_source();
                 let fields = table_fields(table, Place::Source(&source));
-                Source { sql: format!("{} {source}", layout::table(table)), fields }
+                Source { sql: format!("{} {source}", layout::table(table)), kind: Kind::Stored, fields }
             }
             Relation::View(view) => self.view(view.id)?,
             Relation::Sequence(_) => return refuse("reading a sequence as a table"),
-            Relation::Index(..) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
+            Relation::Index(_, _) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
         };
         self.used.push(Part { relation: relation.id(), column: None });
         if let Some((_, width)) = self.widths.iter().find(|(id, _)| *id == relation.id()) {
@@ -227,15 +261,14 @@ impl Binder<'_> {
     }
 
     fn view(&mut self, id: Id) -> Result<Source> {
-        let View { query, columns, widths, .. } =
-            self.catalog.views.iter().find(|view| view.id == id).expect("the view was just found");
-        let (used, outer_widths) = (self.used.len(), std::mem::replace(&mut self.widths, widths));
-        let query = syntax::query(query)?;
+        let view = self.catalog.views.iter().find(|view| view.id == id).expect("the view was just found");
+        let (used, outer_widths) = (self.used.len(), std::mem::replace(&mut self.widths, &view.widths));
+        let query = syntax::query(&view.query)?;
         let scope = Scope::empty(Clause::Plain("a view"));
         let mut source = self.apart(scope, |binder| binder.subquery_source(&query, Namespace::default()))?;
         self.used.truncate(used);
         self.widths = outer_widths;
-        for (position, (field, column)) in source.fields.iter_mut().zip(columns).enumerate() {
+        for (position, (field, column)) in source.fields.iter_mut().zip(&view.columns).enumerate() {
             (field.name, field.origin) =
                 (column.name.clone(), Some(Part { relation: id, column: Some(position) }));
         }
@@ -246,21 +279,26 @@ impl Binder<'_> {
         let volatile_calls = self.volatile_calls;
         let (mut query, scope) =
             self.within(Scope::new(lateral, Clause::Plain("FROM")), |binder| binder.subquery(query))?;
+        let kind = query.kind;
         if scope.references > 0 {
             // SQLite has no LATERAL, but the argument of a table function may look to its left.
             let columns = join((0..query.outputs.len()).map(|at| format!("c{at}")), ", ");
             let handles = format!("(SELECT {}({columns}) FROM ({}))", names::COLLECT, query.sql());
-            return Ok(self.shelved(&handles, query.outputs, true));
+            return Ok(Source { kind, ..self.shelved(&handles, query.outputs, true) });
         }
         if self.volatile_calls > volatile_calls {
             query = self.fenced(query);
         }
-        Ok(self.derived(&query))
+        Ok(Source { kind, ..self.derived(&query) })
     }
 
     fn derived(&mut self, query: &Query) -> Source {
         let source = self.new_source();
-        Source { sql: format!("({}) {source}", query.sql()), fields: seen_as(&source, &query.outputs) }
+        Source {
+            sql: format!("({}) {source}", query.sql()),
+            kind: Kind::Computed,
+            fields: seen_as(&source, &query.outputs),
+        }
     }
 
     /// Rows from the shelf. Unless they depend on what is to their left, SQLite copies them once, and
@@ -276,7 +314,7 @@ impl Binder<'_> {
         let fields = fields.into_iter().enumerate().map(cell).collect();
         let sql = format!("json_each({handles}) {source}");
         if lateral {
-            Source { sql, fields }
+            Source { sql, kind: Kind::Computed, fields }
         } else {
             self.derived(&Query::new(fields, format!(" FROM {sql}{FENCE}")))
         }
@@ -316,7 +354,11 @@ impl Binder<'_> {
                 bounds.iter().map(|bound| Ok(self.builtin("pg_series_bound", vec![bound.clone()])?.sql));
             let (bounds, source) = (bounds.collect::<Result<Vec<_>>>()?.join(", "), self.new_source());
             let field = Field::new(column, Typed::new(format!("{source}.value"), function.result));
-            return Ok(Source { sql: format!("generate_series({bounds}) {source}"), fields: vec![field] });
+            return Ok(Source {
+                sql: format!("generate_series({bounds}) {source}"),
+                kind: Kind::Computed,
+                fields: vec![field],
+            });
         }
         let results =
             calls.iter().map(|(function, _)| Field::new(&column, Typed::new(String::new(), function.result)));
@@ -333,6 +375,31 @@ impl Binder<'_> {
         }
         Ok(source)
     }
+}
+
+/// Notes that an outer join makes up rows of NULLs for this side.
+fn make_nullable(side: &mut Namespace) -> Result<()> {
+    side.fields_mut().for_each(|field| field.value.nullable = true);
+    for entry in &mut side.relations {
+        match entry.kind {
+            Kind::Recursion => return Err(misplaced_recursion(&entry.name, "within an outer join")),
+            Kind::Stored => entry.kind = Kind::Merged,
+            Kind::System | Kind::Merged | Kind::Computed => {}
+        }
+    }
+    Ok(())
+}
+
+fn has_equality(condition: &Expr) -> bool {
+    let mut pending = vec![condition];
+    while let Some(condition) = pending.pop() {
+        match syntax::unparenthesized(condition) {
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => pending.extend([&**left, right]),
+            Expr::BinaryOp { left: _, op: BinaryOperator::Eq, right: _ } => return true,
+            _ => {}
+        }
+    }
+    false
 }
 
 /// Stands for a shelved row's number until its source has a name.

@@ -1,12 +1,15 @@
 //! Calls of functions, those with a syntax of their own too.
 
 use sqlparser::ast::{
-    self, CeilFloorKind, DateTimeField, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, TrimWhereField,
+    self, CeilFloorKind, DateTimeField, Expr, ExtractSyntax, FunctionArg, FunctionArgExpr,
+    FunctionArgOperator, TrimWhereField,
 };
 use values::{Coercion, Function, Result, SetFunction, SqlState, Type, Value, Volatility, fail};
 
 use super::{
     Binder, Typed,
+    aggregate::is_window_function,
+    clauses::{Call, Form, plain_arguments},
     coerce::{call, call_arguments, directs, types},
     join,
     scope::Clause,
@@ -18,42 +21,59 @@ use crate::{
     system::{self, Alias},
 };
 
+/// These look like functions, but are none.
+const KEYWORDS: [&str; 10] = [
+    "coalesce",
+    "greatest",
+    "least",
+    "nullif",
+    "row",
+    "values",
+    "current_timestamp",
+    "current_time",
+    "localtimestamp",
+    "localtime",
+];
+
 impl Binder<'_> {
-    pub(super) fn call(&mut self, call: &ast::Function) -> Result<Typed> {
-        let name = function_name(&call.name)?;
-        match &call.args {
-            FunctionArguments::None => return self.keyword_function(&name),
-            FunctionArguments::Subquery(query) if name == "array" => return self.array_of(query),
-            _ if call.over.is_some() || values::is_aggregate(&name) => {
-                return self.aggregate_or_window(&name, call);
+    pub(super) fn call(&mut self, call: &Call) -> Result<Typed> {
+        let name = &*call.name;
+        let is_special =
+            call.distinct || !call.order.is_empty() || call.filter.is_some() || call.over.is_some();
+        let arguments = match call.form {
+            Form::Bare => return self.keyword_function(name),
+            Form::Subquery(query) if call.is_keyword("array") => return self.array_of(query),
+            _ if values::is_aggregate(name) || (call.over.is_some() && is_window_function(name)) => {
+                return self.aggregate_or_window(call);
             }
-            FunctionArguments::List(list)
-                if list.duplicate_treatment.is_some()
-                    || !list.clauses.is_empty()
-                    || call.filter.is_some() =>
-            {
-                fail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function")
-            }
-            _ if !call.within_group.is_empty() => return refuse("WITHIN GROUP"),
-            _ if super::aggregate::is_window_function(&name) => {
+            _ if is_window_function(name) => {
                 fail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause")
             }
-            _ => {}
-        }
-        let arguments = match &call.args {
-            FunctionArguments::List(list) if name == "make_interval" => self.interval_parts(&list.args)?,
-            list => self.expressions(arguments(list)?)?,
+            Form::List(list) if name == "make_interval" => self.interval_parts(list)?,
+            _ => self.expressions(call.arguments()?)?,
         };
-        match (&*name, &arguments[..]) {
+        let value = match call.may_be_keyword && KEYWORDS.contains(&name) {
+            true => self.keyword_call(name, arguments)?,
+            false => self.named_call(name, arguments)?,
+        };
+        if is_special {
+            fail!(WRONG_OBJECT_TYPE, "{name} is neither an aggregate nor a window function");
+        }
+        Ok(value)
+    }
+
+    fn keyword_call(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+        match (name, &arguments[..]) {
             ("coalesce", [_, ..]) => {
                 let values = self.unify("COALESCE", arguments)?;
                 let sql = format!("coalesce({}, NULL)", join(values.iter().map(|value| &value.sql), ", "));
-                Ok(Typed { nullable: values.iter().all(|value| value.nullable), ..values[0].moved_to(sql) })
+                let nullable = values.iter().all(|value| value.nullable);
+                self.check_lazy(Typed { nullable, ..values[0].moved_to(sql) }, "COALESCE")
             }
             ("greatest" | "least", [_, ..]) => {
                 let values = self.unify(&name.to_uppercase(), arguments)?;
-                let typmod = values[0].typmod;
-                Ok(Typed { typmod, ..self.function(&name, values)? })
+                let (typmod, alias) = (values[0].typmod, values[0].alias);
+                Ok(Typed { typmod, alias, ..self.function(name, values)? })
             }
             // PostgreSQL compares these without a cast, and so keeps the first one's type.
             ("nullif", [left, right])
@@ -69,35 +89,50 @@ impl Binder<'_> {
                 let sql = format!("nullif({}, {})", left[0].collated(), right[0].collated());
                 Ok(Typed { nullable: true, ..left[0].moved_to(sql) })
             }
-            ("pg_typeof", [value]) => {
-                let oid = Typed::constant(i64::from(value.ty.oid()).into(), Type::Oid);
-                Ok(Typed { alias: Some(Alias::Type), ..oid })
-            }
-            ("values", _) => refuse("VALUES after ANY or ALL"),
-
             ("current_timestamp" | "localtimestamp" | "localtime", [digits])
                 if let Some(Direct::Constant(Value::Int(digits))) = digits.direct =>
             {
-                let now = self.keyword_function(&name)?;
+                let now = self.keyword_function(name)?;
                 Ok(self.apply(
                     values::cast(now.ty, now.ty, now.ty.typmod(&[digits])?, Coercion::Explicit)?,
                     vec![now],
                 ))
             }
             ("row", _) => refuse("a row as a value"),
+            _ => refuse(format_args!("this form of {}", name.to_uppercase())),
+        }
+    }
+
+    fn named_call(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+        match (name, &arguments[..]) {
+            ("pg_typeof", [value]) => {
+                let oid = value.alias.and_then(Alias::oid).unwrap_or(value.ty.oid());
+                let oid =
+                    Typed { alias: Some(Alias::Type), ..Typed::constant(i64::from(oid).into(), Type::Oid) };
+                // It is worked out all the same, for its errors, and for the rows that it groups or makes.
+                let sql = format!("iif({} IS NULL, {1}, {1})", value.sql, oid.sql);
+                Ok(if value.ty == Type::Unknown { oid } else { oid.moved_to(sql) })
+            }
             ("currval" | "lastval", _) => {
                 Err(values::SqlError::unsupported(name, "Have the INSERT return the value, with RETURNING."))
             }
             ("clock_timestamp", []) => {
                 Err(values::SqlError::unsupported(name, "Use statement_timestamp(), or now()."))
             }
-            ("generate_subscripts", [Typed { alias: Some(Alias::Vector), .. }, _]) => {
-                let from_one = self.generator_in_outputs(&name, arguments)?;
+            ("generate_subscripts", [array, _]) if array.alias == Some(Alias::Vector) => {
+                let from_one = self.generator_in_outputs(name, arguments)?;
                 self.operator(from_one, "-", Typed::constant(1.into(), Type::Int4))
             }
-            _ if values::is_set_function(&name) => self.generator_in_outputs(&name, arguments),
-            _ if system::builtin(&name).is_some() => self.builtin(&name, arguments),
-            _ => self.function_or_cast(&name, arguments),
+            // Operators, special syntax and our own helpers have names too, which are not a client's to call.
+            _ if !(values::is_builtin(name) && syntax::is_plain(name)
+                || name.starts_with("bucketbound_")) =>
+            {
+                let given = join(arguments.iter().map(|value| value.ty.to_string()), ", ");
+                fail!(UNDEFINED_FUNCTION, "function {name}({given}) does not exist")
+            }
+            _ if values::is_set_function(name) => self.generator_in_outputs(name, arguments),
+            _ if system::builtin(name).is_some() => self.builtin(name, arguments),
+            _ => self.function_or_cast(name, arguments),
         }
     }
 
@@ -108,18 +143,24 @@ impl Binder<'_> {
         let (plain, named) = list.split_at(named.unwrap_or(list.len()));
         let mut parts: Vec<_> = self.expressions(plain_arguments(plain)?)?.into_iter().map(Some).collect();
         for argument in named {
-            let (FunctionArg::Named { name, arg: FunctionArgExpr::Expr(expr), .. }
+            let (FunctionArg::Named { name, arg: FunctionArgExpr::Expr(expr), operator }
             | FunctionArg::ExprNamed {
                 name: Expr::Identifier(name),
                 arg: FunctionArgExpr::Expr(expr),
-                ..
+                operator,
             }) = argument
             else {
                 fail!(SYNTAX_ERROR, "positional argument cannot follow named argument");
             };
+            if !matches!(operator, FunctionArgOperator::RightArrow | FunctionArgOperator::Assignment) {
+                return refuse(format_args!("the argument {argument}"));
+            }
             parts.resize(parts.len().max(NAMES.len()), None);
             match NAMES.iter().position(|known| *known == syntax::name(name)) {
                 Some(at) if parts[at].is_none() => parts[at] = Some(self.expression(expr)?),
+                Some(at) if at >= plain.len() => {
+                    fail!(SYNTAX_ERROR, "argument name {name} used more than once")
+                }
                 _ => fail!(UNDEFINED_FUNCTION, "function make_interval does not take {argument} here"),
             }
         }
@@ -138,12 +179,17 @@ impl Binder<'_> {
             {
                 self.coerce(arguments.remove(0), ty, Coercion::Explicit)
             }
-            (function, ..) => self.invoke(function?, arguments),
+            (function, _, _) => function.and_then(|_| self.function(name, arguments)),
         }
     }
 
-    pub(super) fn function(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
-        self.invoke(values::function(name, &types(&arguments))?, arguments)
+    pub(super) fn function(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
+        let mut function = values::function(name, &types(&arguments))?;
+        if arguments.iter().any(|value| value.alias.is_some()) {
+            arguments = self.spell_aliases(arguments, function.result)?;
+            function = values::function(name, &types(&arguments))?;
+        }
+        self.invoke(function, arguments)
     }
 
     pub(super) fn invoke(&mut self, function: Function, arguments: Vec<Typed>) -> Result<Typed> {
@@ -173,7 +219,8 @@ impl Binder<'_> {
         let counts = builtin.args.len() - builtin.optional..=builtin.args.len();
         if !counts.contains(&arguments.len()) || !arguments.iter().zip(builtin.args).all(fits) {
             let given = join(arguments.iter().map(|value| value.ty.to_string()), ", ");
-            fail!(UNDEFINED_FUNCTION, "function {name}({given}) does not exist");
+            // PostgreSQL may have an overload that we lack.
+            return refuse(format_args!("{name}({given})"));
         }
         let arguments = self.coerce_all(arguments, builtin.args)?;
         self.note(if builtin.draws { Volatility::Volatile } else { Volatility::Stable });
@@ -204,11 +251,15 @@ impl Binder<'_> {
         let (function, arguments) = self.generator(name, arguments)?;
         let (source, call) = (self.new_source(), call_arguments(&function.symbol(), &arguments));
         let (source, calls) = self.scope().generators.get_or_insert((source, Vec::new()));
-        if call.contains(&format!("{source}.value")) {
+        if call.contains(&format!("({source}.value")) {
             return refuse("a set-returning function inside another");
         }
-        calls.push(call);
-        Ok(Typed::new(format!("{}({source}.value, {})", names::CELL, calls.len() - 1), function.result))
+        // The same call twice is the same expression, as ORDER BY may need it to be.
+        let is_volatile = [names::CALL_VOLATILE, names::BUILTIN_VOLATILE].iter().any(|it| call.contains(it));
+        let at = calls.iter().position(|earlier| *earlier == call && !is_volatile).unwrap_or(calls.len());
+        calls.extend((at == calls.len()).then_some(call));
+        let alias = arguments.first().and_then(|array| array.alias).filter(|_| function.result == Type::Oid);
+        Ok(Typed { alias, ..Typed::new(format!("{}({source}.value, {at})", names::CELL), function.result) })
     }
 
     pub(super) fn array_of(&mut self, query: &ast::Query) -> Result<Typed> {
@@ -217,17 +268,16 @@ impl Binder<'_> {
         let gather = values::aggregate("array_agg", &[output.ty])?;
         let elements = call(names::FOLD, &gather.symbol(), &[output.moved_to("c0".into())]);
         let empty = Typed::constant(Value::Array(Vec::new()), gather.result);
-        Ok(Typed::new(
-            format!("coalesce((SELECT {elements} FROM ({})), {})", query.sql(), empty.sql),
-            gather.result,
-        ))
+        let sql = format!("coalesce((SELECT {elements} FROM ({})), {})", query.sql(), empty.sql);
+        Ok(Typed { ty: gather.result, nullable: true, ..output.moved_to(sql) })
     }
 
     pub(super) fn special_call(&mut self, expr: &Expr) -> Result<Typed> {
         let operands: Vec<&Expr> = match expr {
             Expr::Like { negated, any, expr: operand, pattern, escape_char }
             | Expr::ILike { negated, any, expr: operand, pattern, escape_char } => {
-                let folds = matches!(expr, Expr::ILike { .. });
+                let folds =
+                    matches!(expr, Expr::ILike { negated: _, any: _, expr: _, pattern: _, escape_char: _ });
                 let name = format!("{}~~{}", if *negated { "!" } else { "" }, if folds { "*" } else { "" });
                 return match any {
                     true => self.quantified(operand, &name, syntax::unparenthesized(pattern), true),
@@ -240,23 +290,34 @@ impl Binder<'_> {
                 let pattern = self.function("similar_to_escape", pattern)?;
                 return self.operator(operand, if *negated { "!~" } else { "~" }, pattern);
             }
-            Expr::Extract { field, expr, .. } => {
-                let field = field.to_string().to_lowercase().replace(['\'', '"'], "");
+            Expr::Extract { field, expr, syntax: ExtractSyntax::From } => {
+                let field = match field {
+                    DateTimeField::Custom(word) => word.value.to_lowercase(),
+                    keyword => keyword.to_string().to_lowercase(),
+                };
                 let arguments = vec![Typed::constant(field.into(), Type::Text), self.expression(expr)?];
                 return self.function("extract", arguments);
             }
-            Expr::Substring { expr, substring_from: None, substring_for: Some(count), .. } => {
+            Expr::Substring {
+                expr,
+                substring_from: None,
+                substring_for: Some(count),
+                special: _,
+                shorthand: _,
+            } => {
                 let from = Typed::constant(1.into(), Type::Int4);
                 let arguments = vec![self.expression(expr)?, from, self.expression(count)?];
                 return self.function("substring", arguments);
             }
-            Expr::Array(array) if array.elem.is_empty() => {
+            Expr::Array(ast::Array { elem: _, named: false }) => return refuse("an array of arrays"),
+            Expr::Array(ast::Array { elem, named: true }) if elem.is_empty() => {
                 fail!(INDETERMINATE_DATATYPE, "cannot determine type of empty array")
             }
-            Expr::Array(array) => {
-                let elements = self.expressions(&array.elem)?;
+            Expr::Array(ast::Array { elem, named: true }) => {
+                let elements = self.expressions(elem)?;
                 let elements = self.unify("ARRAY", elements)?;
-                return self.function("array", elements);
+                let typmod = elements[0].typmod;
+                return Ok(Typed { typmod, ..self.function("array", elements)? });
             }
             Expr::AtTimeZone { timestamp, time_zone } => vec![time_zone, timestamp],
             Expr::Position { expr, r#in } => vec![r#in, expr],
@@ -265,12 +326,12 @@ impl Binder<'_> {
             {
                 vec![expr]
             }
-            Expr::Substring { expr, substring_from, substring_for, .. } => [&**expr]
+            Expr::Substring { expr, substring_from, substring_for, special: _, shorthand: _ } => [&**expr]
                 .into_iter()
                 .chain(substring_from.as_deref())
                 .chain(substring_for.as_deref())
                 .collect(),
-            Expr::Trim { expr, trim_what, trim_characters, .. } => [&**expr]
+            Expr::Trim { expr, trim_what, trim_characters, trim_where: _ } => [&**expr]
                 .into_iter()
                 .chain(trim_what.as_deref())
                 .chain(trim_characters.iter().flatten())
@@ -289,39 +350,24 @@ impl Binder<'_> {
 /// The function behind a special syntax.
 pub fn special_name(expr: &Expr) -> Option<&'static str> {
     Some(match expr {
-        Expr::AtTimeZone { .. } => "timezone",
-        Expr::Extract { .. } => "extract",
-        Expr::Position { .. } => "position",
-        Expr::Ceil { .. } => "ceil",
-        Expr::Floor { .. } => "floor",
-        Expr::Substring { shorthand: true, .. } => "substr",
-        Expr::Substring { .. } => "substring",
-        Expr::Trim { trim_where: Some(TrimWhereField::Leading), .. } => "ltrim",
-        Expr::Trim { trim_where: Some(TrimWhereField::Trailing), .. } => "rtrim",
-        Expr::Trim { .. } => "btrim",
-        Expr::Overlay { .. } => "overlay",
+        Expr::AtTimeZone { timestamp: _, time_zone: _ } => "timezone",
+        Expr::Extract { field: _, syntax: _, expr: _ } => "extract",
+        Expr::Position { expr: _, r#in: _ } => "position",
+        Expr::Ceil { expr: _, field: _ } => "ceil",
+        Expr::Floor { expr: _, field: _ } => "floor",
+        Expr::Substring { shorthand, special: _, expr: _, substring_from: _, substring_for: _ } => {
+            if *shorthand {
+                "substr"
+            } else {
+                "substring"
+            }
+        }
+        Expr::Trim { trim_where, trim_what: _, expr: _, trim_characters: _ } => match trim_where {
+            Some(TrimWhereField::Leading) => "ltrim",
+            Some(TrimWhereField::Trailing) => "rtrim",
+            Some(TrimWhereField::Both) | None => "btrim",
+        },
+        Expr::Overlay { expr: _, overlay_what: _, overlay_from: _, overlay_for: _ } => "overlay",
         _ => return None,
     })
-}
-
-pub fn function_name(name: &ast::ObjectName) -> Result<String> {
-    match syntax::qualified(name)? {
-        (Some(schema), _) if schema != "pg_catalog" => refuse(format_args!("the function {name}")),
-        (_, name) => Ok(name),
-    }
-}
-
-pub fn arguments(list: &FunctionArguments) -> Result<Vec<&Expr>> {
-    match list {
-        FunctionArguments::List(list) => plain_arguments(&list.args),
-        _ => fail!(SYNTAX_ERROR, "a subquery as an argument needs brackets of its own"),
-    }
-}
-
-pub fn plain_arguments(list: &[FunctionArg]) -> Result<Vec<&Expr>> {
-    let plain = |argument| match argument {
-        &FunctionArg::Unnamed(FunctionArgExpr::Expr(ref expr)) => Ok(expr),
-        other => refuse(format_args!("the argument {other}")),
-    };
-    list.iter().map(plain).collect()
 }

@@ -1,10 +1,13 @@
 //! The rows that INSERT and COPY propose, and what ON CONFLICT makes of them.
 
-use sqlparser::ast::{self, ConflictTarget, Expr, InsertOverriding, OnConflictAction, OnInsert, SetExpr};
+use sqlparser::ast::{self, ConflictTarget, Expr, InsertOverriding, OnConflictAction, SetExpr};
 use values::{Result, Type, fail};
 
 use super::{
-    Binder, Field, Place, Typed, finish,
+    Binder, Field, Place, Typed,
+    clauses::{Clauses, Insert},
+    expression::is_default,
+    finish,
     scope::{Clause, Namespace, Scope},
     write::targets,
     writer::assignment,
@@ -22,17 +25,14 @@ impl Binder<'_> {
         &mut self,
         table: &Table,
         name: String,
-        insert: &ast::Insert,
+        insert: &Insert,
     ) -> Result<(WriteKind, Option<Vec<Field>>)> {
         let source = self.new_rows(table, insert)?;
         let earlier_reads = self.reads.len();
-        let on_conflict = match &insert.on {
-            None => None,
-            Some(OnInsert::OnConflict(clause)) => Some(self.on_conflict(table, &name, clause)?),
-            Some(_) => fail!(SYNTAX_ERROR, "syntax error in INSERT"),
-        };
+        let on_conflict =
+            insert.on_conflict.map(|clause| self.on_conflict(table, &name, clause)).transpose()?;
         let names = Namespace::of_table(name, table, Place::Input(0));
-        let returning = self.returning(insert.returning.as_deref(), names)?;
+        let returning = self.returning(insert.returning, names)?;
         // Conflicts are settled row by row, so a subquery would see the rows before, as it must not.
         let is_one_row = matches!(&source, NewRows::Values(rows) if rows.len() == 1);
         if on_conflict.is_some() && !is_one_row && self.reads[earlier_reads..].contains(&table.id) {
@@ -43,15 +43,7 @@ impl Binder<'_> {
         Ok((WriteKind::Insert(source, on_conflict), returning))
     }
 
-    fn new_rows(&mut self, table: &Table, insert: &ast::Insert) -> Result<NewRows> {
-        if insert.or.is_some()
-            || insert.ignore
-            || insert.replace_into
-            || insert.overwrite
-            || !insert.assignments.is_empty()
-        {
-            fail!(SYNTAX_ERROR, "syntax error in INSERT");
-        }
+    fn new_rows(&mut self, table: &Table, insert: &Insert) -> Result<NewRows> {
         let named = insert.columns.iter().map(syntax::local).collect::<Result<Vec<_>>>()?;
         let (targets, fills) = (targets(table, &named)?, self.fills(table)?);
         let row = |binder: &mut Self, values: Vec<Option<Typed>>| {
@@ -60,13 +52,14 @@ impl Binder<'_> {
             } else if values.len() < named.len() {
                 fail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
             }
-            binder.new_row(table, &fills, targets.iter().copied().zip(values), insert.overriding.as_ref())
+            binder.new_row(table, &fills, targets.iter().copied().zip(values), insert.overriding)
         };
-        let source = match insert.source.as_deref() {
+        let source = match insert.source.map(Clauses::of).transpose()? {
             None => NewRows::Values(vec![row(self, Vec::new())?]),
-            Some(ast::Query {
-                body, with: None, order_by: None, limit_clause: None, fetch: None, ..
-            }) if let SetExpr::Values(values) = &**body => {
+            Some(query)
+                if let SetExpr::Values(values) = query.body
+                    && query.is_bare() =>
+            {
                 NewRows::Values(self.value_rows(values, |binder, exprs| {
                     let values =
                         exprs.iter().map(|expr| binder.unless_default(expr)).collect::<Result<_>>()?;
@@ -74,7 +67,7 @@ impl Binder<'_> {
                 })?)
             }
             Some(query) => {
-                let query = self.query(query)?;
+                let query = self.query_of(&query)?;
                 let input = |(at, value): (usize, Typed)| match value.ty {
                     Type::Unknown => Some(value),
                     ty => Some(Typed {
@@ -110,14 +103,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn unless_default(&mut self, expr: &Expr) -> Result<Option<Typed>> {
-        match expr {
-            Expr::Identifier(word)
-                if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default") =>
-            {
-                Ok(None)
-            }
-            _ => self.expression(expr).map(Some),
-        }
+        if is_default(syntax::unparenthesized(expr)) { Ok(None) } else { self.expression(expr).map(Some) }
     }
 
     fn fills(&mut self, table: &Table) -> Result<Vec<Typed>> {
@@ -137,8 +123,8 @@ impl Binder<'_> {
             let column = &table.columns[position];
             let value = self.assign(value, column)?;
             match (&column.fill, overriding) {
-                (Fill::Identity { .. }, Some(InsertOverriding::User)) => {}
-                (Fill::Identity { always: true, .. }, None) | (Fill::Generated(_), _) => {
+                (Fill::Identity { always: _, sequence: _ }, Some(InsertOverriding::User)) => {}
+                (Fill::Identity { always: true, sequence: _ }, None) | (Fill::Generated(_), _) => {
                     fail!(
                         GENERATED_ALWAYS,
                         "cannot insert a non-DEFAULT value into column \"{}\"",
@@ -159,7 +145,8 @@ impl Binder<'_> {
     fn arbiters(&mut self, table: &Table, name: &str, clause: &ast::OnConflict) -> Result<Vec<usize>> {
         let uniques: Vec<_> = table.indexes.iter().filter(|index| index.is_unique()).collect();
         let mut arbiters: Vec<_> = (0..uniques.len()).collect();
-        match (&clause.conflict_target, &clause.action) {
+        let ast::OnConflict { conflict_target, action } = clause;
+        match (conflict_target, action) {
             (None, OnConflictAction::DoNothing) => {}
             (None, _) => fail!(
                 SYNTAX_ERROR,
@@ -185,7 +172,12 @@ impl Binder<'_> {
                 let given = |binder: &mut Self| {
                     binder.inlining(true, |binder| binder.where_clause(predicate.as_ref()))
                 };
+                let sources = self.sources;
                 let (given, _) = self.within(scope, given)?;
+                syntax::refuse_any(&[(
+                    self.sources > sources || given.contains("(SELECT "),
+                    "a subquery in an index's condition",
+                )])?;
                 arbiters.clear();
                 for (at, index) in
                     uniques.iter().enumerate().filter(|(_, index)| index.makes_unique(&columns))
@@ -211,22 +203,19 @@ impl Binder<'_> {
 
     fn on_conflict(&mut self, table: &Table, name: &str, clause: &ast::OnConflict) -> Result<OnConflict> {
         let arbiters = self.arbiters(table, name, clause)?;
-        let OnConflictAction::DoUpdate(update) = &clause.action else {
+        let OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = &clause.action else {
             return Ok(OnConflict { arbiters, update: None });
         };
         let mut names = Namespace::of_table(name.into(), table, Place::Input(0));
-        names.extend(Namespace::of_table(
+        names.overlay(Namespace::of_table(
             "excluded".into(),
             table,
             Place::Input(layout::row_types(table).len()),
-        ))?;
+        ));
         let (update, _) = self.within(Scope::new(names, Clause::UPDATE), |binder| {
-            let (columns, values) = binder.assignments(table, &update.assignments)?;
-            let condition = update
-                .selection
-                .as_ref()
-                .map(|condition| binder.condition(condition, "WHERE"))
-                .transpose()?;
+            let (columns, values) = binder.assignments(table, assignments)?;
+            let condition =
+                selection.as_ref().map(|condition| binder.condition(condition, "WHERE")).transpose()?;
             Ok(Upsert {
                 condition: condition.map(Typed::into_scalar),
                 values: values.into_iter().map(Typed::into_scalar).collect(),

@@ -7,7 +7,9 @@
 
 mod aggregate;
 mod bounds;
+mod clauses;
 mod coerce;
+mod collation;
 mod compare;
 mod compound;
 mod expression;
@@ -29,7 +31,8 @@ use host::Map;
 use sqlparser::ast;
 use values::{Result, Type, Typmod, Value, fail};
 
-pub use expression::{check_collation, column_name};
+pub use collation::check_collation;
+pub use expression::column_name;
 use scope::{Clause, Scope};
 pub use scope::{Field, Place, STORED};
 pub use writer::is_one_family;
@@ -64,13 +67,15 @@ pub struct Typed {
     pub nullable: bool,
     /// Set if its real type is one such as `regclass`.
     pub alias: Option<Alias>,
+    /// Set if a COLLATE went into it.
+    collation: Option<collation::Collation>,
     /// The same expression, if it can be had without SQLite. One of unknown type always can.
     pub direct: Option<Direct>,
 }
 
 impl Typed {
     pub fn new(sql: String, ty: Type) -> Self {
-        Self { sql, ty, typmod: Typmod::NONE, nullable: true, alias: None, direct: None }
+        Self { sql, ty, typmod: Typmod::NONE, nullable: true, alias: None, collation: None, direct: None }
     }
 
     pub fn constant(value: Value, ty: Type) -> Self {
@@ -166,6 +171,7 @@ pub struct Binder<'a> {
     /// The innermost is last.
     scopes: Vec<Scope>,
     common_tables: Vec<with::CommonTable>,
+    undefined: Vec<with::Undefined>,
     /// Within a view, how many columns its relations had.
     pub widths: &'a [(Id, usize)],
     depth: usize,
@@ -207,6 +213,7 @@ impl<'a> Binder<'a> {
             stored: Some(zone_is_utc),
             scopes: vec![Scope::empty(Clause::Plain("this place"))],
             common_tables: Vec::new(),
+            undefined: Vec::new(),
             widths: &[],
             depth: 0,
             sources: 0,
@@ -249,9 +256,10 @@ impl<'a> Binder<'a> {
     /// The result's columns as a client sees them, where a `regclass` is a name.
     fn presented(&mut self, fields: &mut [Field]) -> Result<()> {
         for field in fields {
-            let target = if field.value.alias.is_some() { Type::Text } else { field.value.ty };
-            field.value = self.coerce(field.value.clone(), target, values::Coercion::Assignment)?;
-            field.value = self.resolved(field.value.clone())?;
+            let alias = field.value.alias;
+            let target = if alias.is_some() { Type::Text } else { field.value.ty };
+            let value = self.coerce(field.value.clone(), target, values::Coercion::Assignment)?;
+            field.value = Typed { alias, ..self.resolved(value)? };
         }
         Ok(())
     }
@@ -281,10 +289,10 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
         }
         *ty = Type::Text;
     }
-    let column = |Field { name, value, .. }: &Field| Column {
-        name: name.as_str().into(),
-        oid: value.ty.oid(),
-        modifier: value.typmod.0,
+    let column = |field: &Field| Column {
+        name: field.name.as_str().into(),
+        oid: field.value.alias.and_then(Alias::oid).unwrap_or(field.value.ty.oid()),
+        modifier: field.value.typmod.0,
     };
     let columns: Option<Arc<[_]>> = fields.as_ref().map(|fields| fields.iter().map(column).collect());
     Ok(Plan {

@@ -1,9 +1,11 @@
 //! Keys to sort and group by, ORDER BY and DISTINCT.
 
-use sqlparser::ast::{Expr, OrderByExpr, OrderBySort};
-use values::{Result, SqlError, fail};
+use sqlparser::ast::{Expr, OrderByExpr, OrderByOptions, OrderBySort, UnaryOperator};
+use values::{Result, SqlError, Type, Value, fail};
 
-use super::{Binder, Field, Typed, aggregate::Window, join, query::Query};
+use super::{
+    Binder, Field, Typed, aggregate::Window, clauses::foreign, expression::negated_number, join, query::Query,
+};
 use crate::{
     plan::Direct,
     sqlite::names,
@@ -14,7 +16,7 @@ use crate::{
 pub struct SortKey {
     pub value: Typed,
     /// The output that it is, so that SQLite works it out once.
-    output: Option<usize>,
+    pub output: Option<usize>,
     descending: bool,
     nulls_first: bool,
 }
@@ -26,11 +28,16 @@ impl SortKey {
     }
 
     fn directed(mut self, written: &OrderByExpr) -> Result<Self> {
-        self.descending = match written.options.sort {
-            Some(OrderBySort::Using(_)) => return refuse("ORDER BY ... USING"),
-            ref sort => *sort == Some(OrderBySort::Desc),
+        let OrderByExpr { expr: _, options: OrderByOptions { sort, nulls_first }, with_fill: None } = written
+        else {
+            return foreign();
         };
-        self.nulls_first = written.options.nulls_first.unwrap_or(self.descending);
+        self.descending = match sort {
+            None | Some(OrderBySort::Asc) => false,
+            Some(OrderBySort::Desc) => true,
+            Some(OrderBySort::Using(_)) => return refuse("ORDER BY ... USING"),
+        };
+        self.nulls_first = nulls_first.unwrap_or(self.descending);
         Ok(self)
     }
 
@@ -96,12 +103,6 @@ impl Binder<'_> {
             return self.draw_after_sorting(query, &order, &draws);
         }
         if query.distinct {
-            if order.iter().any(|key| key.output.is_none()) {
-                fail!(
-                    INVALID_COLUMN_REFERENCE,
-                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
-                );
-            }
             query = self.resolve_outputs(query)?;
             query.values().iter().try_for_each(|value| comparable_key(value).map(drop))?;
         }
@@ -128,18 +129,26 @@ impl Binder<'_> {
 
     /// The output that a key names by its number.
     pub(super) fn position(&mut self, key: &Expr, outputs: usize, clause: &str) -> Result<Option<usize>> {
-        if let Some(number) = self.written_integer(key)? {
-            if !(1..=outputs as i64).contains(&number) {
-                fail!(INVALID_COLUMN_REFERENCE, "{clause} position {number} is not in select list");
+        let key = syntax::unparenthesized(key);
+        let mut signed = key;
+        while let Expr::UnaryOp { op: UnaryOperator::Minus, expr } = syntax::unparenthesized(signed) {
+            signed = expr;
+        }
+        let literal @ Expr::Value(_) = syntax::unparenthesized(signed) else { return Ok(None) };
+        let constant = self.inlining(true, |binder| binder.expression(literal))?;
+        let sign =
+            if negated_number(key, false).is_some_and(|(is_negative, _)| is_negative) { -1 } else { 1 };
+        match (constant.direct, constant.ty) {
+            (Some(Direct::Constant(Value::Int(number))), Type::Int4) => {
+                let number = sign * number;
+                if !(1..=outputs as i64).contains(&number) {
+                    fail!(INVALID_COLUMN_REFERENCE, "{clause} position {number} is not in select list");
+                }
+                Ok(Some(number as usize - 1))
             }
-            return Ok(Some(number as usize - 1));
+            (Some(Direct::Constant(_)), _) => fail!(SYNTAX_ERROR, "non-integer constant in {clause}"),
+            _ => Ok(None),
         }
-        if let Expr::Value(_) = key
-            && let Some(Direct::Constant(_)) = self.inlining(true, |binder| binder.expression(key))?.direct
-        {
-            fail!(SYNTAX_ERROR, "non-integer constant in {clause}");
-        }
-        Ok(None)
     }
 
     /// A key that may name an output, by its name or number or by repeating it.
@@ -155,11 +164,11 @@ impl Binder<'_> {
             }
         }
         let value = output.map_or_else(|| self.expression(key), |at| Ok(outputs[at].value.clone()))?;
-        // A cast may leave the SQL as it was, and change only the type.
+
         let repeats = |field: &Field| field.value.sql == value.sql && field.value.ty == value.ty;
         let output = output.or_else(|| outputs.iter().position(repeats));
         let value = self.resolved(value)?;
-        if let Some(at) = output.filter(|&at| outputs[at].value.ty == values::Type::Unknown) {
+        if let Some(at) = output.filter(|&at| outputs[at].value.ty == Type::Unknown) {
             outputs[at].value = value.clone();
         }
         Ok(SortKey { output, ..SortKey::ascending(value)? })
@@ -210,7 +219,7 @@ impl Binder<'_> {
         let keys = keys_of(&numbered);
         let window =
             Window::partitioned(keys[..partitions].iter().map(|key| key.value.collated()).collect(), keys);
-        let number = Typed::new(format!("row_number() {}", window.sql()), values::Type::Int8);
+        let number = Typed::new(format!("row_number() {}", window.sql()), Type::Int8);
         numbered.outputs.push(Field::new("", number));
 
         let mut first = self.wrap(numbered);

@@ -1,20 +1,21 @@
 //! Whole queries, put together from their WITH, body, order and LIMIT. Also VALUES.
 
-use sqlparser::ast::{self, Expr, LimitClause, OrderByKind, SetExpr};
+use sqlparser::ast::{self, Expr, SetExpr};
 use values::{Result, Type, Value, fail};
 
 use super::{
     Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed,
+    clauses::{Clauses, Limit, foreign},
     from::FENCE,
     join,
     order::order_clause,
-    scope::{Clause, Namespace, Scope},
+    scope::{Clause, Kind, Namespace, Scope},
     select::nothing_to_lock,
 };
 use crate::{
     plan::Direct,
     sqlite::names,
-    syntax::{self, refuse, refuse_any},
+    syntax::{self, refuse},
 };
 
 /// A query whose outputs can still be replaced. In SQLite they are called `c0`, `c1` and so on.
@@ -28,11 +29,24 @@ pub struct Query {
     /// Whether it has a WITH, DISTINCT, order or limit, and so must be wrapped before it is changed.
     pub closed: bool,
     pub at_most_one_row: bool,
+    /// What it is as an entry of FROM.
+    pub kind: Kind,
+    /// Whether it has a FOR UPDATE or FOR SHARE.
+    pub locks: bool,
 }
 
 impl Query {
     pub fn new(outputs: Vec<Field>, rest: String) -> Self {
-        Self { with: String::new(), distinct: false, outputs, rest, closed: false, at_most_one_row: false }
+        Self {
+            with: String::new(),
+            distinct: false,
+            outputs,
+            rest,
+            closed: false,
+            at_most_one_row: false,
+            kind: Kind::Merged,
+            locks: false,
+        }
     }
 
     pub fn sql(&self) -> String {
@@ -75,23 +89,12 @@ pub fn seen_as(source: &str, outputs: &[Field]) -> Vec<Field> {
     outputs.iter().enumerate().map(seen).collect()
 }
 
-/// PostgreSQL takes the clauses inside and outside a query's brackets for those of one query.
-fn check_brackets(outer: &ast::Query) -> Result<()> {
-    let limited = |query: &ast::Query| query.limit_clause.is_some() || query.fetch.is_some();
-    let mut body = &*outer.body;
-    while let SetExpr::Query(inner) = body {
-        if inner.order_by.is_some() && outer.order_by.is_some() {
-            fail!(SYNTAX_ERROR, "multiple ORDER BY clauses not allowed");
-        }
-        let after_limit = limited(inner) && (limited(outer) || outer.order_by.is_some());
-        refuse_any(&[(after_limit, "ORDER BY or LIMIT after a limited query in brackets")])?;
-        body = &inner.body;
-    }
-    Ok(())
-}
-
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Query> {
+        self.query_of(&Clauses::of(query)?)
+    }
+
+    pub(super) fn query_of(&mut self, query: &Clauses) -> Result<Query> {
         self.nested(QUERY_DEPTH, |binder| {
             let outer = binder.common_tables.len();
             let members = binder.with_clause(query)?;
@@ -122,7 +125,7 @@ impl Binder<'_> {
         let source = self.new_source();
         let wrapped =
             Query::new(seen_as(&source, &query.outputs), format!(" FROM ({}) {source}", query.sql()));
-        Query { at_most_one_row: query.at_most_one_row, ..wrapped }
+        Query { at_most_one_row: query.at_most_one_row, kind: query.kind, ..wrapped }
     }
 
     /// The same rows, from a query that may be changed.
@@ -143,50 +146,39 @@ impl Binder<'_> {
         Query { at_most_one_row: query.at_most_one_row, ..Query::new(seen_as(&source, &query.outputs), rest) }
     }
 
-    pub(super) fn query_without_with(&mut self, query: &ast::Query) -> Result<Query> {
-        let foreign =
-            query.for_clause.is_some() || query.settings.is_some() || !query.pipe_operators.is_empty();
-        refuse_any(&[(foreign, "another dialect's clause")])?;
-        let order = match query.order_by.as_ref().map(|order| &order.kind) {
-            None => &[][..],
-            Some(OrderByKind::Expressions(keys)) => keys,
-            Some(OrderByKind::All(_)) => return refuse("ORDER BY ALL"),
+    pub(super) fn query_without_with(&mut self, query: &Clauses) -> Result<Query> {
+        let sorted = match query.body {
+            SetExpr::Select(select) => self.select(select, query.order, &query.locks)?,
+            SetExpr::Table(table) => self.whole_table(table, query.order, &query.locks)?,
+            _ if !query.locks.is_empty() => return Err(nothing_to_lock()),
+            body if query.order.is_empty() => self.body(body)?,
+            body => self.sorted(body, query.order)?,
         };
-        check_brackets(query)?;
-        let locks = !query.locks.is_empty();
-        let sorted = match &*query.body {
-            SetExpr::Select(select) => self.select(select, order, locks)?,
-            SetExpr::SetOperation { .. } | SetExpr::Values(_) if locks => return Err(nothing_to_lock()),
-            body if order.is_empty() => self.body(body)?,
-            body => self.sorted(body, order)?,
-        };
-        self.limited(sorted, query)
+        Ok(Query { locks: !query.locks.is_empty(), ..self.limited(sorted, query)? })
     }
 
+    /// VALUES or a set operation, with its ORDER BY.
     fn sorted(&mut self, body: &SetExpr, order: &[ast::OrderByExpr]) -> Result<Query> {
+        let is_values = matches!(body, SetExpr::Values(_));
         let query = self.body(body).and_then(|query| self.resolve_outputs(query))?;
         let mut query = self.wrap(query);
-        let scope =
-            Scope::new(Namespace::of(String::new(), query.outputs.clone()), Clause::Plain("ORDER BY"));
+        let name = if is_values { "*VALUES*" } else { "" };
+        let names = Namespace::of(name.into(), Kind::Computed, query.outputs.clone());
+        let scope = Scope::new(names, Clause::Plain("ORDER BY"));
         let (keys, _) = self.within(scope, |binder| binder.output_order(order, &mut query.outputs))?;
+        if !is_values && keys.iter().any(|key| key.output.is_none()) {
+            return refuse("an expression in the ORDER BY of a UNION, INTERSECT or EXCEPT");
+        }
         Ok(Query { rest: query.rest + &order_clause(&keys), closed: true, ..query })
     }
 
-    fn limited(&mut self, mut query: Query, written: &ast::Query) -> Result<Query> {
-        let (limit, offset) = match &written.limit_clause {
-            None => (None, None),
-            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
-                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
-            }
-            Some(_) => fail!(SYNTAX_ERROR, "LIMIT #,# syntax is not supported"),
+    fn limited(&mut self, mut query: Query, written: &Clauses) -> Result<Query> {
+        let limit = match written.limit {
+            None => None,
+            Some(Limit::One) => Some("1".into()),
+            Some(Limit::Count(count)) => self.count(Some(count), "LIMIT", "pg_limit")?,
         };
-        let limit = match &written.fetch {
-            Some(fetch) if fetch.with_ties || fetch.percent => return refuse(fetch),
-            Some(ast::Fetch { quantity: None, .. }) => Some("1".into()),
-            Some(ast::Fetch { quantity, .. }) => self.count(quantity.as_ref(), "LIMIT", "pg_limit")?,
-            None => self.count(limit, "LIMIT", "pg_limit")?,
-        };
-        let offset = self.count(offset, "OFFSET", "pg_offset")?;
+        let offset = self.count(written.offset, "OFFSET", "pg_offset")?;
         if limit.is_none() && offset.is_none() {
             return Ok(query);
         }
@@ -215,14 +207,30 @@ impl Binder<'_> {
 
     pub(super) fn body(&mut self, body: &SetExpr) -> Result<Query> {
         match body {
-            SetExpr::Select(select) => self.select(select, &[], false),
+            SetExpr::Select(select) => self.select(select, &[], &[]),
             SetExpr::Query(query) => self.query(query),
             SetExpr::Values(values) => self.values(values),
-            SetExpr::SetOperation { .. } => self.set_operations(body),
-            SetExpr::Table(table) if let (Some(name), None) = (&table.table_name, &table.schema_name) => {
-                self.query(&*syntax::query(&format!("SELECT * FROM {name}"))?)
+            SetExpr::SetOperation { left: _, op: _, set_quantifier: _, right: _ } => {
+                self.set_operations(body)
             }
-            _ => refuse("a statement that writes, anywhere but in the outermost WITH,"),
+            SetExpr::Table(table) => self.whole_table(table, &[], &[]),
+            SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_) => {
+                refuse("a statement that writes, anywhere but in the outermost WITH,")
+            }
+        }
+    }
+
+    fn whole_table(
+        &mut self,
+        table: &ast::Table,
+        order: &[ast::OrderByExpr],
+        locks: &[Option<&ast::ObjectName>],
+    ) -> Result<Query> {
+        let ast::Table { table_name, schema_name } = table;
+        let name = join([schema_name, table_name].into_iter().flatten().map(ToString::to_string), ".");
+        match &*syntax::query(&format!("SELECT * FROM {name}"))?.body {
+            SetExpr::Select(select) => self.select(select, order, locks),
+            _ => foreign(),
         }
     }
 
@@ -231,14 +239,13 @@ impl Binder<'_> {
         values: &ast::Values,
         mut bind: impl FnMut(&mut Self, &[Expr]) -> Result<T>,
     ) -> Result<Vec<T>> {
-        if values
-            .rows
-            .iter()
-            .any(|row| row.content.len() != values.rows[0].content.len() || row.content.is_empty())
-        {
+        let ast::Values { explicit_row: false, value_keyword: false, rows } = values else {
+            return foreign();
+        };
+        if rows.iter().any(|row| row.content.len() != rows[0].content.len() || row.content.is_empty()) {
             fail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
         }
-        let rows = |binder: &mut Self| values.rows.iter().map(|row| bind(binder, &row.content)).collect();
+        let rows = |binder: &mut Self| rows.iter().map(|row| bind(binder, &row.content)).collect();
         Ok(self.within(Scope::empty(Clause::VALUES), rows)?.0)
     }
 
@@ -253,6 +260,9 @@ impl Binder<'_> {
             Field::new(&name, Typed { nullable: true, ..column[0].moved_to(format!("{source}.{name}")) })
         };
         let rest = format!(" FROM (VALUES {}) {source}", join((0..rows.len()).map(row), ", "));
-        Ok(Query::new(columns.iter().enumerate().map(field).collect(), rest))
+        Ok(Query {
+            kind: Kind::Computed,
+            ..Query::new(columns.iter().enumerate().map(field).collect(), rest)
+        })
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use sqlparser::ast::{Ident, TableAlias};
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Binder, Typed, aggregate::Window};
+use super::{Binder, Typed, aggregate::Window, clauses};
 use crate::{
     catalog::{Part, Table},
     plan::Slot,
@@ -25,11 +25,21 @@ pub struct Field {
     pub(super) copied_bytes: usize,
     /// Whether it is all that a function in FROM returns, and so goes by its relation's name too.
     pub(super) whole: bool,
+    /// Whether it is in sight but must not be read, as is the left of a RIGHT JOIN from its right.
+    pub(super) is_barred: bool,
 }
 
 impl Field {
     pub fn new(name: impl Into<String>, value: Typed) -> Self {
-        Self { name: name.into(), value, origin: None, key: None, copied_bytes: 0, whole: false }
+        Self {
+            name: name.into(),
+            value,
+            origin: None,
+            key: None,
+            copied_bytes: 0,
+            whole: false,
+            is_barred: false,
+        }
     }
 }
 
@@ -62,48 +72,94 @@ impl Place<'_> {
     }
 }
 
+/// Where a relation's rows come from, which decides whether they could be locked, among other things.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    /// A table, or a query that only picks among the rows of tables.
+    Stored,
+    /// A table of the catalogs, of which we lack some columns.
+    System,
+    /// Rows that are not one table's each: they are grouped, say, or an outer join may have made them up.
+    Merged,
+    /// A function or a member of a WITH, which FOR UPDATE passes over unless it names it.
+    Computed,
+    /// The member of a WITH RECURSIVE that is being defined.
+    Recursion,
+}
+
+#[derive(Clone)]
+pub struct Entry {
+    pub name: String,
+    pub kind: Kind,
+    pub fields: Vec<Field>,
+}
+
 /// What a FROM clause, or a part of one, offers.
 #[derive(Clone, Default)]
 pub struct Namespace {
     /// For qualified names.
-    pub relations: Vec<(String, Vec<Field>)>,
+    pub relations: Vec<Entry>,
     /// For unqualified names and `*`. A join's USING columns appear here once.
     pub visible: Vec<Field>,
 }
 
 impl Namespace {
-    pub fn of(name: String, fields: Vec<Field>) -> Self {
-        Self { visible: fields.clone(), relations: vec![(name, fields)] }
+    pub fn of(name: String, kind: Kind, fields: Vec<Field>) -> Self {
+        Self { visible: fields.clone(), relations: vec![Entry { name, kind, fields }] }
     }
 
     pub fn of_table(name: String, table: &Table, place: Place) -> Self {
-        Self::of(name, table_fields(table, place))
+        Self::of(name, Kind::Stored, table_fields(table, place))
     }
 
     /// Under the client's alias if there is one, which may rename the first few fields too.
-    pub fn aliased(name: &str, mut fields: Vec<Field>, alias: Option<&TableAlias>) -> Result<Self> {
-        let Some(alias) = alias else { return Ok(Self::of(name.into(), fields)) };
-        rename(&mut fields, alias)?;
-        Ok(Self::of(syntax::name(&alias.name), fields))
+    pub fn aliased(
+        name: &str,
+        kind: Kind,
+        mut fields: Vec<Field>,
+        alias: Option<&TableAlias>,
+    ) -> Result<Self> {
+        let Some(alias) = alias else { return Ok(Self::of(name.into(), kind, fields)) };
+        let (name, columns) = clauses::alias(alias)?;
+        rename(&mut fields, &name, &columns)?;
+        Ok(Self::of(name, kind, fields))
     }
 
     pub fn extend(&mut self, other: Self) -> Result<()> {
-        for (name, _) in &other.relations {
-            if self.relations.iter().any(|(own, _)| own == name) {
+        for name in other.relations.iter().map(|entry| &entry.name) {
+            if self.relations.iter().any(|own| own.name == *name) {
                 fail!(DUPLICATE_ALIAS, "table name \"{name}\" specified more than once");
             }
         }
-        self.relations.extend(other.relations);
-        self.visible.extend(other.visible);
+        self.overlay(other);
         Ok(())
     }
 
-    pub fn fields_mut(&mut self) -> impl Iterator<Item = &mut Field> {
-        self.relations.iter_mut().flat_map(|(_, fields)| fields).chain(&mut self.visible)
+    /// The same, where a name that both have is a mistake only if it is used.
+    pub fn overlay(&mut self, other: Self) {
+        self.relations.extend(other.relations);
+        self.visible.extend(other.visible);
     }
 
-    fn relation(&self, name: &str) -> Option<&[Field]> {
-        self.relations.iter().find(|(own, _)| own == name).map(|(_, fields)| &fields[..])
+    pub fn barred(mut self, is_barred: bool) -> Self {
+        self.fields_mut().for_each(|field| field.is_barred |= is_barred);
+        self
+    }
+
+    pub fn fields_mut(&mut self) -> impl Iterator<Item = &mut Field> {
+        self.relations.iter_mut().flat_map(|entry| &mut entry.fields).chain(&mut self.visible)
+    }
+
+    pub fn has(&self, kind: Kind) -> bool {
+        self.relations.iter().any(|entry| entry.kind == kind)
+    }
+
+    pub fn relation(&self, name: &str) -> Result<Option<&Entry>> {
+        let mut matches = self.relations.iter().filter(|entry| entry.name == name);
+        match (matches.next(), matches.next()) {
+            (_, Some(_)) => fail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous"),
+            (found, None) => Ok(found),
+        }
     }
 }
 
@@ -117,21 +173,21 @@ pub fn table_fields(table: &Table, place: Place) -> Vec<Field> {
         key: key.clone(),
         copied_bytes: 0,
         whole: false,
+        is_barred: false,
     };
     table.live_columns().map(field).collect()
 }
 
-pub fn rename(fields: &mut [Field], alias: &TableAlias) -> Result<()> {
-    let (has, given) = (fields.len(), alias.columns.len());
+pub fn rename(fields: &mut [Field], name: &str, columns: &[String]) -> Result<()> {
+    let (has, given) = (fields.len(), columns.len());
     if given > has {
-        let name = syntax::name(&alias.name);
         fail!(
             INVALID_COLUMN_REFERENCE,
             "table \"{name}\" has {has} columns available but {given} columns specified"
         );
     }
-    for (field, column) in fields.iter_mut().zip(&alias.columns) {
-        field.name = syntax::name(&column.name);
+    for (field, column) in fields.iter_mut().zip(columns) {
+        field.name.clone_from(column);
     }
     Ok(())
 }
@@ -144,7 +200,10 @@ pub fn only<'f>(fields: &'f [Field], name: &str) -> Result<Option<&'f Field>> {
     }
 }
 
-fn no_column(name: &str, written: &str) -> SqlError {
+fn no_column(name: &str, written: &str, may_be_of_catalog: bool) -> SqlError {
+    if may_be_of_catalog {
+        return syntax::refusal(format_args!("the column {written} of the catalogs"));
+    }
     if crate::catalog::SYSTEM_COLUMNS.contains(&name) {
         return SqlError::unsupported(format_args!("the system column {name}"), "Use the primary key.");
     }
@@ -183,7 +242,7 @@ pub struct Scope {
     /// The SQL of each GROUP BY key.
     pub keys: Vec<String>,
     /// Columns that were read after grouping but outside any key: a mistake, if the query groups.
-    pub ungrouped: Vec<String>,
+    pub ungrouped: Vec<Field>,
     pub aggregated: bool,
     pub windowed: bool,
     pub windows: Vec<(String, Window)>,
@@ -243,10 +302,11 @@ impl Binder<'_> {
     pub(super) fn apart<T>(&mut self, scope: Scope, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let scopes = std::mem::replace(&mut self.scopes, vec![scope]);
         let common_tables = std::mem::take(&mut self.common_tables);
-        let stored = self.stored;
+        let (stored, undefined) = (self.stored, std::mem::take(&mut self.undefined));
         self.stored.get_or_insert(true);
         let bound = bind(self);
-        (self.scopes, self.common_tables, self.stored) = (scopes, common_tables, stored);
+        (self.scopes, self.common_tables) = (scopes, common_tables);
+        (self.stored, self.undefined) = (stored, undefined);
         bound
     }
 
@@ -258,38 +318,72 @@ impl Binder<'_> {
     pub(super) fn column(&mut self, parts: &[Ident]) -> Result<Typed> {
         let (qualifier, name) = match parts {
             [name] => (None, syntax::name(name)),
-            [.., qualifier, name] if parts.len() <= 3 => (Some(syntax::name(qualifier)), syntax::name(name)),
+            [qualifier, name] | [_, qualifier, name] => (Some(syntax::name(qualifier)), syntax::name(name)),
             _ => fail!(SYNTAX_ERROR, "improper qualified name (too many dotted names)"),
         };
         if let Some(qualifier) = qualifier {
-            let (level, fields) = self.relation(&qualifier)?;
-            let Some(field) = only(fields, &name)?.cloned() else {
-                return Err(no_column(&name, &format!("{qualifier}.{name}")));
+            let (level, entry) = self.relation(&qualifier)?;
+            let Some(field) = only(&entry.fields, &name)?.cloned() else {
+                return Err(no_column(&name, &format!("{qualifier}.{name}"), entry.kind == Kind::System));
             };
-            return Ok(self.refer(level, field));
+            return self.refer(level, field);
         }
         for level in (0..self.scopes.len()).rev() {
             if let Some(field) = only(&self.scopes[level].names.visible, &name)?.cloned() {
-                return Ok(self.refer(level, field));
+                return self.refer(level, field);
             }
         }
-        match self.relation(&name) {
-            Ok((level, [field])) if field.whole => Ok(self.refer(level, field.clone())),
+        match self.relation(&name).map(|(level, entry)| (level, &entry.fields[..])) {
+            Ok((level, [field])) if field.whole => self.refer(level, field.clone()),
             Ok(_) => syntax::refuse(format_args!("using the whole row \"{name}\" as a value")),
-            Err(_) => Err(no_column(&name, &format!("\"{name}\""))),
+            Err(_) => {
+                let reads_catalog = self.scopes.iter().any(|scope| scope.names.has(Kind::System));
+                Err(no_column(&name, &format!("\"{name}\""), reads_catalog))
+            }
         }
     }
 
-    /// The level at which a relation is found, and its fields.
-    pub(super) fn relation(&self, name: &str) -> Result<(usize, &[Field])> {
-        let mut levels = self.scopes.iter().enumerate().rev();
-        match levels.find_map(|(level, scope)| Some((level, scope.names.relation(name)?))) {
-            Some(found) => Ok(found),
-            None => fail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{name}\""),
+    /// A relation, and the level at which it is found.
+    pub(super) fn relation(&self, name: &str) -> Result<(usize, &Entry)> {
+        for (level, scope) in self.scopes.iter().enumerate().rev() {
+            if let Some(entry) = scope.names.relation(name)? {
+                return Ok((level, entry));
+            }
         }
+        fail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{name}\"")
     }
 
-    pub(super) fn refer(&mut self, level: usize, field: Field) -> Typed {
+    /// Whether a set-returning function of this select list went into a value.
+    pub(super) fn returns_set(&mut self, value: &Typed) -> bool {
+        let generators = self.scope().generators.as_ref();
+        generators.is_some_and(|(source, _)| value.sql.contains(&format!("({source}.value")))
+    }
+
+    /// For the operands of what decides a condition.
+    pub(super) fn check_single(&mut self, operands: &[Typed], construct: &str) -> Result<()> {
+        if operands.iter().any(|value| self.returns_set(value)) {
+            fail!(DATATYPE_MISMATCH, "argument of {construct} must not return a set");
+        }
+        Ok(())
+    }
+
+    /// For what works out only some of its operands, since a set's rows are made before any of them.
+    pub(super) fn check_lazy(&mut self, value: Typed, construct: &str) -> Result<Typed> {
+        if self.returns_set(&value) {
+            let what = format!("a set-returning function inside {construct}");
+            return Err(SqlError::unsupported(what, "Move the function into FROM, with LATERAL."));
+        }
+        Ok(value)
+    }
+
+    pub(super) fn refer(&mut self, level: usize, field: Field) -> Result<Typed> {
+        if field.is_barred {
+            fail!(
+                INVALID_COLUMN_REFERENCE,
+                "column \"{}\" cannot be read from this part of the query",
+                field.name
+            );
+        }
         let scope = &mut self.scopes[level];
         scope.references += 1;
         let is_key = |sql| scope.keys.contains(sql);
@@ -297,7 +391,7 @@ impl Binder<'_> {
             is_key(&field.value.sql) || field.key.as_ref().is_some_and(|key| key.iter().all(is_key));
         let is_after_grouping = !matches!(scope.clause, Clause::Plain(_));
         if is_after_grouping && !grouped {
-            scope.ungrouped.push(field.name);
+            scope.ungrouped.push(field.clone());
         } else if is_after_grouping && !is_key(&field.value.sql) {
             // Only the primary key gives it one value in each group, so a view must keep that key alive.
             let key = field.origin.and_then(|origin| self.catalog.table(origin.relation).primary_key());
@@ -305,6 +399,6 @@ impl Binder<'_> {
         }
         self.used.extend(field.origin);
         self.copied_bytes += field.copied_bytes;
-        field.value
+        Ok(field.value)
     }
 }

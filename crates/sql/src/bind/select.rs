@@ -1,14 +1,15 @@
 //! One SELECT: its sources, outputs and grouping.
 
-use sqlparser::ast::{self, Distinct, Expr, GroupByExpr, OrderByExpr, SelectItem};
+use sqlparser::ast::{self, Expr, ObjectName, OrderByExpr, SelectItem};
 use values::{Result, SqlError, fail};
 
 use super::{
     Binder, Field, Typed,
+    clauses::{Select, check_star},
     expression::column_name,
     order::comparable_key,
     query::Query,
-    scope::{Clause, Namespace, Scope, only},
+    scope::{Clause, Kind, Namespace, Scope, only},
 };
 use crate::{
     sqlite::names,
@@ -21,6 +22,21 @@ pub fn nothing_to_lock() -> SqlError {
         "FOR UPDATE or FOR SHARE on rows that are not a table's own",
         "Leave it out: every transaction is serializable.",
     )
+}
+
+/// Nothing is ever locked, but what PostgreSQL could not lock is a mistake all the same.
+fn check_lock(names: &Namespace, relation: Option<&ObjectName>) -> Result<()> {
+    let Some(relation) = relation else {
+        return if names.has(Kind::Merged) { Err(nothing_to_lock()) } else { Ok(()) };
+    };
+    let (None, name) = syntax::qualified(relation)? else {
+        fail!(SYNTAX_ERROR, "FOR UPDATE must specify unqualified relation names");
+    };
+    match names.relation(&name)?.map(|entry| entry.kind) {
+        Some(Kind::Stored | Kind::System) => Ok(()),
+        Some(Kind::Merged | Kind::Computed | Kind::Recursion) => Err(nothing_to_lock()),
+        None => fail!(UNDEFINED_TABLE, "relation \"{name}\" in FOR UPDATE clause not found in FROM clause"),
+    }
 }
 
 /// An entry of a select list once stars are spelt out.
@@ -38,63 +54,57 @@ impl Binder<'_> {
         &mut self,
         select: &ast::Select,
         order: &[OrderByExpr],
-        locks: bool,
+        locks: &[Option<&ObjectName>],
     ) -> Result<Query> {
-        let group_by = match &select.group_by {
-            GroupByExpr::Expressions(keys, modifiers) if modifiers.is_empty() => keys,
-            other => return refuse(other),
-        };
-        let foreign = select.top.is_some() || select.qualify.is_some() || select.prewhere.is_some();
-        let foreign = foreign
-            || !(select.sort_by.is_empty()
-                && select.cluster_by.is_empty()
-                && select.distribute_by.is_empty());
-        refuse_any(&[
-            (select.into.is_some(), "SELECT INTO"),
-            (
-                foreign || !select.lateral_views.is_empty() || !select.connect_by.is_empty(),
-                "another dialect's clause",
-            ),
-        ])?;
+        let select = Select::of(select)?;
         let earlier_reads = self.reads.len();
-        let (from, names) = self.sources(&select.from, Namespace::default())?;
-        self.locks_rows |= locks && self.reads.len() > earlier_reads;
+        let (from, names) = self.sources(select.from, Namespace::default())?;
+        self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
         let scope = Scope::new(names, Clause::WHERE);
-        Ok(self.within(scope, |binder| binder.select_from(from, select, group_by, order, locks))?.0)
+        let (query, scope) = self.within(scope, |binder| binder.select_from(from, &select, order))?;
+        let is_distinct = select.distinct || !select.distinct_on.is_empty();
+        let is_grouped = scope.aggregated || !select.group_by.is_empty() || select.having.is_some();
+        let merges_rows = is_distinct || is_grouped || scope.windowed || scope.generators.is_some();
+        if merges_rows && !locks.is_empty() {
+            return Err(nothing_to_lock());
+        }
+        locks.iter().try_for_each(|&relation| check_lock(&scope.names, relation))?;
+        let kind = if merges_rows || scope.names.has(Kind::Merged) { Kind::Merged } else { Kind::Stored };
+        Ok(Query { kind, ..query })
     }
 
     fn select_from(
         &mut self,
         mut from: Vec<String>,
-        select: &ast::Select,
-        group_by: &[Expr],
+        select: &Select,
         order: &[OrderByExpr],
-        locks: bool,
     ) -> Result<Query> {
-        let distinct = select.distinct == Some(Distinct::Distinct);
-        let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { &keys[..] } else { &[] };
+        let &Select { distinct, distinct_on, outputs, from: _, filter, group_by, having, windows } = select;
         // Expressions are matched by their SQL, in which two lifted literals would differ.
         let is_column = |key: &Expr| matches!(key, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
         let matched = !group_by.iter().chain(distinct_on).all(is_column)
             || (distinct && !order.iter().all(|key| is_column(&key.expr)));
 
-        let (group, mut outputs) = self.inlining(matched, |binder| {
-            let mut items = binder.items(&select.projection)?;
+        let (group, windows_aggregate, mut outputs) = self.inlining(matched, |binder| {
+            let mut items = binder.items(outputs)?;
             let group = binder.group_clause(group_by, &mut items)?;
-            binder.in_clause(Clause::Grouped("window definitions"), |binder| {
-                binder.define_windows(&select.named_window)
-            })?;
+            binder
+                .in_clause(Clause::Grouped("window definitions"), |binder| binder.define_windows(windows))?;
+            // A window that nothing uses is not written for SQLite, but its aggregates still make a group.
+            let windows_aggregate = std::mem::take(&mut binder.scope().aggregated);
             binder.scope().clause = Clause::Outputs;
-            Ok((group, binder.fields(items)?))
+            Ok((group, windows_aggregate, binder.fields(items)?))
         })?;
         let outputs_aggregate = self.scope().aggregated;
+        self.scope().aggregated |= windows_aggregate;
         // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
-        let mut clauses = self.where_clause(select.selection.as_ref())? + &group;
+        let (mut filter, mut grouping) = (self.where_clause(filter)?, group);
+        let has_keys = !grouping.is_empty();
         let (order, distinct_on) = self.inlining(matched, |binder| {
-            if let Some(having) = &select.having {
+            if let Some(having) = having {
                 let having = binder
                     .in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
-                clauses += &format!(" HAVING {}", having.sql);
+                grouping += &format!(" HAVING {}", having.sql);
             }
             let order = binder.output_order(order, &mut outputs)?;
             let on = distinct_on.iter().map(|key| binder.output_key(key, &mut outputs, "DISTINCT ON"));
@@ -103,12 +113,8 @@ impl Binder<'_> {
         })?;
 
         let scope = self.scope();
-        let grouped = scope.aggregated || !group_by.is_empty() || select.having.is_some();
-        let merges_rows = grouped || distinct || !distinct_on.is_empty();
-        if locks && (merges_rows || scope.windowed || scope.generators.is_some()) {
-            return Err(nothing_to_lock());
-        }
-        if let Some(name) = scope.ungrouped.first().filter(|_| grouped) {
+        let grouped = scope.aggregated || !group_by.is_empty() || having.is_some();
+        if let Some(name) = scope.ungrouped.first().filter(|_| grouped).map(|field| &field.name) {
             fail!(
                 GROUPING_ERROR,
                 "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
@@ -121,10 +127,20 @@ impl Binder<'_> {
             ])?;
             from.push(format!("json_each({}({})) {source}", names::GENERATE, calls.join(", ")));
         }
-        let at_most_one_row = from.is_empty() || (grouped && group_by.is_empty());
+        if distinct && order.iter().any(|key| key.output.is_none()) {
+            fail!(
+                INVALID_COLUMN_REFERENCE,
+                "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
+            );
+        }
+        if grouped && !has_keys && !scope.aggregated {
+            // There is one group whatever the rows are, and PostgreSQL does not read them.
+            (from, filter) = Default::default();
+        }
+        let at_most_one_row = from.is_empty() || (grouped && !has_keys);
         let from = if from.is_empty() { String::new() } else { format!(" FROM {}", from.join(", ")) };
-        let mut query = Query { at_most_one_row, ..Query::new(outputs, from + &clauses) };
-        if grouped && group_by.is_empty() && !outputs_aggregate {
+        let mut query = Query { at_most_one_row, ..Query::new(outputs, from + &filter + &grouping) };
+        if grouped && !has_keys && !outputs_aggregate {
             // SQLite makes one group of all rows only for an aggregate among the outputs. One row has no order.
             query.outputs.push(Field::new("", Typed::new("count(*)".into(), values::Type::Int8)));
             let mut single = self.wrap(query);
@@ -155,9 +171,16 @@ impl Binder<'_> {
                 SelectItem::Wildcard(_) if self.scope().names.relations.is_empty() => {
                     fail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
                 }
-                SelectItem::Wildcard(_) => (self.scopes.len() - 1, &self.scope().names.visible[..]),
-                SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
-                    self.relation(&syntax::qualified(name)?.1)?
+                SelectItem::Wildcard(options) => {
+                    check_star(options)?;
+                    (self.scopes.len() - 1, &self.scope().names.visible)
+                }
+                SelectItem::QualifiedWildcard(
+                    ast::SelectItemQualifiedWildcardKind::ObjectName(name),
+                    options,
+                ) => {
+                    check_star(options)?;
+                    self.relation(&syntax::qualified(name)?.1).map(|(level, entry)| (level, &entry.fields))?
                 }
                 other => return refuse(other),
             };
@@ -173,7 +196,7 @@ impl Binder<'_> {
     fn item(&mut self, item: Item) -> Result<Typed> {
         match item {
             Item::Written(expr) => self.expression(expr),
-            Item::Starred(level, field) => Ok(self.refer(level, field)),
+            Item::Starred(level, field) => self.refer(level, field),
             Item::Key(value) => Ok(value),
         }
     }
@@ -197,15 +220,17 @@ impl Binder<'_> {
         self.scope().clause = Clause::GROUP_BY;
         let volatile_calls = self.volatile_calls;
         let mut written = Vec::new();
-        for key in keys
-            .iter()
-            .flat_map(|key| if let Expr::Tuple(keys) = key { &keys[..] } else { std::slice::from_ref(key) })
-        {
+        let mut pending: Vec<_> = keys.iter().rev().collect();
+        while let Some(key) = pending.pop().map(syntax::unparenthesized) {
             let named = match key {
+                Expr::Tuple(keys) => {
+                    pending.extend(keys.iter().rev());
+                    continue;
+                }
                 Expr::Identifier(name)
                     if only(&self.scope().names.visible, &syntax::name(name))?.is_none() =>
                 {
-                    items.iter().position(|(own, _)| *own == syntax::name(name))
+                    output_named(items, &syntax::name(name))?
                 }
                 _ => self.position(key, items.len(), "GROUP BY")?,
             };
@@ -220,4 +245,15 @@ impl Binder<'_> {
         refuse_any(&[(self.volatile_calls > volatile_calls, "grouping by a volatile expression")])?;
         Ok(if written.is_empty() { String::new() } else { format!(" GROUP BY {}", written.join(", ")) })
     }
+}
+
+fn output_named(items: &[(String, Item)], name: &str) -> Result<Option<usize>> {
+    let mut named = items.iter().enumerate().filter(|(_, (own, _))| own == name);
+    let Some((at, (_, first))) = named.next() else { return Ok(None) };
+    let is_same =
+        |other: &Item| matches!((first, other), (Item::Written(one), Item::Written(other)) if one == other);
+    if named.any(|(_, (_, other))| !is_same(other)) {
+        fail!(AMBIGUOUS_COLUMN, "GROUP BY \"{name}\" is ambiguous");
+    }
+    Ok(Some(at))
 }

@@ -1,16 +1,38 @@
 //! The members of a WITH. They become SQLite's own, unless something in the statement writes: then
 //! `write` has each of them run beforehand.
 
-use sqlparser::ast::{self, SetExpr, SetOperator};
-use values::{Result, SqlError, fail};
+use std::ops::ControlFlow;
 
-use super::{Binder, Field, scope::rename};
-use crate::{
-    catalog::no_relation,
-    syntax::{self, refuse},
+use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator};
+use values::{Result, SqlError, SqlState, fail};
+
+use super::{
+    Binder, Field,
+    clauses::{self, Clauses, foreign},
+    scope::rename,
 };
+use crate::syntax::{self, refuse};
 
-/// A member of a WITH.
+/// A member of a WITH, as it was written.
+pub struct Written<'e> {
+    name: String,
+    columns: Vec<String>,
+    pub query: Clauses<'e>,
+    is_materialized: bool,
+}
+
+impl<'e> Written<'e> {
+    pub fn of(cte: &'e ast::Cte) -> Result<Self> {
+        let ast::Cte { alias, query, from: None, materialized, closing_paren_token: _ } = cte else {
+            return foreign();
+        };
+        let (name, columns) = clauses::alias(alias)?;
+        let is_materialized = *materialized == Some(CteAsMaterialized::Materialized);
+        Ok(Self { name, columns, query: Clauses::of(query)?, is_materialized })
+    }
+}
+
+/// A member of a WITH that can be read.
 pub struct CommonTable {
     pub name: String,
     pub fields: Vec<Field>,
@@ -22,84 +44,143 @@ pub struct CommonTable {
 pub enum Rows {
     /// SQLite has it under this name, and copies so many bytes' worth for each use.
     Named(String, usize),
+    /// The same, while its own recursive term is being bound.
+    Recursing(String),
     /// It is run beforehand, as the plan's member at this index.
     Member(usize),
     /// It writes, and has no RETURNING.
     None,
 }
 
-/// In WITH RECURSIVE a member may read a later one, which looks to us like a table that is missing.
-fn refuse_forward_reference<T>(with: &ast::With, error: SqlError) -> Result<T> {
-    if with.recursive
-        && with.cte_tables.iter().any(|cte| error == no_relation(&syntax::name(&cte.alias.name)))
-    {
-        return refuse("reading a WITH query before it is defined");
-    }
-    Err(error)
+/// A member of a WITH RECURSIVE that cannot be read yet. Its name already hides any table of that name.
+pub struct Undefined {
+    name: String,
+    /// Where its siblings start among the members that can be read.
+    first: usize,
+    /// Whether PostgreSQL too would reject a reference to it now.
+    is_mistake: bool,
 }
 
 impl Binder<'_> {
     /// Makes the members of a query's WITH known, and returns their definitions.
-    pub(super) fn with_clause(&mut self, query: &ast::Query) -> Result<Vec<String>> {
-        let (Some(with), first) = (&query.with, self.common_tables.len()) else { return Ok(Vec::new()) };
-        let members = with.cte_tables.iter().map(|cte| self.common_table(cte, with.recursive, first));
-        members.collect::<Result<_>>().or_else(|error| refuse_forward_reference(with, error))
+    pub(super) fn with_clause(&mut self, query: &Clauses) -> Result<Vec<String>> {
+        let first = self.common_tables.len();
+        self.each_member(query, |binder, member| binder.common_table(member, query.recursive, first))
+    }
+
+    pub(super) fn each_member<T>(
+        &mut self,
+        query: &Clauses,
+        mut bind: impl FnMut(&mut Self, &Written) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let members = query.members.iter().map(Written::of).collect::<Result<Vec<_>>>()?;
+        let (first, outer) = (self.common_tables.len(), self.undefined.len());
+        if query.recursive {
+            let undefined =
+                |member: &Written| Undefined { name: member.name.clone(), first, is_mistake: false };
+            self.undefined.extend(members.iter().map(undefined));
+        }
+        let bound = members.iter().enumerate().map(|(at, member)| {
+            if query.recursive {
+                let is_union = as_union(member.query.body).is_some();
+                self.undefined[outer + at].is_mistake = !is_union || member.query.is_bare();
+            }
+            bind(self, member)
+        });
+        let bound = bound.collect();
+        self.undefined.truncate(outer);
+        bound
+    }
+
+    /// The member that a name stands for, if any.
+    pub(super) fn member_named(&mut self, name: &str) -> Result<Option<&mut CommonTable>> {
+        let found = self.common_tables.iter().rposition(|member| member.name == name);
+        match self.undefined.iter().rfind(|member| member.name == name) {
+            Some(nearer) if found.is_none_or(|at| at < nearer.first) => match nearer.is_mistake {
+                true => Err(misplaced_recursion(name, "anywhere but in the last term of its UNION")),
+                false => refuse(format_args!("reading WITH query \"{name}\" before it is defined")),
+            },
+            _ => Ok(found.map(|at| &mut self.common_tables[at])),
+        }
     }
 
     /// Makes a member of a WITH known, and returns its definition. Its siblings start at `first`.
-    pub(super) fn common_table(&mut self, cte: &ast::Cte, recursive: bool, first: usize) -> Result<String> {
+    pub(super) fn common_table(&mut self, member: &Written, recursive: bool, first: usize) -> Result<String> {
         let name = format!("\"with {}\"", self.new_source());
         let (volatile_calls, copied_bytes) = (self.volatile_calls, self.copied_bytes);
-        let plain =
-            cte.query.with.is_none() && cte.query.order_by.is_none() && cte.query.limit_clause.is_none();
-        let sql = match &*cte.query.body {
-            SetExpr::SetOperation { left, op: op @ SetOperator::Union, set_quantifier, right }
-                if recursive && plain =>
-            {
-                let anchor = self.body(left).and_then(|anchor| self.resolve_outputs(anchor))?;
+        let union = as_union(member.query.body).filter(|_| recursive && member.query.is_bare());
+        let (sql, is_fenced) = match union.filter(|(_, _, step)| mentions(step, &member.name)) {
+            Some((anchor, quantifier, step)) => {
+                let anchor = self.body(anchor).and_then(|anchor| self.resolve_outputs(anchor))?;
                 let mut anchor = self.open(anchor);
                 anchor.outputs.iter_mut().for_each(|field| field.value.nullable = true);
-                self.declare(cte, anchor.outputs.clone(), Rows::Named(name.clone(), 0), first)?;
-                let step = self.body(right)?;
+                self.declare(member, anchor.outputs.clone(), Rows::Recursing(name.clone()), first)?;
+                let step = self.body(step)?;
                 let mut step = self.open(step);
-                let operator = self.reconcile(&mut anchor, op, set_quantifier, &mut step)?;
+                let operator = self.reconcile(&mut anchor, &SetOperator::Union, quantifier, &mut step)?;
                 let declared = self.common_tables.pop().expect("it was declared above");
-                let changed = |(old, new): (&Field, &Field)| old.value.ty != new.value.ty;
-                if declared.references > 0 && declared.fields.iter().zip(&anchor.outputs).any(changed) {
+                let kind = |field: &Field| (field.value.ty, field.value.typmod);
+                if declared.references > 0
+                    && declared.fields.iter().map(kind).ne(anchor.outputs.iter().map(kind))
+                {
                     fail!(
                         DATATYPE_MISMATCH,
                         "recursive query \"{}\" has other types than its non-recursive term",
                         declared.name
                     );
                 }
-                self.declare(cte, anchor.outputs.clone(), Rows::Named(name.clone(), 0), first)?;
-                format!("{} {operator} {}", anchor.sql(), step.sql())
+                self.declare(member, anchor.outputs.clone(), Rows::None, first)?;
+                // It may be endless, and cut short by its reader's LIMIT.
+                (format!("{} {operator} {}", anchor.sql(), step.sql()), false)
             }
-            _ => {
-                let query = self.subquery(&cte.query)?;
-                self.declare(cte, query.outputs.clone(), Rows::Named(name.clone(), 0), first)?;
-                query.sql()
+            None => {
+                let query = self.query_of(&member.query).and_then(|query| self.resolve_outputs(query))?;
+                self.declare(member, query.outputs.clone(), Rows::None, first)?;
+                (query.sql(), member.is_materialized)
             }
         };
         let declared = self.common_tables.last_mut().expect("it was declared above");
         declared.rows = Rows::Named(name.clone(), sql.len() + self.copied_bytes - copied_bytes);
-        let once = self.volatile_calls > volatile_calls;
+        let once = is_fenced || self.volatile_calls > volatile_calls;
         Ok(format!("{name} AS {}({sql})", if once { "MATERIALIZED " } else { "" }))
     }
 
     pub(super) fn declare(
         &mut self,
-        cte: &ast::Cte,
+        member: &Written,
         mut fields: Vec<Field>,
         rows: Rows,
         first: usize,
     ) -> Result<()> {
-        let name = syntax::name(&cte.alias.name);
+        let name = member.name.clone();
         if self.common_tables[first..].iter().any(|sibling| sibling.name == name) {
             fail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
         }
-        rename(&mut fields, &cte.alias)?;
+        rename(&mut fields, &name, &member.columns)?;
         self.common_tables.push(CommonTable { name, fields, rows, references: 0 });
         Ok(())
     }
+}
+
+pub fn misplaced_recursion(name: &str, place: &str) -> SqlError {
+    let message = format!("recursive reference to query \"{name}\" must not appear {place}");
+    SqlError::new(SqlState::INVALID_RECURSION, message)
+}
+
+fn as_union(body: &SetExpr) -> Option<(&SetExpr, &ast::SetQuantifier, &SetExpr)> {
+    match body {
+        SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } => {
+            Some((left, set_quantifier, right))
+        }
+        _ => None,
+    }
+}
+
+/// Whether a FROM anywhere in it has this name.
+fn mentions(body: &SetExpr, name: &str) -> bool {
+    let visit = |relation: &ast::ObjectName| match syntax::qualified(relation) {
+        Ok((None, own)) if own == name => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    matches!(body, SetExpr::Table(_)) || ast::visit_relations(body, visit).is_break()
 }

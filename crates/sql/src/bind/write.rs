@@ -3,16 +3,15 @@
 //! None of these becomes its SQLite namesake. Each becomes a query for the rows concerned, which the
 //! runner then changes one at a time, keeping constraints in PostgreSQL's way and order.
 
-use sqlparser::ast::{
-    self, AssignmentTarget, Expr, FromTable, ObjectName, SelectItem, SetExpr, Statement, TableFactor,
-    TableWithJoins, UpdateTableFromKind,
-};
+use sqlparser::ast::{self, AssignmentTarget, Expr, ObjectName, SelectItem, SetExpr, Statement};
 use values::{Result, Type, fail};
 
 use super::{
-    Binder, Field, Place, Typed, finish, join, refuse_statement,
+    Binder, Field, Place, Typed,
+    clauses::{self, Change, Clauses, Insert, Named},
+    finish, join, refuse_statement,
     scope::{Clause, Namespace, Scope},
-    with::Rows,
+    with::{Rows, Written},
     writer::assignment,
 };
 use crate::{
@@ -22,6 +21,7 @@ use crate::{
     schema::Schema,
     sqlite::layout,
     syntax::{self, refuse, refuse_any},
+    system,
 };
 
 /// A step, and its result's columns if it has a result.
@@ -38,32 +38,48 @@ fn writing(body: &SetExpr) -> Option<&Statement> {
     }
 }
 
+/// A COPY's table and columns, and whether it reads them. The scanner has taken its options.
+fn as_copy(statement: &Statement) -> Option<(&ObjectName, &[ast::Ident], bool)> {
+    match statement {
+        Statement::Copy {
+            source: ast::CopySource::Table { table_name, columns },
+            to,
+            target: ast::CopyTarget::Stdin | ast::CopyTarget::Stdout,
+            options,
+            legacy_options,
+            payload: _,
+        } if options.is_empty() && legacy_options.is_empty() => Some((table_name, columns, *to)),
+        _ => None,
+    }
+}
+
 impl<'a> Binder<'a> {
     pub(super) fn statement(
         &mut self,
         schema: &Schema,
         statement: &Statement,
     ) -> Result<(Command, Work, Option<Vec<Field>>)> {
-        if let Statement::Copy { source: ast::CopySource::Table { table_name, columns }, to: true, .. } =
-            statement
-        {
+        if let Some((table_name, columns, true)) = as_copy(statement) {
             return self.statement(schema, &Statement::Query(self.copied(table_name, columns)?));
         }
         let mut members = Vec::new();
         let (command, step, fields) = match statement {
             Statement::Query(query) => {
-                let ctes = query.with.as_ref().map_or(&[][..], |with| &with.cte_tables);
-                let writes = writing(&query.body).is_some()
-                    || ctes.iter().any(|cte| writing(&cte.query.body).is_some());
-                for cte in ctes.iter().filter(|_| writes) {
-                    let recursive = query.with.as_ref().is_some_and(|with| with.recursive);
-                    members.push(self.member(schema, cte, recursive)?);
+                let query = &Clauses::of(query)?;
+                let mut writes = writing(query.body).is_some();
+                for member in query.members {
+                    writes |= writing(Written::of(member)?.query.body).is_some();
                 }
-                match writing(&query.body) {
+                if writes {
+                    members = self.each_member(query, |binder, member| {
+                        binder.member(schema, member, query.recursive)
+                    })?;
+                }
+                match writing(query.body) {
                     Some(statement) => self.write(schema, statement)?,
                     None => {
                         let mut query =
-                            if writes { self.query_without_with(query)? } else { self.query(query)? };
+                            if writes { self.query_without_with(query)? } else { self.query_of(query)? };
                         if query.outputs.iter().any(|field| field.value.alias.is_some()) {
                             query = self.open(query);
                         }
@@ -80,18 +96,18 @@ impl<'a> Binder<'a> {
         Ok((command, Work::Steps(members, step), fields))
     }
 
-    fn member(&mut self, schema: &Schema, cte: &ast::Cte, recursive: bool) -> Result<Member> {
+    fn member(&mut self, schema: &Schema, member: &Written, recursive: bool) -> Result<Member> {
         let index = self.common_tables.len();
-        let step = match writing(&cte.query.body) {
+        let step = match writing(member.query.body) {
             Some(statement) => {
-                refuse_any(&[(cte.query.with.is_some(), "a WITH inside a member that writes")])?;
+                refuse_any(&[(!member.query.is_bare(), "a WITH inside a member that writes")])?;
                 let (_, step, fields) = self.write(schema, statement)?;
                 let rows = if fields.is_some() { Rows::Member(index) } else { Rows::None };
-                self.declare(cte, fields.unwrap_or_default(), rows, 0)?;
+                self.declare(member, fields.unwrap_or_default(), rows, 0)?;
                 step
             }
             None => {
-                let definition = self.common_table(cte, recursive, 0)?;
+                let definition = self.common_table(member, recursive, 0)?;
                 let Rows::Named(name, _) =
                     std::mem::replace(&mut self.common_tables[index].rows, Rows::Member(index))
                 else {
@@ -108,47 +124,21 @@ impl<'a> Binder<'a> {
         self.writes = true;
         let (command, table, kind, mut fields) = match statement {
             Statement::Insert(insert) => {
-                let ast::TableObject::TableName(name) = &insert.table else { return refuse(&insert.table) };
-                let (table, mut name) = self.target(name)?;
-                name = insert.table_alias.as_ref().map_or(name, |alias| syntax::name(&alias.alias));
-                let (kind, returning) = self.insert(table, name, insert)?;
+                let insert = Insert::of(insert)?;
+                let (table, name) = self.target(insert.table)?;
+                let (kind, returning) = self.insert(table, insert.alias.clone().unwrap_or(name), &insert)?;
                 (Command::Insert, table, kind, returning)
             }
             Statement::Update(update) => {
-                let foreign = update.or.is_some() || update.limit.is_some() || !update.order_by.is_empty();
-                let from = match &update.from {
-                    Some(UpdateTableFromKind::AfterSet(from)) if !foreign => &from[..],
-                    None if !foreign => &[],
-                    _ => fail!(SYNTAX_ERROR, "syntax error in UPDATE"),
-                };
-                let (filter, returning) = (update.selection.as_ref(), update.returning.as_deref());
-                let rows = self.matching(&update.table, from, &update.assignments, filter, returning)?;
+                let rows = self.matching(Change::of_update(update)?)?;
                 let kind = WriteKind::Update(rows.sql, rows.types, assignment(rows.table, rows.assigned));
                 (Command::Update, rows.table, kind, rows.returning)
             }
             Statement::Delete(delete) => {
-                let foreign =
-                    !delete.tables.is_empty() || delete.limit.is_some() || !delete.order_by.is_empty();
-                let target = match &delete.from {
-                    FromTable::WithFromKeyword(targets) if targets.len() == 1 && !foreign => &targets[0],
-                    _ => fail!(SYNTAX_ERROR, "syntax error in DELETE"),
-                };
-                let using = delete.using.as_deref().unwrap_or_default();
-                let rows = self.matching(
-                    target,
-                    using,
-                    &[],
-                    delete.selection.as_ref(),
-                    delete.returning.as_deref(),
-                )?;
+                let rows = self.matching(Change::of_delete(delete)?)?;
                 (Command::Delete, rows.table, WriteKind::Delete(rows.sql, rows.types), rows.returning)
             }
-            Statement::Copy {
-                source: ast::CopySource::Table { table_name, columns },
-                to: false,
-                target: ast::CopyTarget::Stdin,
-                ..
-            } => {
+            _ if let Some((table_name, columns, false)) = as_copy(statement) => {
                 let (table, _) = self.target(table_name)?;
                 (Command::Copy, table, WriteKind::Insert(self.copy(table, columns)?, None), None)
             }
@@ -158,7 +148,7 @@ impl<'a> Binder<'a> {
         let returning = fields
             .as_ref()
             .map(|fields| fields.iter().map(|field| field.value.clone().into_scalar()).collect());
-        let streams = matches!(kind, WriteKind::Insert(..)) && !self.reads.contains(&table.id);
+        let streams = matches!(kind, WriteKind::Insert(_, _)) && !self.reads.contains(&table.id);
         Ok((
             command,
             Step::Write(Box::new(Write { table: schema.writer(table.id)?, kind, returning, streams })),
@@ -168,6 +158,11 @@ impl<'a> Binder<'a> {
 
     fn target(&mut self, name: &ObjectName) -> Result<(&'a Table, String)> {
         let name = syntax::local(name)?;
+        if system::table(None, &name).is_some()
+            || (name.starts_with("pg_") && self.catalog.find(&name).is_none())
+        {
+            return refuse(format_args!("writing to the system table {name}"));
+        }
         match self.catalog.relation(&name)? {
             Relation::View(_) => refuse("writing through a view"),
             _ => Ok((self.catalog.table_named(&name)?, name)),
@@ -219,12 +214,19 @@ impl<'a> Binder<'a> {
                 let (qualifier, name) = syntax::qualified(name)?;
                 let position = table.position(qualifier.as_ref().unwrap_or(&name))?;
                 let column = &table.columns[position];
-                if positions.contains(&position) || qualifier.is_some() {
+                if qualifier.is_some() {
+                    fail!(
+                        DATATYPE_MISMATCH,
+                        "cannot assign to a field of column \"{}\" of type {}",
+                        column.name,
+                        column.ty
+                    );
+                } else if positions.contains(&position) {
                     fail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name);
                 }
                 values.push(match (self.unless_default(value)?, &column.fill) {
                     (None, _) => self.fill(column)?,
-                    (Some(_), Fill::Generated(_) | Fill::Identity { always: true, .. }) => {
+                    (Some(_), Fill::Generated(_) | Fill::Identity { always: true, sequence: _ }) => {
                         fail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
                     }
                     (Some(value), _) => self.assign(value, column)?,
@@ -236,20 +238,21 @@ impl<'a> Binder<'a> {
     }
 
     /// The query behind an UPDATE or a DELETE.
-    fn matching(
-        &mut self,
-        target: &TableWithJoins,
-        others: &[TableWithJoins],
-        assignments: &[ast::Assignment],
-        filter: Option<&Expr>,
-        returning: Option<&[SelectItem]>,
-    ) -> Result<Matching<'a>> {
-        let (TableFactor::Table { name, alias, args: None, .. }, []) = (&target.relation, &target.joins[..])
+    fn matching(&mut self, change: Change) -> Result<Matching<'a>> {
+        let Change {
+            target: ast::TableWithJoins { relation, joins },
+            others,
+            assignments,
+            filter,
+            returning,
+        } = change;
+        let (Named { name, alias, arguments: None, with_ordinality: false }, []) =
+            (Named::of(relation)?, &joins[..])
         else {
             fail!(SYNTAX_ERROR, "only a table can be changed");
         };
         let (table, name) = self.target(name)?;
-        let name = alias.as_ref().map_or(name, |alias| syntax::name(&alias.name));
+        let name = alias.map(clauses::alias).transpose()?.map_or(name, |(alias, _)| alias);
         self.note_indexes(table);
         let source = self.new_source();
         let place = Place::Source(&source);

@@ -48,7 +48,7 @@ impl Binder<'_> {
             let value = match &column.fill {
                 Fill::Null | Fill::Generated(_) => return Ok(Typed::constant(Value::Null, column.ty)),
                 Fill::Default(text) => binder.expression(&syntax::expression(text)?)?,
-                Fill::Serial(sequence) | Fill::Identity { sequence, .. } => binder
+                Fill::Serial(sequence) | Fill::Identity { sequence, always: _ } => binder
                     .builtin("nextval", vec![Typed::constant(i64::from(*sequence).into(), Type::Oid)])?,
             };
             binder.assign(value, column)

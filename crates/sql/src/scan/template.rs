@@ -158,11 +158,14 @@ fn count_parameters(text: &str, tokens: &[Token]) -> Result<usize> {
 /// word may be a type, and not one of the usual ones as in `DATE '2027-01-31'`.
 fn stands_as_value(text: &str, tokens: &[Token], index: usize) -> bool {
     use Keyword::{BeforeValue, Clause, FrameBound, Like, Select};
-    let value_may_follow = index > 0
-        && matches!(
-            tokens[index - 1].kind,
-            Kind::Operator | Kind::Open | Kind::Comma | Kind::Word(Select | Like | Clause | BeforeValue)
-        );
+    let follows_opener = |index: usize| {
+        index > 0
+            && matches!(
+                tokens[index - 1].kind,
+                Kind::Operator | Kind::Open | Kind::Comma | Kind::Word(Select | Like | Clause | BeforeValue)
+            )
+    };
+    let value_may_follow = follows_opener(index);
     let continues = tokens.get(index + 1).is_some_and(|next| {
         matches!(
             next.kind,
@@ -171,7 +174,9 @@ fn stands_as_value(text: &str, tokens: &[Token], index: usize) -> bool {
     });
     let opens_array = index > 1
         && tokens[index - 1].kind == Kind::OpenBracket
-        && tokens[index - 2].kind == Kind::Word(Keyword::Array);
+        && tokens[index - 2].kind == Kind::Word(Keyword::Array)
+// Or it is a type's size, as in `int ARRAY[2]`.
+&& follows_opener(index - 2);
     // As in `extract('year' FROM x)`.
     let may_be_field = index > 0
         && tokens[index - 1].kind == Kind::Open

@@ -31,6 +31,16 @@ impl Alias {
             .find(|alias| alias.input().strip_suffix("in") == Some(type_name))
     }
 
+    /// The type that a client is told of, if not text.
+    pub fn oid(self) -> Option<u32> {
+        match self {
+            Self::Class => Some(2205),
+            Self::Type => Some(2206),
+            Self::Namespace => Some(4089),
+            Self::Vector => None,
+        }
+    }
+
     /// The builtin that reads one.
     pub fn input(self) -> &'static str {
         match self {
@@ -169,7 +179,10 @@ static BUILTINS: &[Builtin] = &[
     define("to_regtype", &[Text], Oid, |_, name| Ok(type_named(name[0].text()).ok().map(Type::oid).datum()))
         .gives(Alias::Type),
     define("regtypeout", &[Oid], Text, |_, oid| {
-        Ok(written(oid, Type::from_oid(id(oid)).map(|ty| ty.to_string())))
+        let alias =
+            [Alias::Class, Alias::Type, Alias::Namespace].into_iter().find(|it| it.oid() == Some(id(oid)));
+        let alias = alias.and_then(|alias| alias.input().strip_suffix("in")).map(String::from);
+        Ok(written(oid, Type::from_oid(id(oid)).map(|ty| ty.to_string()).or(alias)))
     }),
     define("regnamespacein", &[Text], Oid, |context, name| {
         read(name, |name| match name.trim_matches('"') {

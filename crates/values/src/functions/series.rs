@@ -3,7 +3,11 @@
 use std::cmp::Ordering;
 
 use super::Generators;
-use crate::{Numeric, Result, Rows, Value, fail, routine::Call, time::zone_of};
+use crate::{
+    Numeric, Result, Rows, SqlError, Value, fail,
+    routine::Call,
+    time::{is_finite, zone_of},
+};
 
 pub fn add_generators(table: &mut Generators) {
     for ty in ["int4", "int8"] {
@@ -17,11 +21,18 @@ pub fn add_generators(table: &mut Generators) {
             fail!(INVALID_PARAMETER, "a series cannot be made with NaN or infinity");
         }
         let step = call.get(2).map_or(Numeric::from(1), |step| step.numeric().clone());
-        series(call, step.compare(&0.into()), move |last| last.numeric().add(&step).map(Value::from))
+        series(call, step.compare(&0.into()), move |last| {
+            // A sum that overflows is beyond any end.
+            Ok(last.numeric().add(&step).map_or(Value::Null, Value::from))
+        })
     });
     for ty in ["timestamp", "timestamptz"] {
         table
             .add(&format!("generate_series({ty}, {ty}, interval) -> {ty}"), |call| {
+                if !is_finite(call[1].int()) {
+                    // Its reader may stop early in PostgreSQL, but here all its rows are made first.
+                    return Err(SqlError::unsupported("a series without an end", "Give it a last value."));
+                }
                 let (step, zone) = (call[2].interval(), zone_of(call.result, call.env).clone());
                 series(call, step.span().cmp(&0), move |last| step.after(last.int(), &zone).map(Value::from))
             })

@@ -19,9 +19,22 @@ use crate::{
 
 pub fn add(table: &mut Scalars) {
     clocks(table);
+    comparands(table);
     arithmetic(table);
     parts(table);
     makers(table);
+}
+
+/// Casts for the operands of a comparison, which does not fail for a date that no timestamp can hold.
+/// Such a date becomes a value between the finite timestamps and infinity.
+fn comparands(table: &mut Scalars) {
+    for (from, to) in [("date", "timestamp"), ("date", "timestamptz"), ("timestamp", "timestamptz")] {
+        let cast = table.add(&format!("compared_as_{to}({from}) -> {to}"), |call| {
+            let beyond = if call[0].int() < 0 { i64::MIN + 1 } else { i64::MAX - 1 };
+            Ok(convert(&call[0], call.types[0], call.result, call.env).unwrap_or(beyond.into()))
+        });
+        cast.stable_if(to == "timestamptz");
+    }
 }
 
 fn clocks(table: &mut Scalars) {

@@ -1,7 +1,7 @@
 //! Reading intervals: `1 year 2.5 days 04:05:06 ago`, `1-2`, and ISO 8601's `P1Y2DT4H`.
 
 use super::{DAY, HOUR, Interval, MINUTE, SECOND, fields::Unit, input::invalid, scanner::Scanner};
-use crate::{Result, SqlError, Type, codec::trim, fail};
+use crate::{Result, SqlError, SqlState, Type, codec::trim};
 
 /// A number's whole part and fraction, both with its sign.
 type Amount = (i128, f64);
@@ -19,7 +19,18 @@ impl Interval {
         let Some((terms, ago)) = iso.map(|terms| (terms, false)).or_else(|| scan(trim(input))) else {
             return Err(unreadable(input));
         };
-        let mut total = [0; 3];
+        let overflow = || {
+            SqlError::new(
+                SqlState::INTERVAL_FIELD_OVERFLOW,
+                format!("interval field value out of range: \"{input}\""),
+            )
+        };
+        // Months, days, microseconds and years. Each must fit by itself, after every term.
+        let mut total = [0; 4];
+        let fits = |[months, days, micros, years]: [i128; 4]| {
+            i64::try_from(micros).is_ok()
+                && [months, days, years].iter().all(|&part| i32::try_from(part).is_ok())
+        };
         let mut seen = Vec::new();
         // From the right, since a bare number is seconds at the end, and days before hours.
         let mut implied = Some(Unit::Second);
@@ -32,12 +43,15 @@ impl Interval {
                     &[Unit::Hour, Unit::Minute, Unit::Second, Unit::Millisecond, Unit::Microsecond]
                 }
                 Term::Clock(Some(_), _) => return Err(invalid(Type::Interval, input)),
-                Term::Clock(..) => {
-                    fail!(INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"{input}\"")
-                }
+                Term::Clock(..) => return Err(overflow()),
                 Term::Counted(amount, unit) => {
                     let unit = unit.or(implied).ok_or_else(|| invalid(Type::Interval, input))?;
-                    add(&mut total, amount, unit).ok_or_else(|| invalid(Type::Interval, input))?;
+                    let mut alone = [0; 4];
+                    add(&mut alone, amount, unit).ok_or_else(|| invalid(Type::Interval, input))?;
+                    total = std::array::from_fn(|at| total[at] + alone[at]);
+                    if !fits(alone) || !fits(total) {
+                        return Err(overflow());
+                    }
                     if unit == Unit::Second && amount.1 != 0.0 {
                         &[Unit::Second, Unit::Millisecond, Unit::Microsecond]
                     } else {
@@ -51,12 +65,8 @@ impl Interval {
             seen.extend_from_slice(units);
             implied = (units[0] == Unit::Hour).then_some(Unit::Day);
         }
-        match Self::checked(total.map(|part| if ago { -part } else { part })) {
-            Err(_) if i32::try_from(total[0]).is_ok() => {
-                fail!(INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"{input}\"")
-            }
-            result => result,
-        }
+        let total @ [months, days, micros, years] = total.map(|part| if ago { -part } else { part });
+        if fits(total) { Self::checked([years * 12 + months, days, micros]) } else { Err(overflow()) }
     }
 }
 
@@ -71,7 +81,7 @@ fn unreadable(input: &str) -> SqlError {
 }
 
 /// A fraction of years is rounded to months. Smaller units' fractions spill into days and time.
-fn add(total: &mut [i128; 3], (whole, fraction): Amount, unit: Unit) -> Option<()> {
+fn add(total: &mut [i128; 4], (whole, fraction): Amount, unit: Unit) -> Option<()> {
     // Halves round towards zero here.
     let micros = |amount: f64| ((amount.abs() - 0.5).ceil() * amount.signum()) as i128;
     match unit {
@@ -87,8 +97,8 @@ fn add(total: &mut [i128; 3], (whole, fraction): Amount, unit: Unit) -> Option<(
         }
         Unit::Year | Unit::Decade | Unit::Century | Unit::Millennium => {
             let years = unit.months()? / 12;
-            total[0] +=
-                whole * i128::from(years) * 12 + (fraction * years as f64 * 12.0).round_ties_even() as i128;
+            total[3] += whole * i128::from(years);
+            total[0] += (fraction * years as f64 * 12.0).round_ties_even() as i128;
         }
         _ => total[2] += whole * i128::from(unit.micros()?) + micros(fraction * unit.micros()? as f64),
     }
@@ -164,7 +174,7 @@ fn scan_iso(text: &str) -> Option<Vec<Term>> {
     let mut terms = Vec::new();
     for (part, units) in [(date, &date_units[..]), (time, &time_units[..])] {
         let mut scanner = Scanner::new(part);
-        while !scanner.is_done() && !scanner.rest.contains(['+', ' ']) {
+        while !scanner.is_done() && !scanner.rest.starts_with('.') && !scanner.rest.contains(['+', ' ']) {
             let (amount, letter) = (amount(&mut scanner)?, scanner.word());
             terms.push(Term::Counted(amount, Some(units.iter().find(|(known, _)| *known == letter)?.1)));
         }

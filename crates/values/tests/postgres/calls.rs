@@ -213,3 +213,14 @@ async fn overloads_are_picked_as_postgres_picks_them() {
     }
     oracle.finish().await;
 }
+
+/// Or a valid call of what we lack would be reported as a mistake.
+#[tokio::test]
+async fn every_name_in_postgres_catalog_is_known() {
+    let sql = "SELECT proname FROM pg_proc WHERE pronamespace = 11 UNION SELECT oprname FROM pg_operator
+               UNION SELECT typname FROM pg_type WHERE typnamespace = 11 AND typname !~ '^_'";
+    let mut names: Vec<_> =
+        Oracle::start().await.ask(sql).await.unwrap().into_iter().flatten().flatten().collect();
+    names.retain(|name| !values::is_builtin(name));
+    assert!(names.is_empty(), "{names:?}");
+}
