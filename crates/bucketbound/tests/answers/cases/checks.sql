@@ -1,0 +1,562 @@
+## every clause is heeded, and what PostgreSQL would not take is not taken
+CREATE TABLE t (id int PRIMARY KEY, a int, b text, v varchar(5), c char(3), n numeric(6,2), f float8, d date, j json, jb jsonb, arr int[], ok bool)
+INSERT INTO t VALUES (1, 10, 'x', 'ab', 'a', 1.5, 1.5, '2027-01-01', '{"a":1}', '{"a":1}', '{1,2}', true), (2, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL), (3, 0, 'y', 'ab ', 'a ', -2, 'NaN', '2027-02-01', '[]', '[]', '{}', false), (4, 10, 'X', 'b', 'b', 1.50, '-0', 'infinity', '1', '1', '{NULL,3}', true)
+CREATE TABLE u (id bigint, a int, s smallint UNIQUE)
+INSERT INTO u VALUES (1, 10, 1), (1, 5, 2), (5, NULL, NULL)
+CREATE TABLE e (x int, y int)
+CREATE VIEW w AS SELECT id, a FROM t
+CREATE SEQUENCE q
+? SELECT CASE WHEN true THEN generate_series(1,2) END
+SELECT CASE WHEN generate_series(1,2) = 1 THEN 1 END
+? SELECT CASE generate_series(1,2) WHEN 1 THEN 1 END
+? SELECT coalesce(1, generate_series(1,2))
+SELECT nullif(generate_series(1,2), 1)
+SELECT greatest(generate_series(1,2), 1)
+SELECT generate_series(1,2) = 1 AND true
+SELECT NOT generate_series(1,2) = 1
+SELECT (generate_series(1,2) = 1) IS TRUE
+SELECT generate_series(1,2) IS NULL
+SELECT generate_series(1,2) IS DISTINCT FROM 1
+SELECT generate_series(1,2) BETWEEN 1 AND 1
+SELECT generate_series(1,2) IN (1)
+SELECT generate_series(1,2) IN (1, 3)
+SELECT generate_series(1,2) IN (1, a) FROM t
+SELECT 1 IN (generate_series(1,2), 3)
+SELECT generate_series(1,2) IN (SELECT 1)
+SELECT generate_series(1,2) = ANY ('{1}')
+SELECT (generate_series(1,2), 1) = (1, 1)
+SELECT (generate_series(1,2), 1) < (1, 1)
+SELECT ARRAY[generate_series(1,2)]
+SELECT arr[generate_series(1,2)] FROM t
+SELECT 1 ORDER BY generate_series(1,2)
+SELECT generate_series(1,2) ORDER BY generate_series(1,2) DESC
+SELECT DISTINCT generate_series(1,2) ORDER BY generate_series(1,2) DESC
+SELECT (SELECT generate_series(1,2))
+SELECT (SELECT generate_series(1,0))
+SELECT EXISTS (SELECT generate_series(1,0))
+? SELECT generate_series(1,2) HAVING true
+SELECT generate_series(1,a) FROM t WHERE id <> 1 AND id <> 4
+? SELECT generate_series(1,2) AS g GROUP BY g
+? SELECT * FROM generate_series(1, generate_series(1,2))
+? SELECT * FROM generate_series(1,2) AS g(a int)
+? SELECT * FROM generate_series(1,2) AS (a int)
+SELECT * FROM generate_series(1,2) g(a, b)
+SELECT * FROM generate_series(1,sum(1))
+SELECT * FROM generate_series(1,2), generate_series(1,2)
+SELECT * FROM unnest('{1}'::int[], '{a,b}'::text[]) WITH ORDINALITY x
+SELECT x FROM unnest('{1}'::int[]) WITH ORDINALITY x
+SELECT * FROM pg_catalog.unnest('{1}'::int[], '{a,b}'::text[])
+? SELECT * FROM unnest()
+? SELECT * FROM nosuch(1)
+SELECT * FROM jsonb_array_elements('[1]') x
+SELECT x FROM jsonb_array_elements('[1]') x
+SELECT x.x FROM jsonb_array_elements('[1]') x
+? SELECT * FROM generate_series(DISTINCT 1, 2)
+SELECT count(*) OVER w FROM t WINDOW w AS (), w AS ()
+? SELECT count(*) OVER (ROWS UNBOUNDED FOLLOWING) FROM t
+? SELECT count(*) OVER (ROWS 1 FOLLOWING) FROM t
+? SELECT count(*) OVER (ROWS BETWEEN CURRENT ROW AND 1 PRECEDING) FROM t
+? SELECT count(*) OVER (ROWS BETWEEN 1 FOLLOWING AND CURRENT ROW) FROM t
+? SELECT count(*) OVER (ROWS BETWEEN 1 FOLLOWING AND 1 PRECEDING) FROM t
+? SELECT count(*) OVER (ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED PRECEDING) FROM t
+SELECT count(*) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM t
+SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN 2 FOLLOWING AND 1 FOLLOWING) FROM t
+SELECT sum(id) OVER (ORDER BY id RANGE BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM t
+SELECT sum(id) OVER (ORDER BY a RANGE BETWEEN 2 FOLLOWING AND 1 FOLLOWING) FROM t
+SELECT sum(id) OVER (ORDER BY a DESC RANGE BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM t
+SELECT sum(id) OVER (ORDER BY a GROUPS BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM t
+SELECT sum(x) OVER (ORDER BY x RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM (VALUES (9223372036854775807), (9223372036854775806), (9223372036854775805), (-9223372036854775808), (-9223372036854775807)) v(x)
+SELECT count(*) OVER (ORDER BY x RANGE BETWEEN 2 FOLLOWING AND 3 FOLLOWING) FROM (VALUES (9223372036854775807), (9223372036854775806), (9223372036854775805)) v(x)
+SELECT count(*) OVER (ORDER BY x RANGE BETWEEN 3 PRECEDING AND 2 PRECEDING) FROM (VALUES (-9223372036854775807), (-9223372036854775806), (-9223372036854775808)) v(x)
+SELECT count(*) OVER (GROUPS 1 PRECEDING) FROM t
+SELECT count(*) OVER (GROUPS CURRENT ROW) FROM t
+SELECT count(*) OVER (ORDER BY 1 RANGE 1 PRECEDING) FROM t
+SELECT count(*) OVER (ORDER BY j) FROM t
+SELECT count(*) OVER (PARTITION BY sum(a)) FROM t
+SELECT a FROM t WINDOW w AS (ORDER BY sum(a))
+SELECT a FROM t GROUP BY a WINDOW w AS (ORDER BY id)
+SELECT 1 FROM t WINDOW w AS (ORDER BY sum(a))
+SELECT count(*) OVER (w) FROM t WINDOW w AS (ROWS CURRENT ROW)
+SELECT count(*) OVER (ORDER BY rank() OVER ()) FROM t
+SELECT sum(rank() OVER ()) OVER () FROM t
+SELECT sum(sum(a)) OVER () FROM t
+SELECT sum(a) FILTER (WHERE sum(a) > 1) OVER () FROM t
+SELECT sum(a) FILTER (WHERE sum(a) > 1) FROM t
+SELECT sum(a) FILTER (WHERE 1) FROM t
+SELECT row_number(*) OVER () FROM t
+SELECT rank(1) FROM t
+SELECT nosuch() OVER () FROM t
+SELECT abs(a) OVER () FROM t
+SELECT nosuch(DISTINCT a) FROM t
+SELECT abs(DISTINCT a) FROM t
+SELECT abs(ALL a) FROM t
+? SELECT abs(*) FROM t
+? SELECT now(*)
+SELECT sum(*) FROM t
+SELECT sum() FROM t
+SELECT count() OVER () FROM t
+? SELECT count(t.*) FROM t
+SELECT count(a, b) FROM t
+SELECT count(DISTINCT j) FROM t
+SELECT count(a ORDER BY j) FROM t
+SELECT count(NULL), count('a'), max('a'), min(NULL) FROM t
+SELECT sum('1') FROM t
+SELECT array_agg(NULL) FROM t
+SELECT lag(a, 1, 'x') OVER () FROM t
+SELECT lag(n, 1, 0) OVER (ORDER BY id), lag(v) OVER (ORDER BY id), lag(a, 1, 1.5) OVER (ORDER BY id) FROM t
+SELECT lag(NULL, 1, NULL) OVER () FROM t
+SELECT string_agg(DISTINCT v::text, ',' ORDER BY v) FROM t
+SELECT string_agg(DISTINCT v, ',' ORDER BY v) FROM t
+SELECT string_agg(DISTINCT c, ',' ORDER BY c) FROM t
+SELECT array_agg(DISTINCT a::bigint ORDER BY a) FROM t
+SELECT DISTINCT a::bigint FROM t ORDER BY t.a
+SELECT a FROM t GROUP BY a::bigint
+SELECT v FROM t GROUP BY v::text
+SELECT a::bigint FROM t GROUP BY a
+SELECT b::bpchar FROM t GROUP BY b
+SELECT b FROM t GROUP BY b::bpchar
+SELECT b FROM t GROUP BY id::bigint
+SELECT a AS x, id AS x FROM t GROUP BY x
+SELECT a AS x, a AS x FROM t GROUP BY x
+SELECT a AS x FROM t GROUP BY (x)
+SELECT a, id FROM t GROUP BY (1, 2)
+SELECT a, id FROM t GROUP BY ((a, id))
+SELECT count(*) FROM t GROUP BY ()
+SELECT count(*) FROM e GROUP BY ()
+SELECT count(*) FROM e GROUP BY (), ()
+SELECT 1 FROM e GROUP BY ()
+SELECT count(*) FROM t GROUP BY 1
+SELECT a FROM t GROUP BY -1
+SELECT a FROM t ORDER BY -1
+SELECT a FROM t ORDER BY +1
+SELECT a FROM t ORDER BY 1.0
+SELECT a FROM t ORDER BY -1.0
+SELECT a FROM t ORDER BY ('a')
+SELECT a FROM t ORDER BY NULL
+SELECT a FROM t ORDER BY true
+SELECT a FROM t ORDER BY 3000000000
+SELECT a FROM t ORDER BY 1 COLLATE "C"
+SELECT b AS x FROM t ORDER BY x COLLATE "C"
+SELECT count(*) FROM t GROUP BY 'a'
+SELECT count(*) FROM t GROUP BY 1 + 1
+SELECT count(*) FROM t GROUP BY 1::int, 2::int8
+SELECT 5, count(*) FROM t GROUP BY 1
+SELECT 1 FROM t WHERE 1/a = 1 HAVING true
+SELECT 1 FROM t ORDER BY count(*)
+SELECT count(*) FROM t ORDER BY a
+SELECT (SELECT a) FROM t GROUP BY b
+SELECT (SELECT a + 1) FROM t GROUP BY a + 1
+SELECT (SELECT max(t.a + u.a) FROM u) FROM t
+? SELECT (SELECT max(t.a) FROM u LIMIT 1) FROM t
+? SELECT (SELECT count(*) FILTER (WHERE t.a > 0) FROM u LIMIT 1) FROM t
+? SELECT max((SELECT sum(t.a))) FROM t
+SELECT id, a FROM w GROUP BY id
+SELECT t.b FROM t JOIN u USING (id) GROUP BY id
+SELECT a FROM t FULL JOIN u USING (a) GROUP BY t.a, u.a
+SELECT b FROM (t JOIN e ON true) j GROUP BY id
+SELECT DISTINCT j FROM t
+SELECT DISTINCT ON (a) a FROM t ORDER BY b
+SELECT DISTINCT ON (a::bigint) a FROM t ORDER BY t.a, id
+SELECT DISTINCT ON (a, b) a FROM t ORDER BY a, id, b
+SELECT DISTINCT ON (a) a FROM t ORDER BY a, id, a
+SELECT DISTINCT ON (1) count(*) FROM t
+SELECT DISTINCT ON (j) 1 FROM t
+SELECT DISTINCT ON (b) 1 FROM t HAVING true
+SELECT DISTINCT 1 FROM t HAVING true ORDER BY count(*)
+SELECT FROM t
+SELECT FROM t UNION SELECT FROM t
+SELECT FROM t INTERSECT ALL SELECT FROM u
+SELECT FROM t EXCEPT SELECT FROM u
+SELECT * FROM (SELECT FROM t) x
+SELECT (SELECT FROM t)
+? SELECT a FROM t UNION SELECT a FROM u ORDER BY a + 1
+SELECT a FROM t UNION SELECT a FROM u ORDER BY t.a
+SELECT a FROM t UNION SELECT a FROM u ORDER BY id
+(SELECT a FROM t) ORDER BY id
+(SELECT a FROM t) ORDER BY t.a
+(SELECT a FROM t) ORDER BY a + 1
+VALUES (2), (1) ORDER BY column1 + 1
+VALUES (2), (1) ORDER BY "*VALUES*".column1
+TABLE u ORDER BY u.s
+? TABLE ONLY u
+? (SELECT count(*) FROM t) FOR UPDATE
+? (SELECT a FROM t FOR UPDATE) UNION SELECT 1
+? SELECT * FROM (SELECT count(*) FROM t) x FOR UPDATE
+? SELECT * FROM (SELECT 1 UNION SELECT 2) x FOR UPDATE
+? SELECT t.id FROM t LEFT JOIN u ON false FOR UPDATE
+SELECT t.id FROM t LEFT JOIN u ON false FOR UPDATE OF t
+? SELECT t.id FROM t LEFT JOIN u ON false FOR UPDATE OF u
+? SELECT t.id FROM t, u FOR UPDATE OF t, u
+SELECT id FROM t FOR UPDATE OF nosuch
+SELECT id FROM t x FOR UPDATE OF t
+SELECT id FROM t FOR UPDATE OF public.t
+? SELECT * FROM generate_series(1,2) g FOR UPDATE OF g
+? WITH c AS (SELECT 1) SELECT * FROM c FOR UPDATE OF c
+SELECT id FROM t FOR UPDATE NOWAIT FOR SHARE SKIP LOCKED
+SELECT id FROM t ORDER BY id FOR UPDATE LIMIT 1
+? SELECT id FROM t FOR READ ONLY
+SELECT id FROM t ORDER BY id LIMIT 1 FETCH FIRST 2 ROWS ONLY
+SELECT id FROM t ORDER BY id LIMIT ALL FETCH FIRST 2 ROWS ONLY
+SELECT id FROM t ORDER BY id OFFSET 1 ROWS FETCH NEXT ROW ONLY
+SELECT id FROM t ORDER BY id LIMIT 1.5
+SELECT id FROM t ORDER BY id LIMIT '2'
+SELECT id FROM t ORDER BY id LIMIT count(*)
+SELECT id FROM t ORDER BY id LIMIT (SELECT 1)
+? SELECT (SELECT id FROM u ORDER BY s LIMIT t.id - t.id + 1) FROM t
+? SELECT (SELECT id FROM t ORDER BY id LIMIT 1 OFFSET id) FROM u
+SELECT (SELECT s FROM u ORDER BY t.a, s LIMIT 1) FROM t
+SELECT (SELECT count(*) FROM u GROUP BY t.a) FROM t
+SELECT (SELECT sum(s) OVER (PARTITION BY t.a) FROM u LIMIT 1) FROM t
+? (SELECT 1 LIMIT 1) LIMIT 2
+(WITH a AS (SELECT 1) SELECT 1) ORDER BY 1
+WITH b AS (SELECT 1) (WITH a AS (SELECT 1) SELECT 1)
+SELECT * FROM t JOIN u USING (id, id)
+SELECT * FROM t JOIN t x USING (j)
+SELECT * FROM t JOIN (SELECT 'a'::text id) x USING (id)
+SELECT id FROM t JOIN u USING (id)
+SELECT v FROM t JOIN (SELECT 'ab'::varchar(7) v) x USING (v)
+SELECT n FROM t JOIN (SELECT 1.5 n) x USING (n)
+SELECT n FROM (SELECT 1 n) y JOIN (SELECT 1.0 n) x USING (n)
+SELECT n FROM t RIGHT JOIN (SELECT 1.5 n) x USING (n)
+SELECT * FROM (SELECT 1 a, 2 a) x NATURAL JOIN u
+? SELECT t.id FROM t FULL JOIN u ON t.id < u.id
+? SELECT t.id FROM t FULL JOIN u ON t.id = u.id OR t.a = u.a
+SELECT t.id FROM t FULL JOIN u ON true
+SELECT t.id FROM t FULL JOIN u ON t.id = u.id AND t.a < u.a
+SELECT 1 FROM t, u JOIN e ON t.id = x
+SELECT 1 FROM t JOIN u ON count(*) > 0
+SELECT 1 FROM t RIGHT JOIN LATERAL (SELECT t.a) x ON true
+SELECT 1 FROM t FULL JOIN generate_series(1, t.id) g ON true
+? SELECT 1 FROM t, u RIGHT JOIN LATERAL (SELECT t.a) x ON true
+? SELECT 1 FROM t, LATERAL (SELECT t.a) x RIGHT JOIN u ON true
+? SELECT t.id, x.a FROM t LEFT JOIN (u JOIN LATERAL (SELECT t.a) x ON true) ON u.id = t.id
+SELECT 1 FROM t, (SELECT t.a) x
+? SELECT 1 FROM t, LATERAL (SELECT max(t.a)) x
+SELECT 1 FROM t x JOIN (u x CROSS JOIN e) j ON true
+SELECT 1 FROM t x, (u x CROSS JOIN e) j
+SELECT 1 FROM (t)
+SELECT 1 FROM (t) x
+SELECT 1 FROM ((SELECT 1)) x
+SELECT 1 FROM ((SELECT 1) x)
+SELECT * FROM ONLY u
+SELECT * FROM ONLY (u)
+SELECT * FROM u *
+SELECT * FROM u x(a, a)
+SELECT a FROM u x(a)
+? SELECT nosuch.u.a FROM u
+? SELECT nosuch.u.* FROM u
+? SELECT u.* AS x FROM u
+? SELECT (u).a FROM u
+? SELECT (u.*) FROM u
+? SELECT a(u) FROM u
+? SELECT u.a.b FROM u
+? SELECT (a).b FROM u
+? SELECT 1 FROM u WHERE u IS NULL
+WITH RECURSIVE u AS (SELECT * FROM u) SELECT * FROM u
+? WITH RECURSIVE x AS (SELECT * FROM u), u AS (SELECT 1) SELECT * FROM x
+WITH RECURSIVE x AS (SELECT * FROM x) SELECT * FROM x
+WITH RECURSIVE u(id) AS (SELECT id FROM u UNION SELECT 1) SELECT * FROM u
+? WITH RECURSIVE u(id) AS (SELECT 1::int8 UNION ALL SELECT id + 1 FROM u WHERE id < 3 ORDER BY 1) SELECT * FROM u
+WITH RECURSIVE u(id) AS ((SELECT 1::int8 UNION ALL SELECT id + 1 FROM u WHERE id < 3)) SELECT * FROM u
+? WITH RECURSIVE u(id) AS (WITH z AS (SELECT 1) SELECT 1::int8 UNION ALL SELECT id + 1 FROM u WHERE id < 3) SELECT * FROM u
+? WITH RECURSIVE x(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM x WHERE n < 3 FETCH FIRST 1 ROW ONLY) SELECT * FROM x
+WITH RECURSIVE x(n) AS (SELECT 1 UNION ALL SELECT 2 FETCH FIRST 1 ROW ONLY) SELECT * FROM x
+? WITH RECURSIVE x(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM x WHERE n < 3 FOR UPDATE) SELECT * FROM x
+WITH RECURSIVE x(n) AS (SELECT 1 INTERSECT SELECT n + 1 FROM x) SELECT * FROM x
+WITH RECURSIVE x(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM u LEFT JOIN x ON true WHERE n < 2) SELECT * FROM x
+WITH RECURSIVE x(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM x RIGHT JOIN u ON true WHERE n < 2) SELECT * FROM x
+WITH RECURSIVE x(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM x LEFT JOIN u ON true WHERE n < 2) SELECT * FROM x
+? WITH RECURSIVE x(n) AS (SELECT 1 UNION ALL SELECT x.n + 1 FROM x, x y WHERE x.n < 2) SELECT * FROM x
+? WITH RECURSIVE x(n) AS (SELECT 1 UNION ALL SELECT 2 WHERE 3 IN (SELECT n FROM x)) SELECT * FROM x
+? WITH RECURSIVE x(n) AS (SELECT 1 UNION SELECT max(n) FROM x) SELECT * FROM x
+? WITH RECURSIVE x(n) AS (SELECT 1 UNION SELECT n FROM x GROUP BY n) SELECT * FROM x
+? WITH RECURSIVE x(n) AS (SELECT 1 UNION ALL SELECT DISTINCT n + 1 FROM x, u WHERE n < 3) SELECT * FROM x
+? WITH RECURSIVE x(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM (SELECT * FROM x) y WHERE n < 3) SELECT * FROM x
+WITH RECURSIVE x(n) AS (SELECT 1 UNION SELECT 2 UNION ALL SELECT n + 1 FROM x WHERE n < 3) SELECT * FROM x
+WITH RECURSIVE x(n) AS (SELECT '1' UNION ALL SELECT 2) SELECT * FROM x
+WITH RECURSIVE x(n) AS (SELECT 1::numeric(3,0) UNION ALL SELECT n + 1 FROM x WHERE n < 3) SELECT * FROM x
+WITH RECURSIVE x(n) AS (SELECT 'a'::varchar(3) UNION ALL SELECT (n || 'a')::varchar(3) FROM x WHERE n < 'aa') SELECT * FROM x
+WITH RECURSIVE x(n) AS (SELECT 1.0 UNION SELECT n * 1.0 FROM x) SELECT * FROM x
+WITH RECURSIVE x(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM x) SELECT * FROM x LIMIT 2
+WITH RECURSIVE x AS (INSERT INTO e SELECT * FROM x RETURNING *) SELECT 1
+WITH RECURSIVE e AS (INSERT INTO e SELECT * FROM e RETURNING *) SELECT 1
+WITH x(a, b) AS (SELECT 1) SELECT 1
+WITH x AS (SELECT nextval('q')) SELECT * FROM x, x y
+WITH x AS NOT MATERIALIZED (SELECT nextval('q')) SELECT * FROM x, x y
+WITH x AS MATERIALIZED (SELECT a FROM t WHERE a <> 0) SELECT * FROM x WHERE 10 / a = 1
+WITH x AS MATERIALIZED (SELECT b FROM (VALUES ('1'), ('a')) v(b) WHERE b ~ '^\d') SELECT * FROM x WHERE b::int = 1
+SELECT * FROM (SELECT b FROM (VALUES ('1'), ('a')) v(b) WHERE b ~ '^\d' OFFSET 0) x WHERE b::int = 1
+WITH e AS (SELECT 1, 2) INSERT INTO e SELECT * FROM e RETURNING *
+DELETE FROM e
+WITH x AS (SELECT 1) (INSERT INTO e VALUES (1))
+? SELECT (WITH x AS (DELETE FROM e RETURNING 1) SELECT 1)
+INSERT INTO e VALUES (1, 2) LIMIT 0
+INSERT INTO e VALUES (DEFAULT, 2) LIMIT 0
+? INSERT INTO e (VALUES (DEFAULT, 2))
+INSERT INTO e VALUES ((DEFAULT), 2)
+INSERT INTO e VALUES (DEFAULT + 1, 2)
+? INSERT INTO e VALUES (1, 2) FOR UPDATE
+INSERT INTO e VALUES (x, 2)
+? INSERT INTO e VALUES (generate_series(1,2), 2)
+? INSERT INTO e (e.x) VALUES (1)
+? INSERT INTO e (x.y) VALUES (1)
+INSERT INTO e SELECT
+INSERT INTO e SELECT '1' UNION SELECT '2'
+INSERT INTO e SELECT DISTINCT '1'
+INSERT INTO e SELECT '1' ORDER BY 1
+INSERT INTO e SELECT * FROM (SELECT '1') z
+INSERT INTO e SELECT '1' LIMIT 1
+INSERT INTO e VALUES (1) RETURNING count(*)
+INSERT INTO e AS z VALUES (1) RETURNING e.x
+INSERT INTO u VALUES (1, 1, 1) ON CONFLICT (s) DO UPDATE SET a = 1 RETURNING excluded.a
+INSERT INTO u VALUES (1, 1, 1) ON CONFLICT (s) DO UPDATE SET a = a + 1
+INSERT INTO u VALUES (1, 1, 1) ON CONFLICT (s) DO UPDATE SET u.a = 1
+INSERT INTO u AS excluded VALUES (1, 1, 1) ON CONFLICT (s) DO UPDATE SET a = 1
+INSERT INTO u AS excluded VALUES (1, 1, 1) ON CONFLICT (s) DO UPDATE SET a = excluded.a
+INSERT INTO u VALUES (1, 1, 1) ON CONFLICT (s, s) DO NOTHING
+? INSERT INTO u VALUES (1, 1, 1) ON CONFLICT (s DESC) DO NOTHING
+? INSERT INTO u VALUES (1, 1, 1) ON CONFLICT (s) WHERE (SELECT true) DO NOTHING
+INSERT INTO u VALUES (1, 1, 1), (1, 1, 1) ON CONFLICT (s) DO UPDATE SET a = 1
+UPDATE e SET x = (DEFAULT)
+UPDATE e SET x = DEFAULT + 1
+? UPDATE e SET (x) = (1)
+? UPDATE e SET (x) = ROW(1)
+? UPDATE e SET (x, y) = ROW(1, 2)
+UPDATE e SET x.y = 1
+UPDATE e SET x = 1, x = 2
+UPDATE e SET x = 1 FROM e
+UPDATE e SET x = 1 FROM LATERAL (SELECT e.x) z
+UPDATE e SET x = 1 FROM generate_series(1, e.x) z
+UPDATE e SET x = 1 FROM (SELECT e.x) z
+UPDATE e SET x = 1 FROM u JOIN t ON e.x = 1
+DELETE FROM e USING LATERAL (SELECT x) z
+UPDATE ONLY e SET x = 1
+DELETE FROM ONLY e z WHERE z.x = 7
+UPDATE e SET x = 'a'
+UPDATE e SET x = true
+UPDATE q SET last_value = 1
+DELETE FROM t_pkey
+? UPDATE pg_class SET relname = 'a' WHERE false
+SELECT arr[1:2:3] FROM t
+SELECT arr[1.5], arr['1'], arr[NULL], arr[:], arr[NULL:1], arr[2::int8] FROM t
+SELECT arr[true] FROM t
+SELECT (arr)[1], (t.arr)[1], (SELECT arr)[1], (ARRAY[1,2])[2], (arr || 1)[1] FROM t
+SELECT ('{1}')[1]
+? SELECT ('a'::name)[0]
+SELECT arr[1]::text, arr[1:1]::text FROM t
+SELECT (ARRAY['a'::varchar(3)])[1], ARRAY[v], ARRAY(SELECT v FROM t ORDER BY id) FROM t
+? SELECT ARRAY[[1],[2]]
+? SELECT ARRAY[[]]::int[]
+SELECT ARRAY[NULL], ARRAY['a', NULL], ARRAY[1, '2'], ARRAY[1, 2.5]
+SELECT ARRAY[]::text
+SELECT ARRAY[1]::text, ARRAY['1']::int[], (ARRAY['1'])::int[], (ARRAY[])::int[]
+SELECT ARRAY['{1}']::int[]
+SELECT 1::int[3], 1::int ARRAY
+SELECT '{1}'::int[3][2], '{1}'::int ARRAY[2], '{abc}'::varchar(2)[], '{abc}'::char[], '{1.5}'::float(3)[]
+SELECT 1::float(0)
+SELECT 1::float(54)
+SELECT 1::"integer"
+SELECT 1::"INT4"
+? SELECT 1::"int4", 1::pg_catalog.int4, 'ab'::"varchar"(1), 'ab'::"bpchar", 'ab'::"char", 'ab'::pg_catalog.char, 'ab'::pg_catalog."char"
+SELECT 1::pg_catalog.integer
+SELECT 1::public.int4
+? SELECT 1::int4(3)
+? SELECT 1::text(3)
+? SELECT 1::tinyint
+? SELECT 1::datetime
+? SELECT 1::string
+? SELECT 1::double
+SELECT 1::serial
+? SELECT NULL::t[]
+? SELECT 1::information_schema.cardinal_number
+SELECT NULL::unknown, 'a'::unknown
+SELECT 1::unknown
+SELECT NULL::void
+? SELECT 'a'::nchar(2), 'ab'::national character, N'a '
+? SELECT '1 day 02:03:04'::interval day, '1.5'::interval second(0)
+? SELECT interval '1' day, interval '2' year, interval '3' second(0)
+SELECT interval '1' week
+SELECT interval '1' days
+SELECT interval '1 day' hours
+SELECT interval '1' day + interval '2' hour, -interval '1' minute, interval '1 day' * 2
+SELECT interval '1 day'::text, date '2027-01-01'::text, interval '1 day' AS x
+SELECT timestamp(0) '2027-01-01 1:1:1.5', time(1) without time zone '1:1:1.55', numeric(3,1) '1.25', varchar(1) 'ab', char(3) 'a', int4 '1', "int4" '1', pg_catalog.int4 '1'
+? SELECT 'a' COLLATE "C" < 'b' COLLATE "POSIX"
+? SELECT b COLLATE "C" || b COLLATE "default" FROM t
+? SELECT upper('é' COLLATE "C"), 'É' ILIKE 'é' COLLATE "C", lower('É' COLLATE "POSIX"), upper('é' COLLATE ucs_basic), 'é' ~ '\w' COLLATE "C"
+? SELECT upper(x) FROM (SELECT 'é' COLLATE "C" x) z
+? SELECT 'a' COLLATE nosuch."C"
+SELECT '1' COLLATE "C" + 1
+SELECT 1 OPERATOR(pg_catalog.+) 2, 2 OPERATOR(pg_catalog.*) 3 + 1
+? SELECT 1 OPERATOR(nosuch.+) 2
+? SELECT 1 OPERATOR(public.+) 2
+? SELECT 1 == 1
+? SELECT 1 <=> 1
+? SELECT 5 // 2
+? SELECT 1 !=-1
+? SELECT 5 %-2
+? SELECT 2 ^-1
+? SELECT 'a'||-1
+? SELECT 1 &-1
+SELECT 1 *-1, 1 /-1, 1<-1, 1=-1, 1+-1, 1- -1
+? SELECT @-1
+? SELECT ~-1
+? SELECT -~1
+? SELECT |/ 4, ||/ 8, @ -1, ~ 1, + 1
+? SELECT !! 3
+SELECT - '1'
+SELECT + '1'
+SELECT -1::text
+SELECT -2147483648::int
+SELECT -2147483648, -(2147483648), - -2147483648, -9223372036854775808, -0.0, -0, 1e0, 1.e1, .0, 00012
+SELECT 1 IS NULL IS NULL, 1 = 1 IS TRUE, NOT 1 IS NULL, 1 ISNULL, 1 NOTNULL
+SELECT 1 IS DISTINCT FROM 2 AND false, 1 IS DISTINCT FROM 1 OR true, true IS NOT DISTINCT FROM 1 = 1
+SELECT j IS DISTINCT FROM NULL, NULL IS NOT DISTINCT FROM j FROM t
+? SELECT (1, NULL) IS NULL, (1, NULL) IS NOT NULL
+? SELECT (1, 2) = 1
+? SELECT ROW(1) = 1
+? SELECT ROW(1) = ROW(1), ROW(1) IN (ROW(1)), ROW(1) IS DISTINCT FROM ROW(1)
+? SELECT ROW(1) + ROW(1)
+? SELECT ROW(1) IN (1)
+? SELECT ROW() = ROW()
+? SELECT (1, 2) = (SELECT 1, 2)
+? SELECT (1, 2) = NULL
+? SELECT (1, 2) IN (NULL)
+? SELECT (1, 2) IS DISTINCT FROM NULL
+? SELECT (1, 2) = '(1,2)'
+SELECT (1, 2) != (1, 3), (1, NULL) < (2, 1), (1, NULL) = (2, 1), (1, 2) BETWEEN (0, 0) AND (2, 2)
+SELECT (1, 2) IN ((SELECT 1, 2))
+SELECT 1 IN ((SELECT s FROM u))
+SELECT 1 IN (((SELECT s FROM u)))
+SELECT 1 = ANY ((SELECT s FROM u))
+SELECT 1 = ANY ((SELECT arr FROM t WHERE id = 1))
+SELECT 1 = ANY ((SELECT arr FROM t WHERE id = 1)::int[])
+SELECT ARRAY[1] = ANY (SELECT arr FROM t)
+SELECT 1 = SOME ('{1}'), 1 != ALL ('{2}'), 'a' LIKE ANY ('{a}'), 'a' NOT LIKE ALL ('{a}'), 'a' ILIKE SOME ('{A}')
+? SELECT 'a' LIKE ANY (SELECT b FROM t), 'a' LIKE ALL (SELECT b FROM t)
+SELECT 'a' LIKE ANY ('{a}') ESCAPE 'x'
+? SELECT EXISTS ((SELECT 1)), NOT EXISTS (SELECT 1), NOT EXISTS (SELECT 1) IS NULL, NOT EXISTS (SELECT 1) = false
+SELECT EXISTS (SELECT 1/a FROM t WHERE a = 0)
+SELECT 'a' LIKE 'a' ESCAPE NULL, 'a' LIKE 'a' ESCAPE '', 'a' LIKE 'a' || 'b', 'a' LIKE 'a' = true, 'a' SIMILAR TO 'a' ESCAPE NULL
+SELECT 1 BETWEEN 0 AND 2 = true, 1 BETWEEN 0 AND 2 AND false, 1 + 1 BETWEEN 0 AND 1 + 1, 1 IN (1) = true, true = 1 IN (1), true = 1 BETWEEN 0 AND 2, true = 'a' LIKE 'a'
+SELECT 'a' || 1 + 2, 1 + 2 || 'a', 1 | 2 & 4, 1 << 1 + 1, 1 # 2 | 3, 1 | 2 << 1, 2 ^ 3 ^ 2, 2 * 3 ^ 2, 7 % 4 * 2, 1 & 3 # 2
+SELECT jb -> 'a' || '2', jb ->> 'a' IS NULL, jb -> 'a' = '1', jb - 'a' || '{}' FROM t WHERE id = 1
+SELECT timestamp '2027-01-01' AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo', timestamp '2027-01-01' + interval '1 day' AT TIME ZONE 'UTC'
+? SELECT timestamp '2027-01-01' AT TIME ZONE 'U' || 'TC'
+SELECT extract(year FROM d), extract('year' FROM d), extract("year" FROM d), extract(YEARS FROM d), extract(epoch FROM d) FROM t
+SELECT extract("YEAR" FROM d), extract('ye''ar' FROM d) FROM t
+SELECT extract(dayofweek FROM d) FROM t
+SELECT extract(year FROM '2027-01-01')
+? SELECT substring('abc' FOR 2), substring('abc', 2), substr('abc', 2, 1), substring('abc' FROM 'b'), substring('abc' FROM '%#"b#"%' FOR '#'), substring('abc' FOR 2::int8)
+SELECT substring('abc' FOR '2')
+SELECT substring('abc')
+SELECT substring('abc', 1, 2, 3)
+SELECT trim('  a '), trim(BOTH FROM ' a'), trim(LEADING 'x' FROM 'xa'), trim('xa', 'x'), trim(FROM ' a'), trim(TRAILING FROM 'ax', 'x'), trim(LEADING ' a')
+? SELECT trim('x' FROM 'xa', 'b')
+SELECT position('b' IN 'abc'), overlay('abc' PLACING 'x' FROM 2), overlay('abc', 'x', 2), position('a' || 'b' IN 'ab')
+SELECT ceil(1.5), ceiling(1.5), floor(-1.5), ceil(1), floor('1.5')
+SELECT floor(1.5, 1)
+SELECT "coalesce"(1, 2)
+SELECT pg_catalog.coalesce(1, 2)
+SELECT "nullif"(1, 2)
+SELECT "greatest"(1, 2)
+SELECT "array"(1, 2)
+SELECT "row"(1) = "row"(1)
+SELECT subscript('{1}'::int[], 1)
+SELECT slice('{1}'::int[], 1, 1)
+SELECT "current_date"()
+SELECT "localtime"()
+SELECT pg_limit(1)
+SELECT pg_prefix_bound('a', true)
+SELECT pg_moment_bound(1, true, true, true)
+SELECT "+"(1, 2)
+SELECT "="(1, 2)
+SELECT "~~"('a', 'a')
+? SELECT "current_user"(), "session_user"(), current_schema() IS NULL
+SELECT current_timestamp(7) IS NULL, localtime(0) IS NULL, current_date IS NULL
+? SELECT current_time(1)
+? SELECT int4('1'), text(1), float8(1), date('2027-01-01'), bool(1), int8(1.5), "numeric"(1), "varchar"('a'), name('a'), bpchar('a')
+SELECT "integer"('1')
+SELECT "int"(1)
+SELECT "bigint"(1)
+? SELECT jsonb('1'::text), uuid(NULL), text(true), text(d), int4(true), oid(1) FROM t
+? SELECT json(jb), jsonb(j) FROM t
+SELECT _int8(arr) FROM t
+? SELECT int2(jb), "timestamp"(d), "time"(now()) IS NULL FROM t WHERE id = 4
+SELECT nullif(1, 1.0), nullif(1, 2.0), nullif(1::int2, 2::int8), nullif(v, 'x'), nullif(c, 'x'), nullif(n, 0), nullif('a', 'b'), nullif(NULL, 1), nullif(1::float4, 2::float8), nullif('a'::name, 'b'::text), nullif(c, b) FROM t
+SELECT nullif(j, j) FROM t
+SELECT greatest(j, j) FROM t
+SELECT greatest(j) FROM t
+SELECT coalesce(NULL), coalesce(v, v), coalesce(v, 'a'), coalesce(v, b), coalesce(c, b), coalesce(b, c), coalesce(c, v), coalesce(v, c), least(NULL, NULL) FROM t
+SELECT coalesce(1, 1/0), CASE WHEN true THEN 1 ELSE 1/0 END, true OR 1/0 = 1
+SELECT CASE NULL WHEN NULL THEN 1 END, CASE 'a' WHEN 'a' THEN 1 END, CASE WHEN NULL THEN 1 END, CASE WHEN 't' THEN 1 END
+SELECT CASE '1' WHEN 1 THEN 1 END
+SELECT CASE nextval('q') WHEN 0.5 THEN 0 WHEN -1 THEN 1 END, nextval('q') * 0
+SELECT CASE nextval('q') * interval '1 s' WHEN '0' THEN 0 WHEN '-1' THEN 1 END
+SELECT nextval('q')
+SELECT nextval('q') IN (-1, -2), nextval('q') = ANY ('{-1,-2}'), nextval('q') > ALL ('{-1,-2}'), nullif(nextval('q'), 0), greatest(nextval('q'), 0), coalesce(nextval('q'), 0), nextval('q')::text LIKE '1%'
+SELECT nextval('q') > 0 FROM t WHERE (SELECT nextval('q')) > 0
+SELECT nextval('q')
+SELECT 'a' 'b'
+? SELECT E'\x41\101\u0041\q', $$a$$, $x$'$x$, U&'\0041', B'1'
+? SELECT E'\x41\101\u0041\q\b\f\v\a', E'\xc3\xa9', E'\ud83d\ude00', E'\x', E'\8', E'\400'
+? SELECT E'\xff'
+? SELECT E'\0'
+? SELECT E'\u00'
+? SELECT E'\ud83d'
+? SELECT U&'\0041\+000041', U&'\\' AS U&"\0041"
+? SELECT U&'\zz'
+SELECT U&'\0000'
+? SELECT X'1F'
+SELECT $1
+SELECT ?
+SELECT 1 AS "", 2
+SELECT 1 AS É, 2 AS "a""b", 3 AS a$, 4 AS aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaé
+? SELECT true, NULL, (1), 'a'::text::varchar, a::text::int, (SELECT * FROM (SELECT 1 z) y), (VALUES (1)), (TABLE e LIMIT 0) FROM t
+? SELECT true, NULL, (1), 'a'::text::varchar, a::text::int, (SELECT * FROM (SELECT 1 z) y), (VALUES (1)), (SELECT 1)::text, (SELECT y.* FROM (SELECT 1 z) y), CASE WHEN true THEN 1 ELSE a END, CASE WHEN true THEN 1 ELSE 1::int END, ARRAY(SELECT 1), 1::float(3), 'a'::char, 1::dec, 'a'::"char", 1::real, current_user, user, current_date IS NULL, (SELECT 1 AS p UNION SELECT 1), EXISTS (SELECT)::int FROM t
+SELECT pg_typeof(NULL), pg_typeof('a'), pg_typeof(1)::text, pg_typeof(pg_typeof(1))::text, pg_typeof('t'::regclass)::text
+SELECT pg_typeof(1/a)::text FROM t WHERE a = 0
+SELECT pg_typeof(sum(a))::text FROM t
+SELECT pg_typeof(sum(a))::text FROM e, t
+SELECT pg_typeof(generate_series(1,2))::text
+SELECT pg_typeof(1) = 'integer', pg_typeof(1) IN ('int4', 'text'), 't'::regclass = 't'
+? SELECT 't'::regclass, 'int4'::regtype, ARRAY['t'::regclass], coalesce('t'::regclass, 'u'), 't'::regclass || 'a', concat('t'::regclass), format('%s', 't'::regclass), to_json('t'::regclass)
+? SELECT array_agg(x), max(x) > 0, string_agg(x::text, ',') FROM (SELECT 't'::regclass x) z
+SELECT 't'::regclass UNION ALL SELECT 'u'
+SELECT 1 FROM e WHERE 'nosuch'::regclass > 0 AND false
+SELECT nextval('nosuch') FROM e WHERE false
+SELECT 1 FROM e WHERE 'nosuch'::regtype > 0 AND false
+? SELECT concat(VARIADIC ARRAY[1,2])
+SELECT make_interval(days => 1, days => 2)
+SELECT make_interval(days := 1), make_interval(1, secs => 1.5)
+SELECT make_interval(days = 1)
+? SELECT abs(x => 1)
+? SELECT make_date(year => 1, month => 1, day => 1)
+? SELECT public.abs(1)
+SELECT pg_catalog.abs(-1), pg_catalog.count(*), "abs"(-1)
+SELECT "ABS"(1)
+? SELECT 1 INTO z
+VALUES (1), (1, 2)
+VALUES (1), ('a')
+VALUES (NULL), ('a')
+VALUES (count(*))
+VALUES (DEFAULT)
+SELECT 1 UNION SELECT 'a'
+SELECT NULL UNION SELECT NULL UNION SELECT 1
+SELECT '1' UNION SELECT 1 UNION ALL SELECT 1.0 ORDER BY 1
+(SELECT '1' LIMIT 1) UNION SELECT 1
+(SELECT '1' ORDER BY 1) UNION SELECT 1
+SELECT DISTINCT '1' UNION SELECT 1
+SELECT 1 UNION SELECT 2 INTERSECT SELECT 3 EXCEPT SELECT 4
+SELECT 1 UNION (SELECT '2' UNION SELECT '3')
+SELECT j FROM t UNION ALL SELECT j FROM t
+SELECT 1 a, 2 a UNION SELECT 1, 2 ORDER BY a
+SELECT * FROM t WHERE 1
+SELECT 1 FROM t WHERE 't'
+SELECT 1 FROM t WHERE d < '2202020-01-01'::date::timestamp
+SELECT '2202020-10-05'::date > now(), 'infinity'::date = 'infinity'::timestamp
+SELECT interval '2147483648 months'
+SELECT interval '1 decade 2147483647 years'
+SELECT interval '200000000 years'
+SELECT interval '-2147483648 days ago'
+SELECT d < timestamp '2027-01-15', date '300000-01-01' > now(), date '300000-01-01' < timestamp 'infinity' FROM t
