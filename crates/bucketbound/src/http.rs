@@ -1,6 +1,7 @@
 //! A node's endpoints for monitors and load balancers. They name no database, and ask for no password.
 
 use std::{
+    collections::VecDeque,
     convert::Infallible,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -8,36 +9,53 @@ use std::{
 
 use http_body_util::Full;
 use hyper::{Request, Response, StatusCode, body::Bytes, server::conn::http1, service::service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use lab::cluster::Usage;
 use node::Node;
-use tokio::{net::TcpListener, sync::Semaphore};
+use tokio::{
+    net::TcpListener,
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
 
 /// Whoever holds more open must not use up the sockets that clients and peers need.
 const CONNECTIONS: usize = 256;
+const DEADLINE: Duration = Duration::from_secs(10);
+/// Also the most that a request's headers may hold.
+const BUFFER_BYTES: usize = 16 << 10;
 
 /// Empty until the node has joined and accepts clients.
 pub type Slot = Arc<OnceLock<Arc<Node>>>;
 
+/// Answering takes milliseconds, so when there are too many connections the oldest is an idle or slow
+/// one, and makes room. Each gets one request, so that none can keep the node busy by pipelining.
 pub async fn serve(listener: TcpListener, node: Slot) {
-    let places = Arc::new(Semaphore::new(CONNECTIONS));
+    let mut open = VecDeque::<JoinHandle<()>>::new();
     loop {
-        let (place, node) = (places.clone().acquire_owned().await, node.clone());
         let Ok((stream, _)) = listener.accept().await else {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            sleep(Duration::from_millis(100)).await;
             continue;
         };
+        open.retain(|connection| !connection.is_finished());
+        if open.len() == CONNECTIONS
+            && let Some(oldest) = open.pop_front()
+        {
+            oldest.abort();
+            // Its socket is closed before another is accepted, and the newer ones get their turn.
+            let _ = oldest.await;
+        }
+        let node = node.clone();
         let answer = service_fn(move |request: Request<_>| {
             std::future::ready(Ok::<_, Infallible>(respond(request.uri().path(), node.get())))
         });
-        tokio::spawn(async move {
-            // The timer ends a connection that sends nothing for 30 s.
-            let _ = http1::Builder::new()
-                .timer(TokioTimer::new())
-                .serve_connection(TokioIo::new(stream), answer)
-                .await;
-            drop(place);
-        });
+        open.push_back(tokio::spawn(async move {
+            let mut http = http1::Builder::new();
+            let connection = http
+                .keep_alive(false)
+                .max_buf_size(BUFFER_BYTES)
+                .serve_connection(TokioIo::new(stream), answer);
+            let _ = timeout(DEADLINE, connection).await;
+        }));
     }
 }
 

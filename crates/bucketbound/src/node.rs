@@ -138,6 +138,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
             password,
             max_connections: args.max_connections,
             tls,
+            secret: key.login_secret(),
             ..front::Config::default()
         },
         tuning,
@@ -177,9 +178,9 @@ fn read_tls(chain: &Path, key: &Path) -> anyhow::Result<front::Tls> {
 async fn accept(node: &Arc<Node>, clients: &TcpListener) {
     loop {
         match clients.accept().await {
-            Ok((stream, _)) => {
-                let (_, node) = (stream.set_nodelay(true), node.clone());
-                tokio::spawn(async move { node.serve(stream).await });
+            Ok((stream, address)) => {
+                let _ = stream.set_nodelay(true);
+                node.welcome(stream, address).await;
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept clients");

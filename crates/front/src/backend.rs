@@ -1,12 +1,12 @@
 //! What a session needs from the cluster behind it.
 
-use std::sync::Arc;
+use std::{num::NonZeroU64, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Limits, Statement};
 use values::SqlError;
 
-use crate::Cancel;
+use crate::{Cancel, Inquiry, Report};
 
 /// A statement and the one database that it touches.
 #[derive(Clone, Debug)]
@@ -22,6 +22,8 @@ pub struct Terms {
     /// The role that sent it. `None` for one that may write every database, such as the administrator.
     pub tenant: Option<Arc<str>>,
     pub limits: Limits,
+    /// The bytes of changes a second that the database may take, if it is limited.
+    pub write_rate: Option<NonZeroU64>,
 }
 
 impl Terms {
@@ -66,6 +68,18 @@ pub trait Backend: Send + 'static {
 
     /// For a connection's `dbname`.
     fn exists(&mut self, database: &str) -> impl Future<Output = Result<bool, SqlError>> + Send;
+
+    /// A number that changes when the database does, from its owner's memory and at no cost to the
+    /// bucket. Nothing vouches for it. `None` from a backend that cannot tell.
+    fn revision(&mut self, _database: &str) -> impl Future<Output = Result<Option<u128>, SqlError>> + Send {
+        async { Ok(None) }
+    }
+
+    /// Puts an inquiry to [`Front::answer`](crate::Front::answer) on every other node, if there are
+    /// any. `None` for each that does not answer promptly.
+    fn ask_peers(&mut self, _: &Inquiry) -> impl Future<Output = Vec<Option<Report>>> + Send {
+        async { Vec::new() }
+    }
 
     /// For `pg_database`. It costs in proportion to their number, and is no part of a transaction.
     fn databases(&mut self, cancel: &Cancel) -> impl Future<Output = Result<Vec<String>, SqlError>> + Send;

@@ -4,10 +4,14 @@
 //! for an answer, and the [`session`] turns what has arrived into as few [`Backend`] calls as it can:
 //! one, for a transaction that arrived whole. Nothing here knows shards, logs or the bucket.
 
+mod audit;
 mod backend;
 mod cancel;
 mod copy;
+mod limits;
 mod link;
+mod lobby;
+mod quota;
 mod registry;
 mod roles;
 mod scram;
@@ -18,15 +22,27 @@ mod tls;
 mod watch;
 mod wire;
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 pub use backend::{Backend, Ending, Outcome, Routed, Terms, Transaction};
 pub use cancel::{Cancel, Interrupt};
 use host::{Debts, Host, TenantThreads};
+pub use lobby::Arrival;
+pub use registry::{Inquiry, Report};
 pub use tls::Tls;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::Semaphore,
+};
 
-use crate::{link::Link, registry::Registry, roles::Roles, scram::Verifier};
+use crate::{
+    audit::Audit,
+    link::Link,
+    lobby::Lobby,
+    registry::Registry,
+    roles::{ADMINISTRATOR, Roles},
+    scram::Verifier,
+};
 
 #[derive(Clone, Default)]
 pub struct Config {
@@ -38,6 +54,10 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// How many long statements may run at once. `None` for the default.
     pub long_runs: Option<usize>,
+    /// Random, and the same on all nodes for the cluster's life. Salts that are not stored come from it.
+    pub secret: [u8; 32],
+    /// What `pg_stat_activity` calls this node.
+    pub node: Arc<str>,
 }
 
 const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
@@ -50,8 +70,14 @@ pub struct Front {
     host: Host,
     administrator: Option<Verifier>,
     tls: Option<Tls>,
+    secret: [u8; 32],
+    node: Arc<str>,
+    lobby: Arc<Lobby>,
     registry: Registry,
     roles: Roles,
+    audit: Audit,
+    /// Turns for roles to list sessions.
+    listings: Semaphore,
     /// For statements that read no database.
     engine: Arc<sql::Engine>,
     /// The backend shares these two, so that a tenant has one share of the node.
@@ -61,25 +87,68 @@ pub struct Front {
 
 impl Front {
     pub fn new(host: Host, config: Config) -> Arc<Self> {
+        let engine = Arc::<sql::Engine>::default();
+        let of_administrator = |password| Verifier::unstored(&config.secret, ADMINISTRATOR, password);
         Arc::new(Self {
-            administrator: config.password.as_deref().map(Verifier::of_administrator),
+            administrator: config.password.as_deref().map(of_administrator),
+            secret: config.secret,
+            node: config.node,
+            lobby: Lobby::new(host.clone()),
+            audit: Audit::new(host.clone()),
+            listings: Semaphore::new(4),
             tls: config.tls,
             registry: Registry::new(config.max_connections.unwrap_or(DEFAULT_MAX_CONNECTIONS)),
-            roles: Roles::default(),
-            engine: Arc::default(),
+            roles: Roles::new(host.clone(), sql::Limits::default_bytes(engine.pool())),
+            engine,
             threads: TenantThreads::new(&host, config.long_runs.unwrap_or(DEFAULT_LONG_RUNS)),
             debts: Debts::default(),
             host,
         })
     }
 
+    /// Follows the roles and tends the audit log. Only the administrator can log in without it.
+    pub fn duties(self: &Arc<Self>, backend: impl Backend) -> impl Future<Output = ()> + Send + 'static {
+        self.roles.expect_rounds();
+        let front = self.clone();
+        async move {
+            tokio::join!(biased; front.roles.follow(backend, &front.registry), front.audit.count_overflow());
+        }
+    }
+
+    /// Finds a new connection a place to log in from. Accept no more until it has one.
+    pub async fn arrive(&self, address: Option<SocketAddr>) -> Arrival {
+        self.lobby.enter(address).await
+    }
+
     /// Serves one connection to its end.
-    pub async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send, mut backend: impl Backend) {
+    pub async fn serve_arrival(
+        &self,
+        arrival: Arrival,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send,
+        mut backend: impl Backend,
+    ) {
         // Boxed, so that a connection does not carry the state of its handshake for life.
-        let admitted = Box::pin(startup::admit(self, Link::new(Box::new(stream)), &mut backend)).await;
+        let admitted =
+            Box::pin(startup::admit(self, arrival, Link::new(Box::new(stream)), &mut backend)).await;
         if let Some((link, client)) = admitted {
             session::serve(self, link, client, backend).await;
         }
+    }
+
+    /// The same, for a connection from inside this process.
+    pub async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send, backend: impl Backend) {
+        self.serve_arrival(self.arrive(None).await, stream, backend).await;
+    }
+
+    pub fn answer(&self, inquiry: &Inquiry) -> Report {
+        self.registry.answer(inquiry, &self.node)
+    }
+
+    /// Asks every node, this one included.
+    async fn inquire(&self, backend: &mut impl Backend, inquiry: Inquiry) -> Vec<Option<Report>> {
+        let mut reports = backend.ask_peers(&inquiry).await;
+        reports.push(Some(self.answer(&inquiry)));
+        reports
     }
 
     /// Refuses new connections, and closes each session with 57P01 once it is between transactions.

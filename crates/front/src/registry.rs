@@ -1,6 +1,7 @@
-//! A node's open sessions: how many there are, and how to reach one to cancel or close it.
+//! A node's open sessions: how many there may be, what each is doing, and how to cancel or end one.
 
 use std::{
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -10,24 +11,50 @@ use std::{
 
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use serde::{Deserialize, Serialize};
+use sql::{Activity, Signal};
+use tokio::sync::{Notify, SetOnce};
 use values::{Result, SqlError, SqlState, fail};
 
-use crate::Cancel;
+use crate::{
+    Cancel,
+    roles::{ADMINISTRATOR, Role},
+};
+
+/// A tenth of the seats are kept for the administrator, but no more than this.
+const MOST_RESERVED: usize = 100;
+/// How much of a statement `pg_stat_activity` shows, as in PostgreSQL.
+const SHOWN_BYTES: usize = 1023;
 
 pub struct Registry {
     limit: usize,
-    sessions: Mutex<Map<u32, Arc<Line>>>,
+    seated: Mutex<Seated>,
     /// When sessions inside a transaction have had their time, in nanoseconds. Zero unless draining.
     draining: AtomicU64,
     left: Notify,
 }
 
+#[derive(Default)]
+struct Seated {
+    lines: Map<u32, Arc<Line>>,
+    by_role: Map<Arc<str>, usize>,
+    by_database: Map<Arc<str>, usize>,
+}
+
 /// The way to one session. Each has its own, so that serving a request touches nothing shared.
 pub struct Line {
+    pub process: u32,
     pub secret: u32,
+    pub role: Arc<str>,
+    /// The role's, when it logged in.
+    identity: String,
+    pub database: Arc<str>,
+    pub address: Option<SocketAddr>,
     pub cancel: Mutex<Cancel>,
     pub drain: Notify,
+    /// Why the session must end.
+    pub ended: SetOnce<SqlError>,
+    pub activity: Mutex<Activity>,
 }
 
 /// A session's place in the registry, until it is dropped.
@@ -37,40 +64,175 @@ pub struct Seat<'a> {
     pub line: Arc<Line>,
 }
 
-impl Registry {
-    pub fn new(limit: usize) -> Self {
-        Self { limit, sessions: Mutex::default(), draining: AtomicU64::new(0), left: Notify::new() }
+/// What one node asks another about its sessions. A role of `None` stands for all of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Inquiry {
+    Count { role: String, database: String },
+    List { role: Option<String> },
+    Signal { role: Option<String>, signals: Vec<(u32, Signal)> },
+}
+
+/// The answer to an [`Inquiry`], with only the part that it asked for.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub of_role: usize,
+    pub in_database: usize,
+    pub sessions: Vec<Activity>,
+}
+
+/// The part of a statement that `pg_stat_activity` shows.
+pub fn shown(text: &str) -> &str {
+    &text[..text.floor_char_boundary(SHOWN_BYTES)]
+}
+
+impl Line {
+    /// Stops the session's statement and then the session. A commit in flight is still answered.
+    fn end(&self, message: &str) {
+        self.ended.set(SqlError::new(SqlState::SHUTTING_DOWN, message)).ok();
+        self.interrupt();
     }
 
-    pub fn enter(&self, host: &Host) -> Result<Seat<'_>> {
-        let mut sessions = self.sessions.lock();
+    pub fn interrupt(&self) {
+        let error = SqlError::new(SqlState::CANCELED, "canceling statement due to user request");
+        self.cancel.lock().set(error).ok();
+    }
+
+    /// Ends the session, unless `role` is still the one that logged in.
+    pub fn check_against(&self, role: &Role) {
+        if self.identity != role.identity {
+            self.end("terminating connection because its role was dropped, disabled or given a new password");
+        }
+    }
+}
+
+impl Registry {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, seated: Mutex::default(), draining: AtomicU64::new(0), left: Notify::new() }
+    }
+
+    pub fn check_open(&self) -> Result<()> {
         if self.draining().is_some() {
             fail!(CANNOT_CONNECT_NOW, "this node is shutting down, or cut off from its peers");
         }
-        if sessions.len() >= self.limit {
+        Ok(())
+    }
+
+    /// Unless it `has_own_limit`, a role gets at most half of the seats that roles may take.
+    pub fn enter(
+        &self,
+        host: &Host,
+        role: &Role,
+        has_own_limit: bool,
+        database: &Arc<str>,
+        address: Option<SocketAddr>,
+    ) -> Result<Seat<'_>> {
+        let mut seated = self.seated.lock();
+        self.check_open()?;
+        if seated.lines.len() >= self.limit {
             fail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already: this node takes {}", self.limit);
         }
+        if *role.name != *ADMINISTRATOR {
+            let for_roles = self.limit - self.limit.div_ceil(10).min(MOST_RESERVED).min(self.limit / 2);
+            if seated.lines.len() >= for_roles {
+                fail!(TOO_MANY_CONNECTIONS, "remaining connection slots are reserved for the administrator");
+            }
+            let share = for_roles.div_ceil(2);
+            if !has_own_limit && seated.by_role.get(&role.name).is_some_and(|&taken| taken >= share) {
+                let message = format!("too many connections for role \"{}\"", role.name);
+                let hint = format!("A role without a CONNECTION LIMIT may have {share} on this node.");
+                return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message).with_hint(hint));
+            }
+        }
         let mut process = (host.random() >> 33) as u32;
-        while sessions.contains_key(&process) {
+        while seated.lines.contains_key(&process) {
             process = (process + 1) & i32::MAX as u32;
         }
-        let line =
-            Arc::new(Line { secret: host.random() as u32, cancel: Mutex::default(), drain: Notify::new() });
-        sessions.insert(process, line.clone());
+        let started = host.wall_micros();
+        let activity = Activity {
+            process,
+            role: role.name.clone(),
+            database: database.clone(),
+            address,
+            started,
+            state_changed: started,
+            ..Activity::default()
+        };
+        let line = Arc::new(Line {
+            process,
+            secret: host.random() as u32,
+            role: role.name.clone(),
+            identity: role.identity.clone(),
+            database: database.clone(),
+            address,
+            cancel: Mutex::default(),
+            drain: Notify::new(),
+            ended: SetOnce::new(),
+            activity: Mutex::new(activity),
+        });
+        seated.lines.insert(process, line.clone());
+        *seated.by_role.entry(role.name.clone()).or_default() += 1;
+        *seated.by_database.entry(database.clone()).or_default() += 1;
         Ok(Seat { registry: self, process, line })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.seated.lock().lines.is_empty()
+    }
+
     pub fn cancel(&self, process: u32, secret: u32) {
-        if let Some(line) = self.sessions.lock().get(&process).filter(|line| line.secret == secret) {
-            let error = SqlError::new(SqlState::CANCELED, "canceling statement due to user request");
-            line.cancel.lock().set(error).ok();
+        self.seated
+            .lock()
+            .lines
+            .get(&process)
+            .filter(|line| line.secret == secret)
+            .inspect(|it| it.interrupt());
+    }
+
+    /// Ends the sessions that logged in as earlier versions of these roles.
+    pub fn check_against(&self, roles: &Map<Arc<str>, Arc<Role>>) {
+        for line in self.seated.lock().lines.values() {
+            roles.get(&line.role).inspect(|role| line.check_against(role));
         }
     }
 
+    /// `node` is this one's name.
+    pub fn answer(&self, inquiry: &Inquiry, node: &Arc<str>) -> Report {
+        let is_of =
+            |line: &Line, role: &Option<String>| role.as_ref().is_none_or(|role| **role == *line.role);
+        let (seated, mut report) = (self.seated.lock(), Report::default());
+        match inquiry {
+            Inquiry::Count { role, database } => {
+                report.of_role = seated.by_role.get(role.as_str()).copied().unwrap_or(0);
+                report.in_database = seated.by_database.get(database.as_str()).copied().unwrap_or(0);
+            }
+            Inquiry::List { role } => {
+                let lines = Vec::from_iter(seated.lines.values().filter(|line| is_of(line, role)).cloned());
+                drop(seated);
+                // Where the nodes are is no business of a merchant's.
+                let node = role.is_none().then(|| node.clone());
+                let describe =
+                    |line: Arc<Line>| Activity { node: node.clone(), ..line.activity.lock().clone() };
+                report.sessions = lines.into_iter().map(describe).collect();
+            }
+            Inquiry::Signal { role, signals } => {
+                for (process, signal) in signals {
+                    let Some(line) = seated.lines.get(process).filter(|line| is_of(line, role)) else {
+                        continue;
+                    };
+                    match signal {
+                        Signal::Cancel => line.interrupt(),
+                        Signal::Terminate => line.end("terminating connection due to administrator command"),
+                    }
+                }
+            }
+        }
+        report
+    }
+
     pub fn drain(&self, deadline: Instant) {
-        let sessions = self.sessions.lock();
+        let seated = self.seated.lock();
         self.draining.store(deadline.0.as_nanos() as u64, SeqCst);
-        sessions.values().for_each(|line| line.drain.notify_one());
+        seated.lines.values().for_each(|line| line.drain.notify_one());
     }
 
     pub fn reopen(&self) {
@@ -85,7 +247,7 @@ impl Registry {
     pub async fn emptied(&self) {
         loop {
             let left = self.left.notified();
-            if self.sessions.lock().is_empty() {
+            if self.is_empty() {
                 return;
             }
             left.await;
@@ -95,7 +257,15 @@ impl Registry {
 
 impl Drop for Seat<'_> {
     fn drop(&mut self) {
-        self.registry.sessions.lock().remove(&self.process);
+        let Seated { lines, by_role, by_database } = &mut *self.registry.seated.lock();
+        lines.remove(&self.process);
+        for (counts, name) in [(by_role, &self.line.role), (by_database, &self.line.database)] {
+            let count = counts.get_mut(name).expect("it was counted when it entered");
+            *count -= 1;
+            if *count == 0 {
+                counts.remove(name);
+            }
+        }
         self.registry.left.notify_waiters();
     }
 }

@@ -1,8 +1,9 @@
 //! Passwords. Only their SCRAM-SHA-256 verifiers are kept, in PostgreSQL's text form.
 
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
+use host::Host;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, ScramServerAuth, gen_salted_password};
-use values::{SqlError, SqlState};
+use values::{SqlError, SqlState, fail};
 
 use crate::{
     link::{Closed, Link},
@@ -10,6 +11,11 @@ use crate::{
 };
 
 const SALT_BYTES: usize = 16;
+/// A verifier is sent to whoever names its role, and its client must do that many iterations.
+const SALTS_ALLOWED: std::ops::RangeInclusive<usize> = 8..=64;
+const ITERATIONS_ALLOWED: std::ops::RangeInclusive<usize> = SCRAM_ITERATIONS..=1_000_000;
+const MAX_PASSWORD_BYTES: usize = 1024;
+const PREFIX: &str = "SCRAM-SHA-256$";
 
 #[derive(Clone)]
 pub struct Verifier {
@@ -20,7 +26,7 @@ pub struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(password: &str, salt: [u8; SALT_BYTES]) -> Self {
+    fn new(password: &str, salt: [u8; SALT_BYTES]) -> Self {
         let salted =
             gen_salted_password(password, &salt, SCRAM_ITERATIONS).expect("the default count is allowed");
         match ScramSecret::verifier_from_salted_password(salt.into(), salted, SCRAM_ITERATIONS) {
@@ -31,21 +37,18 @@ impl Verifier {
         }
     }
 
-    /// It is never stored, so its salt has nothing to protect. A fixed one lets clients reuse
-    /// their salted password on every node.
-    pub fn of_administrator(password: &str) -> Self {
-        Self::new(password, *b"bucketbound:root")
+    /// For the administrator. Its salt is the same on every node, so clients can reuse their salted password.
+    pub fn unstored(secret: &[u8; 32], role: &str, password: &str) -> Self {
+        let salt = Self::decoy(secret, role).salt;
+        Self::new(password, salt.try_into().expect("a decoy's salt has the usual length"))
     }
 
-    /// Stands in for a role that does not exist, so that a stranger cannot tell. Its salt is the
-    /// same on every node and at every attempt, as a real one's is, and no password fits it.
-    pub fn decoy(&self, role: &str) -> Self {
+    /// Stands in for a role that does not exist, so that a stranger cannot tell. Its salt is the same
+    /// on every node and at every attempt, as a real one's is, and no password fits it. Anyone may ask
+    /// for that salt, so it must not derive from a password, which could then be guessed offline.
+    pub fn decoy(secret: &[u8; 32], role: &str) -> Self {
         let mut bytes = [0; SALT_BYTES + 64];
-        blake3::Hasher::new()
-            .update(&self.server_key)
-            .update(role.as_bytes())
-            .finalize_xof()
-            .fill(&mut bytes);
+        blake3::Hasher::new_keyed(secret).update(role.as_bytes()).finalize_xof().fill(&mut bytes);
         let (salt, keys) = bytes.split_at(SALT_BYTES);
         Self {
             iterations: SCRAM_ITERATIONS,
@@ -55,32 +58,50 @@ impl Verifier {
         }
     }
 
+    /// What to store for the text after PASSWORD, which may be a verifier already.
+    pub fn to_store(host: &Host, password: &str) -> Result<String, SqlError> {
+        if password.len() > MAX_PASSWORD_BYTES {
+            fail!(LIMIT_EXCEEDED, "a password or verifier may have at most {MAX_PASSWORD_BYTES} bytes");
+        }
+        if !password.starts_with(PREFIX) {
+            let salt = (u128::from(host.random()) << 64 | u128::from(host.random())).to_le_bytes();
+            return Ok(Self::new(password, salt).to_text());
+        }
+        match Self::parse(password) {
+            Some(verifier) => Ok(verifier.to_text()),
+            None => fail!(
+                INVALID_PARAMETER,
+                "a verifier needs a salt of {SALTS_ALLOWED:?} bytes and {ITERATIONS_ALLOWED:?} iterations"
+            ),
+        }
+    }
+
     pub fn parse(text: &str) -> Option<Self> {
-        let (hashing, keys) = text.strip_prefix("SCRAM-SHA-256$")?.split_once('$')?;
+        let (hashing, keys) = text.strip_prefix(PREFIX)?.split_once('$')?;
         let ((iterations, salt), (stored_key, server_key)) =
             (hashing.split_once(':')?, keys.split_once(':')?);
         let key = |text| BASE64.decode(text).ok().filter(|key| key.len() == 32);
         Some(Self {
-            iterations: iterations.parse().ok()?,
-            salt: BASE64.decode(salt).ok()?,
+            iterations: iterations.parse().ok().filter(|count| ITERATIONS_ALLOWED.contains(count))?,
+            salt: BASE64.decode(salt).ok().filter(|salt| SALTS_ALLOWED.contains(&salt.len()))?,
             stored_key: key(stored_key)?,
             server_key: key(server_key)?,
         })
     }
 
-    pub fn to_text(&self) -> String {
+    fn to_text(&self) -> String {
         let [salt, stored, server] =
             [&self.salt, &self.stored_key, &self.server_key].map(|it| BASE64.encode(it));
-        format!("SCRAM-SHA-256${}:{salt}${stored}:{server}", self.iterations)
+        format!("{PREFIX}{}:{salt}${stored}:{server}", self.iterations)
     }
 
-    /// Has the client prove that it knows the password.
+    /// Has the client prove that it knows the password. Returns the message that tells it so, unsent.
     pub async fn challenge(
         self,
         scram: &ScramServerAuth,
         link: &mut Link<'_>,
         user: &str,
-    ) -> Result<(), Closed> {
+    ) -> Result<Replies, Closed> {
         const OFFER: u32 = 10;
         const CONTINUE: u32 = 11;
         const FINAL: u32 = 12;
@@ -106,7 +127,7 @@ impl Verifier {
         let proof = link.startup_message(Some(b'p')).await?;
         let signature = exchange.on_client_final_message(&proof).map_err(refusal)?;
         replies.authentication(FINAL, signature.as_bytes());
-        link.send(&mut replies).await
+        Ok(replies)
     }
 }
 

@@ -3,17 +3,17 @@
 //! A setting that would change answers takes only the values whose answers we give. One that only
 //! tunes PostgreSQL is kept, shown, and otherwise ignored.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use sql::scan::{Modes, identifier_list};
 use values::{Result, SqlError, SqlState, Zone, fail, quote_identifier};
 
-use crate::{roles::ADMINISTRATOR, wire::Replies};
+use crate::{
+    limits::{Amounts, Limit},
+    roles::ADMINISTRATOR,
+    wire::Replies,
+};
 
-/// Also the most that a role other than the administrator can choose.
-pub const DEFAULT_STATEMENT_TIMEOUT: Duration = Duration::from_secs(60);
-/// An open transaction keeps old versions in memory, so it may not be forgotten for ever.
-const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_SETTINGS: usize = 256;
 const MAX_VALUE_BYTES: usize = 16 << 10;
 
@@ -56,7 +56,6 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("default_transaction_isolation", "serializable", Kind::Special),
     ("escape_string_warning", "on", Kind::Free),
     ("extra_float_digits", "1", Kind::Only(&["1", "2", "3"])),
-    ("idle_in_transaction_session_timeout", "10min", Kind::Special),
     ("idle_session_timeout", "0", Kind::Only(&["0"])),
     ("jit", "off", Kind::Free),
     ("lc_collate", "C", Kind::Fixed),
@@ -71,7 +70,6 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("row_security", "on", Kind::Free),
     ("search_path", "\"$user\", public", Kind::Special),
     ("server_version_num", "150000", Kind::Fixed),
-    ("statement_timeout", "1min", Kind::Special),
     ("synchronous_commit", "on", Kind::Free),
     ("work_mem", "4MB", Kind::Free),
     ("xmloption", "content", Kind::Free),
@@ -101,8 +99,8 @@ pub struct Settings {
     search_path: Option<Arc<[String]>>,
     /// Where unqualified names lead. `None` for the database that the client connected to.
     pub database: Option<Arc<str>>,
-    pub statement_timeout: Option<Duration>,
-    pub idle_timeout: Option<Duration>,
+    /// What the session asks for. Its [`Access`](crate::roles::Access) says what it gets.
+    pub limits: Amounts,
     pub read_only: bool,
     pub for_statements: Option<Arc<sql::Settings>>,
 }
@@ -115,8 +113,7 @@ impl Settings {
             values: Arc::new(values.into_iter().map(|(name, value)| (name.into(), value.into())).collect()),
             search_path: None,
             database: None,
-            statement_timeout: Some(DEFAULT_STATEMENT_TIMEOUT),
-            idle_timeout: Some(DEFAULT_IDLE_TIMEOUT),
+            limits: Amounts::default(),
             read_only: false,
             for_statements: (!is_administrator)
                 .then(|| Arc::new(sql::Settings { user: user.into(), ..sql::Settings::default() })),
@@ -129,6 +126,19 @@ impl Settings {
         }
         let value = self.values.get(name).map(String::as_str).or(known(name).map(|(_, default, _)| *default));
         value.map(String::from).ok_or_else(|| unrecognized(name))
+    }
+
+    /// Cut short as PostgreSQL cuts it.
+    pub fn application_name(&self) -> &str {
+        let name = self.values.get("application_name").map_or("", String::as_str);
+        &name[..name.floor_char_boundary(values::MAX_NAME_BYTES)]
+    }
+
+    /// Checks a value for ALTER ROLE or ALTER DATABASE, and gives it as [`Settings::set_from_text`] takes it.
+    pub fn text_to_store(name: &str, values: &[String]) -> Result<String> {
+        let mut trial = Self::new(ADMINISTRATOR);
+        trial.set(name, values)?;
+        if name == "search_path" { trial.get(name) } else { Ok(values.join(", ")) }
     }
 
     /// For a value from the startup message or `set_config`, where a list is one string.
@@ -151,6 +161,10 @@ impl Settings {
             return Ok(());
         }
         let value = values.join(", ");
+        if let Some(limit) = Limit::named(name) {
+            self.limits[limit] = Some(limit.parse(&value)?);
+            return Ok(());
+        }
         let value = match known(name) {
             None if !name.contains('.') && !TUNING.iter().any(|family| name.starts_with(family)) => {
                 return Err(unrecognized(name));
@@ -187,8 +201,6 @@ impl Settings {
             }
             "default_transaction_deferrable" => on_or_off(boolean(name, value)?).into(),
             "default_transaction_isolation" => isolation(name, value)?.into(),
-            "statement_timeout" => set_timeout(&mut self.statement_timeout, name, value)?,
-            "idle_in_transaction_session_timeout" => set_timeout(&mut self.idle_timeout, name, value)?,
             _ => unreachable!("every special setting has its rule"),
         })
     }
@@ -198,6 +210,10 @@ impl Settings {
         match known(name) {
             _ if name == "search_path" => {
                 (self.search_path, self.database) = (initial.search_path.clone(), initial.database.clone());
+                Ok(())
+            }
+            _ if let Some(limit) = Limit::named(name) => {
+                self.limits[limit] = initial.limits[limit];
                 Ok(())
             }
             Some((_, _, Kind::Only(_))) => Ok(()),
@@ -276,27 +292,6 @@ pub fn isolation(name: &str, value: &str) -> Result<&'static str> {
 
 pub fn on_or_off(on: bool) -> &'static str {
     if on { "on" } else { "off" }
-}
-
-const UNITS: [(&str, u64); 5] =
-    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
-
-/// Zero is no timeout. Returns the value in the largest unit that divides it.
-fn set_timeout(timeout: &mut Option<Duration>, name: &str, value: &str) -> Result<String> {
-    let milliseconds = milliseconds(value).ok_or_else(|| invalid(name, value))?;
-    *timeout = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
-    let unit = UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size));
-    Ok(unit.map_or("0".into(), |(unit, size)| format!("{}{unit}", milliseconds / size)))
-}
-
-fn milliseconds(text: &str) -> Option<u64> {
-    let number = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());
-    let size = match &text[number.len()..] {
-        "" => 1,
-        unit => UNITS.iter().find(|(name, _)| *name == unit)?.1,
-    };
-    let milliseconds = (number.trim().parse::<f64>().ok()? * size as f64).round();
-    (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then_some(milliseconds as u64)
 }
 
 fn invalid(name: &str, value: &str) -> SqlError {

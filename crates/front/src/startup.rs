@@ -5,13 +5,14 @@ use std::{sync::Arc, time::Duration};
 
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use sql::ALWAYS_THERE;
-use values::{SqlError, SqlState};
+use values::{MAX_NAME_BYTES, SqlError, SqlState};
 
 use crate::{
-    Backend, Front,
+    Arrival, Backend, Front, Inquiry,
     link::{Closed, Link},
     registry::Seat,
     roles::{ADMINISTRATOR, Access},
+    scram::Verifier,
     settings::Settings,
     wire::{Fields, Replies},
 };
@@ -20,12 +21,14 @@ const VERSION_3: u32 = 3 << 16;
 const CANCEL_REQUEST: u32 = 80_877_102;
 const TLS_REQUEST: u32 = 80_877_103;
 const GSS_REQUEST: u32 = 80_877_104;
-/// For each step that waits on the client.
-const PATIENCE: Duration = Duration::from_secs(30);
+/// For a client to take its refusal.
+const PARTING: Duration = Duration::from_secs(1);
 
 pub struct Client<'a> {
     pub seat: Seat<'a>,
-    pub access: Access,
+    pub access: Access<'a>,
+    /// The end of the exchange of passwords, which has not been sent yet.
+    pub replies: Replies,
     pub database: Arc<str>,
     pub settings: Settings,
 }
@@ -36,18 +39,19 @@ fn refuse<T>(state: SqlState, message: impl Into<String>) -> Result<T, Closed> {
 
 pub async fn admit<'a, 'l>(
     front: &'a Front,
+    arrival: Arrival,
     link: Link<'l>,
     backend: &mut impl Backend,
 ) -> Option<(Link<'l>, Client<'a>)> {
-    let (mut link, encrypted, message) = front.host.timeout(PATIENCE, negotiate(front, link)).await??;
+    let (mut link, encrypted, message) = arrival.while_welcome(negotiate(front, link)).await??;
     let client = match message {
-        Ok(message) => log_in(front, &mut link, encrypted, Fields(&message), backend).await,
+        Ok(message) => log_in(front, arrival, &mut link, encrypted, Fields(&message), backend).await,
         Err(closed) => Err(closed),
     };
     match client {
         Ok(client) => Some((link, client)),
         Err(why) => {
-            front.host.timeout(PATIENCE, link.close(why)).await;
+            front.host.timeout(PARTING, link.close(why)).await;
             None
         }
     }
@@ -76,6 +80,7 @@ async fn negotiate<'l>(
 
 async fn log_in<'a>(
     front: &'a Front,
+    arrival: Arrival,
     link: &mut Link<'_>,
     encrypted: bool,
     mut message: Fields<'_>,
@@ -89,61 +94,134 @@ async fn log_in<'a>(
     if version >> 16 != 3 {
         return refuse(SqlState::NOT_SUPPORTED, "unsupported frontend protocol: this server speaks 3.0");
     }
-    if front.tls.is_some() && !encrypted {
-        return refuse(SqlState::INVALID_AUTHORIZATION, "this node accepts only connections with TLS");
-    }
-    let startup = Startup::read(message)?;
-    let seat = front.registry.enter(&front.host)?;
-    let mut replies = Replies::default();
-    if version != VERSION_3 || !startup.extensions.is_empty() {
-        replies.negotiate_version(VERSION_3, &startup.extensions);
-        link.send(&mut replies).await?;
-    }
-    let access = authenticate(front, link, startup.user, backend).await?;
-
-    let database = startup.database.unwrap_or(startup.user);
-    if database != ALWAYS_THERE {
-        access.check_reading(database)?;
-        if !backend.exists(database).await? {
-            return refuse(SqlState::UNKNOWN_DATABASE, format!("database \"{database}\" does not exist"));
+    let (startup, address) = (Startup::read(message)?, arrival.address);
+    let client = async {
+        if front.tls.is_some() && !encrypted {
+            return refuse(SqlState::INVALID_AUTHORIZATION, "this node accepts only connections with TLS");
         }
+        front.registry.check_open()?;
+        let (access, replies) = authenticate(front, &arrival, link, version, &startup).await?;
+        let client = seat(front, arrival, access, &startup, backend).await?;
+        Ok(Client { replies, ..client })
+    };
+    let client = client.await;
+    match &client {
+        Ok(client) => front.audit.login(&client.seat.line),
+        Err(Closed::With(error)) => front.audit.refused_login(startup.user, address, error),
+        Err(Closed::Quietly) => {}
     }
-    let mut settings = Settings::new(startup.user);
-    for (name, value) in &startup.settings {
-        settings.set_from_text(&name.to_ascii_lowercase(), value)?;
-    }
-    Ok(Client { seat, access, database: database.into(), settings })
+    client
 }
 
-async fn authenticate(
-    front: &Front,
+/// Takes the same steps whether or not the role exists.
+async fn authenticate<'a>(
+    front: &'a Front,
+    arrival: &Arrival,
     link: &mut Link<'_>,
-    user: &str,
-    backend: &mut impl Backend,
-) -> Result<Access, Closed> {
-    let (access, verifier) = if user == ADMINISTRATOR {
-        (Some(Access::Administrator), front.administrator.clone())
-    } else {
-        let role = front.roles.load(&front.host, backend, user).await?;
-        let verifier = role.as_ref().and_then(|role| role.verifier.clone());
-        // Where the administrator needs a password, so does everyone.
-        let decoy = front.administrator.as_ref().map(|administrator| administrator.decoy(user));
-        (role.filter(|role| role.may_log_in).map(Access::Role), verifier.or(decoy))
-    };
-    if let Some(verifier) = verifier {
-        let scram = front.tls.as_ref().map_or_else(ScramServerAuth::new, |tls| tls.scram.clone());
-        let proof = front.host.timeout(PATIENCE, verifier.challenge(&scram, link, user)).await;
-        if let Some(Err(Closed::With(_))) = proof {
-            tracing::info!(role = ?user, "a login was refused");
+    version: u32,
+    startup: &Startup<'_>,
+) -> Result<(Access<'a>, Replies), Closed> {
+    let (user, hold) = (startup.user, front.roles.hold(startup.user));
+    let exchange = async {
+        let mut replies = Replies::default();
+        if version != VERSION_3 || !startup.extensions.is_empty() {
+            replies.negotiate_version(VERSION_3, &startup.extensions);
+            link.send(&mut replies).await?;
         }
-        proof.ok_or(Closed::Quietly)??;
+        match user {
+            ADMINISTRATOR => front.roles.catch_up().await,
+            _ => front.roles.confirm().await?,
+        }
+        let role = hold.role();
+        // Where the administrator needs a password, so does everyone.
+        let decoy = front.administrator.as_ref().map(|_| Verifier::decoy(&front.secret, user));
+        let verifier =
+            if user == ADMINISTRATOR { front.administrator.clone() } else { role.verifier.clone().or(decoy) };
+        let Some(verifier) = verifier else { return Ok((role, None)) };
+        let scram = front.tls.as_ref().map_or_else(ScramServerAuth::new, |tls| tls.scram.clone());
+        match verifier.challenge(&scram, link, user).await {
+            // Clients such as psql hang up here to ask their user for the password.
+            Err(Closed::Quietly) => Err(Closed::Quietly),
+            proof => Ok((role, Some(proof))),
+        }
+    };
+    let (role, proof) = arrival.while_welcome(exchange).await.ok_or(Closed::Quietly)??;
+    let delay =
+        proof.as_ref().map_or(Duration::ZERO, |proof| arrival.delay_after_attempt(user, proof.is_ok()));
+    if !delay.is_zero() {
+        match proof {
+            Some(Ok(_)) => front.host.sleep(delay).await,
+            // A guesser that loses its place learns nothing, but is logged all the same.
+            _ if arrival.while_welcome(front.host.sleep(delay)).await.is_none() => {
+                if let Some(Err(Closed::With(error))) = &proof {
+                    front.audit.refused_login(user, arrival.address, error);
+                }
+                return Err(Closed::Quietly);
+            }
+            _ => {}
+        }
     }
-    access.ok_or_else(|| {
+    let replies = proof.transpose()?.unwrap_or_default();
+    if user != ADMINISTRATOR && !role.may_log_in {
         let message = format!("role \"{user}\" does not exist or is not permitted to log in");
-        SqlError::new(SqlState::INVALID_AUTHORIZATION, message)
-            .with_hint("The administrator is postgres.")
-            .into()
-    })
+        let error = SqlError::new(SqlState::INVALID_AUTHORIZATION, message);
+        return Err(error.with_hint("The administrator is postgres.").into());
+    }
+    Ok((Access::new(hold, role, startup.database().into()), replies))
+}
+
+/// Exchanges a known client's place in the lobby for a seat.
+async fn seat<'a>(
+    front: &'a Front,
+    arrival: Arrival,
+    mut access: Access<'a>,
+    startup: &Startup<'_>,
+    backend: &mut impl Backend,
+) -> Result<Client<'a>, Closed> {
+    let (database, limits) = (Arc::<str>::from(startup.database()), access.connection_limits());
+    if *database != *ALWAYS_THERE {
+        access.check_reading(&database)?;
+    }
+    let seat =
+        front.registry.enter(&front.host, &access.role, limits.is_granted, &database, arrival.address)?;
+    drop(arrival);
+    // The role may have changed since its password was read, when there was no session to end.
+    access.renew();
+    seat.line.check_against(&access.role);
+    seat.line.ended.get().cloned().map_or(Ok(()), Err)?;
+
+    if *database != *ALWAYS_THERE && !backend.exists(&database).await? {
+        return refuse(SqlState::UNKNOWN_DATABASE, format!("database \"{database}\" does not exist"));
+    }
+    // We are counted already, so two who come at once may both be refused, but not both let in.
+    if limits.of_role.or(limits.of_database).is_some() {
+        let count = Inquiry::Count { role: startup.user.into(), database: database.to_string() };
+        let reports = Vec::from_iter(front.inquire(backend, count).await.into_iter().flatten());
+        let counts = [
+            ("role", startup.user, limits.of_role, reports.iter().map(|it| it.of_role).sum::<usize>()),
+            ("database", &database, limits.of_database, reports.iter().map(|it| it.in_database).sum()),
+        ];
+        for (kind, name, limit, count) in counts {
+            if limit.is_some_and(|limit| count as u64 > limit) {
+                return refuse(
+                    SqlState::TOO_MANY_CONNECTIONS,
+                    format!("too many connections for {kind} \"{name}\""),
+                );
+            }
+        }
+    }
+
+    let mut settings = Settings::new(startup.user);
+    for (name, value) in access.defaults() {
+        // It was checked when it was stored. One that has since become invalid must not lock the role out.
+        settings.set_from_text(&name, &value).ok();
+    }
+    for (name, value) in &startup.settings {
+        let name = name.to_ascii_lowercase();
+        access.check_setting(&name, value, &database)?;
+        settings.set_from_text(&name, value)?;
+    }
+    Ok(Client { seat, access, database, settings, replies: Replies::default() })
 }
 
 #[derive(Default)]
@@ -154,13 +232,22 @@ struct Startup<'a> {
     extensions: Vec<&'a str>,
 }
 
+/// As PostgreSQL cuts any name.
+fn cut_short(name: &str) -> &str {
+    &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
+}
+
 impl<'a> Startup<'a> {
+    fn database(&self) -> &'a str {
+        cut_short(self.database.unwrap_or(self.user))
+    }
+
     fn read(mut message: Fields<'a>) -> Result<Self, Closed> {
         let mut startup = Self::default();
         loop {
             match message.text()? {
                 "" => break,
-                "user" => startup.user = message.text()?,
+                "user" => startup.user = cut_short(message.text()?),
                 "database" => startup.database = Some(message.text()?).filter(|name| !name.is_empty()),
                 "options" => startup.settings.extend(options(message.text()?)?),
                 extension if extension.starts_with("_pq_.") => {

@@ -141,6 +141,7 @@ impl Node {
         config.tuning.protocol.roll_up_bytes = budget.roll_up.min(config.tuning.protocol.roll_up_bytes);
         // Some wait for pages. With more than this for each core, the rest would crowd the serving threads.
         config.front.long_runs = Some(budget.long_runs.min(4 * host.threads()));
+        config.front.node = config.advertise.as_str().into();
         let front = Front::new(host.clone(), config.front.clone());
         let (engine, metrics, started_at) = (Engine::default(), Metrics::default(), host.now());
         let shared = Arc::new(Shared {
@@ -158,10 +159,20 @@ impl Node {
         let life = RwLock::new(Life::begin(&shared, false).await);
         let node = Arc::new(Self { shared, life });
         node.shared.host.duty(node.clone().reincarnate());
+        node.shared.host.duty(node.shared.front.duties(node.client()));
         node
     }
 
-    /// Serves one PostgreSQL client to the end of its connection.
+    /// Serves a PostgreSQL client from the network. Returns once it has a place to log in from, and
+    /// no more should be accepted until then.
+    pub async fn welcome(self: &Arc<Self>, stream: impl Stream + 'static, address: std::net::SocketAddr) {
+        let (arrival, node) = (self.shared.front.arrive(Some(address)).await, self.clone());
+        self.shared
+            .host
+            .spawn(async move { node.shared.front.serve_arrival(arrival, stream, node.client()).await });
+    }
+
+    /// Serves a client from inside this process to the end of its connection.
     pub async fn serve(self: &Arc<Self>, stream: impl Stream) {
         self.shared.front.serve(stream, self.client()).await;
     }

@@ -155,6 +155,9 @@ impl Life {
                 shards.iter().for_each(|shard| self.routes.set_holder(shard, Some(holder)));
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
             }
+            Request::Sessions(inquiry) => {
+                Box::pin(async move { plain(Ok(Reply::Sessions(self.shared.front.answer(&inquiry)))) })
+            }
             Request::Errand(errand) => Box::pin(async move { plain(self.run_errand(errand).await) }),
             Request::Status { shards } => {
                 Box::pin(async move { plain(Ok(Reply::Status(Box::new(self.status(shards))))) })

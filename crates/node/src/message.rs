@@ -178,6 +178,8 @@ pub enum Task {
         early: bool,
     },
     Exists,
+    /// For [`front::Backend::revision`].
+    Revision,
     /// Publish a snapshot in the current epoch. If `fresh`, one with every commit so far.
     Snapshot {
         fresh: bool,
@@ -225,6 +227,7 @@ pub enum Request {
     Status {
         shards: usize,
     },
+    Sessions(front::Inquiry),
     /// Show that you reach the bucket.
     Confirm,
     /// These shards hash to you, and this node holds them. Not a notice, as a new link would drop that.
@@ -284,6 +287,9 @@ pub enum Reply {
     Verdict(Verdict),
     InHand(Vec<TxnId>),
     Forced(Map<TxnId, Verdict>),
+    /// A hint, which no client is told.
+    Revision(u128),
+    Sessions(front::Report),
     Snapshot(Epoch),
     WoundUp {
         floor: u64,
@@ -308,7 +314,7 @@ pub enum Refusal {
     Elsewhere(Incarnation),
     /// It has never had a lease.
     NoSuchShard(ShardId),
-    /// It would have to wait for the bucket while its caller holds locks.
+    /// It would have to wait for the bucket while its caller holds locks, or for its write rate.
     Cold,
     /// Its statements, or those that hold this shard's lock, would keep the caller's other locks waiting.
     Slow(ShardId),

@@ -44,3 +44,4 @@ pub use limits::Limits;
 pub use schema::schema_fingerprint;
 pub use sequence::Shortage;
 pub use statement::{Argument, Arguments, Effect, Format, Formats, Settings, Source, Statement};
+pub use system::{Activity, SessionState, Sessions, Signal};

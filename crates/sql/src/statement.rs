@@ -56,6 +56,9 @@ pub struct Statement {
     pub databases: Option<Arc<[String]>>,
     /// For a query of `pg_roles`: those besides the administrator, and whether each may log in.
     pub roles: Option<Arc<[(String, bool)]>>,
+    /// For a query of `pg_stat_activity`, which never leaves the client's node.
+    #[serde(skip)]
+    pub sessions: Option<Arc<crate::Sessions>>,
     pub(crate) grants: Option<Box<Grants>>,
 }
 
@@ -121,6 +124,7 @@ impl Statement {
             expected_columns: None,
             databases: None,
             roles: None,
+            sessions: None,
             grants: None,
         }
     }

@@ -122,6 +122,7 @@ impl<'a> Transaction<'a> {
         context.settings.clone_from(&statement.settings);
         context.databases.clone_from(&statement.databases);
         context.roles.clone_from(&statement.roles);
+        context.sessions.clone_from(&statement.sessions);
         context.shelf = Shelf::after(answer_bytes);
         context.counters.begin(statement.grants.as_deref());
         if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {

@@ -2,7 +2,9 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod door;
 mod export;
+mod limits;
 mod membership;
 mod observing;
 mod strangers;

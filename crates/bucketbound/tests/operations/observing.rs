@@ -10,6 +10,7 @@ use lab::{
     cluster::{Cluster, Port},
 };
 use serde_json::Value;
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
 
 use crate::support::*;
 
@@ -140,5 +141,20 @@ async fn a_node_cut_from_the_bucket_shows_in_readiness_doubts_metrics_and_logs()
     let logged: f64 = takeovers.iter().map(|event| event["databases"].as_f64().unwrap()).sum();
     assert_eq!(logged, metric(http[0], orphans).await?);
     assert!(logged > takeovers.len() as f64, "each has a line of its own: {takeovers:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn idle_and_slow_connections_do_not_keep_a_monitor_waiting() -> Result<()> {
+    let (dir, port) = (tempfile::tempdir()?, Port::any()?);
+    let _cluster =
+        Cluster::start(options(dir.path(), 1, &["--http-listen", &port.address().to_string()])).await?;
+    let mut strangers = Vec::new();
+    for number in 0..600 {
+        let mut stranger = TcpStream::connect(port.address()).await?;
+        stranger.write_all(&b"GET /health HTTP/1.1\r\nHost: a"[..number % 30]).await?;
+        strangers.push(stranger);
+    }
+    assert_eq!(timeout(5 * SECOND, get(port.address(), "/health")).await??.0, 200);
     Ok(())
 }

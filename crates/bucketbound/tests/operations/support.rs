@@ -3,7 +3,10 @@
 use std::process::Output;
 
 use anyhow::{Result, ensure};
-use lab::{client::Connection, cluster::Cluster};
+use lab::{
+    client::{Connection, Failure, Login},
+    cluster::Cluster,
+};
 use tokio::time::timeout;
 
 pub use crate::common::*;
@@ -32,6 +35,47 @@ pub async fn complaint(cluster: &Cluster, words: &[&str]) -> Result<String> {
 
 pub fn log_of(cluster: &Cluster, node: usize) -> Result<String> {
     Ok(std::fs::read_to_string(&cluster.node(node).launch.log)?)
+}
+
+/// Nodes that ask for passwords, the databases `m1` and `m2` with a table `t` each, and a role of the
+/// same name for each. A role's password is its name.
+pub async fn platform(dir: &std::path::Path, nodes: usize, flags: &[&str]) -> Result<(Cluster, Connection)> {
+    let mut options = without_latency(dir, nodes);
+    for node in &mut options.nodes {
+        node.env.insert("BUCKETBOUND_PASSWORD".into(), "postgres".into());
+        node.args.extend(flags.iter().map(ToString::to_string));
+    }
+    let cluster = Cluster::start(options).await?;
+    let mut administrator = log_in(&cluster, 0, "postgres", "postgres").await?;
+    for m in ["m1", "m2"] {
+        let set_up = format!(
+            "CREATE DATABASE {m}; CREATE TABLE {m}.t (a text); \
+             CREATE USER {m} PASSWORD '{m}'; GRANT ALL ON DATABASE {m} TO {m}"
+        );
+        insist(&mut administrator, &set_up).await?;
+    }
+    Ok((cluster, administrator))
+}
+
+pub async fn log_in(
+    cluster: &Cluster,
+    node: usize,
+    user: &str,
+    database: &str,
+) -> Result<Connection, Failure> {
+    let login = Login { user: user.into(), password: Some(user.into()), database: database.into() };
+    Connection::connect(&cluster.node(node).sql.to_string(), &login).await
+}
+
+/// The first field of each row, or the error's code.
+pub async fn ask(connection: &mut Connection, sql: &str) -> String {
+    match insist(connection, sql).await {
+        Ok(answers) => {
+            let rows = answers.iter().flat_map(|answer| &answer.rows);
+            Vec::from_iter(rows.map(|row| row.text(0).unwrap_or("NULL"))).join(",")
+        }
+        Err(failure) => failure.code().unwrap_or("closed").into(),
+    }
 }
 
 /// A database of some megabytes, which is too many for a manifest to hold.

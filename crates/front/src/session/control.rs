@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use sql::{
     Answer, Arguments, Column, Command, Format, Source,
-    scan::{Call, Control, Modes, Operand, Placement, RoleChange, SessionFunction},
+    scan::{Call, Control, Modes, Operand, Placement, SessionFunction},
 };
 use values::{Result, SqlError, SqlState, Type, fail};
 
 use super::{
     Session,
-    fairness::TURN,
     modes::{DEFERRABLE, ISOLATION, READ_ONLY},
     pending::Reply,
 };
 use crate::{
-    Backend, Ending, roles,
+    Backend, Ending,
+    limits::Limit,
     settings::{self, Settings},
 };
 
@@ -129,14 +129,20 @@ impl<B: Backend> Session<'_, B> {
     ) -> Result<()> {
         match name {
             ISOLATION | READ_ONLY | DEFERRABLE => self.set_mode(name, value),
-            _ => self.settings.change(local, change),
+            _ => {
+                self.access.check_setting(name, value, self.current_database())?;
+                self.settings.change(local, change)
+            }
         }
     }
 
-    fn show(&self, name: &str) -> Result<String> {
+    pub(super) fn show(&self, name: &str) -> Result<String> {
         match name {
             ISOLATION | READ_ONLY | DEFERRABLE => self.show_mode(name),
             "all" => Err(SqlError::unsupported("SHOW ALL", "Show settings one by one.")),
+            _ if let Some(limit) = Limit::named(name) => {
+                Ok(self.access.show(limit, self.current_database(), &self.settings.current.limits))
+            }
             _ => self.settings.current.get(name),
         }
     }
@@ -169,31 +175,6 @@ impl<B: Backend> Session<'_, B> {
         self.statements.remove_all_named();
         self.reset_all()?;
         self.commit_alone().await
-    }
-
-    async fn change_roles(&mut self, tag: &str, changes: &[RoleChange]) -> Result<()> {
-        self.check_access(|access| changes.iter().try_for_each(|change| access.check_change(change)))?;
-        if self.is_read_only() {
-            fail!(READ_ONLY_TRANSACTION, "cannot execute {tag} in a read-only transaction");
-        }
-        // Hashing a password takes a millisecond.
-        self.spend(TURN).await?;
-        self.block.changes_roles = true;
-        for (statement, role) in roles::statements(&self.front.host, changes) {
-            self.defer(statement, Reply::Role(role.into()))?;
-        }
-        Ok(())
-    }
-
-    /// Goes before DROP DATABASE, in its transaction. A cluster that never had a role only looks.
-    pub(super) async fn revoke_all_on(&mut self, database: &str) -> Result<()> {
-        if self.block.changes_roles || self.backend.exists(roles::ROLES_DATABASE).await? {
-            self.block.changes_roles = true;
-            for statement in roles::revoking_all(&self.front.host, database) {
-                self.defer(statement, Reply::Silent)?;
-            }
-        }
-        Ok(())
     }
 
     fn answer_from_session(&mut self, control: &Control, arguments: &Arguments, reply: Reply) -> Result<()> {

@@ -59,7 +59,7 @@ impl<B: Backend> Session<'_, B> {
             _ => {}
         }
         types.iter_mut().filter(|oid| **oid == Type::Unknown.oid()).for_each(|oid| *oid = 0);
-        let prepared = Arc::new(Prepared::new(statement, types, text.len()));
+        let prepared = Arc::new(Prepared::new(statement, types, text));
 
         // A client that hears of a mistake here takes it that the statement was not created.
         let describes = |next: &Frame| next.tag == b'D' && next.body.object() == Ok(Object::Statement(name));
@@ -270,6 +270,7 @@ impl<B: Backend> Session<'_, B> {
             return Ok(());
         };
         self.begin_statement(Some(statement), false)?;
+        self.show_running(&prepared.shown, matches!(statement, Scanned::Control(_)));
         self.prepare_to_change(name).await?;
         if let State::Run = self.portals.get(name)?.state {
             Box::pin(self.run_pending_in_passing()).await?;

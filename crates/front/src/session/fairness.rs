@@ -16,7 +16,7 @@ use std::{
 
 use host::Debts;
 use sql::{
-    Limits, Statement,
+    Statement,
     scan::{Scanned, Scanner},
 };
 use values::{Result, SqlError, SqlState, fail};
@@ -43,8 +43,8 @@ thread_local! {
 }
 
 impl<B: Backend> Session<'_, B> {
-    pub(super) fn terms(&self, _database: &str) -> Terms {
-        Terms { tenant: self.access.tenant(), limits: Limits::default() }
+    pub(super) fn terms(&self, database: &str) -> Terms {
+        self.access.terms(database, &self.settings.current.limits)
     }
 
     pub(super) fn routed(&self, database: Arc<str>, statement: Statement) -> Routed {
@@ -146,6 +146,9 @@ impl<B: Backend> Session<'_, B> {
                 "the replies to one request may hold at most {} MiB",
                 MAX_REPLY_BYTES >> 20
             );
+        }
+        if self.seat.line.ended.initialized() {
+            fail!(CANCELED, "canceling statement because its session is ending");
         }
         if self.spent >= TURN {
             self.spent = 0;

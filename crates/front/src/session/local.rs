@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use pages::Image;
-use sql::{ALWAYS_THERE, Description, Engine, RunOptions, Statement, Stop};
+use sql::{ALWAYS_THERE, Answer, Description, Engine, RunOptions, Statement, Stop};
 use values::{Result, SqlError, SqlState};
 
 use super::{Session, fairness::TURN, pending::Reply};
@@ -24,11 +24,16 @@ fn stopped(stop: Stop) -> SqlError {
 
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn run_locally(&mut self, statement: Statement, reply: Reply) -> Result<()> {
+        let answer = self.evaluate_locally(statement).await?;
+        self.answer(reply, answer);
+        Ok(())
+    }
+
+    pub(super) async fn evaluate_locally(&mut self, statement: Statement) -> Result<Answer> {
         let act: Act<_> = |engine, statement, options| engine.run(&Image::empty(), &[statement], options);
         let mut run = self.locally(statement, act).await?;
         run.result?;
-        self.answer(reply, run.answers.swap_remove(0));
-        Ok(())
+        Ok(run.answers.swap_remove(0))
     }
 
     pub(super) async fn describe_locally(&mut self, statement: Statement) -> Result<Description> {

@@ -9,6 +9,8 @@
 //! [`pending`] has the gaps, [`rewind`] the going back, [`transaction`] the backend calls, [`extended`]
 //! the messages from Parse to Close, and [`control`] the statements that the session answers itself.
 
+mod activity;
+mod administer;
 mod catalog;
 mod control;
 mod copying;
@@ -26,6 +28,7 @@ mod transaction;
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use sql::{
     Arguments, Format, Formats, Statement,
     scan::{Control, Placement, Query, Scanned},
@@ -42,10 +45,11 @@ use self::{
 };
 use crate::{
     Backend, Cancel, Front,
+    limits::Limit,
     link::{Closed, Link},
     registry::Seat,
     roles::Access,
-    settings::{DEFAULT_STATEMENT_TIMEOUT, Scoped, Settings, Values},
+    settings::{Scoped, Settings, Values},
     startup::Client,
     watch::Watch,
     wire::{Frame, Replies, Severity},
@@ -85,7 +89,7 @@ struct Session<'a, B: Backend> {
     front: &'a Front,
     backend: B,
     seat: Seat<'a>,
-    access: Access,
+    access: Access<'a>,
     /// The database that the client connected to.
     own: Arc<str>,
     settings: Scoped,
@@ -149,7 +153,7 @@ impl<'a, B: Backend> Session<'a, B> {
             skipping: false,
             in_doubt: None,
             pending: Pending::default(),
-            replies: Replies::default(),
+            replies: client.replies,
             waited: false,
             unchecked: None,
             closed: None,
@@ -166,10 +170,18 @@ impl<'a, B: Backend> Session<'a, B> {
         self.replies.cancel_key(self.seat.process, self.seat.line.secret);
         self.ready();
         loop {
-            link.send(&mut self.replies).await?;
+            tokio::select! {
+                biased;
+                sent = link.send(&mut self.replies) => sent?,
+                // A client that does not read must not outlast its role.
+                _ = self.seat.line.ended.wait().then(|_| self.front.host.sleep(PARTING)) => {
+                    return Err(Closed::Quietly);
+                }
+            }
             if let Some(why) = self.closed.take() {
                 return Err(why);
             }
+            self.show_waiting();
             self.receive(link).await?;
             self.check_role().await?;
             let used = self.feed_while_connected(link).await;
@@ -180,7 +192,8 @@ impl<'a, B: Backend> Session<'a, B> {
     /// Waits for the client, for as long as its timeout and a draining node allow.
     async fn receive(&mut self, link: &mut Link<'_>) -> Result<(), Closed> {
         let in_transaction = self.block.is_begun() || self.copying.is_some();
-        let idle_timeout = self.settings.current.idle_timeout.filter(|_| in_transaction);
+        let idle_timeout =
+            in_transaction.then(|| self.timeout(Limit::IdleInTransaction, self.current_database())).flatten();
         let idle_deadline = idle_timeout.map(|timeout| self.front.host.now() + timeout);
         loop {
             let draining = self.front.registry.draining();
@@ -192,6 +205,7 @@ impl<'a, B: Backend> Session<'a, B> {
             tokio::select! {
                 biased;
                 received = link.receive() => break received?,
+                error = self.seat.line.ended.wait() => return Err(error.clone().into()),
                 () = self.seat.line.drain.notified() => {}
                 () = self.watch.until(draining.or(idle_deadline)) => if draining.is_none() {
                     let message = "terminating connection due to idle-in-transaction timeout";
@@ -209,21 +223,17 @@ impl<'a, B: Backend> Session<'a, B> {
         if self.cancel.initialized() {
             self.cancel = Cancel::default();
             *self.seat.line.cancel.lock() = self.cancel.clone();
+            self.seat.line.ended.get().inspect(|_| self.seat.line.interrupt());
         }
     }
 
     async fn check_role(&mut self) -> Result<(), Closed> {
-        let Access::Role(role) = &mut self.access else { return Ok(()) };
-        self.unchecked = None;
-        match Box::pin(self.front.roles.current(&self.front.host, &mut self.backend, role)).await {
-            Ok(Some(current)) => *role = current,
-            Ok(None) => {
-                let message = format!("role \"{}\" has been dropped", role.name);
-                return Err(SqlError::new(SqlState::INVALID_AUTHORIZATION, message).into());
-            }
-            Err(error) => self.unchecked = Some(error),
+        self.unchecked =
+            if self.access.is_stale() { Box::pin(self.access.confirm()).await.err() } else { None };
+        if self.access.renew() {
+            self.seat.line.check_against(&self.access.role);
         }
-        Ok(())
+        self.seat.line.ended.get().map_or(Ok(()), |why| Err(why.clone().into()))
     }
 
     /// Handles whole messages until there are replies to send, and returns how many bytes it took.
@@ -297,6 +307,11 @@ impl<'a, B: Backend> Session<'a, B> {
     async fn query(&mut self, text: &str) -> Result<()> {
         self.statements.remove("");
         let mut scanned = self.scan(text, 0).await?;
+        let is_control = scanned.iter().all(|it| matches!(it, Ok(Scanned::Control(_))));
+        self.show_running(
+            if scanned.iter().all(activity::may_be_shown) { text } else { activity::HIDDEN },
+            is_control,
+        );
         if let Some(Err(error)) =
             scanned.iter().find(|it| it.as_ref().is_err_and(|it| it.state == SqlState::SYNTAX_ERROR))
         {
@@ -351,6 +366,12 @@ impl<'a, B: Backend> Session<'a, B> {
     async fn fail(&mut self, error: SqlError) {
         let error = self.answer_without_keeping().await.err().unwrap_or(error);
         self.renew_cancel();
+        if let Some(why) = self.seat.line.ended.get() {
+            self.closed = Some(why.clone().into());
+            if error.state == SqlState::CANCELED {
+                return;
+            }
+        }
         self.replies.error(Severity::Error, &error);
         self.copying = None;
         self.abort(error);
@@ -362,8 +383,9 @@ impl<'a, B: Backend> Session<'a, B> {
 
     /// The database that a statement goes to, if the role may use it so. `None` if it needs none.
     fn route(&self, query: &Query) -> Result<Option<Arc<str>>> {
-        let current = self.settings.current.database.as_ref().unwrap_or(&self.own);
-        let Some(database) = query.names.resolve(&self.own, current)? else { return Ok(None) };
+        let Some(database) = query.names.resolve(&self.own, self.current_database())? else {
+            return Ok(None);
+        };
         self.check_access(|access| access.check(database, query))?;
         Ok(Some(database.clone()))
     }
@@ -395,11 +417,14 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.reads_only_catalog() {
                     database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
                 }
-                if query.drops_database && !statement.read_only {
-                    Box::pin(self.revoke_all_on(&database)).await?;
+                if query.manages_database && !statement.read_only {
+                    Box::pin(self.manage_database(&database, query)).await?;
                 }
                 self.pending.changes_schema |= query.may_change_schema;
                 self.defer(self.routed(database, statement), reply)
+            }
+            None if query.names.concern_only_sessions() => {
+                Box::pin(self.consult_sessions(statement, query, reply)).await
             }
             None => Box::pin(self.run_locally(statement, reply)).await,
         }?;
@@ -411,11 +436,16 @@ impl<'a, B: Backend> Session<'a, B> {
         Ok(())
     }
 
+    /// Where unqualified names lead.
+    fn current_database(&self) -> &Arc<str> {
+        self.settings.current.database.as_ref().unwrap_or(&self.own)
+    }
+
+    fn timeout(&self, limit: Limit, database: &str) -> Option<Duration> {
+        self.access.timeout(limit, database, &self.settings.current.limits)
+    }
+
     fn time_limit(&self) -> Option<Duration> {
-        let chosen = self.settings.current.statement_timeout;
-        match self.access {
-            Access::Administrator => chosen,
-            Access::Role(_) => Some(chosen.unwrap_or(Duration::MAX).min(DEFAULT_STATEMENT_TIMEOUT)),
-        }
+        self.timeout(Limit::StatementTimeout, self.current_database())
     }
 }

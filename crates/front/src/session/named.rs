@@ -18,7 +18,7 @@ impl<B: Backend> Session<'_, B> {
         };
         let mut types = types.to_vec();
         types.resize(query.parameters, 0);
-        let prepared = Arc::new(Prepared::new(Some(Scanned::Query(query)), types, text.len()));
+        let prepared = Arc::new(Prepared::new(Some(Scanned::Query(query)), types, text));
         self.settle_types(&prepared).await?;
         self.statements.add(name, prepared)
     }

@@ -15,7 +15,7 @@ use super::{
     rewind::Mark,
     savepoint::Savepoint,
 };
-use crate::{Backend, Outcome, Routed, copy, roles};
+use crate::{Backend, Outcome, Routed, copy, limits::Limit, roles};
 
 /// Each takes some 300 bytes here besides its text and arguments.
 const MAX_STATEMENTS: usize = 250_000;
@@ -127,7 +127,7 @@ impl Pending {
 
 impl<B: Backend> Session<'_, B> {
     pub(super) fn defer(&mut self, routed: Routed, reply: Reply) -> Result<()> {
-        let time_limit = self.time_limit();
+        let time_limit = self.timeout(Limit::StatementTimeout, &routed.database);
         let pending = &mut self.pending;
         pending.bytes += routed.statement.template.len() + routed.statement.arguments.size_in_bytes();
         if pending.gaps.len() == MAX_STATEMENTS || pending.bytes > MAX_BYTES {
@@ -170,7 +170,7 @@ impl<B: Backend> Session<'_, B> {
                 });
                 self.rewind(gap.mark, &error);
                 return Err(if let Reply::Role(role) = gap.reply {
-                    roles::explain(error, &role)
+                    roles::store::explain(error, &role)
                 } else {
                     error
                 });

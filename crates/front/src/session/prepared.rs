@@ -9,8 +9,14 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use sql::{Column, scan::Scanned};
+use sql::{
+    Column,
+    scan::{Control, Scanned},
+};
 use values::{Result, SqlError, SqlState, fail};
+
+use super::activity::HIDDEN;
+use crate::registry::shown;
 
 /// Room for some 200,000 usual statements: a few for each of 40,000 databases.
 const MAX_STATEMENT_BYTES: usize = 96 << 20;
@@ -25,6 +31,8 @@ pub struct Prepared {
     types: OnceLock<Types>,
     /// Where it was first bound, if it had no types by then.
     pub first_database: OnceLock<Arc<str>>,
+    /// For `pg_stat_activity`.
+    pub shown: Box<str>,
     size: usize,
 }
 
@@ -36,9 +44,11 @@ struct Types {
 }
 
 impl Prepared {
-    pub fn new(statement: Option<Scanned>, declared: Vec<u32>, text_bytes: usize) -> Self {
-        let size = STATEMENT_OVERHEAD + text_bytes + 8 * declared.len();
-        Self { statement, declared, types: OnceLock::new(), first_database: OnceLock::new(), size }
+    pub fn new(statement: Option<Scanned>, declared: Vec<u32>, text: &str) -> Self {
+        let is_about_roles = matches!(statement, Some(Scanned::Control(Control::Role { .. })));
+        let shown = Box::<str>::from(if is_about_roles { HIDDEN } else { shown(text) });
+        let size = STATEMENT_OVERHEAD + text.len() + shown.len() + 8 * declared.len();
+        Self { statement, declared, types: OnceLock::new(), first_database: OnceLock::new(), shown, size }
     }
 
     pub fn is_typed(&self) -> bool {

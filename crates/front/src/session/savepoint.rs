@@ -21,6 +21,8 @@ pub struct Savepoint {
     modes: Modes,
     /// Later portals end with it.
     pub newest_portal: PortalId,
+    /// How many of the block's changes came before it.
+    changes: usize,
     /// The backend's, once a statement has run under it.
     mark: OnceLock<usize>,
     depth: usize,
@@ -85,6 +87,7 @@ impl<B: Backend> Session<'_, B> {
             settings: self.settings.clone(),
             modes: self.block.modes,
             newest_portal: self.portals.newest(),
+            changes: self.block.changes.len(),
             mark: OnceLock::new(),
             depth,
             outer: self.block.savepoint.take(),
@@ -113,6 +116,7 @@ impl<B: Backend> Session<'_, B> {
         if let Some(&mark) = savepoint.mark.get() {
             self.block.interactive.as_mut().expect("a savepoint keeps its transaction").rollback_to(mark);
         }
+        self.block.changes.truncate(savepoint.changes);
         self.restore(&savepoint);
         (self.block.status, self.block.savepoint) = (Status::Open, Some(savepoint));
         Ok(())

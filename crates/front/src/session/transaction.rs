@@ -18,7 +18,7 @@ use super::{
     portal::State,
     savepoint::Savepoint,
 };
-use crate::{Backend, Cancel, Ending, Outcome, Routed, Transaction, wire::Severity};
+use crate::{Backend, Cancel, Ending, Outcome, Routed, Transaction, audit::Change, wire::Severity};
 
 #[derive(Default)]
 pub enum Status {
@@ -46,6 +46,8 @@ pub struct Block<T> {
     pub interactive: Option<T>,
     /// It has written to the roles, and may have made the first, which nobody else can see yet.
     pub changes_roles: bool,
+    /// For the audit log, if it commits.
+    pub changes: Vec<Change>,
     /// The innermost.
     pub savepoint: Option<Arc<Savepoint>>,
     started: Option<i64>,
@@ -64,6 +66,7 @@ impl<T> Default for Block<T> {
             statements: 0,
             interactive: None,
             changes_roles: false,
+            changes: Vec::new(),
             savepoint: None,
             started: None,
             received: None,
@@ -170,6 +173,9 @@ impl<B: Backend> Session<'_, B> {
     /// Gives the errors of [`Session::fill_gaps`], as do its callers.
     fn take_outcome(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
         self.waited = true;
+        if outcome.error.as_ref().is_some_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
+            self.report_changes("unknown");
+        }
         self.renew_cancel();
         self.fill_gaps(outcome)
     }
@@ -207,6 +213,9 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) fn forget_transaction(&mut self, committed: bool) {
+        if committed {
+            self.report_changes("committed");
+        }
         self.block = Block::default();
         self.portals.clear();
         self.settings.end_transaction(committed);

@@ -34,7 +34,17 @@ struct Shared {
 }
 
 #[derive(Clone, Default)]
-pub struct Databases(Arc<Shared>);
+pub struct Databases(Arc<Shared>, Caller);
+
+/// Only the calls of sessions are recorded, or made to fail.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Caller {
+    #[default]
+    Session,
+    Duties,
+    /// Gets hints that never change.
+    MisledDuties,
+}
 
 fn options(database: &str) -> RunOptions<'_> {
     RunOptions { budget: Some(10_000_000), last: false, ..RunOptions::new(database) }
@@ -45,6 +55,10 @@ fn stopped(stop: sql::Stop) -> SqlError {
 }
 
 impl Databases {
+    pub fn called_by(&self, caller: Caller) -> Self {
+        Self(self.0.clone(), caller)
+    }
+
     /// Such as `whole(m1,m2) describe(m1)`.
     pub fn take_calls(&self) -> String {
         std::mem::take(&mut *self.0.calls.lock()).join(" ")
@@ -60,7 +74,7 @@ impl Databases {
     }
 
     fn due_fault(&self) -> Option<Fault> {
-        let mut planned = self.0.fault.lock();
+        let mut planned = (self.1 == Caller::Session).then(|| self.0.fault.lock())?;
         let (passing, fault) = planned.take()?;
         *planned = passing.checked_sub(1).map(|passing| (passing, fault));
         (passing == 0).then_some(fault)
@@ -73,7 +87,9 @@ impl Databases {
     }
 
     fn record<'a>(&self, call: &str, databases: impl IntoIterator<Item = &'a str>) {
-        self.0.calls.lock().push(format!("{call}({})", Vec::from_iter(databases).join(",")));
+        if self.1 == Caller::Session {
+            self.0.calls.lock().push(format!("{call}({})", Vec::from_iter(databases).join(",")));
+        }
     }
 }
 
@@ -159,6 +175,10 @@ impl Backend for Databases {
     async fn exists(&mut self, database: &str) -> Result<bool, SqlError> {
         self.record("exists", [database]);
         Ok(!self.begin().image(database).is_empty())
+    }
+
+    async fn revision(&mut self, _: &str) -> Result<Option<u128>, SqlError> {
+        Ok((self.1 == Caller::MisledDuties).then_some(0))
     }
 
     async fn databases(&mut self, _: &Cancel) -> Result<Vec<String>, SqlError> {

@@ -1,8 +1,10 @@
 //! The front, message by message, over the real SQL engine and databases in memory.
 
 mod databases;
+mod door;
 mod faults;
 mod fuzz;
+mod limits;
 mod model;
 mod roles;
 mod schemas;
@@ -15,7 +17,10 @@ use front::{Config, Front};
 use host::Host;
 use tokio::io::DuplexStream;
 
-use crate::{databases::Databases, wire::Wire};
+use crate::{
+    databases::{Caller, Databases},
+    wire::Wire,
+};
 
 struct Server {
     front: Arc<Front>,
@@ -24,7 +29,13 @@ struct Server {
 
 impl Server {
     fn new(config: Config) -> Self {
-        Self { front: Front::new(Host::real(), config), databases: Databases::default() }
+        Self::over(Databases::default(), config, Caller::Duties)
+    }
+
+    fn over(databases: Databases, config: Config, duties: Caller) -> Self {
+        let front = Front::new(Host::real(), config);
+        tokio::spawn(front.duties(databases.called_by(duties)));
+        Self { front, databases }
     }
 
     fn accept(&self) -> (DuplexStream, tokio::task::JoinHandle<()>) {

@@ -240,7 +240,10 @@ impl Interactive {
         statement: &mut Statement,
         cancel: &Cancel,
     ) -> Result<(), Refusal> {
-        let part = Arc::new(self.part(index, Vec::new(), &[shortage.reservation()]));
+        let mut part = self.part(index, Vec::new(), &[shortage.reservation()]);
+        // It writes a few bytes. The transaction waits for its write rate when it commits.
+        part.terms.write_rate = None;
+        let part = Arc::new(part);
         let task = Task::Reserve(part.clone(), Box::new(shortage.clone()));
         match self.client.ask_cancellably(&part, task, cancel).await? {
             Reply::Reserved(reserved) => Ok(statement.grant(shortage, &reserved).ok_or(Cause::Conflict)?),

@@ -7,7 +7,7 @@ mod views;
 
 use std::{sync::Arc, time::Duration};
 
-use front::{Backend, Cancel, Ending, Outcome, Routed};
+use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed};
 use host::Host;
 use interactive::Interactive;
 use pages::Image;
@@ -20,12 +20,13 @@ pub use views::Observed;
 use crate::{
     Node, Shared,
     admission::Door,
-    message::{Cause, Footing, Goal, Part, Plan, Refusal, Reply, Task, Token, Told},
+    message::{Cause, Footing, Goal, Part, Plan, Refusal, Reply, Request, Task, Token, Told},
     proof::Proven,
 };
 
 /// We retry for this long before we leave it to the client. It outlasts a handover.
 const RETRY_FOR: Duration = Duration::from_millis(1000);
+const PEER_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Client {
@@ -269,6 +270,30 @@ impl Backend for Client {
             Err(Refusal::NoSuchShard(_)) => Ok(false),
             Err(refusal) => Err(refusal.into_error()),
         }
+    }
+
+    async fn revision(&mut self, database: &str) -> Result<Option<u128>, SqlError> {
+        match self.ask(&ShardId(database.into()), Task::Revision, false, &Cancel::default()).await {
+            Ok(Reply::Revision(revision)) => Ok(Some(revision)),
+            Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
+            Err(Refusal::NoSuchShard(_)) => Ok(Some(0)),
+            Err(refusal) => Err(refusal.into_error()),
+        }
+    }
+
+    async fn ask_peers(&mut self, inquiry: &Inquiry) -> Vec<Option<Report>> {
+        let life = &self.node.life();
+        let roster = life.members.roster();
+        let ask = async |&node| {
+            let call = life.call(node, Request::Sessions(inquiry.clone()));
+            // A login may be waiting, so there is no waiting for a node that is known to be silent.
+            let patience = if life.is_silent(node) { Duration::ZERO } else { PEER_PATIENCE };
+            match life.host.timeout(patience, call).await?.ok()?.result {
+                Ok(Reply::Sessions(report)) => Some(report),
+                _ => None,
+            }
+        };
+        futures::future::join_all(roster.live.keys().filter(|&&node| node != life.me).map(ask)).await
     }
 
     async fn databases(&mut self, cancel: &Cancel) -> Result<Vec<String>, SqlError> {

@@ -15,6 +15,7 @@ mod run;
 mod shard;
 mod snapshots;
 mod turns;
+mod write_rate;
 
 use std::{
     sync::{
@@ -90,6 +91,10 @@ impl Life {
         insist: bool,
         cancel: Cancel,
     ) -> Response {
+        // Opening it would cost bucket requests, and whoever changes it will have done that.
+        if matches!(task, Task::Revision) && !insist && self.is_home_of_closed(&shard) {
+            return Response { result: Ok(Reply::Revision(self.me.0.into())), heat: None };
+        }
         let cancel = &cancel;
         let may_wait = !matches!(task, Task::Lock(Bid { patience: Patience::Holding { .. }, .. }));
         let admitted = async {
@@ -117,6 +122,7 @@ impl Life {
                 Box::pin(self.unless_canceled(cancel, self.describe(&shard, &statement, &terms, pin, early)))
                     .await
             }
+            Task::Revision => Ok(Reply::Revision(shard.revision())),
             Task::Exists => Box::pin(self.exists(&shard)).await,
             Task::Snapshot { fresh } => Box::pin(self.snapshot_on_request(&shard, fresh)).await,
         };
@@ -171,8 +177,15 @@ impl Life {
         // What it sends is our first guess at what it will write.
         let mut expected_bytes = part.size_in_bytes();
         loop {
-            let _admitted = self.admit_write(shard, expected_bytes).await?;
-            let (_lock, tip, ran) = self.run_locked(shard, part, Goal::Commit, Patience::Free).await?;
+            let admitted = self.admit_write(shard, expected_bytes).await?;
+            let (_lock, tip, ran) = match self.run_locked(shard, part, Goal::Commit, Patience::Free).await {
+                Err(Refusal::Cold) => {
+                    drop(admitted);
+                    Box::pin(self.await_write_rate(shard, part)).await?;
+                    continue;
+                }
+                ran => ran?,
+            };
             match ran.change(&tip.state) {
                 // A transaction that fails or changes nothing is a read.
                 None => return Ok((tip.read(&self.log), false, ran.told)),
@@ -180,7 +193,7 @@ impl Life {
                     expected_bytes = delta.len()
                 }
                 Some((image, delta)) => {
-                    return Ok((self.append(shard, &tip, image, delta, None)?, true, ran.told));
+                    return Ok((self.append(shard, part, &tip, image, delta, None)?, true, ran.told));
                 }
             }
         }
@@ -190,11 +203,13 @@ impl Life {
     fn append(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
+        part: &Part,
         base: &Tip<Image>,
         image: Image,
         delta: Bytes,
         prepare: Option<Outcome>,
     ) -> Result<Ticket, Cause> {
+        part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));
         // An entry takes room in the log even if its delta is empty.
         let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
         let image = state.published.take().map(|snapshot| snapshot.rebase(&image)).unwrap_or(image);
@@ -228,6 +243,7 @@ impl Life {
     }
 
     async fn warm(self: &Arc<Self>, shard: &Arc<Shard>, part: &Arc<Part>) -> Result<Reply, Refusal> {
+        self.await_write_rate(shard, part).await?;
         let tip = shard.tip(self.host.now())?;
         let mut effort = Effort::default();
         self.run_unlocked(shard, &tip.state, part, Goal::Rollback, &mut effort).await?;

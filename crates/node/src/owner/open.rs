@@ -58,6 +58,11 @@ impl Shards {
 }
 
 impl Life {
+    pub(super) fn is_home_of_closed(&self, id: &ShardId) -> bool {
+        !matches!(self.owner.shards.slots.read().get(id), Some(Slot::Open(_)))
+            && self.route(id).node == self.me
+    }
+
     pub(super) async fn open(
         self: &Arc<Self>,
         id: &ShardId,

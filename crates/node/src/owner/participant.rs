@@ -148,13 +148,13 @@ impl Life {
             let told = Box::pin(self.run_again(&mut held, newest)).await?;
             retold = Some(told).filter(|_| !broken("first-answers-stand"));
         }
-        let Hold { lock, shard, tip, ran, turn, .. } = held;
+        let Hold { lock, shard, bid, tip, ran, turn, .. } = held;
         let (outcome, _) = self.verdicts.watch(txn);
         let change = if goal == Goal::Commit { ran.change(&tip.state) } else { None };
         let (image, delta) = change.unwrap_or_else(|| (tip.state.clone(), Bytes::new()));
         let ticket = match broken("no-empty-prepare") && delta.is_empty() {
             true => tip.read(&self.log),
-            false => self.append(&shard, &tip, image, delta, Some(outcome.clone()))?,
+            false => self.append(&shard, &bid.part, &tip, image, delta, Some(outcome.clone()))?,
         };
         drop((lock, turn));
         let pin = (goal == Goal::Pin).then_some(hold);

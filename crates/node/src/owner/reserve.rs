@@ -31,7 +31,7 @@ impl Life {
         let (lock, tip, ran) =
             self.unless_canceled(cancel, self.run_locked(shard, part, Goal::Commit, Patience::Free)).await?;
         let ticket = match ran.change(&tip.state) {
-            Some((image, delta)) => self.append(shard, &tip, image, delta, None)?,
+            Some((image, delta)) => self.append(shard, part, &tip, image, delta, None)?,
             None => tip.read(&self.log),
         };
         // Under the lock. Later we might find a ceiling that was raised after ours was rewound.

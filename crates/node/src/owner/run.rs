@@ -88,11 +88,15 @@ impl Life {
         };
         let may_run = if let Patience::Holding { may_run, .. } = patience { Some(may_run) } else { None };
         let mut effort = Effort { may_run, ..Effort::default() };
+        let check_write_rate = || self.check_write_rate(shard, part, goal, patience);
         loop {
+            check_write_rate()?;
             let lock = shard.lock(&self.host, wait, queue).await.map_err(|cause| {
                 let is_slow = may_run.is_some() && shard.is_slow(self.host.now());
                 if is_slow { Refusal::Slow(shard.id.clone()) } else { cause.into() }
             })?;
+            // Those who were before us in the queue may have used up the burst.
+            check_write_rate()?;
             let tip = shard.tip(self.host.now())?;
             let attempt = match self.attempt(shard, &tip.state, part, goal, &mut effort, Some(&lock)).await {
                 // A snapshot needed the memory. The tip now stands on it, so this does not happen twice.

@@ -16,6 +16,7 @@ use protocol::{Epoch, History, Outcome, ShardId, Tip, Version};
 use super::{
     lock::{Guard, Lock, Queue},
     readers::Readers,
+    write_rate::Debt,
 };
 use crate::message::{Cause, Heat};
 
@@ -46,6 +47,7 @@ pub struct Shard {
     /// Held while a snapshot is written or collected.
     pub archive: tokio::sync::Mutex<Archive>,
     pub staging: Staging,
+    pub debt: Debt,
     lock: Arc<Lock>,
     /// Changed only while `state` is locked.
     rewinds: AtomicU64,
@@ -101,6 +103,7 @@ impl Shard {
             state: Mutex::new(state),
             staging: archive.staging(),
             archive: archive.into(),
+            debt: Debt::default(),
             lock: Arc::default(),
             rewinds: AtomicU64::new(0),
         }
@@ -137,6 +140,12 @@ impl Shard {
     pub fn era(&self) -> u64 {
         let epoch = if broken("era-outlives-owner") { 0 } else { self.epoch.0 };
         epoch.rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
+    }
+
+    /// Differs for every version that has been the tip.
+    pub fn revision(&self) -> u128 {
+        let state = self.state.lock();
+        u128::from(state.history.tip().version.counter) << 64 | u128::from(self.era())
     }
 
     pub fn heat(&self) -> Heat {

@@ -66,6 +66,11 @@ impl ClusterKey {
         envelope::unwrap(Self::OBJECT, object).map(Self)
     }
 
+    /// For [`front::Config::secret`]. It tells nothing of the key.
+    pub fn login_secret(&self) -> [u8; 32] {
+        blake3::derive_key("bucketbound 2027-01 salts for logins", &self.0)
+    }
+
     fn configure(&self) -> Result<(TlsConnector, TlsAcceptor), rustls::Error> {
         let provider = Arc::new(provider());
         let private = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &self.0].concat());

@@ -223,10 +223,13 @@ impl Binder<'_> {
             return refuse(format_args!("{name}({given})"));
         }
         let arguments = self.coerce_all(arguments, builtin.args)?;
-        self.note(if builtin.draws { Volatility::Volatile } else { Volatility::Stable });
+        self.note(if builtin.has_effects { Volatility::Volatile } else { Volatility::Stable });
         self.writes |= builtin.draws;
-        let sql =
-            call(if builtin.draws { names::BUILTIN_VOLATILE } else { names::BUILTIN }, name, &arguments);
+        let sql = call(
+            if builtin.has_effects { names::BUILTIN_VOLATILE } else { names::BUILTIN },
+            name,
+            &arguments,
+        );
         let direct = directs(arguments).map(|arguments| Direct::Builtin(builtin, arguments));
         Ok(Typed { direct, alias: builtin.gives, ..Typed::new(sql, builtin.result) })
     }

@@ -75,8 +75,8 @@ pub fn order_clause(keys: &[SortKey]) -> String {
 
 fn draws_out_of_order() -> SqlError {
     SqlError::unsupported(
-        "this use of a sequence in a query that sorts",
-        "Sort in a subquery, and draw outside it.",
+        "this use of a sequence, or of a signal, in a query that sorts",
+        "Sort in a subquery, and call the function outside it.",
     )
 }
 

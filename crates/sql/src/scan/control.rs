@@ -191,7 +191,7 @@ fn modes(cursor: &mut Cursor) -> Modes {
     }
 }
 
-fn setting_name(cursor: &mut Cursor) -> Result<String> {
+pub fn setting_name(cursor: &mut Cursor) -> Result<String> {
     let phrases = [
         ("time zone", "timezone"),
         ("transaction isolation level", "transaction_isolation"),

@@ -50,6 +50,9 @@ pub enum Keyword {
     Regclass,
     /// Has a value that depends on the database.
     OfDatabase,
+    BackendPid,
+    /// A function that cancels or ends a session.
+    Signals,
 }
 
 impl Keyword {
@@ -101,6 +104,8 @@ impl Keyword {
             b"regclass" => Self::Regclass,
             b"current_database" | b"current_catalog" | b"current_schema" | b"current_schemas"
             | b"lastval" | b"format_type" | b"obj_description" | b"col_description" => Self::OfDatabase,
+            b"pg_backend_pid" => Self::BackendPid,
+            b"pg_cancel_backend" | b"pg_terminate_backend" => Self::Signals,
             [b'p', b'g', b'_', ..] => Self::OfDatabase,
             _ => Self::None,
         }

@@ -29,7 +29,7 @@ pub use names::Names;
 pub(crate) use outline::Outline;
 pub use placement::Placement;
 pub use prepare::Constant;
-pub use role::{Right, RoleChange};
+pub use role::{Right, RoleAction, RoleChange};
 pub use subject::Subject;
 use values::{Result, SqlError, SqlState};
 

@@ -29,18 +29,30 @@ pub struct Names {
     pub lists_databases: bool,
     /// It reads `pg_roles`.
     pub lists_roles: bool,
+    /// It reads `pg_stat_activity`, or signals a session.
+    pub lists_sessions: bool,
+    pub asks_own_process: bool,
+    /// It reads some table other than `pg_stat_activity`.
+    pub other_tables: bool,
     /// What a query of the catalog asks about.
     pub subject: Subject,
 }
 
 impl Names {
+    /// Whether it needs to know of sessions, and of nothing in any database.
+    pub fn concern_only_sessions(&self) -> bool {
+        (self.lists_sessions || self.asks_own_process) && !self.other_tables
+    }
+
     /// The one database, given the connection's own and the search path's. `None` if the statement
     /// has the same answer anywhere.
     pub fn resolve<'a>(&'a self, own: &'a Arc<str>, current: &'a Arc<str>) -> Result<Option<&'a Arc<str>>> {
         let named =
             [self.qualifier.as_ref(), self.public.then_some(own), self.unqualified.then_some(current)];
         let mut named = named.into_iter().flatten();
-        let Some(first) = named.next() else { return Ok(self.catalog.then_some(current)) };
+        let Some(first) = named.next() else {
+            return Ok((self.catalog && !self.concern_only_sessions()).then_some(current));
+        };
         match named.find(|other| *other != first) {
             Some(other) => Err(two_databases(first, other)),
             None => Ok(Some(first)),
@@ -238,6 +250,8 @@ impl Walk {
     fn table(&mut self, table: &str, qualified: bool, shadowed: bool) -> Result<()> {
         self.names.lists_databases |= table == "pg_database";
         self.names.lists_roles |= table == "pg_roles";
+        self.names.lists_sessions |= table == "pg_stat_activity";
+        self.names.other_tables |= table != "pg_stat_activity" && !shadowed;
         match (qualified, shadowed) {
             (false, false) if table.starts_with("pg_") => self.names.catalog = true,
             (false, false) => self.names.unqualified = true,
@@ -256,6 +270,8 @@ impl Walk {
     fn function(&mut self, name: Kind) {
         let Kind::Word(name) = name else { return };
         self.writes |= name == Keyword::WritesNamed;
+        self.names.lists_sessions |= name == Keyword::Signals;
+        self.names.asks_own_process |= name == Keyword::BackendPid;
         self.names.catalog |= matches!(
             name,
             Keyword::WritesNamed | Keyword::ReadsNamed | Keyword::Regclass | Keyword::OfDatabase

@@ -1,8 +1,9 @@
-//! CREATE, ALTER and DROP ROLE, GRANT and REVOKE. A right covers a whole database, or all of them.
+//! CREATE, ALTER and DROP ROLE, GRANT and REVOKE, and the forms of ALTER DATABASE that are stored
+//! with them. A right covers a whole database, or all of them.
 
 use values::{Result, SqlError};
 
-use super::cursor::Cursor;
+use super::{control, cursor::Cursor};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Right {
@@ -12,66 +13,100 @@ pub enum Right {
 }
 
 #[derive(Clone, PartialEq, Eq)]
-pub enum RoleChange {
-    Create(String),
+pub struct RoleChange {
+    pub role: String,
+    pub action: RoleAction,
+}
+
+/// A database of `None` stands for all of them.
+#[derive(Clone, PartialEq, Eq)]
+pub enum RoleAction {
+    Create,
     /// Fails unless the role exists.
-    Require(String),
-    SetPassword(String, Option<String>),
-    SetLogin(String, bool),
-    Drop(String),
-    /// A database of `None` stands for all of them.
+    Require,
+    SetPassword(Option<String>),
+    SetLogin(bool),
+    Drop,
     Grant {
-        role: String,
         database: Option<String>,
         right: Right,
     },
     /// Revoking `Read` takes everything, and revoking `Write` leaves reading.
     Revoke {
-        role: String,
         database: Option<String>,
         right: Right,
     },
+    /// No values stands for FROM CURRENT.
+    Set {
+        database: Option<String>,
+        name: String,
+        values: Vec<String>,
+    },
+    /// No name stands for ALL.
+    Reset {
+        database: Option<String>,
+        name: Option<String>,
+    },
+}
+
+impl RoleChange {
+    /// The role in ALTER ROLE ALL and in ALTER DATABASE. No role has this name, or the next.
+    pub const EVERY_ROLE: &str = "";
+    pub const CURRENT_ROLE: &str = "\0";
+    /// CONNECTION LIMIT is stored like a setting of this name.
+    pub const CONNECTION_LIMIT: &str = "connection limit";
 }
 
 /// Passwords stay out of logs.
 impl std::fmt::Debug for RoleChange {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_tuple("RoleChange").field(&self.role()).finish_non_exhaustive()
-    }
-}
-
-impl RoleChange {
-    pub fn role(&self) -> &str {
-        match self {
-            Self::Create(role) | Self::Require(role) | Self::Drop(role) => role,
-            Self::SetPassword(role, _) | Self::SetLogin(role, _) => role,
-            Self::Grant { role, .. } | Self::Revoke { role, .. } => role,
-        }
+        f.debug_tuple("RoleChange").field(&self.role).finish_non_exhaustive()
     }
 }
 
 /// Roles times databases in one GRANT.
 const MAX_GRANTS: usize = 10_000;
 
+fn of(role: &str, actions: impl IntoIterator<Item = RoleAction>) -> impl Iterator<Item = RoleChange> {
+    actions.into_iter().map(move |action| RoleChange { role: role.into(), action })
+}
+
 /// The command tag and the changes. `None` if the statement is not about roles.
 pub fn parse(cursor: &mut Cursor) -> Result<Option<(&'static str, Vec<RoleChange>)>> {
     let mut changes = Vec::new();
     let is_user = cursor.eat("create user");
     let tag = if is_user || cursor.eat("create role") {
-        let role = cursor.name()?;
-        changes.extend([RoleChange::Create(role.clone()), RoleChange::SetLogin(role.clone(), is_user)]);
-        options(cursor, &role, &mut changes)?;
+        let role = name(cursor)?;
+        changes.extend(of(&role, [RoleAction::Create]));
+        changes.extend(of(&role, options(cursor, is_user.then_some(true))?));
         "CREATE ROLE"
-    } else if cursor.eat_any(&["alter role", "alter user"]) {
-        let role = cursor.name()?;
-        changes.push(RoleChange::Require(role.clone()));
-        options(cursor, &role, &mut changes)?;
+    } else if cursor.eat_any(&["alter role all", "alter user all"]) {
+        let setting = setting_of_role(cursor)?.ok_or_else(|| cursor.unexpected())?;
+        changes.extend(of(RoleChange::EVERY_ROLE, [setting]));
         "ALTER ROLE"
+    } else if cursor.eat_any(&["alter role", "alter user"]) {
+        let role = role(cursor)?;
+        changes.extend(of(&role, [RoleAction::Require]));
+        match setting_of_role(cursor)? {
+            Some(setting) => changes.extend(of(&role, [setting])),
+            None => changes.extend(of(&role, options(cursor, None)?)),
+        }
+        "ALTER ROLE"
+    } else if cursor.eat("alter database") {
+        let database = Some(name(cursor)?);
+        let action = match cursor.eat_any(&["connection limit", "with connection limit"]) {
+            true => Some(connection_limit(cursor, database)?),
+            false => setting(cursor, database)?,
+        };
+        let hint = "ALTER DATABASE takes SET, RESET and CONNECTION LIMIT.";
+        let action = action.ok_or_else(|| SqlError::unsupported("this form of ALTER DATABASE", hint))?;
+        changes.extend(of(RoleChange::EVERY_ROLE, [action]));
+        "ALTER DATABASE"
     } else if cursor.eat_any(&["drop role", "drop user"]) {
         let required = !cursor.eat("if exists");
-        for role in cursor.list(Cursor::name)? {
-            changes.extend(required.then(|| RoleChange::Require(role.clone())));
-            changes.push(RoleChange::Drop(role));
+        for role in cursor.list(name)? {
+            changes.extend(of(&role, required.then_some(RoleAction::Require)));
+            changes.extend(of(&role, [RoleAction::Drop]));
         }
         "DROP ROLE"
     } else if cursor.eat("grant") {
@@ -86,11 +121,26 @@ pub fn parse(cursor: &mut Cursor) -> Result<Option<(&'static str, Vec<RoleChange
     Ok(Some((tag, changes)))
 }
 
-fn options(cursor: &mut Cursor, role: &str, changes: &mut Vec<RoleChange>) -> Result<()> {
+/// Where it is stored, the empty name stands for all roles or all databases.
+fn name(cursor: &mut Cursor) -> Result<String> {
+    match cursor.name()? {
+        name if name.is_empty() => values::fail!(SYNTAX_ERROR, "zero-length delimited identifier"),
+        name => Ok(name),
+    }
+}
+
+fn role(cursor: &mut Cursor) -> Result<String> {
+    match cursor.eat_any(&["current_user", "current_role", "session_user"]) {
+        true => Ok(RoleChange::CURRENT_ROLE.into()),
+        false => name(cursor),
+    }
+}
+
+fn options(cursor: &mut Cursor, mut login: Option<bool>) -> Result<impl Iterator<Item = RoleAction> + use<>> {
     const DEFAULTS: [&str; 6] =
         ["nosuperuser", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls", "inherit"];
     cursor.eat("with");
-    let (mut password, mut login) = (None, None);
+    let (mut password, mut limit) = (None, None);
     while !cursor.rest.is_empty() {
         if cursor.eat_any(&["password", "encrypted password"]) {
             password = Some(if cursor.eat("null") { None } else { Some(cursor.string()?) });
@@ -98,14 +148,51 @@ fn options(cursor: &mut Cursor, role: &str, changes: &mut Vec<RoleChange>) -> Re
             login = Some(true);
         } else if cursor.eat("nologin") {
             login = Some(false);
+        } else if cursor.eat("connection limit") {
+            limit = Some(connection_limit(cursor, None)?);
         } else if !cursor.eat_any(&DEFAULTS) {
             let option = format!("the role option {}", cursor.name()?.to_uppercase());
-            return Err(SqlError::unsupported(option, "A role takes LOGIN, NOLOGIN and PASSWORD."));
+            let hint = "A role takes LOGIN, NOLOGIN, PASSWORD and CONNECTION LIMIT.";
+            return Err(SqlError::unsupported(option, hint));
         }
     }
-    changes.extend(password.map(|password| RoleChange::SetPassword(role.into(), password)));
-    changes.extend(login.map(|login| RoleChange::SetLogin(role.into(), login)));
-    Ok(())
+    Ok([password.map(RoleAction::SetPassword), login.map(RoleAction::SetLogin), limit].into_iter().flatten())
+}
+
+fn connection_limit(cursor: &mut Cursor, database: Option<String>) -> Result<RoleAction> {
+    cursor.eat("=");
+    let name = RoleChange::CONNECTION_LIMIT.into();
+    Ok(match cursor.value()? {
+        none if none == "-1" => RoleAction::Reset { database, name: Some(name) },
+        limit => RoleAction::Set { database, name, values: vec![limit] },
+    })
+}
+
+fn setting_of_role(cursor: &mut Cursor) -> Result<Option<RoleAction>> {
+    if !cursor.eat("in database") {
+        return setting(cursor, None);
+    }
+    let database = Some(name(cursor)?);
+    setting(cursor, database)?.ok_or_else(|| cursor.unexpected()).map(Some)
+}
+
+fn setting(cursor: &mut Cursor, database: Option<String>) -> Result<Option<RoleAction>> {
+    if cursor.eat("reset all") {
+        return Ok(Some(RoleAction::Reset { database, name: None }));
+    } else if cursor.eat("reset") {
+        return Ok(Some(RoleAction::Reset { database, name: Some(control::setting_name(cursor)?) }));
+    } else if !cursor.eat("set") {
+        return Ok(None);
+    }
+    let name = control::setting_name(cursor)?;
+    if cursor.eat("from current") {
+        return Ok(Some(RoleAction::Set { database, name, values: Vec::new() }));
+    }
+    cursor.eat_any(&["=", "to"]);
+    Ok(Some(match cursor.eat_any(&["default", "local"]) {
+        true => RoleAction::Reset { database, name: Some(name) },
+        false => RoleAction::Set { database, name, values: cursor.list(Cursor::value)? },
+    }))
 }
 
 fn grants(cursor: &mut Cursor, grant: bool, changes: &mut Vec<RoleChange>) -> Result<()> {
@@ -128,21 +215,21 @@ fn grants(cursor: &mut Cursor, grant: bool, changes: &mut Vec<RoleChange>) -> Re
     let databases = if cursor.eat("on all databases") {
         vec![None]
     } else if cursor.eat_any(&["on database", "on schema", "on all tables in schema"]) {
-        cursor.list(|cursor| cursor.name().map(Some))?
+        cursor.list(|cursor| name(cursor).map(Some))?
     } else {
         return Err(refused());
     };
     cursor.expect(&[if grant { "to" } else { "from" }])?;
-    let roles = cursor.list(Cursor::name)?;
+    let roles = cursor.list(role)?;
     if roles.len().saturating_mul(databases.len()) > MAX_GRANTS {
         values::fail!(LIMIT_EXCEEDED, "one statement may change at most {MAX_GRANTS} grants");
     }
     for role in roles {
-        changes.push(RoleChange::Require(role.clone()));
-        changes.extend(databases.iter().cloned().map(|database| match grant {
-            true => RoleChange::Grant { role: role.clone(), database, right },
-            false => RoleChange::Revoke { role: role.clone(), database, right },
-        }));
+        let actions = databases.iter().cloned().map(|database| match grant {
+            true => RoleAction::Grant { database, right },
+            false => RoleAction::Revoke { database, right },
+        });
+        changes.extend(of(&role, [RoleAction::Require].into_iter().chain(actions)));
     }
     Ok(())
 }

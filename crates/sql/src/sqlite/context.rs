@@ -19,6 +19,7 @@ pub struct Context {
     pub settings: Option<Arc<Settings>>,
     pub databases: Option<Arc<[String]>>,
     pub roles: Option<Arc<[(String, bool)]>>,
+    pub sessions: Option<Arc<crate::Sessions>>,
     pub catalog: Arc<Catalog>,
     pub counters: Counters,
     pub stop: Option<Stop>,

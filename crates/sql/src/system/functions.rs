@@ -6,7 +6,9 @@ use values::{
     Typmod, Value, fail, quote_identifier as quote,
 };
 
-use super::{ADMINISTRATOR, Datum, OWN_NAMESPACE, SYSTEM_NAMESPACE, bounds, describe, pg_catalog};
+use super::{
+    ADMINISTRATOR, Datum, OWN_NAMESPACE, SYSTEM_NAMESPACE, Signal, activity, bounds, describe, pg_catalog,
+};
 use crate::{
     catalog::{Catalog, Id, Part, Relation, no_relation},
     sequence,
@@ -74,6 +76,8 @@ pub struct Builtin {
     pub gives: Option<Alias>,
     /// Whether it changes the sequence that is its first argument.
     pub draws: bool,
+    /// Whether it must be called once for each row that PostgreSQL would call it for, and for no other.
+    pub has_effects: bool,
     strict: bool,
     body: Body,
 }
@@ -96,7 +100,11 @@ impl Builtin {
     }
 
     const fn draws(self) -> Self {
-        Self { draws: true, ..self.of_relation() }
+        Self { draws: true, ..self.of_relation().has_effects() }
+    }
+
+    const fn has_effects(self) -> Self {
+        Self { has_effects: true, ..self }
     }
 
     pub fn call(&self, context: &mut Context, arguments: &[Value]) -> Result<Value> {
@@ -113,7 +121,18 @@ pub fn builtin(name: &str) -> Option<&'static Builtin> {
 }
 
 const fn define(name: &'static str, args: &'static [Type], result: Type, body: Body) -> Builtin {
-    Builtin { name, args, optional: 0, result, takes: None, gives: None, draws: false, strict: true, body }
+    Builtin {
+        name,
+        args,
+        optional: 0,
+        result,
+        takes: None,
+        gives: None,
+        draws: false,
+        has_effects: false,
+        strict: true,
+        body,
+    }
 }
 
 static BUILTINS: &[Builtin] = &[
@@ -146,7 +165,18 @@ static BUILTINS: &[Builtin] = &[
     define("version", &[], Text, |_, _| {
         Ok(concat!("PostgreSQL 15.0 (Bucketbound ", env!("CARGO_PKG_VERSION"), ")").into())
     }),
-    define("current_database", &[], Name, |context, _| Ok(context.database.as_str().into())),
+    define("current_database", &[], Name, |context, _| {
+        Ok(context.sessions.as_ref().map_or(&*context.database, |sessions| &sessions.database).into())
+    }),
+    define("pg_backend_pid", &[], Int4, |context, _| Ok(activity::sessions(context)?.process.datum())),
+    define("pg_cancel_backend", &[Int4], Bool, |context, it| {
+        activity::signal(context, &it[0], Signal::Cancel)
+    })
+    .has_effects(),
+    define("pg_terminate_backend", &[Int4], Bool, |context, it| {
+        activity::signal(context, &it[0], Signal::Terminate)
+    })
+    .has_effects(),
     define("current_schema", &[], Name, |context, _| Ok(context.database.as_str().into())),
     define("current_schemas", &[Bool], Type::Array(&Name), |context, implicit| {
         Ok(["pg_catalog", &context.database][usize::from(!implicit[0].bool())..].to_vec().datum())

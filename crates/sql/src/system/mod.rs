@@ -2,6 +2,7 @@
 //! functions that go with them. All of it is made from the catalog when it is read, and shows that
 //! one database only, as a schema of the same name.
 
+mod activity;
 mod bounds;
 mod describe;
 mod functions;
@@ -12,6 +13,7 @@ use std::ops::Range;
 
 use values::{Result, Type, Value};
 
+pub use activity::{Activity, SessionState, Sessions, Signal};
 pub use describe::index_column_names;
 pub use functions::{Alias, Builtin, builtin, class};
 
@@ -118,6 +120,9 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
     let table = table(None, name)
         .or(table(Some("information_schema"), name))
         .expect("plans name only tables that exist");
+    if table.name == activity::TABLE.name {
+        activity::sessions(context)?;
+    }
     let types: Vec<_> = table.columns().map(|(_, ty, _)| ty).collect();
     let default = |(_, ty, text): (_, Type, Option<&str>)| {
         text.map_or(Ok(Value::Null), |text| ty.parse_text(text, &context.env))

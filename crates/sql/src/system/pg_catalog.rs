@@ -178,6 +178,7 @@ pub const TABLES: &[Table] = &[
             context.catalog.views.iter().map(of).collect()
         },
     },
+    super::activity::TABLE,
     empty("pg_auth_members", "roleid:oid member:oid grantor:oid admin_option:bool"),
     empty("pg_enum", "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"),
     empty("pg_extension", "oid:oid extname:name extowner:oid extnamespace:oid extversion:text"),

@@ -1,0 +1,128 @@
+//! The audit log: who logged in, who failed to, and who changed roles, grants and databases.
+//!
+//! Its lines go to the node's log with the target `audit`. Whatever a client chose is a field of its
+//! own, which both of the log's formats quote and escape, so nobody can forge a line. No password,
+//! verifier or statement is ever passed here. What a stranger or a merchant can repeat at will has a
+//! quota, beyond which it is counted instead. Changes are never left out.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+
+use host::Host;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use values::SqlError;
+
+use crate::{
+    lobby::{Source, source},
+    quota::Quota,
+    registry::Line,
+};
+
+const COUNT_FOR: Duration = Duration::from_secs(5);
+
+/// Something that a transaction will have changed, if it commits.
+pub struct Change {
+    pub action: &'static str,
+    pub role: Option<String>,
+    pub database: Option<String>,
+    pub detail: Option<String>,
+}
+
+/// A kind of event, and the role behind it. A stranger has none, whatever name it gave.
+type Kind = (&'static str, Option<Arc<str>>);
+
+pub struct Audit {
+    host: Host,
+    quotas: Mutex<Quotas>,
+    overflowed: Notify,
+}
+
+struct Quotas {
+    /// The tighter of the two, so that a flood from one address does not hide what comes from another.
+    by_source: Quota<(Kind, Source)>,
+    by_kind: Quota<Kind>,
+    /// How many were left out, and where the last came from.
+    left_out: BTreeMap<Kind, (u64, Option<SocketAddr>)>,
+}
+
+fn text(address: Option<SocketAddr>) -> Option<String> {
+    address.map(|address| address.to_string())
+}
+
+impl Audit {
+    pub fn new(host: Host) -> Self {
+        let quotas = Quotas {
+            by_source: Quota::new(100, Duration::from_secs(1)),
+            by_kind: Quota::new(500, Duration::from_millis(200)),
+            left_out: BTreeMap::new(),
+        };
+        Self { host, quotas: Mutex::new(quotas), overflowed: Notify::new() }
+    }
+
+    fn has_room(&self, event: &'static str, role: Option<&Arc<str>>, address: Option<SocketAddr>) -> bool {
+        let (mut quotas, kind, now) = (self.quotas.lock(), (event, role.cloned()), self.host.now());
+        if quotas.by_source.take((kind.clone(), source(address)), now)
+            && quotas.by_kind.take(kind.clone(), now)
+        {
+            return true;
+        }
+        let (count, last) = quotas.left_out.entry(kind).or_default();
+        (*count, *last) = (*count + 1, address);
+        self.overflowed.notify_one();
+        false
+    }
+
+    /// Says how many lines were left out, every few seconds while there are any.
+    pub async fn count_overflow(&self) {
+        loop {
+            self.overflowed.notified().await;
+            self.host.sleep(COUNT_FOR).await;
+            let left_out = std::mem::take(&mut self.quotas.lock().left_out);
+            for ((of, user), (count, address)) in left_out {
+                let (user, address) = (user.as_deref(), text(address));
+                tracing::info!(target: "audit", event = "overflow", of, user, count, address, "too many to list");
+            }
+        }
+    }
+
+    pub fn login(&self, line: &Line) {
+        if self.has_room("login", Some(&line.role), line.address) {
+            let (user, database, address, pid) =
+                (&*line.role, &*line.database, text(line.address), line.process);
+            tracing::info!(target: "audit", event = "login", user, database, address, pid, "a role logged in");
+        }
+    }
+
+    pub fn refused_login(&self, user: &str, address: Option<SocketAddr>, error: &SqlError) {
+        if self.has_room("login_refused", None, address) {
+            let (address, code) = (text(address), error.state.as_str());
+            tracing::info!(target: "audit", event = "login_refused", user, address, code, "a login was refused");
+        }
+    }
+
+    /// The outcome is `committed` or `unknown`.
+    pub fn change(&self, by: &Line, change: &Change, outcome: &'static str) {
+        let (user, address, pid) = (&*by.role, text(by.address), by.process);
+        let Change { action, role, database, detail } = change;
+        tracing::info!(
+            target: "audit", event = "change", user, address, pid, action, role, database, detail, outcome,
+            "a change was made"
+        );
+    }
+
+    pub fn denied(&self, by: &Line, action: &'static str) {
+        if self.has_room("denied", Some(&by.role), by.address) {
+            let (user, address, pid) = (&*by.role, text(by.address), by.process);
+            tracing::info!(target: "audit", event = "denied", user, address, pid, action, "a change was denied");
+        }
+    }
+
+    pub fn signal(&self, by: &Line, action: &'static str, target_pid: u32) {
+        if self.has_room("signal", Some(&by.role), by.address) {
+            let (user, address, pid) = (&*by.role, text(by.address), by.process);
+            tracing::info!(
+                target: "audit", event = "signal", user, address, pid, action, target_pid, "a session was signalled"
+            );
+        }
+    }
+}

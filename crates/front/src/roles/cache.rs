@@ -1,0 +1,307 @@
+//! A node's copy of the roles that are connected to it, and of every database's settings.
+//!
+//! One task refreshes it, in rounds, and everyone who needs fresh news waits for the next round. So
+//! a node has one read of the roles in flight however many clients, or strangers, are logging in.
+//!
+//! A round first asks the owner of the roles whether they have changed. That is a hint from its
+//! memory and costs no bucket request, so it can be asked twice a second of an idle cluster, and is
+//! how idle sessions come to be ended. Rights do not rest on a hint: a role's login, and its requests
+//! once the copy is 4 s old, wait for a real read, which the bucket confirms.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use host::{Host, Instant, Map};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use tokio::sync::{Notify, SetOnce};
+use values::{Result, fail};
+
+use super::{ROLES_DATABASE, Role, Stored, store};
+use crate::{Backend, quota::Quota, registry::Registry};
+
+const ROUND_EVERY: Duration = Duration::from_millis(500);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+/// After this long, a role's request asks for a real read and goes on.
+const REFRESH_AFTER: Duration = Duration::from_secs(2);
+/// After this long, it waits for one.
+const STALE_AFTER: Duration = Duration::from_secs(4);
+/// A hint that is not watched could change and change back, as when an owner comes and goes.
+const HINT_LASTS: Duration = Duration::from_secs(5);
+/// Longer than the backend takes to refuse a read.
+const PATIENCE: Duration = Duration::from_secs(6);
+/// The administrator must be able to log in while the roles cannot be read.
+const ADMINISTRATORS_PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Roles {
+    host: Host,
+    /// This node's default for a statement's memory and scratch space.
+    pub(super) statement_bytes: u64,
+    state: Mutex<State>,
+    /// What is set for every role, by database.
+    databases: RwLock<Map<String, Stored>>,
+    wake: Notify,
+    /// Each change takes the lock that a REVOKE needs, so a role may not make its own without end.
+    own_changes: Mutex<Quota<Arc<str>>>,
+
+    // Every request reads these, so they are behind no lock.
+    has_databases: AtomicBool,
+    /// Rises whenever a role in the cache is replaced.
+    edition: AtomicU64,
+    /// When the last real read was sent, in nanoseconds. No role is seated before the first.
+    confirmed: AtomicU64,
+    /// The next round must make a real read.
+    wants_read: AtomicBool,
+}
+
+#[derive(Default)]
+struct State {
+    /// Ordered and not hashed, because strangers choose the keys.
+    held: BTreeMap<Arc<str>, Held>,
+    /// The names among them that have not been read yet.
+    wanted: BTreeSet<Arc<str>>,
+    /// Says whether the next round to begin succeeded.
+    next_round: Arc<SetOnce<bool>>,
+    is_answering: bool,
+}
+
+struct Held {
+    holds: usize,
+    role: Arc<Role>,
+}
+
+/// Keeps a role in the cache, and fresh, until it is dropped.
+pub struct Hold<'a> {
+    pub(super) roles: &'a Roles,
+    name: Arc<str>,
+}
+
+/// How far the cache has followed the roles.
+#[derive(Default)]
+struct Progress {
+    generation: i64,
+    /// With when it was given.
+    hint: Option<(u128, Instant)>,
+    /// The database of roles is made with the first role, and never dropped.
+    exists: bool,
+}
+
+impl Roles {
+    pub fn new(host: Host, statement_bytes: u64) -> Self {
+        let roles = Self {
+            host,
+            statement_bytes,
+            state: Mutex::default(),
+            databases: RwLock::default(),
+            wake: Notify::new(),
+            own_changes: Mutex::new(Quota::new(100, Duration::from_secs(1))),
+            has_databases: AtomicBool::new(false),
+            edition: AtomicU64::new(1),
+            confirmed: AtomicU64::new(0),
+            wants_read: AtomicBool::new(false),
+        };
+        // Never released, so that the administrator's logins need no real read.
+        std::mem::forget(roles.hold(super::ADMINISTRATOR));
+        roles
+    }
+
+    /// The role is known after the next round.
+    pub fn hold(&self, name: &str) -> Hold<'_> {
+        let (State { held, wanted, .. }, name) = (&mut *self.state.lock(), Arc::<str>::from(name));
+        let unknown = || {
+            wanted.insert(name.clone());
+            Held { holds: 0, role: Arc::new(Role { name: name.clone(), ..Role::default() }) }
+        };
+        held.entry(name.clone()).or_insert_with(unknown).holds += 1;
+        Hold { roles: self, name }
+    }
+
+    pub(super) fn edition(&self) -> u64 {
+        self.edition.load(SeqCst)
+    }
+
+    pub(super) fn has_databases(&self) -> bool {
+        self.has_databases.load(SeqCst)
+    }
+
+    pub(super) fn databases(&self) -> RwLockReadGuard<'_, Map<String, Stored>> {
+        self.databases.read()
+    }
+
+    pub(super) fn is_stale(&self) -> bool {
+        let age = self.host.now() - Instant(Duration::from_nanos(self.confirmed.load(SeqCst)));
+        if age >= REFRESH_AFTER && !self.wants_read.load(SeqCst) {
+            self.wants_read.store(true, SeqCst);
+        }
+        age >= STALE_AFTER
+    }
+
+    /// Waits until the cache has every change that was committed before the call.
+    pub async fn confirm(&self) -> Result<()> {
+        let round = {
+            let state = self.state.lock();
+            self.wants_read.store(true, SeqCst);
+            state.next_round.clone()
+        };
+        self.wake.notify_one();
+        match self.host.timeout(PATIENCE, round.wait()).await {
+            Some(true) => Ok(()),
+            _ => fail!(RETRY, "the roles cannot be read just now"),
+        }
+    }
+
+    /// The same as far as a hint can tell, and only while the roles' owner answers promptly.
+    pub async fn catch_up(&self) {
+        let round =
+            Some(self.state.lock()).filter(|state| state.is_answering).map(|it| it.next_round.clone());
+        self.wake.notify_one();
+        if let Some(round) = round
+            && self.host.timeout(ADMINISTRATORS_PATIENCE, round.wait()).await.is_none()
+        {
+            self.state.lock().is_answering = false;
+        }
+    }
+
+    /// This node has changed the roles, so there is no need to wait for the next hint.
+    pub fn hurry(&self) {
+        self.wake.notify_one();
+    }
+
+    pub fn count_own_change(&self, role: &Arc<str>) -> Result<()> {
+        if !self.own_changes.lock().take(role.clone(), self.host.now()) {
+            fail!(CONFIGURATION_LIMIT_EXCEEDED, "a role may change itself about once a second");
+        }
+        Ok(())
+    }
+
+    /// [`Roles::follow`] is about to start, so even the first login can wait for it.
+    pub fn expect_rounds(&self) {
+        self.state.lock().is_answering = true;
+    }
+
+    /// Runs rounds for ever: when asked to, and regularly while any session is open.
+    pub async fn follow(&self, mut backend: impl Backend, registry: &Registry) {
+        let mut progress = Progress::default();
+        loop {
+            let is_asked = self.host.timeout(ROUND_EVERY, self.wake.notified()).await.is_some();
+            if !is_asked && self.state.lock().is_at_rest() {
+                self.wake.notified().await;
+            }
+            let (round, wanted, must_read) = {
+                let state = &mut *self.state.lock();
+                let must_read = self.wants_read.swap(false, SeqCst);
+                (
+                    std::mem::take(&mut state.next_round),
+                    Vec::from_iter(state.wanted.iter().cloned()),
+                    must_read,
+                )
+            };
+            let succeeded =
+                self.round(&mut backend, registry, &mut progress, &wanted, must_read).await.is_ok();
+            self.state.lock().is_answering = succeeded;
+            round.set(succeeded).ok();
+            if !succeeded {
+                self.host.sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+    }
+
+    async fn round(
+        &self,
+        backend: &mut impl Backend,
+        registry: &Registry,
+        progress: &mut Progress,
+        wanted: &[Arc<str>],
+        must_read: bool,
+    ) -> Result<()> {
+        let began = self.host.now();
+        // Asked first, so that a change which the read misses makes the next hint differ.
+        let hint = backend.revision(ROLES_DATABASE).await?;
+        let is_same = progress.hint.is_some_and(|(last, at)| Some(last) == hint && began - at < HINT_LASTS);
+        if must_read || !is_same || !wanted.is_empty() {
+            progress.exists = progress.exists || backend.exists(ROLES_DATABASE).await?;
+            if progress.exists {
+                self.read(backend, registry, progress, wanted).await?;
+            } else {
+                // Any role that is made from now on will be among the changes.
+                self.state.lock().wanted.clear();
+            }
+            self.confirmed.store(began.0.as_nanos() as u64, SeqCst);
+        }
+        progress.hint = hint.map(|hint| (hint, began));
+        Ok(())
+    }
+
+    async fn read(
+        &self,
+        backend: &mut impl Backend,
+        registry: &Registry,
+        progress: &mut Progress,
+        wanted: &[Arc<str>],
+    ) -> Result<()> {
+        let (changes, mut roles) = store::read(backend, progress.generation, wanted).await?;
+        let mut changed = changes.roles;
+        changed.retain(|name| !roles.contains_key(name) && self.state.lock().held.contains_key(name));
+        if !changed.is_empty() {
+            // They may be newer than `changes`, and are then read once more than they need be.
+            roles.extend(store::read(backend, i64::MAX, &changed).await?.1);
+        }
+        progress.generation = progress.generation.max(changes.generation);
+
+        if !changes.databases.is_empty() {
+            let mut databases = self.databases.write();
+            for (name, stored) in changes.databases {
+                match stored {
+                    Some(stored) => databases.insert(name, stored),
+                    None => databases.remove(&name),
+                };
+            }
+            self.has_databases.store(!databases.is_empty(), SeqCst);
+        }
+        let mut has_sessions_to_end = false;
+        for (name, role) in &roles {
+            let mut state = self.state.lock();
+            state.wanted.remove(name);
+            let Some(held) = state.held.get_mut(name) else { continue };
+            has_sessions_to_end |= !held.role.identity.is_empty() && held.role.identity != role.identity;
+            held.role = role.clone();
+        }
+        if !roles.is_empty() {
+            self.edition.fetch_add(1, SeqCst);
+        }
+        if has_sessions_to_end {
+            registry.check_against(&roles);
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    /// Nobody is connected or logging in, so the administrator's lasting hold is the only one.
+    fn is_at_rest(&self) -> bool {
+        self.held.len() == 1 && self.held.values().all(|held| held.holds == 1)
+    }
+}
+
+impl Hold<'_> {
+    pub fn role(&self) -> Arc<Role> {
+        self.roles.state.lock().held[&self.name].role.clone()
+    }
+}
+
+impl Drop for Hold<'_> {
+    fn drop(&mut self) {
+        let State { held, wanted, .. } = &mut *self.roles.state.lock();
+        let holds = &mut held.get_mut(&self.name).expect("a hold keeps its role").holds;
+        *holds -= 1;
+        if *holds == 0 {
+            held.remove(&self.name);
+            wanted.remove(&self.name);
+        }
+    }
+}

@@ -1,0 +1,317 @@
+//! Who may do what, and within which limits.
+//!
+//! Roles, grants and stored settings are rows of a reserved database, so they are in the bucket and
+//! change in transactions like anything else. [`store`] has the SQL, [`cache`] keeps a node's copy
+//! fresh, and [`Access`] is one session's view of it.
+
+mod cache;
+pub mod store;
+
+use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc, time::Duration};
+
+pub use cache::{Hold, Roles};
+use sql::{
+    Effect, Limits,
+    scan::{Query, Right, RoleAction, RoleChange},
+};
+use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
+
+use crate::{
+    Backend, Terms,
+    limits::{Amounts, Limit, UNLIMITED},
+    scram::Verifier,
+};
+
+pub const ADMINISTRATOR: &str = "postgres";
+pub const ROLES_DATABASE: &str = "pg_access";
+/// Stands for all databases in grants and settings. No database has this name.
+const ALL: &str = "";
+
+/// What is known of a name. If there is no such role, it has no identity and may not log in.
+#[derive(Default)]
+pub struct Role {
+    pub name: Arc<str>,
+    /// Tells it from an earlier role of the same name, and from itself before the administrator
+    /// disabled it or reset its password. A session lasts only while this stays the same.
+    pub identity: String,
+    pub may_log_in: bool,
+    pub verifier: Option<Verifier>,
+    grants: BTreeMap<String, Right>,
+    /// By database.
+    settings: BTreeMap<String, Stored>,
+}
+
+/// What ALTER ROLE or ALTER DATABASE has set for one role, one database, or the pair.
+#[derive(Default)]
+struct Stored {
+    /// Limits that the administrator set.
+    ceilings: Amounts,
+    /// Limits that the role set for itself.
+    chosen: Amounts,
+    /// All other settings.
+    defaults: Vec<(String, String)>,
+}
+
+impl Stored {
+    fn add(&mut self, name: String, value: String, is_ceiling: bool) {
+        let amounts = if is_ceiling { &mut self.ceilings } else { &mut self.chosen };
+        match Limit::named(&name) {
+            Some(limit) => amounts[limit] = limit.parse(&value).ok(),
+            None => self.defaults.push((name, value)),
+        }
+    }
+}
+
+/// A session's role, as it was at most a few seconds ago.
+pub struct Access<'a> {
+    hold: Hold<'a>,
+    pub role: Arc<Role>,
+    /// The identity that logged in.
+    identity: String,
+    /// The database that the client connected to.
+    own: Arc<str>,
+    /// The cache's, when `role` was taken from it.
+    edition: u64,
+}
+
+impl<'a> Access<'a> {
+    pub fn new(hold: Hold<'a>, role: Arc<Role>, own: Arc<str>) -> Self {
+        Self { hold, identity: role.identity.clone(), role, own, edition: 0 }
+    }
+
+    pub fn is_administrator(&self) -> bool {
+        *self.role.name == *ADMINISTRATOR
+    }
+
+    /// The role whose sessions it may see and stop. `None` for all.
+    pub fn only_role(&self) -> Option<String> {
+        (!self.is_administrator()).then(|| self.role.name.to_string())
+    }
+
+    /// Whether a request must wait for [`Access::confirm`]. The administrator's rights never change,
+    /// so its work goes on while the roles cannot be read.
+    pub fn is_stale(&self) -> bool {
+        !self.is_administrator() && self.hold.roles.is_stale()
+    }
+
+    pub async fn confirm(&self) -> Result<()> {
+        self.hold.roles.confirm().await
+    }
+
+    /// Takes up what the node has learnt since the last call. Says whether there was anything.
+    pub fn renew(&mut self) -> bool {
+        let edition = self.hold.roles.edition();
+        let is_new = std::mem::replace(&mut self.edition, edition) != edition;
+        if is_new {
+            self.role = self.hold.role();
+        }
+        is_new
+    }
+
+    fn right(&self, database: &str) -> Option<Right> {
+        let grants = &self.role.grants;
+        match (self.is_administrator(), database.starts_with("pg_")) {
+            (true, false) => Some(Right::Write),
+            (true, true) => Some(Right::Read),
+            // These may be the grants of a new role with the same name.
+            (false, _) if self.role.identity != self.identity => None,
+            (false, false) => grants.get(database).max(grants.get(ALL)).copied(),
+            (false, true) => None,
+        }
+    }
+
+    /// The error depends on nothing but the name, so it cannot tell whether such a database exists.
+    fn require(&self, database: &str, right: Right, over: &str) -> Result<()> {
+        if !(1..=MAX_NAME_BYTES).contains(&database.len()) {
+            fail!(UNKNOWN_DATABASE, "database \"{database}\" does not exist");
+        }
+        if self.right(database).min(self.right(over)) < Some(right) {
+            fail!(INSUFFICIENT_PRIVILEGE, "permission denied for database {database}");
+        }
+        Ok(())
+    }
+
+    /// See [`Terms::tenant`].
+    pub fn tenant(&self) -> Option<Arc<str>> {
+        (self.right(ALL) != Some(Right::Write)).then(|| self.role.name.clone())
+    }
+
+    /// For a statement on `database`, in a session that has `chosen` these limits.
+    pub fn terms(&self, database: &str, chosen: &Amounts) -> Terms {
+        let limit = |limit| self.limit(limit, database, chosen);
+        Terms {
+            tenant: self.tenant(),
+            limits: Limits {
+                statement_memory: limit(Limit::StatementMemory),
+                temp_file_limit: limit(Limit::TempFiles),
+                max_size: limit(Limit::MaxSize),
+            },
+            write_rate: limit(Limit::WriteRate).filter(|&rate| rate != UNLIMITED).and_then(NonZeroU64::new),
+        }
+    }
+
+    /// The databases that it has grants on. `None` if it may read all.
+    pub fn only_databases(&self) -> Option<Vec<String>> {
+        self.right(ALL).is_none().then(|| self.role.grants.keys().cloned().collect())
+    }
+
+    /// For `pg_roles`, with whether each may log in. A role learns of no other.
+    pub async fn visible_roles(&self, backend: &mut impl Backend) -> Result<Vec<(String, bool)>> {
+        match self.only_role() {
+            Some(own) => Ok(vec![(own, self.role.may_log_in)]),
+            None => store::list_roles(backend).await,
+        }
+    }
+
+    pub fn check_reading(&self, database: &str) -> Result<()> {
+        self.require(database, Right::Read, database)
+    }
+
+    /// Every statement passes here before the backend hears of it. One that the scanner took for a
+    /// read cannot write: the engine refuses that.
+    pub fn check(&self, database: &str, query: &Query) -> Result<()> {
+        let right = if query.effect == Effect::Read { Right::Read } else { Right::Write };
+        self.require(database, right, if query.manages_database { ALL } else { database })
+    }
+
+    /// Only the administrator changes roles, except that a role may change its own password and settings.
+    pub fn check_change(&self, RoleChange { role, action }: &RoleChange) -> Result<()> {
+        use RoleAction::{Require, Reset, Set, SetPassword};
+        match (self.is_administrator(), action) {
+            (true, Set { database: Some(database), .. } | Reset { database: Some(database), .. }) => {
+                self.require(database, Right::Write, database)
+            }
+            (true, Require | Set { .. } | Reset { .. }) => Ok(()),
+            (true, _) if role == ADMINISTRATOR => Err(SqlError::unsupported(
+                "changing the role postgres",
+                "It has every right, and its password is BUCKETBOUND_PASSWORD.",
+            )),
+            (true, _) => Ok(()),
+            (false, Set { database, .. } | Reset { database, .. }) if **role == *self.role.name => {
+                database.iter().try_for_each(|database| self.check_reading(database))
+            }
+            (false, Require | SetPassword(_)) if **role == *self.role.name => Ok(()),
+            (false, Set { .. } | Reset { .. }) => Err(SqlError::new(
+                SqlState::INSUFFICIENT_PRIVILEGE,
+                "permission denied to change the settings of databases or other roles",
+            )
+            .with_hint("Use ALTER ROLE CURRENT_USER [IN DATABASE name] SET.")),
+            (false, _) => fail!(INSUFFICIENT_PRIVILEGE, "permission denied to change roles"),
+        }
+    }
+
+    /// What ALTER ROLE and ALTER DATABASE give a new session, other than limits. The later overrides.
+    pub fn defaults(&self) -> Vec<(String, String)> {
+        let (databases, scopes) = (self.hold.roles.databases(), [ALL, &self.own]);
+        let of_all = scopes.into_iter().filter_map(|database| databases.get(database));
+        let of_role = scopes.into_iter().filter_map(|database| self.role.settings.get(database));
+        of_all.chain(of_role).flat_map(|stored| stored.defaults.iter().cloned()).collect()
+    }
+
+    /// What the administrator has set, in PostgreSQL's order: for the role in the database, for the
+    /// role, for the database, for all. The database that a statement is sent to comes before the one
+    /// that the client connected to.
+    fn ceiling(&self, limit: Limit, database: &str) -> Option<u64> {
+        // These two describe a database, and not the connection that happens to write it.
+        let is_of_database = matches!(limit, Limit::MaxSize | Limit::WriteRate);
+        let scopes = [database, if is_of_database { database } else { &self.own }, ALL];
+        let of_role = scopes.iter().find_map(|&scope| self.role.settings.get(scope)?.ceilings[limit]);
+        if !self.hold.roles.has_databases() {
+            return of_role;
+        }
+        let databases = self.hold.roles.databases();
+        let of = |scope: &str| databases.get(scope)?.ceilings[limit];
+        match (of_role, of(database)) {
+            (Some(of_role), Some(of_database)) if is_of_database => Some(of_role.min(of_database)),
+            _ => of_role.or_else(|| scopes.into_iter().find_map(of)),
+        }
+    }
+
+    /// The limit for a statement on `database`, in a session that has `chosen` these with SET. Only
+    /// the administrator can choose more than the ceiling. `None` leaves it to the database's owner.
+    pub fn limit(&self, limit: Limit, database: &str, chosen: &Amounts) -> Option<u64> {
+        let stored = |scope: &str| self.role.settings.get(scope)?.chosen[limit];
+        let chosen = chosen[limit].or_else(|| [database, &self.own, ALL].into_iter().find_map(stored));
+        let ceiling = || self.ceiling(limit, database).or(self.default(limit));
+        match chosen {
+            None => ceiling(),
+            Some(chosen) if self.is_administrator() => Some(chosen),
+            Some(chosen) => Some(chosen.min(ceiling().unwrap_or(self.owners_default(limit)))),
+        }
+    }
+
+    fn default(&self, limit: Limit) -> Option<u64> {
+        match limit {
+            Limit::StatementTimeout => Some(60_000),
+            // An open transaction keeps old versions in memory, so it may not be forgotten for ever.
+            Limit::IdleInTransaction => Some(600_000),
+            // All databases on a node share its log. The administrator's bulk loads are its own affair.
+            Limit::WriteRate => (!self.is_administrator()).then_some(32 << 20),
+            _ => None,
+        }
+    }
+
+    /// What an owner like this node takes `None` for.
+    fn owners_default(&self, limit: Limit) -> u64 {
+        match limit {
+            Limit::TempFiles | Limit::StatementMemory => self.hold.roles.statement_bytes,
+            _ => UNLIMITED,
+        }
+    }
+
+    pub fn timeout(&self, limit: Limit, database: &str, chosen: &Amounts) -> Option<Duration> {
+        self.limit(limit, database, chosen).filter(|&amount| amount != UNLIMITED).map(Duration::from_millis)
+    }
+
+    pub fn show(&self, limit: Limit, database: &str, chosen: &Amounts) -> String {
+        limit.show(self.limit(limit, database, chosen).unwrap_or(self.owners_default(limit)))
+    }
+
+    /// Refuses a choice that would have no effect. No limit rests on this: see [`Access::limit`].
+    pub fn check_choice(&self, limit: Limit, value: &str, database: &str) -> Result<()> {
+        let most = match limit {
+            Limit::Connections => self.role.settings.get(ALL).and_then(|stored| stored.ceilings[limit]),
+            _ => self.ceiling(limit, database).or(self.default(limit)),
+        };
+        let most = most.unwrap_or(self.owners_default(limit));
+        if limit.parse(value)? > most && !self.is_administrator() {
+            let message =
+                format!("permission denied to raise \"{}\" above {}", limit.name(), limit.show(most));
+            let hint = "Only the administrator can, with ALTER ROLE or ALTER DATABASE.";
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(hint));
+        }
+        Ok(())
+    }
+
+    /// The same for SET. Tools ask for no timeouts as a matter of course, pg_dump among them, so
+    /// for those the ceiling is taken without a word.
+    pub fn check_setting(&self, name: &str, value: &str, database: &str) -> Result<()> {
+        let limit = Limit::named(name).filter(|limit| !limit.is_timeout());
+        limit.map_or(Ok(()), |limit| self.check_choice(limit, value, database))
+    }
+
+    /// As in PostgreSQL, the administrator has none.
+    pub fn connection_limits(&self) -> ConnectionLimits {
+        if self.is_administrator() {
+            return ConnectionLimits::default();
+        }
+        let of_role = self.role.settings.get(ALL);
+        let [ceiling, chosen] = [of_role.map(|it| it.ceilings), of_role.map(|it| it.chosen)]
+            .map(|amounts| amounts.and_then(|amounts| amounts[Limit::Connections]));
+        let databases = self.hold.roles.databases();
+        ConnectionLimits {
+            of_role: ceiling.into_iter().chain(chosen).min(),
+            is_granted: ceiling.is_some(),
+            of_database: databases.get(&*self.own).and_then(|stored| stored.ceilings[Limit::Connections]),
+        }
+    }
+}
+
+/// For the whole cluster.
+#[derive(Default)]
+pub struct ConnectionLimits {
+    pub of_role: Option<u64>,
+    /// The administrator has given the role a limit, which replaces its default share of a node.
+    pub is_granted: bool,
+    pub of_database: Option<u64>,
+}

@@ -1,0 +1,296 @@
+//! The tables of `pg_access`, and the statements that read and change them.
+//!
+//! Every change takes the next generation number, and notes it in `changes` beside the role or
+//! database that it concerns. So a node reads only what has changed since it last looked.
+
+use std::sync::Arc;
+
+use host::{Host, Map};
+use sql::{
+    Answer, Arguments, Effect, Format, Statement,
+    scan::{Right, RoleAction, RoleChange},
+};
+use values::{Result, SqlError, SqlState, fail};
+
+use super::{ADMINISTRATOR, ALL, Access, ROLES_DATABASE, Role, Stored};
+use crate::{Backend, Cancel, Ending, Routed, Terms, audit::Change, limits::Limit, scram::Verifier};
+
+const EVERY_ROLE: &str = RoleChange::EVERY_ROLE;
+
+/// The empty name stands for all roles or all databases. A ceiling is a limit that the administrator
+/// set, and is a row apart from the role's own choice, so that the role can neither replace nor reset it.
+const TABLES: [&str; 9] = [
+    "CREATE TABLE IF NOT EXISTS generation (id integer PRIMARY KEY, number bigint NOT NULL)",
+    "INSERT INTO generation VALUES (1, 0) ON CONFLICT DO NOTHING",
+    "CREATE TABLE IF NOT EXISTS changes (role text, database text, number bigint NOT NULL, \
+     PRIMARY KEY (role, database))",
+    "CREATE INDEX IF NOT EXISTS changes_by_number ON changes (number)",
+    "CREATE TABLE IF NOT EXISTS roles (name text PRIMARY KEY, identity text NOT NULL, \
+     may_log_in boolean NOT NULL DEFAULT false, verifier text, settings bigint CHECK (settings <= 64))",
+    "CREATE TABLE IF NOT EXISTS grants (role text REFERENCES roles ON DELETE CASCADE, database text, \
+     writes boolean NOT NULL, PRIMARY KEY (role, database))",
+    "CREATE INDEX IF NOT EXISTS grants_by_database ON grants (database)",
+    "CREATE TABLE IF NOT EXISTS settings (role text, database text, name text, is_ceiling boolean, \
+     value text NOT NULL, PRIMARY KEY (role, database, name, is_ceiling))",
+    "CREATE INDEX IF NOT EXISTS settings_by_database ON settings (database)",
+];
+
+/// What has changed since some generation.
+#[derive(Default)]
+pub(super) struct Changes {
+    pub generation: i64,
+    pub roles: Vec<Arc<str>>,
+    /// With all that is set for each now.
+    pub databases: Map<String, Option<Stored>>,
+}
+
+/// The changes after a generation, and these roles, all at one moment.
+pub(super) async fn read(
+    backend: &mut impl Backend,
+    after: i64,
+    names: &[Arc<str>],
+) -> Result<(Changes, Map<Arc<str>, Arc<Role>>)> {
+    const CHANGES: &str = "SELECT c.number, c.role, c.database, s.name, s.value FROM changes c \
+        LEFT JOIN settings s ON c.role = '' AND s.role = c.role AND s.database = c.database WHERE c.number > $1";
+    const OF_ROLE: [&str; 3] = [
+        "SELECT identity, may_log_in, verifier FROM roles WHERE name = $1",
+        "SELECT database, writes FROM grants WHERE role = $1",
+        "SELECT database, name, value, is_ceiling FROM settings WHERE role = $1",
+    ];
+    let of_roles = names.iter().flat_map(|name| OF_ROLE.map(|query| statement(Effect::Read, query, &[name])));
+    let reads = [statement(Effect::Read, CHANGES, &[&after.to_string()])].into_iter().chain(of_roles);
+    let answers = ask(backend, reads.collect()).await?;
+    let Some((changed, of_roles)) = answers.split_first() else { return Ok(Default::default()) };
+
+    let mut changes = Changes::default();
+    for [number, role, database, name, value] in rows(changed) {
+        changes.generation = changes.generation.max(number.parse().unwrap_or(0));
+        if role != EVERY_ROLE {
+            changes.roles.push(role.into());
+            continue;
+        }
+        let stored = changes.databases.entry(database).or_default();
+        if !name.is_empty() {
+            stored.get_or_insert_default().add(name, value, true);
+        }
+    }
+    let roles = names.iter().zip(of_roles.as_chunks().0);
+    Ok((changes, roles.map(|(name, answers)| (name.clone(), Arc::new(role(name, answers)))).collect()))
+}
+
+fn role(name: &Arc<str>, [row, grants, settings]: &[Answer; 3]) -> Role {
+    let mut role = Role { name: name.clone(), ..Role::default() };
+    if let Some([identity, may_log_in, verifier]) = rows(row).next() {
+        (role.identity, role.may_log_in) = (identity, may_log_in == "t");
+        role.verifier = Verifier::parse(&verifier);
+    }
+    let right = |writes| if writes == "t" { Right::Write } else { Right::Read };
+    role.grants = rows(grants).map(|[database, writes]| (database, right(writes))).collect();
+    for [database, name, value, is_ceiling] in rows(settings) {
+        role.settings.entry(database).or_default().add(name, value, is_ceiling == "t");
+    }
+    role
+}
+
+pub(super) async fn list_roles(backend: &mut impl Backend) -> Result<Vec<(String, bool)>> {
+    let all = statement(Effect::Read, "SELECT name, may_log_in FROM roles ORDER BY name", &[]);
+    let answers = ask(backend, vec![all]).await?;
+    Ok(answers.iter().flat_map(rows).map(|[name, may_log_in]| (name, may_log_in == "t")).collect())
+}
+
+/// No answers if there has never been a role.
+async fn ask(backend: &mut impl Backend, reads: Vec<Routed>) -> Result<Vec<Answer>> {
+    let outcome = backend.whole(reads, Ending::Commit, &Cancel::default()).await;
+    match outcome.error.map(|error| error.state) {
+        None => Ok(outcome.answers),
+        Some(SqlState::UNKNOWN_DATABASE | SqlState::UNKNOWN_SCHEMA) => Ok(Vec::new()),
+        Some(_) => fail!(RETRY, "the roles cannot be read just now"),
+    }
+}
+
+/// Rows as text, with NULL as the empty string.
+fn rows<const N: usize>(answer: &Answer) -> impl Iterator<Item = [String; N]> {
+    answer.rows().map(|row| {
+        let mut fields = row.fields();
+        std::array::from_fn(|_| String::from_utf8_lossy(fields.next().flatten().unwrap_or_default()).into())
+    })
+}
+
+fn statement(effect: Effect, template: &str, parameters: &[&str]) -> Routed {
+    let mut arguments = Arguments::default();
+    for parameter in parameters {
+        arguments.push_parameter(0, Format::Text, Some(parameter.as_bytes()));
+    }
+    let statement = Statement::new(template.into(), arguments, effect);
+    Routed { database: ROLES_DATABASE.into(), statement, terms: Terms::default() }
+}
+
+fn write(template: &str, parameters: &[&str]) -> Routed {
+    statement(Effect::Write, template, parameters)
+}
+
+fn flag(on: bool) -> &'static str {
+    if on { "t" } else { "f" }
+}
+
+/// Makes the database of roles, unless it is there.
+pub fn preparation() -> impl Iterator<Item = Routed> {
+    let create = format!("CREATE SCHEMA IF NOT EXISTS {ROLES_DATABASE}");
+    [statement(Effect::CreateDatabase, &create, &[])].into_iter().chain(TABLES.map(|table| write(table, &[])))
+}
+
+pub fn next_generation() -> Routed {
+    write("UPDATE generation SET number = number + 1", &[])
+}
+
+/// Takes away a database's grants and settings, so that none passes to the next of its name.
+pub fn forgetting(database: &str) -> [Routed; 5] {
+    [
+        "UPDATE changes SET number = (SELECT number FROM generation) \
+         WHERE role = '' AND database = $1",
+        "UPDATE changes SET number = (SELECT number FROM generation) \
+         WHERE role IN (SELECT role FROM grants WHERE database = $1)",
+        "UPDATE changes SET number = (SELECT number FROM generation) \
+         WHERE role IN (SELECT role FROM settings WHERE database = $1 AND role <> '')",
+        "DELETE FROM grants WHERE database = $1",
+        "DELETE FROM settings WHERE database = $1",
+    ]
+    .map(|template| write(template, &[database]))
+}
+
+/// The statements that make one change, after [`next_generation`]. A setting has one value by now.
+pub fn changing(host: &Host, by: &Access, RoleChange { role, action }: &RoleChange) -> Result<Vec<Routed>> {
+    let identity = || format!("{:016x}", host.random());
+    let mut statements = match action {
+        RoleAction::Require if role == ADMINISTRATOR => return Ok(Vec::new()),
+        // A missing role has to fail the transaction where it runs, before it commits.
+        RoleAction::Require if by.is_administrator() => {
+            return Ok(vec![write("SELECT 1 / count(*) FROM roles WHERE name = $1", &[role])]);
+        }
+        // So must a session that is about to be ended, or it could set its password back.
+        RoleAction::Require => {
+            let is_still_itself = "SELECT 1 / count(*) FROM roles WHERE name = $1 AND identity = $2";
+            return Ok(vec![write(is_still_itself, &[role, &by.identity])]);
+        }
+        RoleAction::Create => {
+            vec![write("INSERT INTO roles (name, identity) VALUES ($1, $2)", &[role, &identity()])]
+        }
+        RoleAction::SetPassword(password) => {
+            let password = password.as_deref().filter(|password| !password.is_empty());
+            let verifier = password.map(|password| Verifier::to_store(host, password)).transpose()?;
+            let identity = if by.is_administrator() { identity() } else { by.identity.clone() };
+            let set = "UPDATE roles SET verifier = nullif($2, ''), identity = $3 WHERE name = $1";
+            vec![write(set, &[role, &verifier.unwrap_or_default(), &identity])]
+        }
+        RoleAction::SetLogin(true) => {
+            vec![write("UPDATE roles SET may_log_in = true WHERE name = $1", &[role])]
+        }
+        RoleAction::SetLogin(false) => {
+            vec![write(
+                "UPDATE roles SET may_log_in = false, identity = $2 WHERE name = $1",
+                &[role, &identity()],
+            )]
+        }
+        RoleAction::Drop => vec![
+            write("DELETE FROM roles WHERE name = $1", &[role]),
+            write("DELETE FROM settings WHERE role = $1", &[role]),
+        ],
+        RoleAction::Grant { database, right } => vec![write(
+            "INSERT INTO grants VALUES ($1, $2, $3) \
+             ON CONFLICT (role, database) DO UPDATE SET writes = grants.writes OR excluded.writes",
+            &[role, database.as_deref().unwrap_or(ALL), flag(*right == Right::Write)],
+        )],
+        RoleAction::Revoke { database, right } => vec![write(
+            match right {
+                Right::Read => "DELETE FROM grants WHERE role = $1 AND $2 IN (database, '')",
+                Right::Write => "UPDATE grants SET writes = false WHERE role = $1 AND $2 IN (database, '')",
+            },
+            &[role, database.as_deref().unwrap_or(ALL)],
+        )],
+        RoleAction::Reset { database, name } => resetting(by, role, database.as_deref(), name.as_deref()),
+        RoleAction::Set { database, name, values } => {
+            let mut statements = resetting(by, role, database.as_deref(), Some(name));
+            let is_ceiling = flag(by.is_administrator() && Limit::named(name).is_some());
+            let row = [role, database.as_deref().unwrap_or(ALL), name, is_ceiling, &values[0]];
+            statements.push(write("INSERT INTO settings VALUES ($1, $2, $3, $4, $5)", &row));
+            // The count is kept only to be checked.
+            let count = "UPDATE roles SET settings = \
+                (SELECT count(*) FROM settings WHERE role = $1 AND NOT is_ceiling) WHERE name = $1";
+            statements.extend((!by.is_administrator()).then(|| write(count, &[role])));
+            statements
+        }
+    };
+    let database = match action {
+        RoleAction::Set { database, .. } | RoleAction::Reset { database, .. } if role == EVERY_ROLE => {
+            database
+        }
+        _ => &None,
+    };
+    statements.push(write(
+        "INSERT INTO changes VALUES ($1, $2, (SELECT number FROM generation)) \
+         ON CONFLICT (role, database) DO UPDATE SET number = excluded.number",
+        &[role, database.as_deref().unwrap_or(ALL)],
+    ));
+    Ok(statements)
+}
+
+/// As in PostgreSQL, RESET ALL leaves CONNECTION LIMIT alone.
+fn resetting(by: &Access, role: &str, database: Option<&str>, name: Option<&str>) -> Vec<Routed> {
+    let must_exist = database
+        .map(|database| Routed { database: database.into(), ..statement(Effect::Read, "SELECT 1", &[]) });
+    let (compared, name) = name.map_or(("<>", Limit::Connections.name()), |name| ("=", name));
+    let delete = format!(
+        "DELETE FROM settings WHERE role = $1 AND database = $2 AND name {compared} $3 AND ($4 OR NOT is_ceiling)"
+    );
+    let delete = write(&delete, &[role, database.unwrap_or(ALL), name, flag(by.is_administrator())]);
+    // A role's own change touches no other database, whose lock it could be made to wait for.
+    must_exist.filter(|_| by.is_administrator()).into_iter().chain([delete]).collect()
+}
+
+/// Puts an error from [`changing`] in terms of the role.
+pub fn explain(error: SqlError, role: &str) -> SqlError {
+    match error.state {
+        SqlState::UNIQUE_VIOLATION => {
+            SqlError::new(SqlState::DUPLICATE_OBJECT, format!("role \"{role}\" already exists"))
+        }
+        SqlState::DIVISION_BY_ZERO => {
+            SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{role}\" does not exist"))
+        }
+        SqlState::CHECK_VIOLATION => {
+            SqlError::new(SqlState::LIMIT_EXCEEDED, "a role may store at most 64 settings")
+        }
+        _ => error,
+    }
+}
+
+/// For the audit log. Of settings' values it has only those of limits, since others may be secrets.
+pub fn describe(RoleChange { role, action }: &RoleChange) -> Option<Change> {
+    let named = |database: &Option<String>| Some(database.clone().unwrap_or("*".into()));
+    let (action, database, detail) = match action {
+        RoleAction::Require => return None,
+        RoleAction::Create => ("create role", None, None),
+        RoleAction::SetPassword(_) => ("set password", None, None),
+        RoleAction::SetLogin(true) => ("allow login", None, None),
+        RoleAction::SetLogin(false) => ("forbid login", None, None),
+        RoleAction::Drop => ("drop role", None, None),
+        RoleAction::Grant { database, right: Right::Read } => ("grant", named(database), Some("read".into())),
+        RoleAction::Grant { database, right: Right::Write } => ("grant", named(database), Some("all".into())),
+        RoleAction::Revoke { database, right: Right::Read } => {
+            ("revoke", named(database), Some("all".into()))
+        }
+        RoleAction::Revoke { database, right: Right::Write } => {
+            ("revoke", named(database), Some("write".into()))
+        }
+        RoleAction::Set { database, name, values } => {
+            let detail = Limit::named(name).map_or(name.clone(), |_| format!("{name} = {}", values[0]));
+            ("set", named(database), Some(detail))
+        }
+        RoleAction::Reset { database, name } => ("reset", named(database), named(name)),
+    };
+    Some(Change {
+        action,
+        role: Some(if role == EVERY_ROLE { "*".into() } else { role.clone() }),
+        database,
+        detail,
+    })
+}

@@ -1,0 +1,124 @@
+//! What `pg_stat_activity` shows of this session, and this session's own queries of it.
+
+use std::sync::Arc;
+
+use sql::{
+    SessionState, Sessions, Signal, Statement,
+    scan::{Control, Query, Scanned},
+};
+use values::{Result, SqlError, SqlState};
+
+use super::{Session, pending::Reply, transaction::Status};
+use crate::{
+    Backend,
+    registry::{Inquiry, shown},
+    wire::Severity,
+};
+
+/// Sessions, of up to 1.3 kB each.
+const LONG_LIST: usize = 500;
+pub const HIDDEN: &str = "<not shown, as it may hold a password>";
+
+/// A statement that the scanner refused may be a mistyped one about a role.
+pub fn may_be_shown(statement: &Result<Scanned>) -> bool {
+    !matches!(statement, Ok(Scanned::Control(Control::Role { .. })) | Err(_))
+}
+
+impl<B: Backend> Session<'_, B> {
+    /// Shows a statement as the one that is running. The session runs ahead, so a COMMIT that came
+    /// with the real work does not replace it.
+    pub(super) fn show_running(&mut self, text: &str, is_control: bool) {
+        if is_control && !self.pending.is_empty() {
+            return;
+        }
+        let now = *self.block.received.get_or_insert_with(|| self.front.host.wall_micros());
+        let mut activity = self.seat.line.activity.lock();
+        (activity.state, activity.state_changed) = (SessionState::Active, now);
+        activity.query_started = Some(now);
+        activity.transaction_started.get_or_insert(now);
+        activity.query.clear();
+        activity.query.push_str(shown(text));
+    }
+
+    pub(super) fn show_waiting(&self) {
+        let mut activity = self.seat.line.activity.lock();
+        activity.state = match self.block.status {
+            _ if self.copying.is_some() => return,
+            Status::Failed(_) => SessionState::InFailedTransaction,
+            _ if self.block.is_begun() => SessionState::InTransaction,
+            _ => SessionState::Idle,
+        };
+        activity.state_changed = self.front.host.wall_micros();
+        activity.transaction_started.take_if(|_| !self.block.is_begun());
+        let application = self.settings.current.application_name();
+        if activity.application != application {
+            activity.application = application.into();
+        }
+    }
+
+    /// Runs a query of sessions here, and then sends its signals.
+    pub(super) async fn consult_sessions(
+        &mut self,
+        mut statement: Statement,
+        query: &Query,
+        reply: Reply,
+    ) -> Result<()> {
+        // A signal cannot be taken back if a statement before it turns out to have failed.
+        self.run_pending_in_passing().await?;
+        self.check_access(|_| Ok(()))?;
+        let (front, role) = (self.front, self.access.only_role());
+        // A list may be of megabytes, so roles take turns. The administrator does not wait behind them.
+        let mut turn = None;
+        if role.is_some() && query.names.lists_sessions {
+            let (limit, cancel) = (self.time_limit(), self.cancel.clone());
+            let waiting = std::pin::pin!(async {
+                tokio::select! {
+                    biased;
+                    turn = front.listings.acquire() => Ok(turn),
+                    error = cancel.wait() => Err(error.clone()),
+                }
+            });
+            turn = Some(self.watch.limit(limit, &cancel, waiting).await?);
+        }
+        let mut visible = Vec::new();
+        if query.names.lists_sessions {
+            for report in front.inquire(&mut self.backend, Inquiry::List { role: role.clone() }).await {
+                match report {
+                    Some(report) => visible.extend(report.sessions),
+                    None => self.warn_of_silence(),
+                }
+            }
+            visible.sort_by_key(|session| session.process);
+        }
+        // A slow query of a short list must not keep others from their turns.
+        turn.take_if(|_| visible.len() < LONG_LIST);
+        let sessions = Arc::new(Sessions {
+            process: self.seat.process,
+            database: self.own.clone(),
+            are_all: role.is_none(),
+            visible,
+            signals: Default::default(),
+        });
+        statement.sessions = Some(sessions.clone());
+        let answer = self.evaluate_locally(statement).await?;
+
+        let signals = Vec::from_iter(std::mem::take(&mut *sessions.signals.lock()));
+        for &(process, signal) in &signals {
+            let action = if signal == Signal::Cancel { "cancel" } else { "terminate" };
+            front.audit.signal(&self.seat.line, action, process);
+        }
+        if !signals.is_empty() {
+            let reports = front.inquire(&mut self.backend, Inquiry::Signal { role, signals }).await;
+            reports.iter().filter(|report| report.is_none()).for_each(|_| self.warn_of_silence());
+        }
+        // It may have signalled itself.
+        self.cancel.get().cloned().map_or(Ok(()), Err)?;
+        self.answer(reply, answer);
+        Ok(())
+    }
+
+    fn warn_of_silence(&mut self) {
+        let warning = SqlError::new(SqlState::WARNING, "a node did not answer, so its sessions are left out");
+        self.replies.error(Severity::Warning, &warning);
+    }
+}

@@ -1,0 +1,108 @@
+//! Changes to roles, grants, stored settings and databases, and what the audit log hears of them.
+
+use sql::{
+    Effect,
+    scan::{Query, RoleAction, RoleChange},
+};
+use values::{Result, fail};
+
+use super::{Session, fairness::TURN, pending::Reply};
+use crate::{
+    Backend,
+    audit::Change,
+    limits::Limit,
+    roles::{ROLES_DATABASE, store},
+    settings::Settings,
+};
+
+/// A role's settings are kept in memory by every node that it is connected to.
+const MAX_STORED_BYTES: usize = 1024;
+
+impl<B: Backend> Session<'_, B> {
+    pub(super) async fn change_roles(&mut self, tag: &'static str, changes: &[RoleChange]) -> Result<()> {
+        self.check_access(|_| Ok(()))?;
+        let changes = changes.iter().map(|change| self.resolve(change)).collect::<Result<Vec<_>>>();
+        let changes = changes.inspect_err(|error| {
+            if error.state == values::SqlState::INSUFFICIENT_PRIVILEGE {
+                self.front.audit.denied(&self.seat.line, tag);
+            }
+        })?;
+        if self.is_read_only() {
+            fail!(READ_ONLY_TRANSACTION, "cannot execute {tag} in a read-only transaction");
+        }
+        if !self.access.is_administrator() {
+            self.front.roles.count_own_change(&self.access.role.name)?;
+        }
+        // Hashing a password takes a millisecond.
+        self.spend(TURN).await?;
+        self.begin_changing_roles()?;
+        for change in &changes {
+            for statement in store::changing(&self.front.host, &self.access, change)? {
+                self.defer(statement, Reply::Role(change.role.as_str().into()))?;
+            }
+            self.block.changes.extend(store::describe(change));
+        }
+        Ok(())
+    }
+
+    fn begin_changing_roles(&mut self) -> Result<()> {
+        self.block.changes_roles = true;
+        // Where a role is connected, the tables are there.
+        let preparation = self.access.is_administrator().then(store::preparation).into_iter().flatten();
+        preparation
+            .chain([store::next_generation()])
+            .try_for_each(|statement| self.defer(statement, Reply::Silent))
+    }
+
+    /// The change as it is to be stored, if this session may make it.
+    fn resolve(&self, change: &RoleChange) -> Result<RoleChange> {
+        let mut change = change.clone();
+        if change.role == RoleChange::CURRENT_ROLE {
+            change.role = self.access.role.name.to_string();
+        }
+        self.access.check_change(&change)?;
+        let RoleAction::Set { database, name, values } = &mut change.action else { return Ok(change) };
+        let value = if values.is_empty() { self.show(name)? } else { Settings::text_to_store(name, values)? };
+        if name.len() + value.len() > MAX_STORED_BYTES {
+            fail!(LIMIT_EXCEEDED, "a stored setting may hold at most {MAX_STORED_BYTES} bytes");
+        }
+        match Limit::named(name) {
+            Some(limit) => {
+                self.access.check_choice(limit, &value, database.as_deref().unwrap_or(&self.own))?
+            }
+            // A mistyped limit would protect nobody.
+            None if name.starts_with("bucketbound.") => {
+                fail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+            }
+            None => {}
+        }
+        *values = vec![value];
+        Ok(change)
+    }
+
+    /// Goes before CREATE or DROP DATABASE, in its transaction.
+    pub(super) async fn manage_database(&mut self, database: &str, query: &Query) -> Result<()> {
+        // A cluster that never had a role only looks.
+        if query.drops_database && (self.block.changes_roles || self.backend.exists(ROLES_DATABASE).await?) {
+            self.begin_changing_roles()?;
+            store::forgetting(database).into_iter().try_for_each(|it| self.defer(it, Reply::Silent))?;
+        }
+        let action = match query.effect {
+            Effect::CreateDatabase => "create database",
+            _ if query.drops_database => "drop database",
+            _ => "alter database",
+        };
+        self.block.changes.push(Change { action, role: None, database: Some(database.into()), detail: None });
+        Ok(())
+    }
+
+    /// The transaction has committed, or may have.
+    pub(super) fn report_changes(&mut self, outcome: &'static str) {
+        for change in std::mem::take(&mut self.block.changes) {
+            self.front.audit.change(&self.seat.line, &change, outcome);
+        }
+        if self.block.changes_roles {
+            self.front.roles.hurry();
+        }
+    }
+}
