@@ -76,8 +76,16 @@ impl Bucket {
         Request { class: self.class, rank: self.rank, verb, bytes, keys }
     }
 
+    /// For an object that is small, or at least expected to be.
     pub async fn get(&self, key: &str) -> Option<Bytes> {
-        self.insist(key, self.request(Verb::Get, 0, 0), || self.store.get(key, None)).await
+        self.get_sized(key, 0).await
+    }
+
+    /// The whole object, whatever its size. One that is taken for small is hedged for being slow when it
+    /// is only large, so say what a listing showed.
+    pub async fn get_sized(&self, key: &str, expected_bytes: u64) -> Option<Bytes> {
+        let request = self.request(Verb::Get, expected_bytes.min(MOST_RANGE_BYTES) as usize, 0);
+        self.insist(key, request, || self.store.get(key, None)).await
     }
 
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {

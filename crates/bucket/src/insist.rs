@@ -72,7 +72,7 @@ impl Bucket {
         let found = tokio::select! {
             biased;
             () = a_loser_stored_it, if !is_stored => None,
-            found = self.get(key), if !is_stored => Some(found),
+            found = self.get_sized(key, body.len() as u64), if !is_stored => Some(found),
             else => None,
         };
         self.linger(&request, losers);

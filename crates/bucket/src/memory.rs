@@ -34,6 +34,11 @@ impl MemoryStore {
         self.objects.lock()
     }
 
+    /// All that a LIST would show, at once and at no cost.
+    pub fn listing(&self, prefix: &str) -> Vec<Listed> {
+        self.objects().iter().filter(|(key, _)| key.starts_with(prefix)).map(describe).collect()
+    }
+
     fn request<T: Send>(&self, effect: impl FnOnce(&mut Objects) -> T + Send + 'static) -> Reply<T> {
         let Self { host, latency, objects } = self.clone();
         Box::pin(async move {
@@ -47,6 +52,10 @@ impl MemoryStore {
             Ok(answer)
         })
     }
+}
+
+fn describe((key, body): (&String, &Bytes)) -> Listed {
+    Listed { key: key.clone(), size: body.len() as u64, etag: format!("{:016x}", xxh3_64(body)) }
 }
 
 impl Store for MemoryStore {
@@ -88,11 +97,7 @@ impl Store for MemoryStore {
                 .range((start, Bound::Unbounded))
                 .take_while(|(key, _)| key.starts_with(&prefix))
                 .take(limit.min(KEYS_PER_REQUEST))
-                .map(|(key, body)| Listed {
-                    key: key.clone(),
-                    size: body.len() as u64,
-                    etag: format!("{:016x}", xxh3_64(body)),
-                })
+                .map(describe)
                 .collect()
         })
     }

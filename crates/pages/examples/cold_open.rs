@@ -58,9 +58,7 @@ impl Bench {
     }
 
     async fn open(&self, node: &Arc<PageStore>, epoch: u64) -> (Archive, Image) {
-        let keys: Vec<_> =
-            self.objects.objects().keys().filter(|key| key.starts_with(PREFIX)).cloned().collect();
-        let listed: Vec<_> = keys.iter().filter_map(|key| pages::SnapshotName::from_key(key)).collect();
+        let listed = self.objects.listing(PREFIX);
         let (archive, image, _) = node.open(PREFIX, &listed, epoch).await.unwrap();
         (archive, image)
     }

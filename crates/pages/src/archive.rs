@@ -11,7 +11,7 @@ use std::{
     sync::{Arc, OnceLock, Weak},
 };
 
-use bucket::{Created, envelope};
+use bucket::{Created, Listed, envelope};
 use bytes::Bytes;
 use futures::future::join_all;
 use host::{Set, broken};
@@ -26,7 +26,7 @@ use crate::{
     page::PAGE_SIZE,
     publish::Draft,
     snapshot::{Contents, Snapshot},
-    store::Urgency,
+    store::{Urgency, Wanted},
     upload::Uploads,
 };
 
@@ -87,13 +87,13 @@ impl Published {
 }
 
 impl PageStore {
-    /// Opens the newest of `listed`, the snapshots found under `prefix`, for the holder of
+    /// Opens the newest snapshot among the objects `listed` under `prefix`, for the holder of
     /// `epoch`. Returns its image and the note it was published with; with none listed, an
     /// empty image and no note.
     pub async fn open(
         self: &Arc<Self>,
         prefix: &str,
-        listed: &[SnapshotName],
+        listed: &[Listed],
         epoch: u64,
     ) -> Result<(Archive, Image, Option<Bytes>), PageError> {
         let shelf = self.shelf(prefix);
@@ -108,14 +108,16 @@ impl PageStore {
             retired: Vec::new(),
             next_sweep: self.tuning.sweep_snapshots,
         };
+        let listed: Vec<_> =
+            listed.iter().filter_map(|it| Some((SnapshotName::from_key(&it.key)?, it.size))).collect();
         let newest = match broken("order-by-version") {
-            true => listed.iter().max_by_key(|name| (name.count, Reverse(name.epoch))),
+            true => listed.iter().max_by_key(|(name, _)| (name.count, Reverse(name.epoch))),
             false => listed.iter().max(),
         };
-        let Some(&name) = newest else { return Ok((archive, Image::empty(), None)) };
+        let Some(&(name, size)) = newest else { return Ok((archive, Image::empty(), None)) };
 
         let key = name.key(prefix);
-        let bytes = self.download(&key, None, Urgency::Demand).await?;
+        let bytes = self.download(&key, Wanted::Whole(size), Urgency::Demand).await?;
         let (size, encoded) = (bytes.len(), bytes.clone());
         let manifest = self.compute(size, move || Manifest::decode(&key, &encoded)).await?;
         self.keep_on_disk(manifest.nonce, 0, bytes);
@@ -136,7 +138,7 @@ impl PageStore {
             self.host.spawn(async move { drop(snapshot.section(&section).await) });
         }
 
-        let older = listed.iter().filter(|older| **older < name);
+        let older = listed.iter().map(|(older, _)| older).filter(|older| **older < name);
         archive.retired = older.map(|older| Retired::unneeded(older.key(prefix))).collect();
         archive.uploads.next_number = snapshot.number + 1;
         archive.newest = Some(snapshot);

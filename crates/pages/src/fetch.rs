@@ -12,7 +12,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::{
     Image, Miss, PageError, ReadFailure,
     cache::{self, Cached, Hold, Key},
-    manifest::Root,
+    manifest::{Place, Root},
     page::{PAGE_SIZE, Page, PageNumber},
     snapshot::Snapshot,
     store::Urgency,
@@ -85,7 +85,7 @@ impl Image {
         store.count(|totals| totals.misses += 1);
         held.misses += 1;
 
-        let (mut wanted, urgency) = self.guess(miss, held.misses);
+        let (mut wanted, mut urgency) = self.guess(miss, held.misses);
         wanted.retain(|&number| number != page && self.is_stored(number));
         // Half, so that one scan never leaves another to go a page at a time.
         wanted.truncate(store.read_ahead.available_permits().div_ceil(2));
@@ -100,6 +100,12 @@ impl Image {
         held.add(base.shelf.hold(entries), None);
         if wanted.is_empty() {
             self.warm_around(page);
+        }
+        // The manifest comes whole, so all its pages are held, or each might bring it once more.
+        if root.place(page) == Some(Place::Inline) {
+            wanted.retain(|_| urgency != Urgency::Guess);
+            wanted.extend(root.inline.iter().filter(|&&number| self.is_stored(number)));
+            urgency = Urgency::Demand;
         }
         let pages = load_with(base, &root, page, wanted, urgency).await?;
         let stored = pages.iter().find(|(key, _)| key.1 == page).expect("it was demanded").1.clone();

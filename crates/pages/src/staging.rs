@@ -28,7 +28,7 @@ use crate::{
     image::Generation,
     manifest::{self, Object},
     page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of},
-    store::Urgency,
+    store::{Urgency, Wanted},
 };
 
 /// Where an ordinary delta has the length of the file, which is never this.
@@ -219,7 +219,7 @@ impl PageStore {
     ) -> Result<Vec<(PageNumber, Page)>, PageError> {
         let fetch = async |object: Object| {
             let key = object.key(prefix);
-            let body = self.download(&key, Some(0..object.bytes.into()), Urgency::Demand).await?;
+            let body = self.download(&key, Wanted::Whole(object.bytes.into()), Urgency::Demand).await?;
             let inflate = move || {
                 let packed =
                     frame::unpack(object.nonce, 0, &body).map_err(|problem| Corrupt::new(&key, problem))?;

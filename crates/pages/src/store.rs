@@ -71,6 +71,12 @@ pub(crate) enum Urgency {
     Guess,
 }
 
+pub(crate) enum Wanted {
+    Range(Range<u64>),
+    /// With the size that we expect.
+    Whole(u64),
+}
+
 /// Whole frames of a page object, or all of any other object.
 pub(crate) struct Request {
     pub key: String,
@@ -204,7 +210,7 @@ impl PageStore {
                 return Ok(decoded);
             }
         }
-        let bytes = self.download(&key, Some(range.clone()), urgency).await?;
+        let bytes = self.download(&key, Wanted::Range(range.clone()), urgency).await?;
         let checked = bytes.clone();
         let decoded = self.compute(bytes.len(), move || match decode(&key, &checked) {
             Ok(_) if checked.len() as u64 != length => Err(Corrupt::new(&key, "it is too short").into()),
@@ -216,7 +222,7 @@ impl PageStore {
     pub(crate) async fn download(
         &self,
         key: &str,
-        range: Option<Range<u64>>,
+        wanted: Wanted,
         urgency: Urgency,
     ) -> Result<Bytes, PageError> {
         let bucket = self.bucket.for_class(match urgency {
@@ -224,9 +230,9 @@ impl PageStore {
             Urgency::Bulk => Class::Bulk,
             Urgency::Guess => Class::Background,
         });
-        let found = match range {
-            Some(range) => bucket.get_range(key, range).await,
-            None => bucket.get(key).await,
+        let found = match wanted {
+            Wanted::Range(range) => bucket.get_range(key, range).await,
+            Wanted::Whole(expected_bytes) => bucket.get_sized(key, expected_bytes).await,
         };
         let bytes = found.ok_or_else(|| PageError::Missing(key.to_owned()))?;
         self.count(|totals| {

@@ -43,7 +43,8 @@ pub(crate) async fn newest(bucket: &Bucket, writer: Incarnation) -> Result<Floor
     let folder = keys::floors(writer);
     loop {
         let Some(last) = bucket.list(&folder, None).await.pop() else { return Ok(Floor::default()) };
-        let Some(floor) = read(bucket, &last.key).await? else { continue };
+        let Some(found) = bucket.get_sized(&last.key, last.size).await else { continue };
+        let floor = Floor::decode(&last.key, &found)?;
         // Between our LIST and our GET, the writer may have replaced this floor, and a slow
         // sealer may have put a last floor, with a void seal, in the key that it freed.
         if floor.estate.is_none()

@@ -4,7 +4,7 @@
 //! renewed and never deleted, so an idle shard costs nothing.
 
 use bucket::{
-    Bucket, Created,
+    Bucket, Created, Listed,
     envelope::{self, Corrupt},
 };
 use serde::{Deserialize, Serialize};
@@ -49,20 +49,20 @@ impl Lease {
 /// What one LIST of a shard's prefix shows.
 pub(crate) struct Survey {
     pub newest_lease: Option<Epoch>,
-    pub snapshots: Vec<String>,
+    pub snapshots: Vec<Listed>,
 }
 
 impl Survey {
     pub async fn take(bucket: &Bucket, shard: &ShardId) -> Self {
         const PAGE: usize = 100;
-        let (prefix, mut snapshots) = (keys::shard(shard), Vec::<String>::new());
+        let (prefix, mut snapshots) = (keys::shard(shard), Vec::<Listed>::new());
         loop {
-            let page = bucket.list_page(&prefix, snapshots.last().map(String::as_str), PAGE).await;
+            let page = bucket.list_page(&prefix, snapshots.last().map(|last| &*last.key), PAGE).await;
             let more = page.len() == PAGE;
             for object in page {
                 match keys::lease_epoch(&object.key) {
                     Some(epoch) => return Self { newest_lease: Some(epoch), snapshots },
-                    None => snapshots.push(object.key),
+                    None => snapshots.push(object),
                 }
             }
             if !more {

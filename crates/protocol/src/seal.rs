@@ -11,7 +11,7 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use futures::{StreamExt, stream};
-use host::{Set, broken};
+use host::{Map, broken};
 
 use crate::{
     Incarnation, Position,
@@ -33,19 +33,20 @@ pub(crate) async fn seal(
 ) -> Result<(Vec<Arc<Batch>>, Position), Corrupt> {
     let after = floor.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
     let listed = bucket.list(&keys::log(writer), after.as_deref()).await;
-    let listed: Set<u64> = listed.iter().filter_map(|object| keys::number(&object.key)).collect();
-    let first_free = (floor.0..).find(|position| !listed.contains(position)).expect("a listing is finite");
+    let sizes: Map<u64, u64> =
+        listed.iter().filter_map(|it| Some((keys::number(&it.key)?, it.size))).collect();
+    let first_free = (floor.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
 
     let (mut batches, mut reach) = (Vec::new(), floor.0..first_free + 1);
     loop {
         let mut occupants = stream::iter(reach.clone())
-            .map(|position| occupy(bucket, writer, Position(position), by, listed.contains(&position)))
+            .map(|position| occupy(bucket, writer, Position(position), by, sizes.get(&position).copied()))
             .buffered(READS_AT_ONCE)
             .zip(stream::iter(reach.clone()));
         while let Some((occupant, position)) = occupants.next().await {
             match occupant? {
                 Some(batch) => batches.push(batch),
-                None if broken("trust-own-seal") && listed.contains(&position) => {}
+                None if broken("trust-own-seal") && sizes.contains_key(&position) => {}
                 None => return Ok((batches, Position(position))),
             }
         }
@@ -59,10 +60,11 @@ async fn occupy(
     writer: Incarnation,
     position: Position,
     by: Incarnation,
-    listed: bool,
+    listed_size: Option<u64>,
 ) -> Result<Option<Arc<Batch>>, Corrupt> {
     let key = keys::position(writer, position);
-    let found = match if listed { bucket.get(&key).await } else { None } {
+    let read = if let Some(size) = listed_size { bucket.get_sized(&key, size).await } else { None };
+    let found = match read {
         Some(found) => found,
         None if broken("claim-without-seal") => return Ok(None),
         None => match bucket.create(&key, envelope::wrap(&LogObject::Seal { by })).await {

@@ -6,7 +6,7 @@
 //! relies on a newer one, and lose what lies between. To save round trips we go ahead with an
 //! earlier listing, and keep the result only if a listing after the floors shows the same snapshots.
 
-use bucket::{Bucket, envelope::Corrupt};
+use bucket::{Bucket, Listed, envelope::Corrupt};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use host::broken;
@@ -38,11 +38,11 @@ pub struct Opened<S> {
 pub trait Snapshots: Sync {
     type State: Send;
 
-    /// Opens the newest of the snapshots with these keys, for the holder of `epoch`.
+    /// Opens the newest of the listed snapshots, for the holder of `epoch`.
     fn open(
         &self,
         shard: &ShardId,
-        keys: &[String],
+        listed: &[Listed],
         epoch: Epoch,
     ) -> impl Future<Output = Result<Opened<Self::State>, Trouble>> + Send;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bucket::{Bucket, Rehearsal, Store};
 use futures::FutureExt;
 use host::{Host, Map};
-use pages::{CacheConfig, Image, PageStore, SnapshotName};
+use pages::{CacheConfig, Image, PageStore};
 use protocol::{
     Estates, Incarnation, Neighbours, NotAcquired, Rights, ShardId, Takeover, Trouble, Tuning, TxnId,
     Verdicts, Version, Walker, keys,
@@ -81,7 +81,6 @@ impl Inspector {
     pub async fn newest_snapshot(&self, shard: &ShardId) -> Result<Image, pages::PageError> {
         let prefix = keys::shard(shard);
         let listed = self.bucket.list(&keys::snapshots(shard), None).await;
-        let names: Vec<_> = listed.iter().filter_map(|object| SnapshotName::from_key(&object.key)).collect();
-        Ok(self.pages.open(&prefix, &names, u64::MAX).await?.1)
+        Ok(self.pages.open(&prefix, &listed, u64::MAX).await?.1)
     }
 }

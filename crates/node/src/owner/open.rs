@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bucket::{Class, envelope};
+use bucket::{Class, Listed, envelope};
 use bytes::Bytes;
 use host::{Map, broken};
 use pages::{Archive, Image, PageError, PageStore, SnapshotName};
@@ -198,12 +198,11 @@ impl Snapshots for Snapshotted<'_> {
     async fn open(
         &self,
         shard: &ShardId,
-        keys: &[String],
+        listed: &[Listed],
         epoch: Epoch,
     ) -> Result<Opened<Self::State>, Trouble> {
-        let (prefix, names) = (keys::shard(shard), keys.iter().filter_map(|key| SnapshotName::from_key(key)));
-        let (archive, image, note) =
-            self.0.open(&prefix, &names.collect::<Vec<_>>(), epoch.0).await.map_err(trouble)?;
+        let prefix = keys::shard(shard);
+        let (archive, image, note) = self.0.open(&prefix, listed, epoch.0).await.map_err(trouble)?;
         let version = note.map_or(Ok(Version::default()), |note| envelope::unwrap(&prefix, &note))?;
         Ok(Opened { id: archive.newest().map(Self::id), state: (archive, image), version })
     }

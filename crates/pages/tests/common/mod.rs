@@ -58,7 +58,7 @@ impl World {
     }
 
     pub async fn open_at(&self, node: &Arc<PageStore>, prefix: &str, epoch: u64) -> Result<Owner, PageError> {
-        let (archive, tip, note) = node.open(prefix, &self.listed(prefix), epoch).await?;
+        let (archive, tip, note) = node.open(prefix, &self.objects.listing(prefix), epoch).await?;
         Ok(Owner { archive, tip, note, connection: Connection::open().unwrap(), bucket: self.bucket.clone() })
     }
 

@@ -97,16 +97,17 @@ fn a_stopped_run_leaves_the_engine_as_it_was() {
 async fn a_run_that_misses_pages_ends_as_one_that_does_not() {
     let Database { engine, image: warm, .. } = billing(100_000);
     let host = Host::real();
-    let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new(host.clone(), Duration::ZERO)));
+    let objects = MemoryStore::new(host.clone(), Duration::ZERO);
+    let bucket = Bucket::new(host.clone(), Arc::new(objects.clone()));
     let store =
         || PageStore::new(host.clone(), bucket.clone(), CacheConfig { memory_bytes: 64 << 20, disk: None });
     let (mut archive, mut image, _) = store().open("shop/", &[], 1).await.unwrap();
     image.apply(&warm.delta_from(&Image::empty())).unwrap();
-    let name = archive.publish(&image, Default::default()).await.unwrap().name();
+    archive.publish(&image, Default::default()).await.unwrap();
 
     let text = "UPDATE invoices SET cents = cents + 1 WHERE id % 1000 = 0; DELETE FROM invoices WHERE cents < 3000;
                 CREATE INDEX ON invoices (key, id); SELECT sum(cents) FROM invoices; INSERT INTO invoices (key) VALUES (md5('19999'))";
-    let (_archive, cold, _) = store().open("shop/", &[name], 2).await.unwrap();
+    let (_archive, cold, _) = store().open("shop/", &objects.listing("shop/"), 2).await.unwrap();
     let (cold_engine, mut held, mut misses) = (Engine::default(), Held::default(), 0);
     let finished = loop {
         match attempt(&cold_engine, &cold, &statements(text, 1000).unwrap(), &options(true)) {
