@@ -48,6 +48,11 @@ fn the_bucket_fails() {
 }
 
 #[test]
+fn the_bucket_is_squeezed() {
+    chaos(7, &["--together", "0", "--faults", "bucket-squeeze"]);
+}
+
+#[test]
 fn faults_come_together() {
     chaos(5, &["--together", "1", "--duration", "75s"]);
 }

@@ -38,7 +38,7 @@ pub use executor::{Executor, polling};
 pub use run::{Failure, Halt, Report, Story};
 pub use setup::Setup;
 pub use store::{Census, SimulatedBucket, Weather};
-pub use stories::{STORIES, UNMET_STORIES};
+pub use stories::STORIES;
 pub use trap::{Point, Side, Trap, Traps, Verb};
 pub use variants::{VARIANTS, Variant};
 

@@ -8,7 +8,7 @@ use std::{fmt, time::Duration};
 use futures::future::{LocalBoxFuture, join_all};
 use lab::history::{Findings, check};
 
-use crate::{Census, Cluster, Executor, STORIES, Setup, UNMET_STORIES, Weather, millis, secs};
+use crate::{Census, Cluster, Executor, STORIES, Setup, Weather, millis, secs};
 
 /// Promise 5.
 pub const RECOVERY_LIMIT: Duration = secs(30);
@@ -64,7 +64,7 @@ impl fmt::Display for Failure {
 
 impl Story {
     pub fn named(name: &str) -> Option<Self> {
-        STORIES.iter().chain(UNMET_STORIES).find(|story| story.name == name).copied()
+        STORIES.iter().find(|story| story.name == name).copied()
     }
 
     /// With a `variant`, the nodes make that deliberate mistake.

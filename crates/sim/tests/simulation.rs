@@ -51,6 +51,7 @@ fn the_promises_hold_in_a_long_storm() {
         ("storm_with_a_teller", 200),
         ("storm_of_errands", 200),
         ("storm_of_large_transactions", 200),
+        ("storm_on_a_finite_bucket", 15),
         ("aborts_of_referrals", 25),
         ("delays_of_referrals", 100),
     ] {

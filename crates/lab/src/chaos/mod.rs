@@ -227,9 +227,7 @@ impl Args {
             anyhow::bail!("only the local bucket can inflict {fault}");
         }
         let chosen = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
-        // Nodes do not stand a squeeze yet, so it must be asked for by name.
-        let is_wanted = |fault: &Fault| *fault != Fault::BucketSqueeze || !self.faults.is_empty();
-        Ok(chosen.iter().copied().filter(possible).filter(is_wanted).collect())
+        Ok(chosen.iter().copied().filter(possible).collect())
     }
 
     fn new_dir(&self, seed: u64) -> anyhow::Result<PathBuf> {

@@ -46,6 +46,8 @@ pub const STORIES: &[Story] = &stories![
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
     delays::storm_of_delays in delays::prepare,
     aborts::storm_of_aborts in aborts::prepare,
+    overload::an_overload_ends_with_its_trigger in overload::prepare,
+    overload::storm_on_a_finite_bucket in overload::prepare,
     failover::an_owner_is_killed in watched_trio,
     failover::an_owner_is_paused in watched_trio,
     failover::an_owner_is_cut_from_its_peers in watched_trio,
@@ -119,12 +121,6 @@ pub const STORIES: &[Story] = &stories![
         watched_trio(setup);
         setup.node.snapshot_after = secs(2);
     },
-];
-
-/// Nodes do not pass these yet. They run only when asked for by name.
-pub const UNMET_STORIES: &[Story] = &stories![
-    overload::an_overload_ends_with_its_trigger in overload::prepare,
-    overload::storm_on_a_finite_bucket in overload::prepare,
 ];
 
 /// Three nodes that collect eagerly, in fair weather.
