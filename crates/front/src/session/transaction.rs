@@ -147,9 +147,12 @@ impl<B: Backend> Session<'_, B> {
     }
 
     fn failed_under_savepoint(&self, outcome: &Outcome) -> bool {
-        // These say nothing of the data, and come before any answer.
-        let no_answer = [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN, SqlState::CANCELED];
-        outcome.error.as_ref().is_some_and(|error| !no_answer.contains(&error.state))
+        // These say nothing of the data. If they come before any answer, there is no work to lose.
+        let is_refusal = |error: &SqlError| match error.state {
+            SqlState::OUTCOME_UNKNOWN => true,
+            state => outcome.answers.is_empty() && [SqlState::RETRY, SqlState::CANCELED].contains(&state),
+        };
+        outcome.error.as_ref().is_some_and(|error| !is_refusal(error))
             && self.pending.savepoint_of(outcome.answers.len()).is_some()
     }
 

@@ -85,5 +85,6 @@ async fn sessions_follow_the_model_with_a_fault_at_every_call() {
             }
         }
     }
+    println!("{number} conversations");
     assert_eq!(Vec::from_iter(seen), ["40001", "40003", "57014"]);
 }

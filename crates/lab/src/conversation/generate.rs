@@ -129,6 +129,10 @@ impl Generator {
         let mut statements: Vec<_> = (0..self.random.random_range(1..=3)).map(|_| self.sql()).collect();
         if self.chance(0.1) {
             statements.push(Sql::Copy(self.database(), self.row()));
+        } else if !self.in_block && self.chance(0.4) {
+            // A block that takes in what came before it is the hardest to go back through.
+            statements.push(Sql::Begin { read_only: false });
+            self.in_block = true;
         }
         self.messages.push(Message::Query(statements));
     }

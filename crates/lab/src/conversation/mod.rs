@@ -8,7 +8,6 @@
 mod generate;
 mod model;
 pub mod notation;
-mod trace;
 
 use std::{fmt, io};
 
@@ -197,7 +196,7 @@ impl Conversation {
             if index > 0 {
                 pause().await;
             }
-            line.stream.write_all(&notation::encode(burst)).await?;
+            line.send(burst).await?;
         }
         // No other message is answered as an empty query is.
         let mut replies = line.read_through("I").await?;
@@ -238,11 +237,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Line<S> {
 
     /// One request, and its replies.
     pub async fn ask(&mut self, request: &str) -> io::Result<Vec<String>> {
-        self.stream.write_all(&notation::encode(request)).await?;
+        self.send(request).await?;
         self.read_through("Z").await
     }
 
-    async fn read_through(&mut self, last_tag: &str) -> io::Result<Vec<String>> {
+    pub async fn send(&mut self, requests: &str) -> io::Result<()> {
+        self.stream.write_all(&notation::encode(requests)).await
+    }
+
+    /// The replies up to the next that has this tag.
+    pub async fn read_through(&mut self, last_tag: &str) -> io::Result<Vec<String>> {
         let mut replies = Vec::new();
         while !replies.last().is_some_and(|reply: &String| reply.starts_with(last_tag)) {
             let (tag, length) = (self.stream.read_u8().await?, self.stream.read_u32().await?);

@@ -1,0 +1,84 @@
+//! A connection's messages against real processes, where a fault or a migration comes between them.
+
+mod common;
+
+use anyhow::Result;
+use common::{connect, insist, options};
+use lab::{bucket::Faults, cluster::Cluster, conversation::Line};
+use tokio::net::TcpStream;
+
+async fn open(cluster: &Cluster, node: usize) -> Result<Line<TcpStream>> {
+    Ok(Line::open(TcpStream::connect(cluster.node(node).sql).await?).await?)
+}
+
+/// The replies up to the `count`th that starts with `last`.
+async fn ask(line: &mut Line<TcpStream>, requests: &str, count: usize, last: &str) -> Result<String> {
+    line.send(requests).await?;
+    let mut replies = Vec::new();
+    for _ in 0..count {
+        replies.extend(line.read_through(last).await?);
+    }
+    Ok(replies.join(" "))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_whose_record_is_never_answered_is_applied_once() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &[])).await?;
+    let mut other = connect(&cluster, 0).await?;
+    for name in ["m1", "m2"] {
+        other.query(&format!("CREATE DATABASE {name}; CREATE TABLE {name}.t AS SELECT 0 AS n")).await?;
+    }
+    other.query("CREATE TABLE m1.payments (key text)").await?;
+
+    let mut line = open(&cluster, 0).await?;
+    cluster.set_faults_on(0, "/record/", Faults { lost_reply: 1.0, ..Faults::default() }).await?;
+    let payment = "Q INSERT INTO payments VALUES ('once'); BEGIN | \
+                   Q UPDATE m1.t SET n = n + 1; UPDATE m2.t SET n = n + 1 | Q COMMIT";
+    let first = ask(&mut line, payment, 1, "Z").await?;
+    cluster.clear_faults().await?;
+    let rest = [line.read_through("Z").await?, line.read_through("Z").await?].concat().join(" ");
+
+    let sides = "SELECT 1 FROM m1.payments; SELECT generate_series(1, n) FROM m1.t; \
+                 SELECT generate_series(1, n) FROM m2.t";
+    let sides = insist(&mut connect(&cluster, 0).await?, sides).await?;
+    let times = Vec::from_iter(sides.iter().map(|side| side.rows.len()));
+    let replies = format!("{first} {rest}");
+    match &*replies {
+        "E(40003) Z(E) E(40003) Z(E) E(40003) Z(I)" => {
+            assert!(times == [1; 3] || times == [0; 3], "{times:?}")
+        }
+        // On a starved machine a vote may come too late.
+        "E(40001) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)" => assert_eq!(times, [0; 3]),
+        _ => panic!("{replies}, and applied {times:?} times"),
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_was_sent_for_one_schema_is_not_stored_under_another() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 2, &[])).await?;
+    let (mut line, mut migrator) = (open(&cluster, 0).await?, connect(&cluster, 1).await?);
+    insist(&mut migrator, "CREATE DATABASE m1; CREATE TABLE m1.t (a int, b int)").await?;
+
+    assert_eq!(ask(&mut line, "Q COPY t FROM STDIN | d 1→2⏎", 1, "G").await?, "G");
+    insist(&mut migrator, "ALTER TABLE m1.t DROP b").await?;
+    assert_eq!(ask(&mut line, "d 3→4⏎ | c", 1, "Z").await?, "E(40001) Z(I)");
+
+    // COMMIT runs the COPY again, on a table that has changed since it was answered.
+    let copied = ask(&mut line, "Q BEGIN; COPY t FROM STDIN | d 1⏎2⏎ | c", 1, "Z").await?;
+    assert_eq!(copied, "C(BEGIN) G C(COPY 2) Z(T)");
+    insist(&mut migrator, "ALTER TABLE m1.t ADD b int").await?;
+    assert_eq!(ask(&mut line, "Q COMMIT", 1, "Z").await?, "E(40001) Z(I)");
+
+    // The same for a parameter whose type was inferred. Its four bytes would do for a real as well.
+    let inserted =
+        ask(&mut line, "Q BEGIN | P - INSERT INTO t VALUES ($1) | B - - %1999 | E - | S", 2, "Z").await?;
+    assert_eq!(inserted, "C(BEGIN) Z(T) 1 2 C(INSERT 0 1) Z(T)");
+    insist(&mut migrator, "ALTER TABLE m1.t ALTER a TYPE real").await?;
+    assert_eq!(ask(&mut line, "Q COMMIT", 1, "Z").await?, "E(40001) Z(I)");
+
+    assert!(insist(&mut migrator, "TABLE m1.t").await?[0].rows.is_empty());
+    Ok(())
+}
