@@ -113,7 +113,9 @@ impl Generator {
     }
 
     fn request(&mut self) {
-        if self.chance(0.45) {
+        if self.in_block && self.chance(0.1) {
+            return self.attempt_under_savepoint();
+        } else if self.chance(0.45) {
             return self.query();
         }
         for _ in 0..self.random.random_range(1..=3) {
@@ -123,6 +125,26 @@ impl Generator {
         if !self.in_block {
             self.portals.clear();
         }
+    }
+
+    /// Reads on in a portal while something is tried and undone, which chance alone would seldom bring about.
+    fn attempt_under_savepoint(&mut self) {
+        let (portal, savepoint, rows) = (self.name(), self.name(), [self.row(), self.row()]);
+        self.messages.extend([
+            Message::ClosePortal(portal),
+            Message::Query(rows.map(|row| Sql::Insert(None, row)).into()),
+            Message::Parse(0, Sql::Select(None)),
+            Message::Bind { portal, statement: 0 },
+            Message::Execute { portal, limit: 1 },
+            Message::Query(vec![Sql::Savepoint(savepoint)]),
+        ]);
+        self.portals.push(portal);
+        self.savepoints.push(savepoint);
+        self.extended();
+        self.execute(portal);
+        self.messages.extend([Message::Sync, Message::Query(vec![Sql::RollbackTo(savepoint)])]);
+        self.execute(portal);
+        self.messages.push(Message::Sync);
     }
 
     fn query(&mut self) {
