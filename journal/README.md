@@ -42,6 +42,8 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [SQLite finds the rows, and we change them](writes-one-row-at-a-time.md)
 - [How a value is held in SQLite](storage-cells.md)
 - [Sessions run ahead, and go back on an error](sessions-run-ahead.md)
+- [A session never reads a message twice after a commit, and is held to a model](a-model-of-a-session.md)
+- [A statement carries the types that it was given, and the owner checks them](statements-keep-their-types.md)
 - [Planning without statistics](planning-without-statistics.md)
 - [Round trips that savepoints and sequences did not need](needless-round-trips.md)
 - [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md)

@@ -61,6 +61,22 @@ which we ran with the fix taken out to see it fail.
 | `?\|`, `?&` and `-` on a long JSON array and a long list of keys took the product of their lengths, and nothing can cancel a function | The bound that `@>` already had | `huge_answers_and_endless_searches_are_errors` |
 | A sequence value could be granted twice. The owner looked for a settled ceiling after it had let go of the lock. Had that thread stalled for a bucket round trip, its reservation could have been rewound, and the ceiling found been that of a later reservation of the same value | The settled version is noted under the lock | `a_rewound_reservation_finds_a_later_ceiling`, written later. The simulation has one thread, so a setting stands in for the stall. Without the fix it fails under 48 of 100 seeds |
 
+## In a connection
+
+The first two were reported from outside. See [the model of a session](a-model-of-a-session.md) and [typed statements](statements-keep-their-types.md).
+
+| Bug | Why our tests missed it | Fix | Test |
+|---|---|---|---|
+| **A payment was applied twice.** After 40003 the session read the transaction's later messages again, without their BEGIN | Generated conversations had no faults, and the fault tests had four fixed shapes | Those messages are answered by their tags alone | `a_payment_whose_record_is_never_answered_is_applied_once`, the model, and the variant `reread-in-doubt` |
+| **COPY stored other rows than it was sent** if the table was altered meanwhile, or before COMMIT ran it again | No test had a second connection during a COPY | It carries its columns' fingerprint, and gets 40001 | `copy_stores_the_rows_that_it_was_sent_or_none`, `what_was_sent_for_one_schema_is_not_stored_under_another` |
+| After 40001 the same payment's UPDATEs committed without its INSERT | As the first | The block stays, failed | `no_part_of_a_failed_transaction_runs_again_by_itself` |
+| **A binary parameter was read as another type** after ALTER TABLE or a change of search path, or by the replay at COMMIT | Only result columns were ever changed under a prepared statement | The first description or answer fixes the types, and the digest covers them | `a_prepared_statement_meets_changes_as_in_postgres` |
+| A read-only transaction wrote after `SET TRANSACTION READ WRITE` or a change of `default_transaction_read_only`, and ran `FOR UPDATE`. RELEASE and AND CHAIN kept the wrong modes | The generator had no modes | PostgreSQL's rules, in `session/modes.rs` | `generated_transaction_control` |
+| `CREATE INDEX CONCURRENTLY` and `VACUUM` ran inside a block, and `LOCK TABLE` outside one | Nor had it these | The same | The same |
+| A portal skipped rows: an Execute that an error had dropped still used them up, and ROLLBACK TO brought the portal back. Portals also outlived the savepoint that they were opened under, and saw writes made after their Bind | Generated portals were unnamed and read at once | `session/portal.rs` | The model |
+| After a failed Parse or a simple query, Bind ran the unnamed statement from before | Every generated Bind followed its own Parse | It is dropped, as in PostgreSQL | The model |
+| If a simple query's commit failed, the error was put on its last statement that needed a database, or on an Execute before the query, whose client then waited for ever | No generated commit could fail | Only the last tag is taken back | The model |
+
 ## Tests that were wrong
 
 | Test | What happened | Replacement |

@@ -25,6 +25,8 @@ settings to us and to PostgreSQL and compares every reply. It sets two things as
 mistake, and PostgreSQL's warning about SET LOCAL outside a block. It passed on its first run, so we checked that it can fail: leaving
 out any one of the last three things above, when going back, fails it within a second.
 
+That was not enough: it had no faults, and going back after an unknown outcome [applied a payment twice](a-model-of-a-session.md).
+
 ## Three consequences
 
 - **An unknown outcome is repeated.** If a pipelined transaction gets 40003 on its first statement, PostgreSQL's rules would
