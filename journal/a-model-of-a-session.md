@@ -40,7 +40,7 @@ The model was wrong twice. PostgreSQL answers 25006 for a deferred key in a tran
 seeds failed because a cancel came before a statement's own warning or error, which the model had not allowed for.
 
 Most of the other [bugs](bugs-found.md#in-a-connection) were found by writing PostgreSQL's rules down for the model, before it
-ran. `generated_transaction_control` then found five more by putting modes and misplaced statements to us and to PostgreSQL.
+ran. `generated_transaction_control` then found six more by putting modes and misplaced statements to us and to PostgreSQL.
 
 ## What is still different
 
