@@ -83,6 +83,8 @@ struct Tally {
     uses: [Cell<isize>; 3],
     /// Holding more than this calls for a review.
     ceiling: Cell<isize>,
+    #[cfg(debug_assertions)]
+    peak: Cell<isize>,
 }
 
 /// The part that only a review needs.
@@ -102,6 +104,8 @@ thread_local! {
             held: Cell::new(0),
             uses: [const { Cell::new(0) }; 3],
             ceiling: Cell::new(isize::MAX),
+            #[cfg(debug_assertions)]
+            peak: Cell::new(0),
         }
     };
     static LEDGER: RefCell<Option<Ledger>> = const { RefCell::new(None) };
@@ -114,6 +118,8 @@ impl Account {
     pub fn open(terms: Terms) -> Self {
         TALLY.with(|tally| {
             tally.held.set(0);
+            #[cfg(debug_assertions)]
+            tally.peak.set(0);
             tally.uses.iter().for_each(|bytes| bytes.set(0));
             let mut ledger = Ledger { terms, granted: 0, carried: 0, refusal: None };
             tally.credit.set(0);
@@ -144,7 +150,7 @@ pub fn spend(steps: usize) -> Result<(), Refusal> {
         tally.credit.set(credit);
         credit < 0 || tally.held.get() > tally.ceiling.get()
     });
-    if is_due { review(0) } else { Ok(()) }
+    if is_due { review_with(0) } else { Ok(()) }
 }
 
 /// Pays for copying or comparing so many bytes.
@@ -157,13 +163,36 @@ pub fn spend_on(bytes: usize) -> Result<(), Refusal> {
 #[inline]
 pub fn reserve(bytes: usize) -> Result<(), Refusal> {
     let is_due = TALLY.with(|tally| tally.held.get().saturating_add_unsigned(bytes) > tally.ceiling.get());
-    if is_due { review(bytes) } else { Ok(()) }
+    if is_due { review_with(bytes) } else { Ok(()) }
+}
+
+/// Pays for making so many bytes, and asks whether there is room for them.
+#[inline]
+pub fn afford(bytes: usize) -> Result<(), Refusal> {
+    if bytes < BYTES_PER_STEP { Ok(()) } else { reserve(bytes).and_then(|()| spend_on(bytes)) }
 }
 
 /// For allocators: this thread holds so many bytes more, or fewer.
 #[inline]
 pub fn allocated(bytes: isize) {
-    TALLY.with(|tally| tally.held.set(tally.held.get().wrapping_add(bytes)));
+    TALLY.with(|tally| {
+        tally.held.update(|held| held.wrapping_add(bytes));
+        #[cfg(debug_assertions)]
+        tally.peak.update(|peak| peak.max(tally.held.get()));
+    });
+}
+
+/// For an allocator that can refuse: [`spend`], as if so many more bytes were held for this use.
+#[inline]
+pub fn spend_and_reserve(steps: usize, bytes: isize, to: Use) -> Result<(), Refusal> {
+    let pretend = |bytes: isize| {
+        TALLY.with(|tally| tally.held.update(|held| held.wrapping_add(bytes)));
+        attribute(bytes, to);
+    };
+    pretend(bytes);
+    let verdict = spend(steps);
+    pretend(-bytes);
+    verdict
 }
 
 /// Says what bytes that have been [allocated], or freed, are for.
@@ -182,6 +211,47 @@ pub fn uncharged<T>(work: impl FnOnce() -> T) -> T {
     done
 }
 
+/// Does work that must not be cut short, such as a rollback, or making something that all runs share.
+/// It costs no steps and is refused nothing, so input must not be able to lengthen it.
+pub fn unstoppable<T>(work: impl FnOnce() -> T) -> T {
+    let (credit, ceiling) = TALLY.with(|tally| (tally.credit.get(), tally.ceiling.get()));
+    TALLY.with(Tally::grant_everything);
+    let done = work();
+    TALLY.with(|tally| {
+        tally.credit.set(credit);
+        tally.ceiling.set(ceiling);
+    });
+    done
+}
+
+/// Does `work`, and says how many more bytes the thread holds afterwards.
+pub fn measure<T>(work: impl FnOnce() -> T) -> (T, usize) {
+    let held = || TALLY.with(|tally| tally.held.get());
+    let before = held();
+    (work(), held().wrapping_sub(before).max(0).unsigned_abs())
+}
+
+/// The bytes that have been put to this use since the account was opened, less those freed.
+pub fn attributed(to: Use) -> isize {
+    TALLY.with(|tally| tally.uses[to as usize].get())
+}
+
+/// The most that this thread has held since it last opened an account. For tests.
+#[cfg(debug_assertions)]
+pub fn peak_bytes() -> usize {
+    TALLY.with(|tally| tally.peak.get().unsigned_abs())
+}
+
+/// For loops that have no way to return an error.
+pub trait Metered: Iterator + Sized {
+    /// Spends a step on each item, and ends early once the account has refused.
+    fn metered(self) -> impl Iterator<Item = Self::Item> {
+        self.take_while(|_| spend(1).is_ok())
+    }
+}
+
+impl<I: Iterator> Metered for I {}
+
 /// From here on, what the run already holds no longer counts towards the limit of one statement.
 pub fn begin_statement() {
     LEDGER.with_borrow_mut(|ledger| {
@@ -189,9 +259,14 @@ pub fn begin_statement() {
     });
 }
 
-/// Reviews the account at once, as if it held `extra` bytes more.
+/// Looks at every limit now, and not after some more steps.
+pub fn review() -> Result<(), Refusal> {
+    review_with(0)
+}
+
+/// As if the thread held `extra` bytes more.
 #[cold]
-pub fn review(extra: usize) -> Result<(), Refusal> {
+fn review_with(extra: usize) -> Result<(), Refusal> {
     TALLY.with(|tally| {
         let reviewed = LEDGER.try_with(|ledger| Some(ledger.borrow_mut().as_mut()?.review(tally, extra)));
         reviewed.ok().flatten().unwrap_or_else(|| {

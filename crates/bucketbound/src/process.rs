@@ -1,4 +1,4 @@
-//! Sets the process up: allocator, logs, open-file limit and threads.
+//! Sets the process up: logs, open-file limit and threads.
 
 use std::{
     io::{IsTerminal, stderr},
@@ -10,9 +10,6 @@ use std::{
 use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// For the node's own work, since tenants have threads apart. Each has a heap of its own.
 const BLOCKING_THREADS: usize = 32;

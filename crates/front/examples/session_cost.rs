@@ -20,9 +20,6 @@ use sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 use tokio::io::{AsyncRead, ReadBuf};
 use values::SqlError;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const ROUNDS: u32 = 100_000;
 const PAYMENT: [(&str, &[&str]); 6] = [
     ("BEGIN", &[]),

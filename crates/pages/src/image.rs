@@ -16,7 +16,7 @@ use crate::{
     PageError,
     delta::{self, Delta, Encoder, Patch, Patched},
     dirty::{Content, Dirty, Pruned},
-    page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, ZEROS},
+    page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, ZEROS, number_at},
     snapshot::{Cursor, Snapshot},
 };
 
@@ -71,6 +71,18 @@ impl Image {
     /// Memory held by changes that its snapshot lacks. O(1).
     pub fn dirty_bytes(&self) -> usize {
         self.0.dirty.len() * PAGE_SIZE
+    }
+
+    /// The bytes of the pages that have been written since `ancestor`. Takes time in proportion to them.
+    pub fn bytes_written_since(&self, ancestor: &Image) -> usize {
+        self.0.dirty.since(ancestor.0.generation).len() * PAGE_SIZE
+    }
+
+    /// The length of the file without its free pages, which SQLite counts in the header.
+    pub fn bytes_in_use(&self) -> u64 {
+        const FREE_PAGES: usize = 36;
+        let free = number_at(&self.0.header, FREE_PAGES).expect("within the header");
+        u64::from(self.0.page_count.saturating_sub(free)) * PAGE_SIZE as u64
     }
 
     /// The descendant of this image that has no pages.

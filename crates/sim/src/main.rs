@@ -12,9 +12,6 @@ use indicatif::ProgressBar;
 use sim::{Census, Report, STORIES, Story, VARIANTS, Variant};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Simulates clusters of real nodes under faults, and checks what their clients saw.
 #[derive(Parser)]
 struct Args {

@@ -13,9 +13,6 @@ use sql::{
     scan::{Scanned, Scanner},
 };
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const SCHEMA: &str = "
     CREATE DATABASE m;
     CREATE TABLE customers (id bigint PRIMARY KEY, name text NOT NULL, billed bigint NOT NULL CHECK (billed >= 0));

@@ -42,7 +42,7 @@ static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
 });
 
 fn create(image: &mut Image) {
-    image.apply(&BLANK).expect("the image is empty, as the delta expects");
+    image.apply(account::unstoppable(|| &**BLANK)).expect("the image is empty, as the delta expects");
 }
 
 /// The image to run on, if the database exists.

@@ -117,6 +117,9 @@ impl Engine {
         let mut answers = Vec::with_capacity(statements.len());
         let result =
             self.with_account(options, |worker| run(worker, image, statements, options, &mut answers))?;
+        if let Ok(after) = &result {
+            options.limits.check_growth(image, after)?;
+        }
         Ok(Run { answers, result })
     }
 

@@ -11,6 +11,7 @@ use crate::sqlite::{configure, names};
 const MOST_FINDINGS: usize = 10;
 
 fn open(path: &Path) -> rusqlite::Result<Connection> {
+    pages::heap::install();
     let mut sqlite = Connection::open(path)?;
     configure(&mut sqlite, &Arc::default())?;
     sqlite

@@ -40,7 +40,7 @@ pub use account::{Pool, Reservation};
 pub use answer::{Answer, Column, Command, Description, Object, Row};
 pub use database::ALWAYS_THERE;
 pub use engine::{Engine, Run, RunOptions, Stop, check_syntax};
-pub use limits::Limits;
+pub use limits::{Limits, writes_too_much};
 pub use schema::schema_fingerprint;
 pub use sequence::Shortage;
 pub use statement::{Argument, Arguments, Effect, Format, Formats, Settings, Source, Statement};

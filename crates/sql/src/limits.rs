@@ -1,8 +1,9 @@
 //! What a role or a database may take of a node.
 
 use account::{Pool, Refusal};
+use pages::Image;
 use serde::{Deserialize, Serialize};
-use values::SqlError;
+use values::{SqlError, SqlState};
 
 use crate::Stop;
 
@@ -23,6 +24,24 @@ impl Limits {
     pub fn default_bytes(pool: &Pool) -> u64 {
         pool.size_in_bytes() as u64 / 2
     }
+
+    /// A database that is over its size may still change, so long as it does not grow.
+    pub(crate) fn check_growth(&self, before: &Image, after: &Image) -> Result<(), Stop> {
+        match self.max_size {
+            Some(most) if after.bytes_in_use() > most.max(before.bytes_in_use()) => {
+                let message = format!("database size exceeds bucketbound.max_size ({}kB)", most >> 10);
+                let error = SqlError::new(SqlState::DISK_FULL, message);
+                Err(Stop::OverLimit(Box::new(error.with_hint("Delete some rows, or have the limit raised."))))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// For a transaction whose pages come to more than [`pages::MAX_WRITTEN_BYTES`].
+pub fn writes_too_much() -> SqlError {
+    let message = format!("transaction writes over {} MiB", pages::MAX_WRITTEN_BYTES >> 20);
+    SqlError::new(SqlState::LIMIT_EXCEEDED, message).with_hint("Work in batches, with LIMIT or a range of keys.")
 }
 
 impl From<Refusal> for Stop {

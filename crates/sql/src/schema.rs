@@ -49,6 +49,8 @@ impl Schema {
             return Ok(writer.clone());
         }
         let writer = Binder::for_definition(&self.catalog, true).writer(self.catalog.table(table))?;
+        // What was made after a refusal may be incomplete, and must not be kept.
+        account::spend(0)?;
         Ok(writers.entry(table).or_insert(Arc::new(writer)).clone())
     }
 }

@@ -16,6 +16,9 @@ use crate::{
     worker::{Cached, Caches},
 };
 
+const STEPS_PER_ARGUMENT: usize = 3;
+const BYTES_DECODED_PER_STEP: usize = 8;
+
 pub struct Transaction<'a> {
     connection: &'a Connection,
     caches: &'a mut Caches,
@@ -51,15 +54,14 @@ impl<'a> Transaction<'a> {
         if !one_read {
             self.connection.execute("BEGIN", ())?;
         }
-        let mut answer_bytes = 0;
         for statement in statements {
-            let answer = self.statement(statement, answer_bytes);
+            let answer = self.statement(statement);
             let mut context = self.connection.context();
             if let Some(shortage) = context.counters.shortage.take() {
                 context.stop = Some(Stop::Short(answers.len(), shortage));
                 fail!(CANCELED, "the run was stopped");
             }
-            answer_bytes += answers.push_mut(answer?).size_in_bytes();
+            answers.push(answer?);
         }
         if last && self.schema.has_deferrable_keys {
             run::check_deferred(self.connection, &self.schema, None)?;
@@ -73,10 +75,12 @@ impl<'a> Transaction<'a> {
         Ok(self.schema.catalog.relations().next().is_some())
     }
 
-    fn statement(&mut self, statement: &Statement, answer_bytes: usize) -> Result<Answer> {
+    fn statement(&mut self, statement: &Statement) -> Result<Answer> {
+        self.connection.context().shelf = Shelf::default();
+        account::begin_statement();
         let plan = &self.plan(statement)?.plan;
         check(plan, statement)?;
-        let arguments = self.begin(plan, statement, answer_bytes)?;
+        let arguments = self.begin(plan, statement)?;
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
         let mut answer = match &plan.work {
             Work::Steps(members, step) => {
@@ -109,7 +113,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Readies the context for a statement, and decodes its arguments.
-    fn begin(&mut self, plan: &Plan, statement: &Statement, answer_bytes: usize) -> Result<Vec<Value>> {
+    fn begin(&mut self, plan: &Plan, statement: &Statement) -> Result<Vec<Value>> {
         let context = &mut *self.connection.context();
         let zone = match &statement.settings {
             None => Zone::UTC,
@@ -123,17 +127,16 @@ impl<'a> Transaction<'a> {
         context.databases.clone_from(&statement.databases);
         context.roles.clone_from(&statement.roles);
         context.sessions.clone_from(&statement.sessions);
-        context.shelf = Shelf::after(answer_bytes);
         context.counters.begin(statement.grants.as_deref());
         if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {
             context.catalog = self.schema.catalog.clone();
         }
-        account::spend(statement.arguments.size_in_bytes() / 4)?;
 
         let wanted = plan.parameters.len();
         let mut values = Vec::with_capacity(wanted);
         // The fields of a COPY go round its columns.
         for (argument, ty) in statement.arguments.iter().zip(plan.parameters.iter().cycle()) {
+            account::spend(STEPS_PER_ARGUMENT + argument.bytes.map_or(0, <[u8]>::len) / BYTES_DECODED_PER_STEP)?;
             values.push(match (argument.bytes, argument.source) {
                 (None, _) => Value::Null,
                 (Some(bytes), Source::Parameter(Format::Binary)) => ty.read_binary(bytes, &context.env)?,

@@ -8,6 +8,7 @@ use std::{
     sync::Arc,
 };
 
+use account::Use;
 use pages::{Image, ReadFailure};
 use rustc_hash::FxHasher;
 use values::{Result, SqlError};
@@ -25,11 +26,14 @@ use crate::{
 
 /// At 100 to 300 KiB each, once used.
 const CONNECTIONS: usize = 128;
+/// What SQLite may keep between runs in one connection, and in all of them. Each has a page cache of up
+/// to 2 MiB, and a few hundred bytes of SQL can leave it with a prepared statement of many more.
+const CONNECTION_BYTES: isize = 16 << 20;
+const ALL_CONNECTIONS_BYTES: isize = 32 << 20;
 const CACHE_BYTES: usize = 16 << 20;
-/// Rough sizes in memory, for each byte of the text or encoding that a thing was made from.
-const BYTES_PER_TREE_BYTE: usize = 100;
-const BYTES_PER_PLAN_BYTE: usize = 20;
+/// A catalog's rough size in memory, with its plans for writing, for each byte of its encoding.
 const BYTES_PER_CATALOG_BYTE: usize = 30;
+const CATALOG_BYTES_PER_STEP: usize = 8;
 /// Parsing and typing take about this many of SQLite's steps for each byte.
 const STEPS_PER_TEMPLATE_BYTE: usize = 10;
 
@@ -44,6 +48,8 @@ struct Pooled {
     connection: Connection,
     /// The fingerprint of the images that it is ready for, and their schema.
     ready_for: Option<(u64, Arc<Schema>)>,
+    /// What SQLite has allocated in this connection's runs, and not freed.
+    bytes: isize,
 }
 
 impl Pooled {
@@ -78,10 +84,11 @@ impl Worker {
         work: impl FnOnce(&mut Transaction) -> Result<T>,
     ) -> Result<Result<(T, Image), SqlError>, Stop> {
         let fingerprint = schema_fingerprint(image);
-        let mut pooled = match self.connection_for(fingerprint) {
+        let mut pooled = match account::unstoppable(|| self.connection_for(fingerprint)) {
             Ok(pooled) => pooled,
             Err(error) => return Ok(Err(error)),
         };
+        let bytes_before = account::attributed(Use::Sqlite);
         pooled.connection.file.attach(image, options.on_miss);
         let mut context = pooled.connection.context();
         options.database.clone_into(&mut context.database);
@@ -98,8 +105,8 @@ impl Worker {
         context.shelf = Shelf::default();
         drop(context);
         let detached = pooled.connection.file.detach();
-        if !defined || pooled.forget_definitions().is_ok() {
-            self.connections.push(pooled);
+        if !defined || account::unstoppable(|| pooled.forget_definitions()).is_ok() {
+            self.keep(pooled, account::attributed(Use::Sqlite) - bytes_before);
         }
         match (detached, stop) {
             (Err(ReadFailure::Miss(miss)), _) => Err(Stop::Miss(miss)),
@@ -111,6 +118,17 @@ impl Worker {
         }
     }
 
+    fn keep(&mut self, mut pooled: Pooled, growth: isize) {
+        pooled.bytes += growth;
+        if pooled.bytes <= CONNECTION_BYTES {
+            self.connections.push(pooled);
+        }
+        let all_bytes = |connections: &[Pooled]| connections.iter().map(|pooled| pooled.bytes).sum::<isize>();
+        while growth > 0 && all_bytes(&self.connections) > ALL_CONNECTIONS_BYTES {
+            self.connections.remove(0);
+        }
+    }
+
     /// One that is ready for this schema, or else a new one, or else the one idle longest.
     fn connection_for(&mut self, fingerprint: u64) -> Result<Pooled> {
         let is_ready =
@@ -118,7 +136,7 @@ impl Worker {
         match self.connections.iter().rposition(is_ready) {
             Some(at) => Ok(self.connections.remove(at)),
             None if self.connections.len() < CONNECTIONS => {
-                Ok(Pooled { connection: Connection::open()?, ready_for: None })
+                Ok(Pooled { connection: Connection::open()?, ready_for: None, bytes: 0 })
             }
             None => Ok(self.connections.remove(0)),
         }
@@ -127,7 +145,8 @@ impl Worker {
 
 pub struct Caches {
     schemas: Cache<blake3::Hash, Arc<Schema>>,
-    trees: Cache<Arc<str>, Arc<Tree>>,
+    /// With their sizes.
+    trees: Cache<Arc<str>, (Arc<Tree>, usize)>,
     /// By a weak hash, so each says in full what it is for.
     plans: Cache<u64, Arc<Cached>>,
 }
@@ -181,6 +200,7 @@ impl Caches {
         encoded: &[u8],
         catalog: impl FnOnce() -> Result<Catalog>,
     ) -> Result<Arc<Schema>> {
+        account::spend(encoded.len() / CATALOG_BYTES_PER_STEP)?;
         let digest = blake3::hash(encoded);
         if let Some(schema) = self.schemas.get(&digest) {
             return Ok(schema);
@@ -192,6 +212,7 @@ impl Caches {
 
     pub fn plan(&mut self, schema: &Schema, statement: &Statement) -> Result<Arc<Cached>> {
         let template = &statement.template;
+        account::spend_on(template.len() + statement.arguments.size_in_bytes())?;
         let mut hasher = FxHasher::default();
         (&schema.digest.as_bytes()[..8], template).hash(&mut hasher);
         signature(statement).for_each(|argument| argument.hash(&mut hasher));
@@ -215,22 +236,26 @@ impl Caches {
         }
 
         account::spend(template.len() * STEPS_PER_TEMPLATE_BYTE)?;
-        let plan = bind::plan(schema, &self.tree(template)?, &planned(statement).collect::<Vec<_>>())?;
-        let signature = signature(statement).collect();
-        let bytes_per_byte = if plan.holds_tree() { BYTES_PER_TREE_BYTE } else { BYTES_PER_PLAN_BYTE };
-        let pinned_bytes: usize =
-            plan.pinned.iter().flat_map(|pin| &pin.made_for).map(|value| value.len()).sum();
+        let (tree, tree_bytes) = self.tree(template)?;
+        let (plan, plan_bytes) =
+            account::measure(|| bind::plan(schema, &tree, &planned(statement).collect::<Vec<_>>()));
+        let (plan, signature) = (plan?, signature(statement).collect());
+        // What was made after a refusal may be incomplete, and must not be kept.
+        account::spend(0)?;
+        let bytes = 1024 + template.len() + plan_bytes + if plan.holds_tree() { tree_bytes } else { 0 };
         let cached = Arc::new(Cached { digest: schema.digest, template: template.clone(), signature, plan });
-        self.plans.insert(key, cached.clone(), 1024 + (template.len() + pinned_bytes) * bytes_per_byte);
+        self.plans.insert(key, cached.clone(), bytes);
         Ok(cached)
     }
 
-    fn tree(&mut self, template: &Arc<str>) -> Result<Arc<Tree>> {
+    fn tree(&mut self, template: &Arc<str>) -> Result<(Arc<Tree>, usize)> {
         if let Some(tree) = self.trees.get(template) {
             return Ok(tree);
         }
-        let tree = Arc::new(syntax::statement(template)?);
-        self.trees.insert(template.clone(), tree.clone(), 4096 + template.len() * BYTES_PER_TREE_BYTE);
+        let (tree, bytes) = account::measure(|| syntax::statement(template).map(Arc::new));
+        let tree = (tree?, 1024 + template.len() + bytes);
+        account::spend(0)?;
+        self.trees.insert(template.clone(), tree.clone(), tree.1);
         Ok(tree)
     }
 }

@@ -63,6 +63,13 @@ impl Value {
             }
     }
 
+    /// A clone, if the account has room for one.
+    #[inline]
+    pub fn copy(&self) -> Result<Self> {
+        account::afford(self.size())?;
+        Ok(self.clone())
+    }
+
     /// An array, unless its items come to too much: ten bytes of input can be a number of 131,072 digits.
     pub(crate) fn gather(items: impl IntoIterator<Item = Result<Self>>) -> Result<Self> {
         let mut bytes = 0;

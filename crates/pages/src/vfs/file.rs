@@ -34,6 +34,14 @@ pub enum Refusal {
     PastTheEnd,
     TooLarge,
     Misaligned,
+    /// The thread's account has refused, and remembers why.
+    Account,
+}
+
+impl From<account::Refusal> for Refusal {
+    fn from(_: account::Refusal) -> Self {
+        Self::Account
+    }
 }
 
 /// A transaction's writes so far.
@@ -183,7 +191,8 @@ impl File {
         }
     }
 
-    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Refusal> {
+    /// Returns how many pages the transaction has now written that it had not before.
+    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<usize, Refusal> {
         let number = whole_page(offset, bytes.len())?;
         let attachment = self.attachment.as_mut().ok_or(Refusal::Misaligned)?;
         let skip = if number == 1 { HEADER_SIZE } else { 0 };
@@ -202,7 +211,7 @@ impl File {
         let page_count = attachment.current().page_count;
         let old = if number <= page_count { attachment.at_hand(number).ok().flatten() } else { None };
         if old.is_some_and(|old| old[skip..] == bytes[skip..]) {
-            return Ok(());
+            return Ok(0);
         }
         let before = attachment.image.0.clone();
         let draft = attachment.draft(self.cookie);
@@ -211,17 +220,17 @@ impl File {
             (Some(now), Some(then)) => !Page::ptr_eq(now, then),
             (now, _) => now.is_some(),
         };
-        let written = draft.written + number.saturating_sub(page_count).max(u32::from(!counted)) as usize;
-        if written * PAGE_SIZE > MAX_WRITTEN_BYTES {
+        let added = number.saturating_sub(page_count).max(u32::from(!counted)) as usize;
+        if (draft.written + added) * PAGE_SIZE > MAX_WRITTEN_BYTES {
             return Err(Refusal::TooLarge);
         }
         let mut page = copy_of(bytes);
         if number == 1 {
             Page::make_mut(&mut page)[..HEADER_SIZE].fill(0);
         }
-        draft.written = written;
+        draft.written += added;
         draft.version.write(number, page);
-        Ok(())
+        Ok(added)
     }
 
     pub fn truncate(&mut self, length: u64) {

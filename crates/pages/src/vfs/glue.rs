@@ -10,14 +10,20 @@ use std::{
     sync::Once,
 };
 
+use account::{Use, uncharged};
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 
 use super::{
     file::{File, Refusal},
+    heap,
     scratch::Scratch,
 };
+use crate::PAGE_SIZE;
 
 pub const NAME: &CStr = c"bucketbound";
+
+/// Counting or dropping a table is one instruction to SQLite, however many pages it reads.
+const STEPS_PER_PAGE: usize = 8;
 
 #[repr(C)]
 struct Handle {
@@ -34,8 +40,7 @@ pub fn register() {
     static ONCE: Once = Once::new();
     // SAFETY: a zeroed `sqlite3_vfs` is one with no methods, and this one is never freed.
     ONCE.call_once(|| unsafe {
-        // The build sets this too, since it is refused once anyone has used SQLite.
-        ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0);
+        heap::install();
         let vfs = Box::leak(Box::new(sqlite3_vfs {
             iVersion: 1,
             szOsFile: size_of::<Handle>() as c_int,
@@ -93,7 +98,7 @@ fn code(outcome: Result<(), Refusal>) -> c_int {
         Err(Refusal::Unreadable) => ffi::SQLITE_IOERR_READ,
         Err(Refusal::PastTheEnd) => ffi::SQLITE_IOERR_SHORT_READ,
         Err(Refusal::TooLarge) => ffi::SQLITE_FULL,
-        Err(Refusal::Misaligned) => ffi::SQLITE_IOERR,
+        Err(Refusal::Misaligned | Refusal::Account) => ffi::SQLITE_IOERR,
     }
 }
 
@@ -190,7 +195,10 @@ unsafe extern "C" fn read(
 ) -> c_int {
     let buffer = unsafe { slice::from_raw_parts_mut(buffer.cast(), length as usize) };
     code(match unsafe { body(handle) } {
-        Body::Database(file) => file.read(offset as u64, buffer),
+        Body::Database(file) => match account::spend(STEPS_PER_PAGE) {
+            Ok(()) => uncharged(|| file.read(offset as u64, buffer)),
+            Err(refusal) => Err(refusal.into()),
+        },
         Body::Scratch(scratch) => scratch.read(offset as u64, buffer),
     })
 }
@@ -203,9 +211,19 @@ unsafe extern "C" fn write(
 ) -> c_int {
     let bytes = unsafe { slice::from_raw_parts(bytes.cast(), length as usize) };
     code(match unsafe { body(handle) } {
-        Body::Database(file) => file.write(offset as u64, bytes),
+        Body::Database(file) => uncharged(|| file.write(offset as u64, bytes)).and_then(charge_pages),
         Body::Scratch(scratch) => scratch.write(offset as u64, bytes),
     })
+}
+
+/// A rollback writes only pages that have been charged already, so it is never refused.
+fn charge_pages(count: usize) -> Result<(), Refusal> {
+    if count > 0 {
+        account::allocated((count * PAGE_SIZE) as isize);
+        account::attribute((count * PAGE_SIZE) as isize, Use::Pages);
+        account::spend_on(count * PAGE_SIZE)?;
+    }
+    Ok(())
 }
 
 unsafe extern "C" fn truncate(handle: *mut sqlite3_file, length: i64) -> c_int {
@@ -268,14 +286,15 @@ unsafe extern "C" fn fetch(
     length: c_int,
     out: *mut *mut c_void,
 ) -> c_int {
-    let page = unsafe { database(handle) }.and_then(|file| file.lend(offset as u64, length as usize));
+    let file = unsafe { database(handle) }.filter(|_| account::spend(STEPS_PER_PAGE).is_ok());
+    let page = file.and_then(|file| uncharged(|| file.lend(offset as u64, length as usize)));
     unsafe { *out = page.map_or(ptr::null_mut(), |page| page.cast_mut().cast()) };
     ffi::SQLITE_OK
 }
 
 unsafe extern "C" fn unfetch(handle: *mut sqlite3_file, _: i64, page: *mut c_void) -> c_int {
     if let Some(file) = unsafe { database(handle) } {
-        file.give_back(page.cast_const().cast());
+        uncharged(|| file.give_back(page.cast_const().cast()));
     }
     ffi::SQLITE_OK
 }

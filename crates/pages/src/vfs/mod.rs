@@ -7,6 +7,7 @@
 
 mod file;
 mod glue;
+pub mod heap;
 mod scratch;
 
 pub use file::MAX_WRITTEN_BYTES;
@@ -87,10 +88,11 @@ impl Connection {
     /// Call between SQLite transactions.
     pub fn attach(&self, image: &Image, on_miss: OnMiss) {
         self.end_transaction();
+        heap::forget_largest();
         if self.with_file(|file| file.attach(image, on_miss)) {
             // The new cookie stops any statement from running on the old schema, so an authorizer
             // may refuse this. It only keeps statements from being prepared against it.
-            let _ = self.sqlite.execute_batch("PRAGMA writable_schema = RESET");
+            let _ = account::unstoppable(|| self.sqlite.execute_batch("PRAGMA writable_schema = RESET"));
         }
     }
 
@@ -99,7 +101,7 @@ impl Connection {
     /// still open is rolled back.
     pub fn detach(&self) -> Result<Image, ReadFailure> {
         self.end_transaction();
-        self.with_file(File::detach)
+        account::uncharged(|| self.with_file(File::detach))
     }
 
     fn end_transaction(&self) {
@@ -108,7 +110,7 @@ impl Connection {
         }
         if !self.sqlite.is_autocommit() {
             // Even a rollback that fails ends the transaction, and the file asserts that it did.
-            let _ = self.sqlite.execute_batch("ROLLBACK");
+            let _ = account::unstoppable(|| self.sqlite.execute_batch("ROLLBACK"));
         }
     }
 

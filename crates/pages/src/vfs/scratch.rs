@@ -1,50 +1,62 @@
-//! SQLite's temporary files, for sorts and intermediate tables, kept in bounded memory.
-//!
-//! `temp_store = MEMORY` would keep them off the disk too, but lets one query take all the memory.
+//! SQLite's temporary files, for sorts and intermediate tables. They are kept in memory, and charged to
+//! the statement's account as scratch space.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use account::Use;
 
 use super::file::Refusal;
 
-const MAX_FILE_BYTES: usize = 256 << 20;
-const MAX_TOTAL_BYTES: usize = 1 << 30;
-
-static TOTAL_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// A file grows by blocks, so that it is never copied and holds little more than its length.
+const BLOCK_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
-pub struct Scratch(Vec<u8>);
+pub struct Scratch {
+    /// Zeros beyond the length.
+    blocks: Vec<Box<[u8]>>,
+    length: usize,
+}
 
 impl Scratch {
     pub fn len(&self) -> u64 {
-        self.0.len() as u64
+        self.length as u64
     }
 
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), Refusal> {
-        let rest = self.0.get(offset as usize..).unwrap_or_default();
-        let length = rest.len().min(buffer.len());
-        buffer[..length].copy_from_slice(&rest[..length]);
-        buffer[length..].fill(0);
-        if length < buffer.len() { Err(Refusal::PastTheEnd) } else { Ok(()) }
+        account::spend_on(buffer.len())?;
+        let (mut at, end) = (offset as usize, offset as usize + buffer.len());
+        let mut rest = buffer;
+        while let Some(block) = self.blocks.get(at / BLOCK_BYTES).filter(|_| !rest.is_empty()) {
+            let (from, length) = (at % BLOCK_BYTES, rest.len().min(BLOCK_BYTES - at % BLOCK_BYTES));
+            rest[..length].copy_from_slice(&block[from..from + length]);
+            (at, rest) = (at + length, &mut rest[length..]);
+        }
+        rest.fill(0);
+        if end > self.length { Err(Refusal::PastTheEnd) } else { Ok(()) }
     }
 
-    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Refusal> {
-        let end = offset as usize + bytes.len();
-        if let Some(growth @ 1..) = end.checked_sub(self.0.len()) {
-            let grown = |total| Some(total + growth).filter(|&total| total <= MAX_TOTAL_BYTES);
-            if end > MAX_FILE_BYTES
-                || TOTAL_BYTES.try_update(Ordering::Relaxed, Ordering::Relaxed, grown).is_err()
-            {
-                return Err(Refusal::TooLarge);
-            }
-            self.0.resize(end, 0);
+    pub fn write(&mut self, offset: u64, mut bytes: &[u8]) -> Result<(), Refusal> {
+        account::spend_on(bytes.len())?;
+        let (mut at, end) = (offset as usize, offset as usize + bytes.len());
+        while self.blocks.len() * BLOCK_BYTES < end {
+            self.blocks.push(vec![0; BLOCK_BYTES].into());
+            account::attribute(BLOCK_BYTES as isize, Use::Scratch);
+            account::review()?;
         }
-        self.0[offset as usize..end].copy_from_slice(bytes);
+        while !bytes.is_empty() {
+            let (from, length) = (at % BLOCK_BYTES, bytes.len().min(BLOCK_BYTES - at % BLOCK_BYTES));
+            self.blocks[at / BLOCK_BYTES][from..from + length].copy_from_slice(&bytes[..length]);
+            (at, bytes) = (at + length, &bytes[length..]);
+        }
+        self.length = self.length.max(end);
         Ok(())
     }
 
     pub fn truncate(&mut self, length: u64) {
-        TOTAL_BYTES.fetch_sub(self.0.len().saturating_sub(length as usize), Ordering::Relaxed);
-        self.0.truncate(length as usize);
+        self.length = self.length.min(length as usize);
+        let freed = self.blocks.drain(self.length.div_ceil(BLOCK_BYTES)..).count();
+        account::attribute(-((freed * BLOCK_BYTES) as isize), Use::Scratch);
+        if let Some(block) = self.blocks.get_mut(self.length / BLOCK_BYTES) {
+            block[self.length % BLOCK_BYTES..].fill(0);
+        }
     }
 }
 

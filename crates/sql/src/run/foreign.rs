@@ -76,7 +76,6 @@ impl Changer<'_> {
             if let Some(new) = moved
                 && !self.runner.exists(&link.parent_exists, new)?
             {
-                self.runner.hold(new)?;
                 self.unsettled.push_back(Unsettled::Orphan(table.clone(), index, new.clone()));
             }
         }
@@ -84,7 +83,6 @@ impl Changer<'_> {
             table.children.iter().any(|child| is_respelt(table, &child.key.parent_columns, old, new.as_ref()))
         };
         if let Some(old) = old.filter(loses_key) {
-            self.runner.hold(&old)?;
             self.unsettled.push_back(Unsettled::Parent(table.clone(), old, new));
         }
         Ok(())
@@ -92,6 +90,7 @@ impl Changer<'_> {
 
     pub(super) fn keep_foreign_keys(&mut self) -> Result<()> {
         while let Some(unsettled) = self.unsettled.pop_front() {
+            account::spend(1)?;
             match unsettled {
                 Unsettled::Orphan(table, index, row) => {
                     let link = &table.parents[index];
@@ -168,7 +167,8 @@ impl Changer<'_> {
         if !matches!(action, Action::Nothing | Action::Restrict) {
             let mut found = Vec::new();
             runner.each(rows, Inputs::of(old), &child.types, |row| {
-                runner.hold(found.push_mut(std::mem::take(row))).map(ControlFlow::Continue)
+                found.push(std::mem::take(row));
+Ok(ControlFlow::Continue(()))
             })?;
             for row in found {
                 let change = match (action, new) {

@@ -9,6 +9,8 @@ mod write;
 
 use std::ops::ControlFlow;
 
+use account::Metered;
+use pages::heap::may_refuse;
 use values::{Result, Type, Value};
 
 pub use foreign::{check_deferred, has_pending_checks, orphan, set_deferred};
@@ -19,7 +21,7 @@ use crate::{
     plan::{Direct, Member, Plan, Scalar, Slot, Sql, Step},
     schema::Schema,
     sequence::Counters,
-    sqlite::{Bound, Connection, context, failure, read},
+    sqlite::{Bound, Connection, context::{self, STEPS_PER_ROW}, failure, read},
 };
 
 pub type Row = Vec<Value>;
@@ -65,10 +67,11 @@ impl<'a> Runner<'a> {
         }
         let mut statement = self.connection.prepare(&sql.text)?;
         for (at, &slot) in sql.slots.iter().enumerate() {
-            statement.raw_bind_parameter(at + 1, self.slot(slot, inputs)).map_err(failure)?;
+            may_refuse(true, || statement.raw_bind_parameter(at + 1, self.slot(slot, inputs))).map_err(failure)?;
         }
         let (mut rows, mut values) = (statement.raw_query(), Row::new());
-        while let Some(row) = rows.next().map_err(failure)? {
+        while let Some(row) = may_refuse(true, || rows.next()).map_err(failure)? {
+            account::spend(STEPS_PER_ROW + types.len())?;
             values.clear();
             values.reserve_exact(types.len());
             for (at, &ty) in types.iter().enumerate() {
@@ -109,6 +112,7 @@ impl<'a> Runner<'a> {
     }
 
     fn values(self, scalars: &[Scalar], inputs: Inputs<'a>) -> Result<Row> {
+        account::spend(STEPS_PER_ROW + scalars.len())?;
         // With room for a rowid.
         let mut row = Row::with_capacity(scalars.len() + 1);
         for scalar in scalars {
@@ -122,8 +126,8 @@ impl<'a> Runner<'a> {
             arguments.iter().map(|argument| self.direct(argument, inputs)).collect::<Result<Row>>()
         };
         match direct {
-            Direct::Constant(value) => Ok(value.clone()),
-            Direct::Slot(slot) => Ok(self.slot(*slot, inputs).1.clone()),
+            Direct::Constant(value) => value.copy(),
+            Direct::Slot(slot) => self.slot(*slot, inputs).1.copy(),
             Direct::Call(function, arguments) => {
                 function.call(&all(arguments)?, &self.connection.context().env)
             }
@@ -135,11 +139,6 @@ impl<'a> Runner<'a> {
                 builtin.call(&mut self.connection.context(), &arguments)
             }
         }
-    }
-
-    /// Accounts for a row that is kept until the statement ends.
-    fn hold(self, row: &[Value]) -> Result<()> {
-        self.connection.context().hold(size_of::<Row>() + row.iter().map(Value::size).sum::<usize>())
     }
 }
 
@@ -164,31 +163,36 @@ impl<'a> Output<'a> {
                 return context.shelve_values(types, row).map(|handle| handles.push(handle));
             }
         };
-        let bytes = length_prefixed(buffer, |buffer| {
-            for (column, (ty, value)) in types.iter().zip(row).enumerate() {
+        // Doubling would charge the statement for up to twice what its result takes.
+        let bytes: usize = row.iter().map(Value::size).sum();
+        if buffer.capacity() - buffer.len() < bytes {
+            let room = bytes.max(buffer.len().min(1 << 20)).max(buffer.len() / 4);
+            account::afford(room)?;
+            buffer.reserve_exact(room);
+        }
+        length_prefixed(buffer, |buffer| {
+            for (column, (ty, value)) in types.iter().zip(row).enumerate().metered() {
                 match (value, formats.of(column)) {
                     (Value::Null, _) => buffer.extend((-1i32).to_be_bytes()),
                     (_, Format::Text) => {
-                        _ = length_prefixed(buffer, |buffer| ty.write_text(value, &context.env, buffer))
+                        length_prefixed(buffer, |buffer| ty.write_text(value, &context.env, buffer))
                     }
                     (_, Format::Binary) => {
-                        _ = length_prefixed(buffer, |buffer| ty.write_binary(value, buffer))
+                        length_prefixed(buffer, |buffer| ty.write_binary(value, buffer))
                     }
                 }
             }
         });
-        context.hold(bytes)
+        Ok(())
     }
 }
 
-/// Returns how many bytes it added.
-fn length_prefixed(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+fn length_prefixed(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     let start = buffer.len();
     buffer.extend([0; 4]);
     write(buffer);
     let bytes = buffer.len() - start;
     buffer[start..start + 4].copy_from_slice(&(bytes as u32 - 4).to_be_bytes());
-    bytes
 }
 
 /// All parts of a statement see the database as it was before it. So when there are several, each

@@ -86,7 +86,10 @@ impl Changer<'_> {
             }
             match write.streams {
                 true => changer.make(&mut progress, change),
-                false => changer.runner.hold(waiting.push_mut(change).row()),
+                false => {
+waiting.push(change);
+Ok(())
+}
             }
         })?;
         waiting.into_iter().try_for_each(|change| self.make(&mut progress, change))?;
@@ -112,7 +115,6 @@ impl Changer<'_> {
             self.report(progress, &change, &[])?;
         }
         if let Some(later) = &mut progress.later {
-            self.runner.hold(change.row())?;
             later.push((table, change.clone()));
             if clause.is_none() {
                 return Ok(());

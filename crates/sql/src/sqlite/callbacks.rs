@@ -3,7 +3,9 @@
 
 use std::{cell::RefCell, panic::AssertUnwindSafe, sync::Arc};
 
+use account::Metered;
 use host::Map;
+use pages::heap;
 use parking_lot::Mutex;
 use rusqlite::{
     functions::{self, FunctionFlags, WindowAggregate},
@@ -46,7 +48,8 @@ pub mod names {
     pub const CELL: &str = "pg_cell";
 }
 
-const STEPS_BETWEEN_POLLS: u16 = 1000;
+/// Few, because a single one can be a comparison of megabytes.
+const INSTRUCTIONS_BETWEEN_POLLS: u16 = 32;
 const CACHED_ROUTINES: usize = 1024;
 
 type Call<'a> = functions::Context<'a>;
@@ -58,7 +61,7 @@ impl Shared {
     /// Runs `body` with the context, and leaves its error there.
     fn with<T>(&self, body: impl FnOnce(&mut Context) -> Result<T>) -> rusqlite::Result<T> {
         let mut context = self.0.lock();
-        body(&mut context).map_err(|error| {
+        heap::may_refuse(false, || body(&mut context)).map_err(|error| {
             context.error.get_or_insert(error);
             rusqlite::Error::UserFunctionError("see the context".into())
         })
@@ -116,7 +119,6 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         scalar!(name, flags, |call, context| {
             let function = functions.get(call.get_raw(0))?;
             let value = function.call(&arguments(call, 1, &function.args)?, &context.env)?;
-            account::spend_on(value.size())?;
             Ok(Bound(function.result, value))
         });
     }
@@ -155,14 +157,13 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     sqlite.create_aggregate_function(names::ONLY, 1, steady, Only(shared()))?;
     sqlite.create_aggregate_function(names::COLLECT, -1, volatile, Collect(shared()))?;
 
-    let poll = || account::spend(STEPS_BETWEEN_POLLS.into()).is_err();
-    sqlite.progress_handler(STEPS_BETWEEN_POLLS.into(), Some(poll))
+    let poll = || account::spend(usize::from(INSTRUCTIONS_BETWEEN_POLLS) * heap::steps_per_instruction()).is_err();
+    sqlite.progress_handler(INSTRUCTIONS_BETWEEN_POLLS.into(), Some(poll))
 }
 
 fn quantify(operator: &Function, call: &Call, context: &mut Context) -> Result<Option<bool>> {
     let array_type = Type::try_from(call.get_raw(2).as_i64().unwrap_or_default() as u32)?;
     let Value::Array(elements) = read(array_type, call.get_raw(3))? else { return Ok(None) };
-    account::spend(elements.len())?;
     let decisive = call.get_raw(4) == ValueRef::Integer(1);
     let mut operands = [read(operator.args[0], call.get_raw(1))?, Value::Null];
     let mut answer = Some(!decisive);
@@ -206,7 +207,6 @@ struct Group {
     aggregate: Arc<Aggregate>,
     accumulator: Accumulator,
     previous: Option<Vec<Value>>,
-    rows: usize,
 }
 
 /// A panic ends the process, so nobody sees a state that it left half changed.
@@ -216,23 +216,18 @@ impl functions::Aggregate<Folding, Bound<Value>> for Fold {
     fn init(&self, call: &mut Call) -> rusqlite::Result<Folding> {
         let aggregate = self.shared.with(|_| self.aggregates.get(call.get_raw(0)))?;
         let accumulator = if self.moving { aggregate.start_moving() } else { aggregate.start() };
-        Ok(AssertUnwindSafe(Group { aggregate, accumulator, previous: None, rows: 0 }))
+        Ok(AssertUnwindSafe(Group { aggregate, accumulator, previous: None }))
     }
 
     fn step(&self, call: &mut Call, group: &mut Folding) -> rusqlite::Result<()> {
-        let Group { aggregate, accumulator, previous, rows } = &mut group.0;
+        let Group { aggregate, accumulator, previous } = &mut group.0;
         self.shared.with(|context| {
             let row = arguments(call, 1, &aggregate.args)?;
             let repeats = |previous: &Vec<Value>| {
                 (0..row.len()).all(|at| aggregate.args[at].compare(&row[at], &previous[at]).is_eq())
             };
             if !previous.as_ref().is_some_and(repeats) {
-                // Those that gather their rows, like `array_agg`, grow with them.
-                if aggregate.name.ends_with("_agg") {
-                    context.hold(row.iter().map(Value::size).sum())?;
-                }
                 aggregate.step(accumulator, &row, &context.env)?;
-                *rows += 1;
             }
             *previous = self.distinct.then_some(row);
             Ok(())
@@ -255,14 +250,12 @@ impl WindowAggregate<Folding, Bound<Value>> for Fold {
 
     fn inverse(&self, _: &mut Call, group: &mut Folding) -> rusqlite::Result<()> {
         group.accumulator.remove_oldest();
-        group.rows -= 1;
-        // The rows that are left will be folded again.
-        self.shared.with(|_| Ok(account::spend(group.rows)?))
+        Ok(())
     }
 }
 
 fn held(call: &Call, at: usize) -> rusqlite::Result<Held> {
-    call.get(at)
+    heap::may_refuse(false, || call.get(at))
 }
 
 struct Only(Shared);
@@ -297,7 +290,8 @@ impl functions::Aggregate<Vec<usize>, String> for Collect {
     }
 
     fn step(&self, call: &mut Call, handles: &mut Vec<usize>) -> rusqlite::Result<()> {
-        let row = (0..call.len()).map(|at| held(call, at)).collect::<rusqlite::Result<_>>()?;
+        let columns = (0..call.len()).metered();
+        let row = columns.map(|at| held(call, at)).collect::<rusqlite::Result<_>>()?;
         handles.push(self.0.with(|context| context.shelve(row))?);
         Ok(())
     }

@@ -7,6 +7,7 @@ pub mod layout;
 
 use std::sync::Arc;
 
+use pages::heap::may_refuse;
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::{
     CachedStatement, ErrorCode, ToSql,
@@ -19,7 +20,7 @@ use values::{Cell, Collation, Result, SqlError, SqlState, Type, Value, fail};
 pub use callbacks::names;
 use context::Context;
 
-use crate::syntax;
+use crate::{limits, syntax};
 
 /// Prepared statements kept by one connection, at a few KiB each.
 const PREPARED_STATEMENTS: usize = 256;
@@ -48,16 +49,17 @@ impl Connection {
     }
 
     pub fn prepare(&self, sql: &str) -> Result<CachedStatement<'_>> {
-        self.sqlite().prepare_cached(sql).map_err(failure)
+        may_refuse(true, || self.sqlite().prepare_cached(sql)).map_err(failure)
     }
 
     /// Runs a statement that is worth keeping prepared.
     pub fn execute(&self, sql: &str, parameters: impl rusqlite::Params) -> Result<()> {
-        self.prepare(sql)?.execute(parameters).map(drop).map_err(failure)
+        let mut statement = self.prepare(sql)?;
+        may_refuse(true, || statement.execute(parameters)).map(drop).map_err(failure)
     }
 
     pub fn execute_once(&self, sql: &str) -> Result<()> {
-        self.sqlite().execute_batch(sql).map_err(failure)
+        may_refuse(true, || self.sqlite().execute_batch(sql)).map_err(failure)
     }
 
     /// Whether a statement is planned again when its arguments are bound. That is how SQLite sees that
@@ -104,14 +106,7 @@ pub fn failure(error: rusqlite::Error) -> SqlError {
         Some(ErrorCode::ConstraintViolation) => SqlState::UNIQUE_VIOLATION,
         Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => SqlState::CORRUPT,
         // There is no disk: the page store has refused.
-        Some(ErrorCode::DiskFull) => {
-            let most = pages::MAX_WRITTEN_BYTES >> 20;
-            return SqlError::new(
-                SqlState::LIMIT_EXCEEDED,
-                format!("transaction writes or sorts over {most} MiB"),
-            )
-            .with_hint("Work in batches, with LIMIT or a range of keys.");
-        }
+        Some(ErrorCode::DiskFull) => return limits::writes_too_much(),
         Some(ErrorCode::TooBig | ErrorCode::OutOfMemory) => SqlState::LIMIT_EXCEEDED,
         Some(ErrorCode::Unknown) | None if message.contains("too large") => return syntax::too_deep(),
         Some(ErrorCode::Unknown) | None => {
@@ -140,6 +135,9 @@ impl<V: std::borrow::Borrow<Value>> ToSql for Bound<V> {
 
 /// A value on its way out of SQLite.
 pub fn read(ty: Type, cell: ValueRef) -> Result<Value> {
+    if let ValueRef::Text(bytes) | ValueRef::Blob(bytes) = cell {
+        account::afford(bytes.len())?;
+    }
     ty.from_cell(match cell {
         ValueRef::Null => Cell::Null,
         ValueRef::Integer(number) => Cell::Integer(number),

@@ -1,0 +1,181 @@
+//! The process's allocator and SQLite's, which both report to the thread's [`account`].
+//!
+//! The allocator is chosen here and not in each program, so that no program can run statements
+//! without measuring them. SQLite's allocations go through it too. Unlike Rust's they can be refused,
+//! which stops SQLite in places where it never calls its progress handler: while it parses, while it
+//! plans, and half-way through a row of large values.
+
+use std::{
+    alloc::{self, GlobalAlloc, Layout},
+    cell::Cell,
+    ffi::{c_int, c_void},
+    ptr,
+    sync::Once,
+};
+
+use account::Use;
+use mimalloc::MiMalloc;
+use rusqlite::ffi;
+
+struct Measured;
+
+#[global_allocator]
+static ALLOCATOR: Measured = Measured;
+
+// SAFETY: each method is mimalloc's. The account only adds to a thread-local number.
+unsafe impl GlobalAlloc for Measured {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        account::allocated(layout.size() as isize);
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        account::allocated(layout.size() as isize);
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        account::allocated(size as isize - layout.size() as isize);
+        unsafe { MiMalloc.realloc(block, layout, size) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        account::allocated(-(layout.size() as isize));
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+}
+
+/// Each of SQLite's blocks begins with its size, which also gives the alignment that SQLite wants.
+const HEADER_BYTES: usize = size_of::<u64>();
+const STEPS_PER_BLOCK: usize = 4;
+/// Many of SQLite's blocks are buffers that it never fills, so they cost less than a copy would.
+const BYTES_PER_STEP: usize = 4 * account::BYTES_PER_STEP;
+/// Comparing two values of this size takes as long as several ordinary instructions.
+const BYTES_PER_EXTRA_STEP: usize = 8 << 10;
+/// After a refusal SQLite gets this many small blocks to unwind and word its error with.
+const BLOCKS_TO_UNWIND: u32 = 64;
+const SMALL_BYTES: usize = 4 << 10;
+
+thread_local! {
+    static MAY_REFUSE: Cell<bool> = const { Cell::new(false) };
+    static GRACE: Cell<u32> = const { Cell::new(0) };
+    /// The largest block since an image was attached. No value in SQLite is larger.
+    static LARGEST: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Gives SQLite our allocator. That is possible only before anything in the process has used SQLite.
+pub fn install() {
+    static ONCE: Once = Once::new();
+    // SAFETY: SQLite copies the methods, and refuses them if it has already been initialised.
+    ONCE.call_once(|| unsafe {
+        let methods = ffi::sqlite3_mem_methods {
+            xMalloc: Some(malloc),
+            xFree: Some(free),
+            xRealloc: Some(realloc),
+            xSize: Some(size),
+            xRoundup: Some(round_up),
+            xInit: Some(init),
+            xShutdown: None,
+            pAppData: ptr::null_mut(),
+        };
+        ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods);
+        ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0);
+        // Otherwise every temporary table starts with a block of 20 pages, which would pass for a value.
+        ffi::sqlite3_config(ffi::SQLITE_CONFIG_PAGECACHE, ptr::null_mut::<c_void>(), 0, 0);
+    });
+}
+
+/// Says whether SQLite may be refused memory during `work`. By default it may not, because rusqlite
+/// aborts if SQLite has no memory to hand over a column or an argument. So allow it only while a
+/// statement is prepared or stepped, and forbid it again in any callback that reads its arguments.
+#[inline]
+pub fn may_refuse<T>(allowed: bool, work: impl FnOnce() -> T) -> T {
+    let before = MAY_REFUSE.replace(allowed);
+    let done = work();
+    MAY_REFUSE.set(before);
+    done
+}
+
+/// The steps that one of SQLite's instructions may take, given the values that it could be comparing.
+#[inline]
+pub fn steps_per_instruction() -> usize {
+    1 + LARGEST.get() / BYTES_PER_EXTRA_STEP
+}
+
+pub(super) fn forget_largest() {
+    LARGEST.set(0);
+}
+
+/// Whether a block may grow between these sizes.
+fn grant(from: usize, to: usize) -> bool {
+    let growth = to as isize - from as isize;
+    let steps = STEPS_PER_BLOCK + to / BYTES_PER_STEP;
+    if account::spend_and_reserve(steps, growth, Use::Sqlite).is_err() && is_refusable(to) {
+        return false;
+    }
+    account::attribute(growth, Use::Sqlite);
+    LARGEST.set(LARGEST.get().max(to));
+    true
+}
+
+#[cold]
+fn is_refusable(bytes: usize) -> bool {
+    let refusable = MAY_REFUSE.get() && (bytes > SMALL_BYTES || GRACE.get() == 0);
+    GRACE.set(if refusable { BLOCKS_TO_UNWIND } else { GRACE.get().saturating_sub(1) });
+    refusable
+}
+
+fn layout(bytes: usize) -> Layout {
+    Layout::from_size_align(HEADER_BYTES + bytes, HEADER_BYTES).expect("SQLite asks for under 2 GiB")
+}
+
+/// Safety, here and below: SQLite passes only blocks that we gave it and that it has not freed.
+unsafe fn header(block: *mut c_void) -> (*mut u8, usize) {
+    let header = unsafe { block.cast::<u64>().sub(1) };
+    (header.cast(), unsafe { *header } as usize)
+}
+
+unsafe fn after_header(header: *mut u8, bytes: usize) -> *mut c_void {
+    if header.is_null() {
+        return ptr::null_mut();
+    }
+    unsafe {
+        header.cast::<u64>().write(bytes as u64);
+        header.add(HEADER_BYTES).cast()
+    }
+}
+
+unsafe extern "C" fn malloc(bytes: c_int) -> *mut c_void {
+    let bytes = bytes as usize;
+    if grant(0, bytes) { unsafe { after_header(alloc::alloc(layout(bytes)), bytes) } } else { ptr::null_mut() }
+}
+
+unsafe extern "C" fn realloc(block: *mut c_void, bytes: c_int) -> *mut c_void {
+    let ((header, before), bytes) = (unsafe { header(block) }, bytes as usize);
+    if !grant(before, bytes) {
+        return ptr::null_mut();
+    }
+    unsafe { after_header(alloc::realloc(header, layout(before), HEADER_BYTES + bytes), bytes) }
+}
+
+unsafe extern "C" fn free(block: *mut c_void) {
+    let (header, bytes) = unsafe { header(block) };
+    account::attribute(-(bytes as isize), Use::Sqlite);
+    unsafe { alloc::dealloc(header, layout(bytes)) }
+}
+
+unsafe extern "C" fn size(block: *mut c_void) -> c_int {
+    unsafe { header(block) }.1 as c_int
+}
+
+extern "C" fn round_up(bytes: c_int) -> c_int {
+    (bytes as usize).next_multiple_of(HEADER_BYTES) as c_int
+}
+
+extern "C" fn init(_: *mut c_void) -> c_int {
+    ffi::SQLITE_OK
+}
