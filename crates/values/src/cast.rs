@@ -185,7 +185,8 @@ fn constrain(value: Value, ty: Type, typmod: Typmod, explicit: bool) -> Result<V
                 }
                 text.truncate(end);
             } else if ty == Type::Bpchar {
-                text.extend(std::iter::repeat_n(' ', typmod.length() - text.chars().count()));
+                account::afford(typmod.length())?;
+                text += &" ".repeat(typmod.length() - text.chars().count());
             }
             text.into()
         }

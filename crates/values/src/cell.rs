@@ -90,6 +90,9 @@ impl Collation {
     }
 
     pub fn compare(self, left: &str, right: &str) -> Ordering {
+        if account::spend_on(left.len() + right.len()).is_err() {
+            return Ordering::Equal;
+        }
         let read = |text: &str| self.0.from_cell(Cell::Text(text.into())).unwrap_or_default();
         match self.0 {
             _ if left == right => Ordering::Equal,

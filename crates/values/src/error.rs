@@ -147,7 +147,7 @@ macro_rules! fail {
 
 impl SqlError {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self { state, message: message.into(), hint: None, details: None }
+        Self { state, message: abridged(message.into()), hint: None, details: None }
     }
 
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
@@ -155,7 +155,7 @@ impl SqlError {
     }
 
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
-        self.details.get_or_insert_default().detail = Some(detail.into());
+        self.details.get_or_insert_default().detail = Some(abridged(detail.into()));
         self
     }
 
@@ -182,6 +182,12 @@ impl SqlError {
     pub fn not_utf8() -> Self {
         Self::new(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"")
     }
+}
+
+/// Many messages quote the input, and an error outlives the account that paid for that.
+fn abridged(text: String) -> String {
+    const MAX_BYTES: usize = 16 << 10;
+    if text.len() <= MAX_BYTES { text } else { format!("{}...", &text[..text.floor_char_boundary(MAX_BYTES)]) }
 }
 
 impl From<Refusal> for SqlError {
@@ -216,12 +222,18 @@ pub(crate) fn division_by_zero() -> SqlError {
 /// shared by many merchants and must outlive `repeat('x', 1000000000)` from each.
 const MAX_RESULT_BYTES: usize = 64 << 20;
 
-/// To be asked before making a value that may be much larger than the arguments.
+/// To be asked at each turn of a loop that builds a value, with its size so far.
 pub(crate) fn check_size(bytes: usize) -> Result<()> {
     if bytes > MAX_RESULT_BYTES {
-        fail!(LIMIT_EXCEEDED, "requested length too large");
+        fail!(LIMIT_EXCEEDED, "requested length too large: a value may have {} MiB", MAX_RESULT_BYTES >> 20);
     }
-    Ok(())
+    Ok(account::spend(1)?)
+}
+
+/// To be asked before making, all at once, a value that may be much larger than the arguments.
+pub(crate) fn make_room(bytes: usize) -> Result<()> {
+    check_size(bytes)?;
+    Ok(account::afford(bytes)?)
 }
 
 /// For arguments with which PostgreSQL 15 overflows without noticing. Its answer is not worth having.
@@ -230,13 +242,4 @@ pub(crate) fn wraps_around(what: &str) -> SqlError {
         format_args!("{what} this large"),
         "PostgreSQL would overflow and give a wrong answer.",
     )
-}
-
-/// The most steps of a search whose time is the product of two lengths: a few seconds' worth. Nothing
-/// can cancel a function once it runs.
-pub(crate) fn check_work(steps: usize) -> Result<()> {
-    if steps > 1 << 30 {
-        fail!(LIMIT_EXCEEDED, "the arguments are too long to search one for the other");
-    }
-    Ok(())
 }

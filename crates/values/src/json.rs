@@ -3,13 +3,16 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, fmt};
 
-use serde::de::{Deserializer, MapAccess, Visitor};
+use account::Metered;
+use serde::de::{Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
-use crate::{Decimal, Env, Numeric, Result, SqlError, SqlState, Type, Value, error::check_size, fail, time};
+use crate::{Decimal, Env, Numeric, Result, SqlError, SqlState, Type, Value, codec::{PIECE_BYTES, pieces}, error::check_size, fail, time};
 
 /// Bounds the stack, and the work of reading a document level by level.
 const MAX_DEPTH: usize = 100;
+const STEPS_PER_PART: usize = 5;
+const BYTES_SCANNED_PER_STEP: usize = 8;
 
 fn invalid(cause: serde_json::Error) -> SqlError {
     SqlError::new(SqlState::INVALID_TEXT, "invalid input syntax for type json").with_detail(cause.to_string())
@@ -25,35 +28,41 @@ pub enum Level<'a> {
 
 impl<'a> Level<'a> {
     pub fn of(text: &'a str) -> Result<Self> {
-        struct Members;
-        impl<'a> Visitor<'a> for Members {
-            type Value = Vec<(String, &'a str)>;
-
-            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-                f.write_str("an object")
-            }
-
-            fn visit_map<A: MapAccess<'a>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-                let entries = std::iter::from_fn(|| map.next_entry::<String, &RawValue>().transpose());
-                entries.map(|entry| entry.map(|(key, value)| (key, value.get()))).collect()
-            }
-        }
+        account::spend(STEPS_PER_PART + text.len() / BYTES_SCANNED_PER_STEP)?;
+        let mut reader = serde_json::Deserializer::from_str(text);
         let level = match text.trim_start().as_bytes().first() {
-            Some(b'[') => serde_json::from_str::<Vec<&RawValue>>(text)
-                .map(|items| Self::Array(items.into_iter().map(RawValue::get).collect())),
-            Some(b'{') => {
-                let mut reader = serde_json::Deserializer::from_str(text);
-                reader
-                    .deserialize_map(Members)
-                    .and_then(|members| reader.end().map(|()| Self::Object(members)))
-            }
+            Some(b'[' | b'{') => reader.deserialize_any(Parts).and_then(|level| reader.end().map(|()| level)),
             _ => serde_json::from_str::<&RawValue>(text).map(|scalar| Self::Scalar(scalar.get())),
         };
+        account::spend(0)?;
         level.map_err(invalid)
     }
 }
 
+/// Reads an array or an object, and stops short if the account refuses.
+struct Parts;
+
+impl<'a> Visitor<'a> for Parts {
+    type Value = Level<'a>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an array or an object")
+    }
+
+    fn visit_seq<A: SeqAccess<'a>>(self, mut array: A) -> Result<Self::Value, A::Error> {
+        let items = std::iter::from_fn(|| array.next_element::<&RawValue>().transpose()).metered();
+        items.map(|item| item.map(RawValue::get)).collect::<Result<_, _>>().map(Level::Array)
+    }
+
+    fn visit_map<A: MapAccess<'a>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+        let entries = std::iter::from_fn(|| map.next_entry::<String, &RawValue>().transpose()).metered();
+        let members = entries.map(|entry| entry.map(|(key, value)| (key, value.get())));
+        members.collect::<Result<_, _>>().map(Level::Object)
+    }
+}
+
 pub fn validate(text: &str) -> Result<()> {
+    account::spend(text.len() / BYTES_SCANNED_PER_STEP)?;
     serde_json::from_str::<&RawValue>(text).map_err(invalid)?;
     // PostgreSQL stores these, and then fails most of what is asked of them.
     if text.contains("\\u") && Json::parse(text).is_err() {
@@ -66,7 +75,16 @@ pub fn validate(text: &str) -> Result<()> {
 }
 
 pub fn quote(text: &str) -> String {
-    serde_json::to_string(text).expect("any string can be written")
+    let written = |text| serde_json::to_string(text).expect("any string can be written");
+    if text.len() <= PIECE_BYTES {
+        return written(text);
+    }
+    // A control character takes six bytes.
+    let mut quoted = String::from('"');
+    for piece in pieces(text).map(written) {
+        quoted += &piece[1..piece.len() - 1];
+    }
+    quoted + "\""
 }
 
 pub fn unquote(quoted: &str) -> Result<String> {
@@ -95,7 +113,7 @@ pub fn encode(ty: Type, value: &Value, env: &Env) -> String {
         (Type::Array(element), _) => {
             format!(
                 "[{}]",
-                value.array().iter().map(|item| encode(*element, item, env)).collect::<Vec<_>>().join(",")
+                value.array().iter().metered().map(|item| encode(*element, item, env)).collect::<Vec<_>>().join(",")
             )
         }
         (Type::Timestamp | Type::Timestamptz, _) => quote(&time::output::json(ty, value.int(), &env.zone)),
@@ -154,10 +172,12 @@ impl Json {
         Ok(match Level::of(text)? {
             Level::Array(items) => Self::Array(items.into_iter().map(nested).collect::<Result<_>>()?),
             Level::Object(members) => {
-                let members = members
-                    .into_iter()
-                    .map(|(key, value)| Ok((Key(key.len(), check_text(key)?), nested(value)?)));
-                Self::Object(members.collect::<Result<_>>()?)
+                                // One at a time, since collecting would sort them all without a pause.
+                let mut object = BTreeMap::new();
+                for (key, value) in members {
+                    object.insert(Key(key.len(), check_text(key)?), nested(value)?);
+                }
+                Self::Object(object)
             }
             Level::Scalar("null") => Self::Null,
             Level::Scalar(word @ ("true" | "false")) => Self::Bool(word == "true"),
@@ -215,15 +235,16 @@ impl Json {
     /// `@>`. At the top only, an array also contains its scalars.
     pub fn contains(&self, other: &Self) -> bool {
         match self {
-            Self::Array(items) if other.is_scalar() => items.iter().any(|item| item.contains_nested(other)),
+            Self::Array(items) if other.is_scalar() => items.iter().metered().any(|item| item.contains_nested(other)),
             _ => self.contains_nested(other),
         }
     }
 
     fn contains_nested(&self, other: &Self) -> bool {
         match (self, other) {
+            (Self::String(text), _) if account::spend_on(text.len()).is_err() => false,
             (Self::Array(items), Self::Array(wanted)) => {
-                wanted.iter().all(|want| items.iter().any(|item| item.contains_nested(want)))
+                wanted.iter().all(|want| items.iter().metered().any(|item| item.contains_nested(want)))
             }
             (Self::Object(members), Self::Object(wanted)) => wanted
                 .iter()
@@ -243,12 +264,12 @@ impl fmt::Display for Json {
             Self::Bool(value) => value.fmt(f),
             Self::Array(items) => {
                 f.write_str("[")?;
-                items.iter().enumerate().try_for_each(|(at, item)| write!(f, "{}{item}", comma(at)))?;
+                items.iter().metered().enumerate().try_for_each(|(at, item)| write!(f, "{}{item}", comma(at)))?;
                 f.write_str("]")
             }
             Self::Object(members) => {
                 f.write_str("{")?;
-                members.iter().enumerate().try_for_each(|(at, (key, value))| {
+                members.iter().metered().enumerate().try_for_each(|(at, (key, value))| {
                     write!(f, "{}{}: {value}", comma(at), quote(&key.1))
                 })?;
                 f.write_str("}")

@@ -4,6 +4,8 @@ use std::ops::Deref;
 
 use crate::{Coercion, Env, Result, Type, Typmod, Value, cast, functions};
 
+const BYTES_READ_PER_STEP: usize = 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Volatility {
     /// Depends on the arguments alone, so it may be folded, or used in an index.
@@ -86,11 +88,17 @@ impl<Body> Routine<Body> {
     }
 
     /// None if the routine is strict and an argument is NULL.
+    ///
+    /// Every call pays here for a pass over its arguments, and needs room for a copy of them. A body that
+    /// does more, or is slow over each byte, pays for that itself.
     #[inline]
-    pub(crate) fn bind<'a>(&'a self, args: &'a [Value], env: &'a Env) -> Option<Call<'a>> {
+    pub(crate) fn bind<'a>(&'a self, args: &'a [Value], env: &'a Env) -> Result<Option<Call<'a>>> {
+        let bytes = args.iter().map(Value::size).sum();
+        account::reserve(bytes)?;
+        account::spend(bytes / BYTES_READ_PER_STEP)?;
         assert_eq!(args.len(), self.args.len(), "wrong number of arguments for {}", self.name);
         let call = Call { args, types: &self.args, result: self.result, typmod: self.typmod, env };
-        (!self.strict || !args.iter().any(Value::is_null)).then_some(call)
+        Ok((!self.strict || !args.iter().any(Value::is_null)).then_some(call))
     }
 }
 
@@ -107,7 +115,11 @@ pub(crate) fn parse_symbol(symbol: &str) -> Option<(&str, Vec<Type>, Option<Typm
 impl Function {
     #[inline]
     pub fn call(&self, args: &[Value], env: &Env) -> Result<Value> {
-        self.bind(args, env).map_or(Ok(Value::Null), |call| (self.body)(&call))
+        let Some(call) = self.bind(args, env)? else { return Ok(Value::Null) };
+        let value = (self.body)(&call)?;
+        // This also fails if the body has stopped short.
+        account::spend_on(value.size())?;
+        Ok(value)
     }
 
     pub fn from_symbol(symbol: &str) -> Option<Self> {
@@ -124,7 +136,7 @@ impl Function {
 
 impl SetFunction {
     pub fn call(&self, args: &[Value], env: &Env) -> Result<Rows> {
-        self.bind(args, env)
+        self.bind(args, env)?
             .map_or_else(|| Ok(Box::new(std::iter::empty()) as Rows), |call| (self.body)(&call))
     }
 

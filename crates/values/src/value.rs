@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use account::Metered;
 use serde::{Deserialize, Serialize};
 
 use crate::{Interval, Numeric, Result, Type, error::check_size, json::Json};
@@ -143,7 +144,7 @@ impl Type {
             (Value::Bytes(left), _) => left.as_slice().cmp(right.bytes()),
             (Value::Array(left), _) => {
                 let element = self.element().expect("an array has an array type");
-                let mut orders = left.iter().zip(right.array()).map(|(a, b)| element.compare(a, b));
+                let mut orders = left.iter().zip(right.array()).metered().map(|(a, b)| element.compare(a, b));
                 orders.find(|order| order.is_ne()).unwrap_or(left.len().cmp(&right.array().len()))
             }
         }

@@ -4,6 +4,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use pages::heap::may_refuse;
 use values::{Result, SqlError, SqlState, Type, Value};
 
 use super::{
@@ -14,7 +15,7 @@ use crate::{
     catalog::{Id, Relation, Term},
     plan::{Assignment, Unique, Writer},
     schema::Schema,
-    sqlite::{Bound, failure},
+    sqlite::{Bound, context::STEPS_PER_ROW, failure},
 };
 
 #[derive(Clone)]
@@ -77,6 +78,7 @@ impl<'a> Changer<'a> {
         fn at<'r>(table: &Writer, row: &'r Row) -> impl Fn(&usize) -> Bound<&'r Value> {
             |&position| Bound(table.types[position], &row[position])
         }
+        account::spend(STEPS_PER_ROW + table.width)?;
         match change {
             Change::Insert(new) => {
                 self.check(table, &new)?;
@@ -106,9 +108,9 @@ impl<'a> Changer<'a> {
     fn execute<'v>(&self, sql: &str, values: impl Iterator<Item = Bound<&'v Value>>) -> Result<()> {
         let mut statement = self.runner.connection.prepare(sql)?;
         for (at, value) in values.enumerate() {
-            statement.raw_bind_parameter(at + 1, value).map_err(failure)?;
+            may_refuse(true, || statement.raw_bind_parameter(at + 1, value)).map_err(failure)?;
         }
-        statement.raw_execute().map(drop).map_err(failure)
+        may_refuse(true, || statement.raw_execute()).map(drop).map_err(failure)
     }
 
     /// The constraints that concern one row alone.

@@ -63,11 +63,13 @@ impl Aggregate {
                 self.fold(&mut *accumulator.fold, row, env)?;
             }
         }
-        accumulator.fold.value(self.result)
+        let value = accumulator.fold.value(self.result)?;
+        account::spend_on(value.size())?;
+        Ok(value)
     }
 
     fn fold(&self, fold: &mut dyn Fold, row: &[Value], env: &Env) -> Result<()> {
-        self.bind(row, env).map_or(Ok(()), |row| fold.step(&row))
+        self.bind(row, env)?.map_or(Ok(()), |row| fold.step(&row))
     }
 
     pub fn from_symbol(symbol: &str) -> Option<Self> {

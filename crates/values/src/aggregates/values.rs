@@ -103,6 +103,7 @@ impl Fold for Joined {
     }
 
     fn value(&self, _: Type) -> Result<Value> {
+        account::afford(self.0.as_ref().map_or(0, String::len))?;
         Ok(self.0.clone().into())
     }
 }
@@ -121,6 +122,7 @@ impl Fold for Gathered {
     }
 
     fn value(&self, _: Type) -> Result<Value> {
+        account::afford(self.bytes)?;
         Ok((!self.items.is_empty()).then(|| self.items.clone()).into())
     }
 }

@@ -1,6 +1,8 @@
 //! Arrays as text: `{1,NULL,"a b"}`.
 
-use super::{is_space, trim};
+use account::Metered;
+
+use super::{is_space, replace_chars, trim};
 use crate::{Env, Result, SqlError, SqlState, Type, Value, error::check_size};
 
 pub fn unsupported_shape() -> SqlError {
@@ -18,7 +20,7 @@ pub fn parse(element: Type, text: &str, env: &Env) -> Result<Value> {
     }
     let mut rest = inside.ok_or_else(malformed)?;
     let mut items = Vec::new();
-    while !trim(rest).is_empty() {
+    while !rest.trim_start_matches(is_space).is_empty() {
         if !items.is_empty() {
             rest = rest.strip_prefix(',').ok_or_else(malformed)?;
         }
@@ -39,6 +41,7 @@ fn item(rest: &mut &str) -> Option<Option<String>> {
     // Spaces at the end are dropped unless they were quoted or escaped.
     let (mut kept, mut escaped) = (0, false);
     loop {
+        account::spend(1).ok()?;
         *rest = chars.as_str();
         match (chars.next(), quoted) {
             (Some('\\'), _) => {
@@ -67,11 +70,11 @@ pub fn spell(element: Type, items: &[Value], env: &Env) -> String {
         let special = |c| is_space(c) || "{},\"\\".contains(c);
         match item {
             Value::Null => "NULL".into(),
-            _ if text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(special) => {
-                format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
+            _ if text.is_empty() || text.eq_ignore_ascii_case("null") || text.chars().metered().any(special) => {
+                format!("\"{}\"", replace_chars(&text, &[('\\', "\\\\"), ('"', "\\\"")]))
             }
             _ => text,
         }
     };
-    format!("{{{}}}", items.iter().map(spell_item).collect::<Vec<_>>().join(","))
+    format!("{{{}}}", items.iter().metered().map(spell_item).collect::<Vec<_>>().join(","))
 }

@@ -1,5 +1,6 @@
 //! The binary format.
 
+use account::Metered;
 use bytes::BufMut;
 
 use super::array::unsupported_shape;
@@ -153,7 +154,7 @@ fn write_array(element: Type, items: &[Value], out: &mut impl BufMut) {
         out.put_i32(1);
     }
     let mut bytes = Vec::new();
-    for item in items {
+    for item in items.iter().metered() {
         bytes.clear();
         element.write_binary(item, &mut bytes);
         out.put_i32(if item.is_null() { -1 } else { bytes.len() as i32 });

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use bytes::BufMut;
 
-use super::{array, float, invalid_text, trim, utf8};
+use super::{array, chunks, float, invalid_text, to_hex, trim, utf8};
 use crate::{
     Env, Interval, MAX_NAME_BYTES, Numeric, Result, SqlError, Type, Value, fail, functions::integer, json,
     time,
@@ -68,7 +68,7 @@ impl Type {
             Value::Bytes(bytes) if self == Self::Uuid => {
                 [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-")
             }
-            Value::Bytes(bytes) => format!("\\x{}", hex::encode(bytes)),
+            Value::Bytes(bytes) => to_hex("\\x", bytes),
             Value::Array(items) => {
                 array::spell(self.element().expect("an array has an array type"), items, env)
             }
@@ -113,9 +113,12 @@ pub fn parse_bytea(text: &str) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     if let Some(digits) = text.strip_prefix("\\x") {
         for run in digits.split([' ', '\t', '\n', '\r']) {
-            match hex::decode(run) {
-                Ok(decoded) => bytes.extend(decoded),
-                Err(cause) => fail!(INVALID_PARAMETER, "invalid hexadecimal data: {cause}"),
+            account::spend(1)?;
+            for chunk in chunks(run.as_bytes()) {
+                match hex::decode(chunk) {
+                    Ok(decoded) => bytes.extend(decoded),
+                    Err(cause) => fail!(INVALID_PARAMETER, "invalid hexadecimal data: {cause}"),
+                }
             }
         }
         return Ok(bytes);
@@ -131,6 +134,7 @@ pub fn parse_bytea(text: &str) -> Result<Vec<u8>> {
             [b'\\', ..] => fail!(INVALID_TEXT, "invalid input syntax for type bytea"),
             [byte, ..] => (byte, 1),
         };
+        account::spend(1)?;
         bytes.push(byte);
         rest = &rest[length..];
     }
@@ -139,6 +143,10 @@ pub fn parse_bytea(text: &str) -> Result<Vec<u8>> {
 /// 32 hex digits, perhaps in braces, with a hyphen allowed after any four.
 fn parse_uuid(text: &str) -> Option<Vec<u8>> {
     let text = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or(text);
+    // The longest has a hyphen after every four digits.
+    if text.len() > 39 {
+        return None;
+    }
     let grouped = text.split('-').all(|group| !group.is_empty() && group.len() % 4 == 0);
     hex::decode(text.replace('-', "")).ok().filter(|bytes| grouped && bytes.len() == 16)
 }

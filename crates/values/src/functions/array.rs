@@ -1,5 +1,9 @@
 //! The functions and operators of arrays.
 
+use std::{cmp::Ordering, collections::BTreeSet};
+
+use account::{BYTES_PER_STEP, Metered};
+
 use super::{Generators, Scalars, compare::ordered, rows, text};
 use crate::{Result, Type, Value, routine::Call};
 
@@ -40,6 +44,7 @@ pub fn add(table: &mut Scalars) {
             let element = ordered_element(call)?;
             Ok(items
                 .iter()
+                .metered()
                 .position(|item| element.compare(item, &call[1]).is_eq())
                 .map(|at| at as i64 + 1)
                 .into())
@@ -51,7 +56,7 @@ pub fn add(table: &mut Scalars) {
             let Value::Array(items) = &call[0] else { return Ok(Value::Null) };
             let element = ordered_element(call)?;
             Ok(Value::Array(
-                items.iter().filter(|item| element.compare(item, &call[1]).is_ne()).cloned().collect(),
+                items.iter().metered().filter(|item| element.compare(item, &call[1]).is_ne()).cloned().collect(),
             ))
         })
         .takes_nulls();
@@ -66,7 +71,7 @@ pub fn add(table: &mut Scalars) {
                 (Value::Null, _) => None,
                 _ => Some(element(call).to_text(item, call.env)),
             };
-            text::join(items.iter().filter_map(spell), separator)
+            text::join(items.iter().metered().filter_map(spell), separator)
         })
         .takes_nulls()
         .stable();
@@ -112,13 +117,36 @@ fn concatenate(call: &Call) -> Result<Value> {
 /// For each item of one argument, whether the other has it. NULL is never found.
 fn found<'a>(call: &'a Call, items: usize, among: usize) -> Result<impl Iterator<Item = bool> + 'a> {
     let element = ordered_element(call)?;
-    let mut sorted: Vec<_> = call[among].array().iter().filter(|item| !item.is_null()).collect();
-    sorted.sort_by(|left, right| element.compare(left, right));
-    Ok(call[items]
-        .array()
-        .iter()
-        .map(move |item| sorted.binary_search_by(|other| element.compare(other, item)).is_ok()))
+    let among = call[among].array().iter().filter(|item| !item.is_null());
+    let mut sorted = BTreeSet::new();
+    // One at a time, since a sort could not be stopped.
+    among.metered().for_each(|item| _ = sorted.insert(Ordered(element, item)));
+    Ok(call[items].array().iter().metered().map(move |item| sorted.contains(&Ordered(element, item))))
 }
+
+/// A value in the order of its type.
+struct Ordered<'a>(Type, &'a Value);
+
+impl Ord for Ordered<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let affordable = account::spend(1 + self.1.size().min(other.1.size()) / BYTES_PER_STEP).is_ok();
+        if affordable { self.0.compare(self.1, other.1) } else { Ordering::Equal }
+    }
+}
+
+impl PartialOrd for Ordered<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Ordered<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Ordered<'_> {}
 
 fn string_to_array(call: &Call) -> Result<Value> {
     let Value::Text(text) = &call[0] else { return Ok(Value::Null) };

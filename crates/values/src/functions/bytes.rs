@@ -6,7 +6,7 @@ use sha2::{Digest, Sha256, Sha512};
 use super::{Scalars, text};
 use crate::{
     Result, SqlError, Value,
-    codec::{parse_bytea, utf8},
+    codec::{chunks, parse_bytea, replace_chars, to_hex, utf8},
     error::check_size,
     fail,
     routine::Call,
@@ -46,10 +46,10 @@ pub fn add(table: &mut Scalars) {
         })
         .stable();
 
-    table.add("md5(text) -> text", |call| Ok(hex::encode(*md5::compute(call[0].text())).into()));
-    table.add("md5(bytea) -> text", |call| Ok(hex::encode(*md5::compute(call[0].bytes())).into()));
-    table.add("sha256(bytea) -> bytea", |call| Ok(Sha256::digest(call[0].bytes()).to_vec().into()));
-    table.add("sha512(bytea) -> bytea", |call| Ok(Sha512::digest(call[0].bytes()).to_vec().into()));
+    table.add("md5(text) -> text", |call| Ok(md5(call[0].text().as_bytes())));
+    table.add("md5(bytea) -> text", |call| Ok(md5(call[0].bytes())));
+    table.add("sha256(bytea) -> bytea", |call| Ok(digest::<Sha256>(call[0].bytes())));
+    table.add("sha512(bytea) -> bytea", |call| Ok(digest::<Sha512>(call[0].bytes())));
     table
         .add("gen_random_uuid() -> uuid", |call| {
             let mut bytes = call.env.draw().to_be_bytes();
@@ -59,6 +59,16 @@ pub fn add(table: &mut Scalars) {
             Ok(bytes.to_vec().into())
         })
         .volatile();
+}
+
+fn md5(bytes: &[u8]) -> Value {
+    let mut context = md5::Context::new();
+    chunks(bytes).for_each(|chunk| context.consume(chunk));
+    hex::encode(*context.finalize()).into()
+}
+
+fn digest<Hash: Digest>(bytes: &[u8]) -> Value {
+    chunks(bytes).fold(Hash::new(), Hash::chain_update).finalize().to_vec().into()
 }
 
 fn only_utf8(call: &Call) -> Result<()> {
@@ -74,7 +84,7 @@ fn encode(call: &Call) -> Result<Value> {
     let bytes = call[0].bytes();
     check_size(bytes.len())?;
     match &*call[1].text().to_ascii_lowercase() {
-        "hex" => Ok(hex::encode(bytes).into()),
+        "hex" => Ok(to_hex("", bytes).into()),
         "base64" => {
             let line = |chunk: &[u8]| {
                 BASE64_STANDARD.encode(chunk) + if chunk.len() == BASE64_LINE { "\n" } else { "" }
@@ -99,7 +109,7 @@ fn decode(call: &Call) -> Result<Value> {
         "hex" => parse_bytea(&format!("\\x{text}")).map(Value::from),
         "escape" if text.starts_with("\\x") => fail!(INVALID_TEXT, "invalid input syntax for type bytea"),
         "escape" => parse_bytea(text).map(Value::from),
-        "base64" => match BASE64_STANDARD.decode(text.replace([' ', '\t', '\n', '\r'], "")) {
+        "base64" => match BASE64_STANDARD.decode(replace_chars(text, &[' ', '\t', '\n', '\r'].map(|space| (space, "")))) {
             Ok(bytes) => Ok(bytes.into()),
             Err(_) if text.contains('=') => {
                 Err(SqlError::unsupported("this padding in base64", "Pad only at the end."))

@@ -1,9 +1,12 @@
 //! The functions and operators of `json` and `jsonb`.
 
+use std::collections::BTreeSet;
+
+use account::Metered;
+
 use super::{Generators, Scalars, rows};
 use crate::{
     Result, Type, Value,
-    error::check_work,
     fail,
     json::{self, Json, Key, Level},
     routine::Call,
@@ -35,7 +38,7 @@ pub fn add(table: &mut Scalars) {
             .stable();
         table
             .add(&format!("{ty}_build_array([any...]) -> {ty}"), |call| {
-                let items: Vec<_> = (0..call.len()).map(|at| encode(call, at)).collect();
+                let items: Vec<_> = (0..call.len()).metered().map(|at| encode(call, at)).collect();
                 json::document(call.result, format!("[{}]", items.join(", ")))
             })
             .takes_nulls()
@@ -51,17 +54,17 @@ pub fn add(table: &mut Scalars) {
     table.add("<@(jsonb, jsonb) -> bool", |call| contains(&call[1], &call[0]));
     table.add("? jsonb_exists(jsonb, text) -> bool", |call| Ok(has(&parse(call, 0)?, call[1].text()).into()));
     table.add("?|(jsonb, text[]) -> bool", |call| {
-        searched(call).map(|json| keys(call).any(|key| has(&json, key)).into())
+        parse(call, 0).map(|json| keys(call).any(|key| has(&json, key)).into())
     });
     table.refuse("?|(foreign, foreign) -> bool");
     table.add("?&(jsonb, text[]) -> bool", |call| {
-        searched(call).map(|json| keys(call).all(|key| has(&json, key)).into())
+        parse(call, 0).map(|json| keys(call).all(|key| has(&json, key)).into())
     });
 
     table.add("||(jsonb, jsonb) -> jsonb", concatenate);
     table.add("-(jsonb, text) -> jsonb", |call| without_keys(parse(call, 0)?, &[call[1].text()]));
     table.add("-(jsonb, text[]) -> jsonb", |call| {
-        without_keys(searched(call)?, &keys(call).collect::<Vec<_>>())
+        without_keys(parse(call, 0)?, &keys(call).collect::<Vec<_>>())
     });
     table.add("-(jsonb, int4) -> jsonb", |call| {
         let Json::Array(mut items) = parse(call, 0)? else {
@@ -88,6 +91,7 @@ pub fn add_generators(table: &mut Generators) {
                 Ok(rows(
                     items(call)?
                         .into_iter()
+                        .metered()
                         .map(|item| output(call.result, Some(item)))
                         .collect::<Result<Vec<_>>>()?,
                 ))
@@ -178,21 +182,10 @@ fn build_object(call: &Call) -> Result<Value> {
 }
 
 fn keys<'a>(call: &'a Call) -> impl Iterator<Item = &'a str> {
-    call[1].array().iter().filter(|key| !key.is_null()).map(Value::text)
-}
-
-/// The document in which the [`keys`] are looked for. An array is read from its start for each.
-fn searched(call: &Call) -> Result<Json> {
-    let json = parse(call, 0)?;
-    if let Json::Array(items) = &json {
-        check_work(items.len() * call[1].array().len())?;
-    }
-    Ok(json)
+    call[1].array().iter().metered().filter(|key| !key.is_null()).map(Value::text)
 }
 
 fn contains(whole: &Value, part: &Value) -> Result<Value> {
-    let items = |document: &Value| document.text().matches(',').count();
-    check_work(items(whole) * items(part))?;
     Ok(Json::parse(whole.text())?.contains(&Json::parse(part.text())?).into())
 }
 
@@ -216,7 +209,8 @@ fn without_keys(mut json: Json, keys: &[&str]) -> Result<Value> {
     match &mut json {
         Json::Object(members) => keys.iter().for_each(|&key| drop(members.remove(&key.into()))),
         Json::Array(items) => {
-            items.retain(|item| !matches!(item, Json::String(text) if keys.contains(&&**text)))
+            let keys: BTreeSet<_> = keys.iter().copied().collect();
+            items.retain(|item| !matches!(item, Json::String(text) if keys.contains(&**text)))
         }
         _ => fail!(INVALID_PARAMETER, "cannot delete from scalar"),
     }

@@ -17,6 +17,7 @@
 //! `localtimestamp()` and `localtime()`.
 
 mod array;
+mod automaton;
 mod bytes;
 pub(crate) mod compare;
 pub(crate) mod float;

@@ -22,6 +22,9 @@ fn to_char(call: &Call) -> Result<Value> {
 
 /// None unless the template is of the plain kind and has room.
 fn format(number: &Decimal, template: &str) -> Option<String> {
+    if template.len() > 1000 {
+        return None;
+    }
     let trimmed = template.starts_with("FM");
     let template = template.strip_prefix("FM").unwrap_or(template).replace('G', ",").replace('D', ".");
     let (whole_slots, fraction_slots) = template.split_once('.').unwrap_or((&template, ""));
@@ -31,7 +34,6 @@ fn format(number: &Decimal, template: &str) -> Option<String> {
     if !plain
         || !fraction_slots.chars().all(is_digit)
         || template.ends_with(['.', ','])
-        || template.len() > 1000
     {
         return None;
     }

@@ -1,9 +1,11 @@
 //! LIKE, SIMILAR TO, and the functions that take a regular expression.
 
+use account::Metered;
+
 use super::{Scalars, regex::Pattern, text::lower};
 use crate::{
     Result, SqlError, Type, Value,
-    error::{check_size, check_work},
+    error::{check_size, make_room},
     fail,
     routine::{Call, Scalar},
 };
@@ -43,10 +45,8 @@ pub fn add(table: &mut Scalars) {
 fn like(text: &str, pattern: &str, fold: fn(char) -> char) -> Result<bool> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut latest = None;
-    let mut steps = 0;
     loop {
-        steps += 1;
-        check_work(steps)?;
+        account::spend(1)?;
         let matched = match pattern.next() {
             Some('%') => {
                 latest = Some((text.clone(), pattern.clone()));
@@ -82,7 +82,7 @@ fn escape_character(call: &Call) -> Result<Option<char>> {
 fn like_escape(call: &Call) -> Result<Value> {
     let escape = escape_character(call)?;
     let mut out = String::new();
-    let mut chars = call[0].text().chars();
+    let mut chars = call[0].text().chars().metered();
     while let Some(c) = chars.next() {
         match c {
             _ if Some(c) == escape => out.extend(Some('\\').into_iter().chain(chars.next())),
@@ -101,6 +101,7 @@ fn similar_to_regex(call: &Call) -> Result<Value> {
     let mut in_class = false;
     let mut chars = call[0].text().chars();
     while let Some(c) = chars.next() {
+        check_size(out.len())?;
         match c {
             _ if Some(c) == escape => {
                 out.extend(['\\', chars.next().filter(|&c| c != '"').ok_or_else(refusal)?])
@@ -121,7 +122,7 @@ fn similar_to_regex(call: &Call) -> Result<Value> {
             _ => out.push(c),
         }
     }
-    check_size(out.len()).map(|()| (out + ")$").into())
+    Ok((out + ")$").into())
 }
 
 /// A `name` knows no letters beyond ASCII.
@@ -137,26 +138,26 @@ fn flags<'a>(call: &'a Call, at: usize) -> &'a str {
 }
 
 fn is_match(call: &Call, flags: &str) -> Result<bool> {
-    Ok(Pattern::compile(call[1].text(), flags)?.is_match(subject(call)?))
+    Pattern::compile(call[1].text(), flags)?.is_match(subject(call)?)
 }
 
 /// The groups of the first match, or the match itself if the pattern has none.
 fn first_groups(call: &Call, flags: &str) -> Result<Option<Vec<Value>>> {
     let text = call[0].text();
-    let groups = Pattern::compile(call[1].text(), flags)?.find(text, 0)?;
-    Ok(groups.map(|groups| {
-        let wanted = &groups[usize::from(groups.len() > 1)..];
-        wanted.iter().map(|group| group.clone().map(|range| &text[range]).into()).collect()
-    }))
+    let pattern = Pattern::compile(call[1].text(), flags)?;
+    let Some(groups) = pattern.find(&mut pattern.search(text)?, 0)? else { return Ok(None) };
+    let wanted = &groups[usize::from(groups.len() > 1)..];
+    make_room(wanted.iter().flatten().map(|range| range.len()).sum())?;
+    Ok(Some(wanted.iter().map(|group| group.clone().map(|range| &text[range]).into()).collect()))
 }
 
 fn replace(call: &Call) -> Result<Value> {
     let (text, flags) = (call[0].text(), flags(call, 3));
     let pattern = Pattern::compile(call[1].text(), &flags.replace('g', ""))?;
     let mut out = String::new();
-    let (mut copied, mut from) = (0, 0);
+    let (mut search, mut copied, mut from) = (pattern.search(text)?, 0, 0);
     while from <= text.len()
-        && let Some(groups) = pattern.find(text, from)?
+        && let Some(groups) = pattern.find(&mut search, from)?
     {
         let whole = groups[0].clone().expect("group 0 is the match");
         out += &text[copied..whole.start];

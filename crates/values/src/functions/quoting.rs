@@ -1,7 +1,9 @@
 //! Quoting text for use in SQL, and `format`.
 
+use account::Metered;
+
 use super::Scalars;
-use crate::{Result, SqlError, Type, Value, cast::convert, error::check_size, fail, routine::Call};
+use crate::{Result, SqlError, Type, Value, cast::convert, codec::replace_chars, error::check_size, fail, routine::Call};
 
 /// The keywords that cannot be used everywhere as they are.
 const KEYWORDS: &str = include_str!("keywords.txt");
@@ -20,14 +22,14 @@ pub fn quote_identifier(name: &str) -> String {
     let plain = name.starts_with(|c| matches!(c, 'a'..='z' | '_'))
         && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'))
         && !KEYWORDS.split_whitespace().any(|keyword| keyword == name);
-    if plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+    if plain { name.into() } else { format!("\"{}\"", replace_chars(name, &[('"', "\"\"")])) }
 }
 
 fn quote_literal(text: &str) -> String {
     format!(
         "{}'{}'",
         if text.contains('\\') { "E" } else { "" },
-        text.replace('\\', "\\\\").replace('\'', "''")
+        replace_chars(text, &[('\\', "\\\\"), ('\'', "''")])
     )
 }
 
@@ -45,7 +47,7 @@ fn format(call: &Call) -> Result<Value> {
         .skip(1)
         .map(|(value, ty)| (!value.is_null()).then(|| ty.to_text(value, call.env)));
     let mut out = String::new();
-    let mut chars = template.chars();
+    let mut chars = template.chars().metered();
     while let Some(c) = chars.next() {
         if c != '%' {
             out.push(c);

@@ -4,14 +4,18 @@
 //! matches, PostgreSQL the longest and the engine the first alternative, so where the place of a match
 //! matters we find both and refuse if they differ.
 
-use std::{cell::RefCell, collections::VecDeque, ops::Range, rc::Rc, str::Chars};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, str::Chars};
 
-use regex_automata::{Anchored, Input, MatchKind, meta::Regex};
+use regex_automata::nfa::thompson::NFA;
 
-use crate::{Result, SqlError, fail};
+use super::automaton::{Choice, Groups, Search};
+use crate::{Result, SqlError, SqlState, fail};
 
 const MAX_COMPILED_BYTES: usize = 1 << 20;
 const MAX_PATTERN_BYTES: usize = 1 << 16;
+/// Nothing can stop the compiler, so it is given no pattern that would take it over some 50 ms.
+const MAX_COMPILING_STEPS: usize = 2_500_000;
+const BYTES_PER_COMPILING_STEP: usize = 8;
 const CACHED_PATTERNS: usize = 8;
 
 thread_local! {
@@ -24,12 +28,8 @@ pub struct Pattern {
     ignore_case: bool,
     /// Whether it has a quantifier such as `*?`, whose choice PostgreSQL makes in its own way.
     lazy: bool,
-    first: Regex,
-    longest: Regex,
+    nfa: NFA,
 }
-
-/// Where the match is, and then each group.
-type Groups = Vec<Option<Range<usize>>>;
 
 fn refusal(source: &str) -> SqlError {
     let hint =
@@ -54,18 +54,19 @@ impl Pattern {
         if let Some(pattern) = RECENT.with_borrow(|recent| recent.iter().find(same).cloned()) {
             return Ok(pattern);
         }
-        let (translated, lazy) =
-            translate(source).filter(|_| source.len() <= MAX_PATTERN_BYTES).ok_or_else(|| refusal(source))?;
+        let steps = compiling_steps(source, ignore_case).ok_or_else(too_complex)?;
+        account::spend(steps)?;
+        account::reserve(steps * BYTES_PER_COMPILING_STEP)?;
+        let (translated, lazy) = translate(source).ok_or_else(|| refusal(source))?;
         // Without case, PostgreSQL takes both classes for all letters.
         let cased = ["Uppercase", "Lowercase"].into_iter().filter(|_| ignore_case);
         let translated = cased.fold(translated, |pattern, class| pattern.replace(class, "Alphabetic"));
         let translated = format!("(?s{}){translated}", if ignore_case { "i" } else { "" });
-        let build = |kind| {
-            let config = Regex::config().match_kind(kind).nfa_size_limit(Some(MAX_COMPILED_BYTES));
-            Regex::builder().configure(config).build(&translated).map_err(|_| refusal(source))
-        };
-        let (first, longest) = (build(MatchKind::LeftmostFirst)?, build(MatchKind::All)?);
-        let pattern = Rc::new(Self { source: source.into(), ignore_case, lazy, first, longest });
+        let config = NFA::config().nfa_size_limit(Some(MAX_COMPILED_BYTES));
+        let nfa = NFA::compiler().configure(config).build(&translated);
+        let nfa = nfa.map_err(|error| error.size_limit().map_or_else(|| refusal(source), |_| too_complex()))?;
+        account::spend(nfa.memory_usage() / 4)?;
+        let pattern = Rc::new(Self { source: source.into(), ignore_case, lazy, nfa });
         RECENT.with_borrow_mut(|recent| {
             recent.push_front(pattern.clone());
             recent.truncate(CACHED_PATTERNS);
@@ -73,20 +74,44 @@ impl Pattern {
         Ok(pattern)
     }
 
-    pub fn is_match(&self, text: &str) -> bool {
-        self.first.is_match(text)
+    pub fn is_match(&self, text: &str) -> Result<bool> {
+        Ok(self.search(text)?.find(Choice::Any, 0)?.is_some())
     }
 
-    pub fn find(&self, text: &str, from: usize) -> Result<Option<Groups>> {
-        let mut captures = self.first.create_captures();
-        self.first.captures(Input::new(text).range(from..), &mut captures);
-        let Some(found) = captures.get_match() else { return Ok(None) };
-        let longest = self.longest.find(Input::new(text).range(found.start()..).anchored(Anchored::Yes));
-        if self.lazy || longest != Some(found) {
+    pub fn search<'a>(&'a self, text: &'a str) -> Result<Search<'a>> {
+        Search::new(&self.nfa, text)
+    }
+
+    /// Goes on with one of its own searches.
+    pub fn find(&self, search: &mut Search, from: usize) -> Result<Option<Groups>> {
+        let Some(groups) = search.find(Choice::First, from)? else { return Ok(None) };
+        let start = groups[0].as_ref().expect("group 0 is the match").start;
+        let longest = search.find(Choice::Longest, start)?;
+        if self.lazy || longest.is_none_or(|longest| longest[0] != groups[0]) {
             return Err(refusal(&self.source));
         }
-        Ok(Some(captures.iter().map(|group| group.map(|span| span.range())).collect()))
+        Ok(Some(groups))
     }
+}
+
+fn too_complex() -> SqlError {
+    SqlError::new(SqlState::TOO_COMPLEX, "regular expression is too complex")
+}
+
+/// An estimate, or `None` if it is too many. A named class has hundreds of ranges, and to ignore case the
+/// compiler looks at every character of every range.
+fn compiling_steps(source: &str, ignore_case: bool) -> Option<usize> {
+    if source.len() > MAX_PATTERN_BYTES {
+        return None;
+    }
+    let classes: usize = ["\\w", "\\W", "[:"].iter().map(|class| source.matches(class).count()).sum();
+    let mut steps = source.len() * 30 + classes * 10_000;
+    if ignore_case {
+        let wide: usize = ["\\S", "\\D"].iter().map(|class| source.matches(class).count()).sum();
+        let ends = source.split('-').skip(1).filter_map(|rest| rest.chars().next());
+        steps += (classes + wide) * 40_000 + ends.map(|end| end as usize / 2).sum::<usize>();
+    }
+    (steps <= MAX_COMPILING_STEPS).then_some(steps)
 }
 
 /// The pattern in the engine's syntax, and whether it is lazy anywhere.

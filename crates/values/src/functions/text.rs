@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 
+use account::Metered;
+
 use super::Scalars;
 use crate::{
     Result, Type, Value,
     cast::convert,
-    error::{check_size, check_work, wraps_around},
+    error::{check_size, make_room, wraps_around},
     fail,
     routine::Call,
 };
@@ -46,13 +48,13 @@ pub fn add(table: &mut Scalars) {
         code => fail!(LIMIT_EXCEEDED, "requested character not valid for encoding: {code}"),
     });
 
-    table.add("lower(text) -> text", |call| Ok(call[0].text().chars().map(lower).collect::<String>().into()));
-    table.add("upper(text) -> text", |call| Ok(call[0].text().chars().map(upper).collect::<String>().into()));
+    table.add("lower(text) -> text", |call| Ok(call[0].text().chars().metered().map(lower).collect::<String>().into()));
+    table.add("upper(text) -> text", |call| Ok(call[0].text().chars().metered().map(upper).collect::<String>().into()));
     table.add("initcap(text) -> text", |call| {
         let mut in_word = false;
         let recase =
             |c: char| if std::mem::replace(&mut in_word, c.is_alphanumeric()) { lower(c) } else { upper(c) };
-        Ok(call[0].text().chars().map(recase).collect::<String>().into())
+        Ok(call[0].text().chars().metered().map(recase).collect::<String>().into())
     });
 
     table.add("substr substring(text, int4[, int4]) -> text", |call| {
@@ -71,12 +73,12 @@ pub fn add(table: &mut Scalars) {
     });
     table.add("overlay(text, text, int4[, int4]) -> text", overlay);
     table.add("split_part(text, text, int4) -> text", split_part);
-    table.add("btrim(text[, text]) -> text", |call| Ok(call[0].text().trim_matches(trimmed(call)?).into()));
+    table.add("btrim(text[, text]) -> text", |call| Ok(call[0].text().trim_matches(trimmed(call)).into()));
     table.add("ltrim(text[, text]) -> text", |call| {
-        Ok(call[0].text().trim_start_matches(trimmed(call)?).into())
+        Ok(call[0].text().trim_start_matches(trimmed(call)).into())
     });
     table.add("rtrim(text[, text]) -> text", |call| {
-        Ok(call[0].text().trim_end_matches(trimmed(call)?).into())
+        Ok(call[0].text().trim_end_matches(trimmed(call)).into())
     });
     table.add("lpad(text, int4[, text]) -> text", |call| {
         pad(call).and_then(|(text, fill)| join([&fill, text], ""))
@@ -84,10 +86,10 @@ pub fn add(table: &mut Scalars) {
     table.add("rpad(text, int4[, text]) -> text", |call| {
         pad(call).and_then(|(text, fill)| join([text, &fill], ""))
     });
-    table.add("reverse(text) -> text", |call| Ok(call[0].text().chars().rev().collect::<String>().into()));
+    table.add("reverse(text) -> text", |call| Ok(call[0].text().chars().rev().metered().collect::<String>().into()));
     table.add("repeat(text, int4) -> text", |call| {
         let times = call[1].int().max(0) as usize;
-        check_size(call[0].text().len() * times)?;
+        make_room(call[0].text().len() * times)?;
         Ok(call[0].text().repeat(times).into())
     });
     table.add("replace(text, text, text) -> text", |call| match call[1].text() {
@@ -95,23 +97,25 @@ pub fn add(table: &mut Scalars) {
         from => join(call[0].text().split(from), call[2].text()),
     });
     table.add("translate(text, text, text) -> text", |call| {
-        check_work(call[0].text().len() * (call[1].text().len() + call[2].text().len()))?;
         let translate = |c| {
             call[1]
                 .text()
                 .chars()
+                .metered()
                 .position(|from| from == c)
                 .map_or(Some(c), |at| call[2].text().chars().nth(at))
         };
-        Ok(call[0].text().chars().filter_map(translate).collect::<String>().into())
+        Ok(call[0].text().chars().metered().filter_map(translate).collect::<String>().into())
     });
 }
 
 pub fn join(parts: impl IntoIterator<Item = impl AsRef<str>>, separator: &str) -> Result<Value> {
     let mut joined = String::new();
     for (at, part) in parts.into_iter().enumerate() {
-        joined.extend([if at == 0 { "" } else { separator }, part.as_ref()]);
-        check_size(joined.len())?;
+        let (separator, part) = (if at == 0 { "" } else { separator }, part.as_ref());
+        check_size(joined.len() + separator.len() + part.len())?;
+        account::afford(separator.len() + part.len())?;
+        joined.extend([separator, part]);
     }
     Ok(joined.into())
 }
@@ -146,8 +150,14 @@ pub fn window(call: &Call) -> Result<Range<i64>> {
 }
 
 fn slice(text: &str, chars: Range<i64>) -> &str {
+    let rest_after = |count: usize| {
+        let mut chars = text.chars();
+        // Unlike `char_indices`, this skips whole words of bytes at a time.
+        count.checked_sub(1).map(|last| chars.nth(last));
+        chars.as_str()
+    };
     let offset =
-        |at: i64| text.char_indices().nth(at.max(0) as usize).map_or(text.len(), |(offset, _)| offset);
+        |at: i64| text.len() - rest_after(at.max(0) as usize).len();
     &text[offset(chars.start)..offset(chars.end)]
 }
 
@@ -166,25 +176,24 @@ pub fn split<'a>(text: &'a str, separator: &'a str) -> impl Iterator<Item = &'a 
 }
 
 fn split_part(call: &Call) -> Result<Value> {
-    let mut parts = split(call[0].text(), call[1].text());
+    let parts = split(call[0].text(), call[1].text());
     let at = match call[2].int() {
         0 => fail!(INVALID_PARAMETER, "field position must not be zero"),
-        from_end @ ..0 => parts.clone().count() as i64 + from_end,
+        from_end @ ..0 => parts.clone().metered().count() as i64 + from_end,
         from_start => from_start - 1,
     };
-    Ok(usize::try_from(at).ok().and_then(|at| parts.nth(at)).unwrap_or("").into())
+    Ok(usize::try_from(at).ok().and_then(|at| parts.metered().nth(at)).unwrap_or("").into())
 }
 
-fn trimmed<'a>(call: &'a Call) -> Result<impl Fn(char) -> bool + 'a> {
+fn trimmed<'a>(call: &'a Call) -> impl Fn(char) -> bool + 'a {
     let set = call.get(1).map_or(" ", Value::text);
-    check_work(call[0].text().len() * set.len())?;
-    Ok(|c| set.contains(c))
+    |c| account::spend(1 + set.len() / 16).is_ok() && set.contains(c)
 }
 
 /// The text cut to the width, and the fill that it lacks.
 fn pad<'a>(call: &'a Call) -> Result<(&'a str, String)> {
     let (text, fill) = (slice(call[0].text(), 0..call[1].int()), call.get(2).map_or(" ", Value::text));
     let missing = if fill.is_empty() { 0 } else { (call[1].int() - length(text)).max(0) as usize };
-    check_size(missing)?;
-    Ok((text, fill.chars().cycle().take(missing).collect()))
+    make_room(missing)?;
+    Ok((text, fill.chars().cycle().take(missing).metered().collect()))
 }

@@ -5,7 +5,7 @@ use std::{cmp::Ordering, fmt, num::IntErrorKind};
 use bytes::BufMut;
 use num_bigint::BigInt;
 
-use super::{Decimal, MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, overflow};
+use super::{Decimal, MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, decimal::may_work_on, overflow};
 use crate::{
     Result, Type,
     codec::{Reader, invalid_text, trim},
@@ -17,6 +17,12 @@ const NEGATIVE: u16 = 0x4000;
 const NAN: u16 = 0xc000;
 const INFINITY: u16 = 0xd000;
 const MINUS_INFINITY: u16 = 0xf000;
+
+/// Zero if there are none, or if the account refuses.
+fn parse_digits(digits: &str) -> BigInt {
+    let bits = 3 * digits.len() as u64;
+    if may_work_on(bits, bits) { digits.parse().unwrap_or_default() } else { BigInt::ZERO }
+}
 
 impl Numeric {
     pub fn parse(input: &str) -> Result<Self> {
@@ -52,8 +58,7 @@ impl Numeric {
         if scale > MAX_SCALE.into() || digits.len() as i64 - scale > MAX_WHOLE_DIGITS.into() {
             return Err(overflow());
         }
-        let magnitude =
-            digits.parse::<u64>().map_or_else(|_| digits.parse().unwrap_or_default(), BigInt::from);
+        let magnitude = digits.parse::<u64>().map_or_else(|_| parse_digits(digits), BigInt::from);
         Ok(Self::Finite(Decimal::new(if negative { -magnitude } else { magnitude }, scale as i32)))
     }
 
@@ -62,7 +67,7 @@ impl Numeric {
         let weight = i16::from_be_bytes(reader.array()?);
         let sign = u16::from_be_bytes(reader.array()?);
         let scale = i32::from(u16::from_be_bytes(reader.array()?));
-        let mut digits = String::from(if sign == NEGATIVE { "-0" } else { "0" });
+        let mut digits = String::new();
         for _ in 0..count {
             match u16::from_be_bytes(reader.array()?) {
                 digit @ 0..10_000 => digits += &format!("{digit:04}"),
@@ -74,7 +79,8 @@ impl Numeric {
             NAN => Ok(Self::NaN),
             INFINITY | MINUS_INFINITY => Ok(Self::Infinite { negative: sign == MINUS_INFINITY }),
             POSITIVE | NEGATIVE => {
-                let unscaled: BigInt = digits.parse().expect("it is made of digits");
+                let magnitude = parse_digits(&digits);
+                let unscaled = if sign == NEGATIVE { -magnitude } else { magnitude };
                 Self::checked(
                     Decimal::new(unscaled, 4 * (i32::from(count) - i32::from(weight) - 1)).truncate(scale),
                 )

@@ -2,6 +2,10 @@
 //!
 //! Addition, subtraction and multiplication are exact. Whatever must round takes the scale to round
 //! to, and rounds halves away from zero.
+//!
+//! With a hundred thousand digits, one multiplication takes milliseconds and a logarithm takes thousands
+//! of them. So each slow step first asks the account, and gives zero if it is refused. That ends every
+//! series, and since a refusal is final, nothing goes on to divide by that zero.
 
 use std::{cmp::Ordering, fmt, ops};
 
@@ -17,14 +21,35 @@ pub struct Decimal {
     pub(super) scale: i32,
 }
 
+/// Pays for work that grows as the product of two lengths in bits, and says whether it may be done.
+pub(super) fn may_work_on(left_bits: u64, right_bits: u64) -> bool {
+    const WORD_PRODUCTS_PER_STEP: u64 = 16;
+    let products = (left_bits / 64 + 4).saturating_mul(right_bits / 64 + 4);
+    account::spend((products / WORD_PRODUCTS_PER_STEP) as usize).is_ok()
+}
+
+pub(super) fn power(base: &BigInt, exponent: u32) -> BigInt {
+    let half = base.bits() * u64::from(exponent) / 2;
+    if may_work_on(half, half) { base.pow(exponent) } else { BigInt::ZERO }
+}
+
 fn power_of_ten(exponent: i32) -> BigInt {
     let exponent = exponent.unsigned_abs();
-    10u64.checked_pow(exponent).map_or_else(|| BigInt::from(10).pow(exponent), BigInt::from)
+    10u64.checked_pow(exponent).map_or_else(|| power(&10.into(), exponent), BigInt::from)
+}
+
+fn multiply(left: &BigInt, right: &BigInt) -> BigInt {
+    if may_work_on(left.bits(), right.bits()) { left * right } else { BigInt::ZERO }
+}
+
+fn divide_truncating(dividend: &BigInt, divisor: &BigInt) -> BigInt {
+    let quotient_bits = dividend.bits().saturating_sub(divisor.bits());
+    if may_work_on(quotient_bits, divisor.bits()) { dividend / divisor } else { BigInt::ZERO }
 }
 
 fn divide_rounding(dividend: &BigInt, divisor: &BigInt) -> BigInt {
     let half = divisor.abs() / 2 * dividend.signum();
-    (dividend + half) / divisor
+    divide_truncating(&(dividend + half), divisor)
 }
 
 impl Decimal {
@@ -32,7 +57,7 @@ impl Decimal {
     pub fn new(unscaled: impl Into<BigInt>, scale: i32) -> Self {
         let unscaled = unscaled.into();
         if scale < 0 {
-            Self { unscaled: unscaled * power_of_ten(scale), scale: 0 }
+            Self { unscaled: multiply(&unscaled, &power_of_ten(scale)), scale: 0 }
         } else {
             Self { unscaled, scale }
         }
@@ -64,7 +89,7 @@ impl Decimal {
         if scale == self.scale {
             self.unscaled.clone()
         } else {
-            &self.unscaled * power_of_ten(scale - self.scale)
+            multiply(&self.unscaled, &power_of_ten(scale - self.scale))
         }
     }
 
@@ -82,7 +107,7 @@ impl Decimal {
     }
 
     pub fn truncate(&self, scale: i32) -> Self {
-        self.rescale(scale, |dividend, divisor| dividend / divisor)
+        self.rescale(scale, divide_truncating)
     }
 
     fn rescale(&self, scale: i32, divide: fn(&BigInt, &BigInt) -> BigInt) -> Self {
@@ -115,7 +140,7 @@ impl Decimal {
 
     pub fn divide_whole(&self, divisor: &Self) -> Self {
         let scale = self.scale.max(divisor.scale);
-        Self::new(self.widened(scale) / divisor.widened(scale), 0)
+        Self::new(divide_truncating(&self.widened(scale), &divisor.widened(scale)), 0)
     }
 
     pub fn remainder(&self, divisor: &Self) -> Self {
@@ -124,12 +149,18 @@ impl Decimal {
 
     /// It must not be negative.
     pub fn sqrt(&self, scale: i32) -> Self {
-        Self::new(self.truncate(2 * (scale + 1)).unscaled.sqrt(), scale + 1).round(scale)
+        let square = self.truncate(2 * (scale + 1)).unscaled;
+        let root = if may_work_on(square.bits(), square.bits()) { square.sqrt() } else { BigInt::ZERO };
+        Self::new(root, scale + 1).round(scale)
     }
 
     pub(super) fn digits(&self) -> String {
         let magnitude = self.unscaled.magnitude();
-        magnitude.to_u64().map_or_else(|| magnitude.to_string(), |small| small.to_string())
+        match magnitude.to_u64() {
+            Some(small) => small.to_string(),
+            None if may_work_on(magnitude.bits(), magnitude.bits()) => magnitude.to_string(),
+            None => "1".into(),
+        }
     }
 
     /// The power of ten of the first digit. It means nothing for zero.
@@ -190,7 +221,7 @@ impl ops::Mul for &Decimal {
     type Output = Decimal;
 
     fn mul(self, other: Self) -> Decimal {
-        Decimal::new(&self.unscaled * &other.unscaled, self.scale + other.scale)
+        Decimal::new(multiply(&self.unscaled, &other.unscaled), self.scale + other.scale)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::f64::consts::{LN_10, LOG10_E};
 
 use super::{
-    Decimal, MAX_INEXACT_SCALE, MAX_WHOLE_DIGITS, Numeric, SIGNIFICANT_DIGITS, inexact_scale, overflow,
+    Decimal, MAX_INEXACT_SCALE, MAX_WHOLE_DIGITS, Numeric, SIGNIFICANT_DIGITS, decimal, inexact_scale, overflow,
 };
 use crate::{Result, SqlError, error::division_by_zero, fail};
 
@@ -107,7 +107,7 @@ fn whole_power(base: &Decimal, exponent: i32) -> Result<Decimal> {
     let times = exponent.unsigned_abs();
     let size = base.digits().len().max(base.scale as usize) as u64 * u64::from(times);
     if size <= 2 * MAX_WHOLE_DIGITS as u64 {
-        let power = Decimal::new(base.unscaled.pow(times), base.scale * times as i32);
+        let power = Decimal::new(decimal::power(&base.unscaled, times), base.scale * times as i32);
         return Ok(if exponent < 0 { Decimal::from(1).divide(&power, scale) } else { power.round(scale) });
     }
     if digits >= MAX_EXPONENT * LOG10_E - 1.0 {

@@ -1,5 +1,7 @@
 //! The templates of `to_char`, `to_date` and `to_timestamp`, such as `YYYY-MM-DD HH24:MI`.
 
+use account::Metered;
+
 use super::{
     Civil, DAY, HOUR, MINUTE, SECOND, Zone,
     calendar::{MONTHS, WEEKDAYS, iso_week, monday, weekday},
@@ -13,6 +15,9 @@ use crate::{Result, SqlError, fail};
 /// Where one starts another, the longer comes first.
 const PATTERNS: &str = "A.D. A.M. AD AM B.C. BC CC DAY DDD DD DY D FF1 FF2 FF3 FF4 FF5 FF6 FX HH24 HH12 HH IDDD \
     ID IW IYYY IYY IY I J MI MM MONTH MON MS OF P.M. PM Q RM SSSSS SSSS SS TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y";
+
+/// Each is looked for among all the patterns.
+const STEPS_PER_PIECE: usize = 50;
 
 enum Piece<'a> {
     Text(char),
@@ -35,6 +40,7 @@ fn pieces(template: &str) -> Result<Vec<Piece<'_>>> {
     let mut pieces = Vec::new();
     let mut rest = template;
     while !rest.is_empty() {
+        account::spend(STEPS_PER_PIECE)?;
         let prefix =
             ["FM", "fm", "TM", "tm"].into_iter().find(|prefix| rest.starts_with(prefix)).unwrap_or("");
         rest = &rest[prefix.len()..];
@@ -56,7 +62,7 @@ fn pieces(template: &str) -> Result<Vec<Piece<'_>>> {
             pieces.push(Piece::Pattern { name, spelling, padded: prefix.is_empty() });
         } else if let Some(quoted) = rest.strip_prefix('"') {
             let (text, after) = quoted.split_once('"').unwrap_or((quoted, ""));
-            pieces.extend(text.chars().map(Piece::Text));
+            pieces.extend(text.chars().metered().map(Piece::Text));
             rest = after;
         } else {
             let mut chars = rest.chars();
@@ -74,7 +80,7 @@ pub fn format(template: &str, instant: i64, zone: &Zone) -> Result<String> {
     let of_era = |year: i64| if year > 0 { year } else { 1 - year };
     let (month, day) = (MONTHS[civil.month as usize - 1], WEEKDAYS[weekday(days) as usize]);
     let mut out = String::new();
-    for piece in pieces(template)? {
+    for piece in pieces(template)?.into_iter().metered() {
         let (name, spelling, padded) = match piece {
             Piece::Text(text) => {
                 out.push(text);
@@ -135,7 +141,7 @@ pub fn parse(template: &str, text: &str) -> Result<(i64, i64)> {
     };
     let mut scanner = Scanner::new(text);
     let mut fields = [None; 6];
-    for piece in pieces(template)? {
+    for piece in pieces(template)?.into_iter().metered() {
         let (name, value) = match piece {
             Piece::Text(expected)
                 if scanner.eat(expected.encode_utf8(&mut [0; 4])) && !expected.is_ascii_digit() =>
