@@ -20,6 +20,8 @@ use crate::{scan::Outline, syntax::refuse};
 /// PostgreSQL's grammar makes a level of its tree for each entry of a list, and dropping that tree recurses.
 const MAX_CHECKED_TOKENS: usize = 4000;
 
+const STEPS_PER_TOKEN: usize = 5;
+
 /// Phrases, and what the parser is given in their place. Locks mean nothing here, so one is as good as another.
 const SYNONYMS: [(&str, &str); 6] = [
     ("ISNULL", "IS NULL"),
@@ -78,6 +80,7 @@ fn starts_with(tokens: &[TokenWithSpan], phrase: &str) -> bool {
 pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let (mut edits, mut select_lists) = (Vec::new(), SelectLists::default());
     for at in 0..tokens.len() {
+        account::spend(STEPS_PER_TOKEN)?;
         select_lists.pass(&tokens[at].token);
         if let Token::CustomBinaryOperator(operator) = &tokens[at].token {
             edits.extend(part_signs(operator).map(|parted| (at..at + 1, parted)));

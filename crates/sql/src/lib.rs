@@ -20,6 +20,7 @@ mod cache;
 mod catalog;
 mod database;
 mod define;
+mod dialect;
 mod engine;
 pub mod file;
 mod grammar;

@@ -41,7 +41,8 @@ impl Limits {
 /// For a transaction whose pages come to more than [`pages::MAX_WRITTEN_BYTES`].
 pub fn writes_too_much() -> SqlError {
     let message = format!("transaction writes over {} MiB", pages::MAX_WRITTEN_BYTES >> 20);
-    SqlError::new(SqlState::LIMIT_EXCEEDED, message).with_hint("Work in batches, with LIMIT or a range of keys.")
+    SqlError::new(SqlState::LIMIT_EXCEEDED, message)
+        .with_hint("Work in batches, with LIMIT or a range of keys.")
 }
 
 impl From<Refusal> for Stop {

@@ -14,7 +14,8 @@ use crate::{
         self,
         tree::{Definition, Upkeep},
     },
-    grammar,
+    dialect::MeteredDialect,
+    grammar, scan,
 };
 
 const MAX_NESTING: usize = 120;
@@ -24,7 +25,13 @@ const MAX_CHAIN_TOKENS: usize = 10_000;
 /// Printing `int[][]...` or a chain of UNIONs recurses too, with larger frames.
 const TOKENS_PER_DIMENSION: usize = 200;
 const TOKENS_PER_SET_OPERATOR: usize = 16;
-/// A syntax tree takes some 300 bytes a token, so this is about 300 MB.
+/// The parser recurses for each JOIN that has no ON yet, and does not count that as nesting.
+const TOKENS_PER_JOIN: usize = 100;
+/// About the least that a syntax tree takes.
+const TREE_BYTES_PER_TOKEN: usize = 200;
+const STEPS_PER_TOKEN: usize = 4;
+/// Far more than can stand between two commas or brackets, even counting each space.
+const MAX_PIECE_TOKENS: usize = 100_000;
 const MAX_TOKENS: usize = 1 << 20;
 const MAX_TEXT_BYTES: usize = 8 << 20;
 
@@ -88,18 +95,24 @@ pub fn read<T>(text: &str, rule: impl FnOnce(&mut Parser) -> Result<T>) -> Resul
     if text.len() > MAX_TEXT_BYTES {
         return Err(too_long());
     }
-    let dialect = PostgreSqlDialect {};
-    let mut tokens = Tokenizer::new(&dialect, text)
-        .tokenize_with_location()
-        .map_err(|error| syntax_error(error.into()))?;
-    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    if tokens.len() > MAX_TOKENS {
-        return Err(too_long());
+    let mut tokens = Vec::new();
+    for (piece, most_tokens) in scan::pieces(text)? {
+        if most_tokens > MAX_PIECE_TOKENS {
+            return Err(too_deep());
+        }
+        account::spend(piece.len() / 4 + most_tokens * STEPS_PER_TOKEN)?;
+        let read = Tokenizer::new(&PostgreSqlDialect {}, piece).tokenize_with_location();
+        let read = read.map_err(|error| syntax_error(error.into()))?;
+        tokens.extend(read.into_iter().filter(|token| !matches!(token.token, Token::Whitespace(_))));
+        if tokens.len() > MAX_TOKENS {
+            return Err(too_long());
+        }
     }
+    account::reserve(tokens.len() * TREE_BYTES_PER_TOKEN)?;
     if longest_chain(&tokens) > MAX_CHAIN_TOKENS {
         return Err(too_deep());
     }
-    let mut parser = Parser::new(&dialect)
+    let mut parser = Parser::new(&MeteredDialect)
         .with_recursion_limit(MAX_NESTING)
         .with_tokens_with_locations(grammar::respell(tokens)?);
     let tree = rule(&mut parser)?;
@@ -117,12 +130,16 @@ fn longest_chain(tokens: &[TokenWithSpan]) -> usize {
         since_comma: usize,
         longest: usize,
         set_operators: usize,
+        /// In the present arm of a UNION or the like.
+        joins: usize,
         inner: usize,
     }
     fn close(level: Level, outer: &mut Level) {
         outer.inner = outer.inner.max(level.longest + level.set_operators + level.inner);
     }
-    let is_array = |token: &Token| matches!(token, Token::Word(word) if word.keyword == Keyword::ARRAY);
+    use Keyword::{ALL, ARRAY, EXCEPT, INTERSECT, JOIN, MINUS, SELECT, UNION};
+    let is_one_of = |token: &Token, words: &[Keyword]| matches!(token, Token::Word(word) if words.contains(&word.keyword));
+    let is_array = |token: &Token| is_one_of(token, &[ARRAY]);
     let (mut level, mut open) = (Level::default(), Vec::new());
     let mut previous = &Token::EOF;
     for token in tokens {
@@ -130,21 +147,20 @@ fn longest_chain(tokens: &[TokenWithSpan]) -> usize {
             Token::RBracket => token.token == Token::LBracket || is_array(&token.token),
             other => is_array(other) && is_array(&token.token),
         };
+        let is_new_arm =
+            is_one_of(&token.token, &[SELECT]) && is_one_of(previous, &[UNION, EXCEPT, INTERSECT, ALL]);
+        level.joins =
+            if is_new_arm { 0 } else { level.joins + usize::from(is_one_of(&token.token, &[JOIN])) };
         previous = &token.token;
         level.since_comma += if is_dimension { TOKENS_PER_DIMENSION } else { 1 };
-        level.longest = level.longest.max(level.since_comma);
+        level.longest = level.longest.max(level.since_comma + level.joins * TOKENS_PER_JOIN);
         match &token.token {
             Token::Comma => level.since_comma = 0,
             Token::LParen | Token::LBracket => open.push(std::mem::take(&mut level)),
             Token::RParen | Token::RBracket if let Some(outer) = open.pop() => {
                 close(std::mem::replace(&mut level, outer), &mut level);
             }
-            Token::Word(word)
-                if matches!(
-                    word.keyword,
-                    Keyword::UNION | Keyword::EXCEPT | Keyword::INTERSECT | Keyword::MINUS
-                ) =>
-            {
+            word if is_one_of(word, &[UNION, EXCEPT, INTERSECT, MINUS]) => {
                 level.set_operators += TOKENS_PER_SET_OPERATOR;
             }
             _ => {}

@@ -136,7 +136,9 @@ impl<'a> Transaction<'a> {
         let mut values = Vec::with_capacity(wanted);
         // The fields of a COPY go round its columns.
         for (argument, ty) in statement.arguments.iter().zip(plan.parameters.iter().cycle()) {
-            account::spend(STEPS_PER_ARGUMENT + argument.bytes.map_or(0, <[u8]>::len) / BYTES_DECODED_PER_STEP)?;
+            account::spend(
+                STEPS_PER_ARGUMENT + argument.bytes.map_or(0, <[u8]>::len) / BYTES_DECODED_PER_STEP,
+            )?;
             values.push(match (argument.bytes, argument.source) {
                 (None, _) => Value::Null,
                 (Some(bytes), Source::Parameter(Format::Binary)) => ty.read_binary(bytes, &context.env)?,

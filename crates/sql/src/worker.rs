@@ -34,8 +34,8 @@ const CACHE_BYTES: usize = 16 << 20;
 /// A catalog's rough size in memory, with its plans for writing, for each byte of its encoding.
 const BYTES_PER_CATALOG_BYTE: usize = 30;
 const CATALOG_BYTES_PER_STEP: usize = 8;
-/// Parsing and typing take about this many of SQLite's steps for each byte.
-const STEPS_PER_TEMPLATE_BYTE: usize = 10;
+/// What parsing and typing take before they first pay for themselves.
+const STEPS_PER_TEMPLATE_BYTE: usize = 2;
 
 #[derive(Default)]
 pub struct Worker {

@@ -187,7 +187,11 @@ impl SqlError {
 /// Many messages quote the input, and an error outlives the account that paid for that.
 fn abridged(text: String) -> String {
     const MAX_BYTES: usize = 16 << 10;
-    if text.len() <= MAX_BYTES { text } else { format!("{}...", &text[..text.floor_char_boundary(MAX_BYTES)]) }
+    if text.len() <= MAX_BYTES {
+        text
+    } else {
+        format!("{}...", &text[..text.floor_char_boundary(MAX_BYTES)])
+    }
 }
 
 impl From<Refusal> for SqlError {

@@ -7,7 +7,12 @@ use account::Metered;
 use serde::de::{Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
-use crate::{Decimal, Env, Numeric, Result, SqlError, SqlState, Type, Value, codec::{PIECE_BYTES, pieces}, error::check_size, fail, time};
+use crate::{
+    Decimal, Env, Numeric, Result, SqlError, SqlState, Type, Value,
+    codec::{PIECE_BYTES, pieces},
+    error::check_size,
+    fail, time,
+};
 
 /// Bounds the stack, and the work of reading a document level by level.
 const MAX_DEPTH: usize = 100;
@@ -113,7 +118,13 @@ pub fn encode(ty: Type, value: &Value, env: &Env) -> String {
         (Type::Array(element), _) => {
             format!(
                 "[{}]",
-                value.array().iter().metered().map(|item| encode(*element, item, env)).collect::<Vec<_>>().join(",")
+                value
+                    .array()
+                    .iter()
+                    .metered()
+                    .map(|item| encode(*element, item, env))
+                    .collect::<Vec<_>>()
+                    .join(",")
             )
         }
         (Type::Timestamp | Type::Timestamptz, _) => quote(&time::output::json(ty, value.int(), &env.zone)),
@@ -172,7 +183,7 @@ impl Json {
         Ok(match Level::of(text)? {
             Level::Array(items) => Self::Array(items.into_iter().map(nested).collect::<Result<_>>()?),
             Level::Object(members) => {
-                                // One at a time, since collecting would sort them all without a pause.
+                // One at a time, since collecting would sort them all without a pause.
                 let mut object = BTreeMap::new();
                 for (key, value) in members {
                     object.insert(Key(key.len(), check_text(key)?), nested(value)?);
@@ -235,7 +246,9 @@ impl Json {
     /// `@>`. At the top only, an array also contains its scalars.
     pub fn contains(&self, other: &Self) -> bool {
         match self {
-            Self::Array(items) if other.is_scalar() => items.iter().metered().any(|item| item.contains_nested(other)),
+            Self::Array(items) if other.is_scalar() => {
+                items.iter().metered().any(|item| item.contains_nested(other))
+            }
             _ => self.contains_nested(other),
         }
     }
@@ -264,7 +277,11 @@ impl fmt::Display for Json {
             Self::Bool(value) => value.fmt(f),
             Self::Array(items) => {
                 f.write_str("[")?;
-                items.iter().metered().enumerate().try_for_each(|(at, item)| write!(f, "{}{item}", comma(at)))?;
+                items
+                    .iter()
+                    .metered()
+                    .enumerate()
+                    .try_for_each(|(at, item)| write!(f, "{}{item}", comma(at)))?;
                 f.write_str("]")
             }
             Self::Object(members) => {

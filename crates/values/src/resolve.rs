@@ -182,6 +182,21 @@ impl<Body: Copy> Table<Body> {
         })
     }
 
+    /// The name and arguments of each overload that runs, with `element` wherever any type will do.
+    pub fn overloads(&'static self, element: Type) -> impl Iterator<Item = (&'static str, Vec<Type>)> {
+        let concrete = move |slot: &Slot| match *slot {
+            Slot::Is(ty) => Some(ty),
+            Slot::Array | Slot::CompatibleArray => element.array(),
+            _ => Some(element),
+        };
+        let named =
+            self.names.iter().flat_map(|(name, indexes)| indexes.iter().map(move |&at| (&**name, at)));
+        named.filter_map(move |(name, at)| {
+            let overload = Some(&self.overloads[at]).filter(|overload| overload.body.is_some())?;
+            Some((name, overload.slots.iter().map(concrete).collect::<Option<_>>()?))
+        })
+    }
+
     pub fn contains(&self, name: &str) -> bool {
         self.names.contains_key(name)
     }
@@ -194,6 +209,7 @@ impl<Body: Copy> Table<Body> {
             return Err(if is_builtin(name) { refusal(name, args) } else { missing(name, args) });
         };
         let overloads: Vec<_> = indexes.iter().map(|&at| &self.overloads[at]).collect();
+        account::spend(overloads.len() * (1 + args.len()))?;
         let overload = pick(name, &overloads, args)?;
         let Some(body) = overload.body else { return Err(refusal(name, args)) };
         let element = overload.unify(args).expect("the overload was picked because it fits");

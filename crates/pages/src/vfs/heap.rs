@@ -151,7 +151,11 @@ unsafe fn after_header(header: *mut u8, bytes: usize) -> *mut c_void {
 
 unsafe extern "C" fn malloc(bytes: c_int) -> *mut c_void {
     let bytes = bytes as usize;
-    if grant(0, bytes) { unsafe { after_header(alloc::alloc(layout(bytes)), bytes) } } else { ptr::null_mut() }
+    if grant(0, bytes) {
+        unsafe { after_header(alloc::alloc(layout(bytes)), bytes) }
+    } else {
+        ptr::null_mut()
+    }
 }
 
 unsafe extern "C" fn realloc(block: *mut c_void, bytes: c_int) -> *mut c_void {

@@ -8,7 +8,7 @@ use values::{
     Volatility, Zone, fail,
 };
 
-use super::{Binder, Typed, collation, join, scope::Clause, string};
+use super::{Binder, SQL_BYTES_PER_STEP, Typed, collation, join, scope::Clause, string};
 use crate::{
     Argument, Source,
     catalog::{self, Relation},
@@ -119,6 +119,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn coerce(&mut self, value: Typed, ty: Type, context: Coercion) -> Result<Typed> {
+        account::spend(1 + value.sql.len() / SQL_BYTES_PER_STEP)?;
         match value.alias {
             _ if value.ty == ty => Ok(value),
             _ if value.ty == Type::Unknown => self.decide(value, ty),

@@ -4,7 +4,7 @@ use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
 use values::{Result, Type, fail};
 
 use super::{
-    Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed,
+    Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, SQL_BYTES_PER_STEP, Typed,
     aggregate::Window,
     order::comparable_key,
     query::{Query, seen_as},
@@ -44,6 +44,7 @@ impl Binder<'_> {
             compound += &format!(" {operator} {}", right.sql());
             let source = self.new_source();
             result = Query::new(seen_as(&source, &result.outputs), format!(" FROM ({compound}) {source}"));
+            account::spend(compound.len() / SQL_BYTES_PER_STEP)?;
             if compound.len() > MAX_SQL_BYTES {
                 return Err(syntax::too_deep());
             }

@@ -3,7 +3,9 @@
 use sqlparser::ast::{self, AccessExpr, BinaryOperator, CastKind, Expr, Subscript, UnaryOperator};
 use values::{Result, Type, Typmod, Value, fail};
 
-use super::{Binder, MAX_SQL_BYTES, Typed, clauses::Call, coerce::number, join, scope::Clause};
+use super::{
+    Binder, MAX_SQL_BYTES, SQL_BYTES_PER_STEP, Typed, clauses::Call, coerce::number, join, scope::Clause,
+};
 use crate::{
     plan::Direct,
     sqlite::names,
@@ -39,6 +41,7 @@ impl Binder<'_> {
         crate::grammar::check_precedence(expr)?;
         let ungrouped = self.scope().ungrouped.len();
         let value = self.nested(1, |binder| binder.form(expr))?;
+        account::spend(value.sql.len() / SQL_BYTES_PER_STEP + self.scope().keys.len())?;
         if value.sql.len() > MAX_SQL_BYTES {
             return Err(syntax::too_deep());
         }

@@ -51,8 +51,11 @@ use crate::{
 /// Levels of expression, with a query counting as [`QUERY_DEPTH`]. A test holds this to a 2 MiB stack.
 const MAX_DEPTH: usize = 256;
 const QUERY_DEPTH: usize = 5;
+const STEPS_PER_LEVEL: usize = 20;
 /// BETWEEN and views repeat what is inside them, so SQL can grow faster than the text it came from.
 const MAX_SQL_BYTES: usize = 16 << 20;
+/// Each level copies and searches the SQL of those inside it a few times.
+const SQL_BYTES_PER_STEP: usize = 16;
 const MAX_COPIED_BYTES: usize = 4 << 20;
 const MAX_SOURCES: usize = 10_000;
 
@@ -229,6 +232,7 @@ impl<'a> Binder<'a> {
     }
 
     fn nested<T>(&mut self, levels: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        account::spend(levels * STEPS_PER_LEVEL)?;
         self.depth += levels;
         if self.depth > MAX_DEPTH || self.sources > MAX_SOURCES {
             return Err(syntax::too_deep());

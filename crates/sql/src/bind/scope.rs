@@ -13,6 +13,9 @@ use crate::{
     syntax,
 };
 
+/// To copy one.
+pub const STEPS_PER_FIELD: usize = 8;
+
 /// A column of a table, a subquery or a result.
 #[derive(Clone)]
 pub struct Field {
@@ -126,6 +129,7 @@ impl Namespace {
     }
 
     pub fn extend(&mut self, other: Self) -> Result<()> {
+        account::spend((self.visible.len() + other.visible.len()) * STEPS_PER_FIELD)?;
         for name in other.relations.iter().map(|entry| &entry.name) {
             if self.relations.iter().any(|own| own.name == *name) {
                 fail!(DUPLICATE_ALIAS, "table name \"{name}\" specified more than once");
@@ -193,6 +197,7 @@ pub fn rename(fields: &mut [Field], name: &str, columns: &[String]) -> Result<()
 }
 
 pub fn only<'f>(fields: &'f [Field], name: &str) -> Result<Option<&'f Field>> {
+    account::spend(fields.len() / 4)?;
     let mut matches = fields.iter().filter(|field| field.name == name);
     match (matches.next(), matches.next()) {
         (_, Some(_)) => fail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous"),

@@ -153,6 +153,7 @@ impl Binder<'_> {
         first: usize,
     ) -> Result<()> {
         let name = member.name.clone();
+        account::spend(self.common_tables.len())?;
         if self.common_tables[first..].iter().any(|sibling| sibling.name == name) {
             fail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
         }

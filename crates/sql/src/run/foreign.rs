@@ -168,7 +168,7 @@ impl Changer<'_> {
             let mut found = Vec::new();
             runner.each(rows, Inputs::of(old), &child.types, |row| {
                 found.push(std::mem::take(row));
-Ok(ControlFlow::Continue(()))
+                Ok(ControlFlow::Continue(()))
             })?;
             for row in found {
                 let change = match (action, new) {

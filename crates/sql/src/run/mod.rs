@@ -21,7 +21,11 @@ use crate::{
     plan::{Direct, Member, Plan, Scalar, Slot, Sql, Step},
     schema::Schema,
     sequence::Counters,
-    sqlite::{Bound, Connection, context::{self, STEPS_PER_ROW}, failure, read},
+    sqlite::{
+        Bound, Connection,
+        context::{self, STEPS_PER_ROW},
+        failure, read,
+    },
 };
 
 pub type Row = Vec<Value>;
@@ -67,7 +71,8 @@ impl<'a> Runner<'a> {
         }
         let mut statement = self.connection.prepare(&sql.text)?;
         for (at, &slot) in sql.slots.iter().enumerate() {
-            may_refuse(true, || statement.raw_bind_parameter(at + 1, self.slot(slot, inputs))).map_err(failure)?;
+            may_refuse(true, || statement.raw_bind_parameter(at + 1, self.slot(slot, inputs)))
+                .map_err(failure)?;
         }
         let (mut rows, mut values) = (statement.raw_query(), Row::new());
         while let Some(row) = may_refuse(true, || rows.next()).map_err(failure)? {
@@ -177,9 +182,7 @@ impl<'a> Output<'a> {
                     (_, Format::Text) => {
                         length_prefixed(buffer, |buffer| ty.write_text(value, &context.env, buffer))
                     }
-                    (_, Format::Binary) => {
-                        length_prefixed(buffer, |buffer| ty.write_binary(value, buffer))
-                    }
+                    (_, Format::Binary) => length_prefixed(buffer, |buffer| ty.write_binary(value, buffer)),
                 }
             }
         });

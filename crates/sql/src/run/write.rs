@@ -87,9 +87,9 @@ impl Changer<'_> {
             match write.streams {
                 true => changer.make(&mut progress, change),
                 false => {
-waiting.push(change);
-Ok(())
-}
+                    waiting.push(change);
+                    Ok(())
+                }
             }
         })?;
         waiting.into_iter().try_for_each(|change| self.make(&mut progress, change))?;

@@ -50,6 +50,7 @@ impl Token {
 
 /// Bounds the memory that one statement takes here, at 24 bytes a token.
 const MAX_TOKENS: usize = 4_000_000;
+const TOKENS_PER_PAYMENT: usize = 1024;
 
 pub struct Lexer<'a> {
     bytes: &'a [u8],
@@ -92,6 +93,9 @@ impl<'a> Lexer<'a> {
                     fail!(LIMIT_EXCEEDED, "statement is longer than {MAX_TOKENS} tokens")
                 }
                 _ => {
+                    if tokens.len() % TOKENS_PER_PAYMENT == TOKENS_PER_PAYMENT - 1 {
+                        account::spend(TOKENS_PER_PAYMENT)?;
+                    }
                     let kind = self.token(byte, start)?;
                     tokens.push(Token { kind, after_comment, start, end: self.at });
                     after_comment = false;

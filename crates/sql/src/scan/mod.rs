@@ -139,3 +139,22 @@ pub(crate) fn constants(text: &str) -> Vec<String> {
     };
     tokens.iter().filter_map(constant).collect()
 }
+
+/// Cuts long text after commas and brackets, into pieces that the parser's tokenizer gets through in a
+/// millisecond or so. With each comes a bound on its tokens, of which every space is one.
+pub(crate) fn pieces(text: &str) -> Result<Vec<(&str, usize)>> {
+    const PIECE_TOKENS: usize = 8 << 10;
+    let (mut pieces, mut tokens) = (Vec::new(), Vec::new());
+    let (mut start, mut end, mut count) = (0, 0, 0);
+    if text.len() > PIECE_TOKENS {
+        Lexer::new(text).next_statement(&mut tokens)?;
+    }
+    for token in tokens {
+        count += 1 + token.start - std::mem::replace(&mut end, token.end);
+        if count > PIECE_TOKENS && matches!(token.kind, Kind::Comma | Kind::Open | Kind::Close) {
+            pieces.push((&text[std::mem::replace(&mut start, end)..end], std::mem::take(&mut count)));
+        }
+    }
+    pieces.push((&text[start..], count + text.len() - end));
+    Ok(pieces)
+}

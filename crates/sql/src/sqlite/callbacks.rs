@@ -157,7 +157,8 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     sqlite.create_aggregate_function(names::ONLY, 1, steady, Only(shared()))?;
     sqlite.create_aggregate_function(names::COLLECT, -1, volatile, Collect(shared()))?;
 
-    let poll = || account::spend(usize::from(INSTRUCTIONS_BETWEEN_POLLS) * heap::steps_per_instruction()).is_err();
+    let poll =
+        || account::spend(usize::from(INSTRUCTIONS_BETWEEN_POLLS) * heap::steps_per_instruction()).is_err();
     sqlite.progress_handler(INSTRUCTIONS_BETWEEN_POLLS.into(), Some(poll))
 }
 

@@ -21,7 +21,8 @@ type Start = fn() -> Box<dyn Fold>;
 type Aggregates = Table<Start>;
 pub type Aggregate = Routine<Start>;
 
-static AGGREGATES: LazyLock<Aggregates> = LazyLock::new(|| Table::build(&[numbers::add, values::add]));
+pub(crate) static AGGREGATES: LazyLock<Aggregates> =
+    LazyLock::new(|| Table::build(&[numbers::add, values::add]));
 
 fn start<State: Fold + Default + 'static>() -> Box<dyn Fold> {
     Box::<State>::default()

@@ -70,7 +70,10 @@ pub fn spell(element: Type, items: &[Value], env: &Env) -> String {
         let special = |c| is_space(c) || "{},\"\\".contains(c);
         match item {
             Value::Null => "NULL".into(),
-            _ if text.is_empty() || text.eq_ignore_ascii_case("null") || text.chars().metered().any(special) => {
+            _ if text.is_empty()
+                || text.eq_ignore_ascii_case("null")
+                || text.chars().metered().any(special) =>
+            {
                 format!("\"{}\"", replace_chars(&text, &[('\\', "\\\\"), ('"', "\\\"")]))
             }
             _ => text,

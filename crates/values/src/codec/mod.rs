@@ -38,7 +38,9 @@ pub(crate) fn to_hex(prefix: &str, bytes: &[u8]) -> String {
 
 /// As `str::replace`, for each of these characters in turn.
 pub(crate) fn replace_chars(text: &str, replacements: &[(char, &str)]) -> String {
-    let replace = |piece: &str| replacements.iter().fold(piece.into(), |piece: String, (from, to)| piece.replace(*from, to));
+    let replace = |piece: &str| {
+        replacements.iter().fold(piece.into(), |piece: String, (from, to)| piece.replace(*from, to))
+    };
     pieces(text).map(replace).collect()
 }
 

@@ -56,7 +56,12 @@ pub fn add(table: &mut Scalars) {
             let Value::Array(items) = &call[0] else { return Ok(Value::Null) };
             let element = ordered_element(call)?;
             Ok(Value::Array(
-                items.iter().metered().filter(|item| element.compare(item, &call[1]).is_ne()).cloned().collect(),
+                items
+                    .iter()
+                    .metered()
+                    .filter(|item| element.compare(item, &call[1]).is_ne())
+                    .cloned()
+                    .collect(),
             ))
         })
         .takes_nulls();

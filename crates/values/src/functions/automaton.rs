@@ -85,7 +85,9 @@ impl<'a> Search<'a> {
                             Choice::Longest => continue,
                         }
                     }
-                    (State::ByteRange { trans }, Some(byte)) => trans.matches_byte(byte).then_some(trans.next),
+                    (State::ByteRange { trans }, Some(byte)) => {
+                        trans.matches_byte(byte).then_some(trans.next)
+                    }
                     (State::Sparse(ranges), Some(byte)) => ranges.matches_byte(byte),
                     (State::Dense(table), Some(byte)) => table.matches_byte(byte),
                     _ => None,
@@ -153,7 +155,8 @@ mod tests {
 
     #[test]
     fn it_finds_what_the_library_finds() {
-        let pieces = ["a", "b", "é", ".", "[^a]", "(", "(", ")", ")", "|", "*", "+", "?", "{2}", "^", "$", "\\b"];
+        let pieces =
+            ["a", "b", "é", ".", "[^a]", "(", "(", ")", ")", "|", "*", "+", "?", "{2}", "^", "$", "\\b"];
         let (mut random, mut matched) = (StdRng::seed_from_u64(1), 0);
         let mut draw = |from: &[&str], most| -> String {
             (0..random.random_range(0..most)).map(|_| *from.choose(&mut random).unwrap()).collect()
@@ -172,7 +175,11 @@ mod tests {
             let mut search = Search::new(&nfa, &text).unwrap();
             let first = search.find(Choice::First, 0).unwrap();
             assert_eq!(first, theirs(MatchKind::LeftmostFirst, Input::new(&text)), "{pattern} in {text}");
-            assert_eq!(search.find(Choice::Any, 0).unwrap().is_some(), first.is_some(), "{pattern} in {text}");
+            assert_eq!(
+                search.find(Choice::Any, 0).unwrap().is_some(),
+                first.is_some(),
+                "{pattern} in {text}"
+            );
             let Some(start) = first.map(|groups| groups[0].clone().unwrap().start) else { continue };
             let longest = theirs(MatchKind::All, Input::new(&text).range(start..).anchored(Anchored::Yes));
             let ours = search.find(Choice::Longest, start).unwrap();

@@ -109,7 +109,9 @@ fn decode(call: &Call) -> Result<Value> {
         "hex" => parse_bytea(&format!("\\x{text}")).map(Value::from),
         "escape" if text.starts_with("\\x") => fail!(INVALID_TEXT, "invalid input syntax for type bytea"),
         "escape" => parse_bytea(text).map(Value::from),
-        "base64" => match BASE64_STANDARD.decode(replace_chars(text, &[' ', '\t', '\n', '\r'].map(|space| (space, "")))) {
+        "base64" => match BASE64_STANDARD
+            .decode(replace_chars(text, &[' ', '\t', '\n', '\r'].map(|space| (space, ""))))
+        {
             Ok(bytes) => Ok(bytes.into()),
             Err(_) if text.contains('=') => {
                 Err(SqlError::unsupported("this padding in base64", "Pad only at the end."))

@@ -6,8 +6,7 @@ use account::Metered;
 
 use super::{Generators, Scalars, rows};
 use crate::{
-    Result, Type, Value,
-    fail,
+    Result, Type, Value, fail,
     json::{self, Json, Key, Level},
     routine::Call,
 };

@@ -38,6 +38,7 @@ pub use quoting::quote_identifier;
 
 use crate::{
     Function, Result, Rows, SetFunction, Type, Value,
+    aggregates::AGGREGATES,
     resolve::Table,
     routine::{Generator, Scalar},
 };
@@ -66,6 +67,12 @@ static GENERATORS: LazyLock<Generators> =
 
 fn rows(values: impl IntoIterator<Item: Into<Value>, IntoIter: Send + 'static>) -> Rows {
     Box::new(values.into_iter().map(|value| Ok(value.into())))
+}
+
+/// Every function, operator and aggregate, with `element` wherever any type will do. For tests that must
+/// leave none out.
+pub fn overloads(element: Type) -> impl Iterator<Item = (&'static str, Vec<Type>)> {
+    SCALARS.overloads(element).chain(GENERATORS.overloads(element)).chain(AGGREGATES.overloads(element))
 }
 
 /// A prefix operator has no `left`.

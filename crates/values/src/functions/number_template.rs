@@ -31,10 +31,7 @@ fn format(number: &Decimal, template: &str) -> Option<String> {
     let is_digit = |slot| slot == '9' || slot == '0';
     let plain =
         whole_slots.starts_with(is_digit) && whole_slots.chars().all(|slot| is_digit(slot) || slot == ',');
-    if !plain
-        || !fraction_slots.chars().all(is_digit)
-        || template.ends_with(['.', ','])
-    {
+    if !plain || !fraction_slots.chars().all(is_digit) || template.ends_with(['.', ',']) {
         return None;
     }
     let rounded = number.round(fraction_slots.len() as i32);

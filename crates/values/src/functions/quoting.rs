@@ -3,7 +3,10 @@
 use account::Metered;
 
 use super::Scalars;
-use crate::{Result, SqlError, Type, Value, cast::convert, codec::replace_chars, error::check_size, fail, routine::Call};
+use crate::{
+    Result, SqlError, Type, Value, cast::convert, codec::replace_chars, error::check_size, fail,
+    routine::Call,
+};
 
 /// The keywords that cannot be used everywhere as they are.
 const KEYWORDS: &str = include_str!("keywords.txt");

@@ -64,7 +64,8 @@ impl Pattern {
         let translated = format!("(?s{}){translated}", if ignore_case { "i" } else { "" });
         let config = NFA::config().nfa_size_limit(Some(MAX_COMPILED_BYTES));
         let nfa = NFA::compiler().configure(config).build(&translated);
-        let nfa = nfa.map_err(|error| error.size_limit().map_or_else(|| refusal(source), |_| too_complex()))?;
+        let nfa =
+            nfa.map_err(|error| error.size_limit().map_or_else(|| refusal(source), |_| too_complex()))?;
         account::spend(nfa.memory_usage() / 4)?;
         let pattern = Rc::new(Self { source: source.into(), ignore_case, lazy, nfa });
         RECENT.with_borrow_mut(|recent| {

@@ -48,8 +48,12 @@ pub fn add(table: &mut Scalars) {
         code => fail!(LIMIT_EXCEEDED, "requested character not valid for encoding: {code}"),
     });
 
-    table.add("lower(text) -> text", |call| Ok(call[0].text().chars().metered().map(lower).collect::<String>().into()));
-    table.add("upper(text) -> text", |call| Ok(call[0].text().chars().metered().map(upper).collect::<String>().into()));
+    table.add("lower(text) -> text", |call| {
+        Ok(call[0].text().chars().metered().map(lower).collect::<String>().into())
+    });
+    table.add("upper(text) -> text", |call| {
+        Ok(call[0].text().chars().metered().map(upper).collect::<String>().into())
+    });
     table.add("initcap(text) -> text", |call| {
         let mut in_word = false;
         let recase =
@@ -77,16 +81,17 @@ pub fn add(table: &mut Scalars) {
     table.add("ltrim(text[, text]) -> text", |call| {
         Ok(call[0].text().trim_start_matches(trimmed(call)).into())
     });
-    table.add("rtrim(text[, text]) -> text", |call| {
-        Ok(call[0].text().trim_end_matches(trimmed(call)).into())
-    });
+    table
+        .add("rtrim(text[, text]) -> text", |call| Ok(call[0].text().trim_end_matches(trimmed(call)).into()));
     table.add("lpad(text, int4[, text]) -> text", |call| {
         pad(call).and_then(|(text, fill)| join([&fill, text], ""))
     });
     table.add("rpad(text, int4[, text]) -> text", |call| {
         pad(call).and_then(|(text, fill)| join([text, &fill], ""))
     });
-    table.add("reverse(text) -> text", |call| Ok(call[0].text().chars().rev().metered().collect::<String>().into()));
+    table.add("reverse(text) -> text", |call| {
+        Ok(call[0].text().chars().rev().metered().collect::<String>().into())
+    });
     table.add("repeat(text, int4) -> text", |call| {
         let times = call[1].int().max(0) as usize;
         make_room(call[0].text().len() * times)?;
@@ -156,8 +161,7 @@ fn slice(text: &str, chars: Range<i64>) -> &str {
         count.checked_sub(1).map(|last| chars.nth(last));
         chars.as_str()
     };
-    let offset =
-        |at: i64| text.len() - rest_after(at.max(0) as usize).len();
+    let offset = |at: i64| text.len() - rest_after(at.max(0) as usize).len();
     &text[offset(chars.start)..offset(chars.end)]
 }
 

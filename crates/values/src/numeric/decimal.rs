@@ -217,6 +217,7 @@ impl ops::Sub for &Decimal {
     }
 }
 
+#[allow(clippy::suspicious_arithmetic_impl, reason = "the scales of factors add up")]
 impl ops::Mul for &Decimal {
     type Output = Decimal;
 

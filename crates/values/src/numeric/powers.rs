@@ -3,7 +3,8 @@
 use std::f64::consts::{LN_10, LOG10_E};
 
 use super::{
-    Decimal, MAX_INEXACT_SCALE, MAX_WHOLE_DIGITS, Numeric, SIGNIFICANT_DIGITS, decimal, inexact_scale, overflow,
+    Decimal, MAX_INEXACT_SCALE, MAX_WHOLE_DIGITS, Numeric, SIGNIFICANT_DIGITS, decimal, inexact_scale,
+    overflow,
 };
 use crate::{Result, SqlError, error::division_by_zero, fail};
 

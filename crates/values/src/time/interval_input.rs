@@ -1,5 +1,7 @@
 //! Reading intervals: `1 year 2.5 days 04:05:06 ago`, `1-2`, and ISO 8601's `P1Y2DT4H`.
 
+use account::Metered;
+
 use super::{DAY, HOUR, Interval, MINUTE, SECOND, fields::Unit, input::invalid, scanner::Scanner};
 use crate::{Result, SqlError, SqlState, Type, codec::trim};
 
@@ -174,7 +176,10 @@ fn scan_iso(text: &str) -> Option<Vec<Term>> {
     let mut terms = Vec::new();
     for (part, units) in [(date, &date_units[..]), (time, &time_units[..])] {
         let mut scanner = Scanner::new(part);
-        while !scanner.is_done() && !scanner.rest.starts_with('.') && !scanner.rest.contains(['+', ' ']) {
+        while !scanner.is_done()
+            && !scanner.rest.starts_with('.')
+            && !scanner.rest.chars().metered().any(|c| c == '+' || c == ' ')
+        {
             let (amount, letter) = (amount(&mut scanner)?, scanner.word());
             terms.push(Term::Counted(amount, Some(units.iter().find(|(known, _)| *known == letter)?.1)));
         }

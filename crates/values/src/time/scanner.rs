@@ -1,5 +1,7 @@
 //! The pieces from which dates, times and intervals are written.
 
+const STEPS_PER_WORD: usize = 2;
+
 #[derive(Clone, Copy)]
 pub struct Scanner<'a> {
     pub rest: &'a str,
@@ -15,8 +17,10 @@ impl<'a> Scanner<'a> {
     }
 
     pub fn take_while(&mut self, wanted: impl Fn(char) -> bool) -> &'a str {
-        let (taken, rest) = self.rest.split_at(self.rest.find(|c| !wanted(c)).unwrap_or(self.rest.len()));
-        self.rest = rest;
+        let end = self.rest.find(|c| account::spend(1).is_err() || !wanted(c));
+        let (taken, rest) = self.rest.split_at(end.unwrap_or(self.rest.len()));
+        // After a refusal there is nothing more to read, which ends any loop.
+        self.rest = if account::spend(STEPS_PER_WORD).is_ok() { rest } else { "" };
         taken
     }
 

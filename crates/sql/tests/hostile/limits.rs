@@ -1,0 +1,137 @@
+//! Each limit has its own error, and a run that is refused leaves nothing behind.
+
+use std::sync::Arc;
+
+use sql::{Engine, Limits, Pool, RunOptions, Stop};
+
+use crate::{
+    on_a_new_engine,
+    support::{Database, attempt, options, show, statements},
+};
+
+const MIB: u64 = 1 << 20;
+
+/// The answer, or the limit's error in full.
+fn run(database: &mut Database, limits: Limits, text: &str) -> String {
+    let options = RunOptions { limits, ..options(true) };
+    match attempt(&database.engine, &database.image, &statements(text, 0).unwrap(), &options) {
+        Ok(run) => {
+            run.result.iter().for_each(|image| database.image = image.clone());
+            show(&run)
+        }
+        Err(Stop::OverLimit(error)) => error.to_string(),
+        Err(stop) => panic!("{stop:?}"),
+    }
+}
+
+#[test]
+fn memory_is_limited_for_each_statement_of_a_run() {
+    let (database, limits) =
+        (&mut Database::new(), Limits { statement_memory: Some(MIB), ..Limits::default() });
+    assert_eq!(
+        run(database, limits, "SELECT length(repeat('x', 2000000))"),
+        "53200: out of memory: statement exceeds bucketbound.statement_memory (1024kB)"
+    );
+    let within = ["SELECT repeat('x', 100) FROM generate_series(1, 3000)"; 10].join("; ");
+    assert_eq!(run(database, limits, &within).lines().count(), 10 * 3001);
+    let sorted =
+        "SELECT count(*) FROM (SELECT DISTINCT repeat('x', 100) || n FROM generate_series(1, 100000) n) s";
+    assert_eq!(run(database, limits, sorted), "count\n100000", "what spills is scratch space");
+}
+
+#[test]
+fn scratch_space_is_limited() {
+    let (database, limits) =
+        (&mut Database::new(), Limits { temp_file_limit: Some(MIB), ..Limits::default() });
+    let sorted = "SELECT n FROM generate_series(1, 100000) n ORDER BY repeat('x', 100) || n OFFSET 99999";
+    assert_eq!(run(database, limits, sorted), "53400: temporary file size exceeds temp_file_limit (1024kB)");
+    assert_eq!(run(database, Limits::default(), sorted), "n\n99999");
+}
+
+#[test]
+fn a_database_over_its_size_may_shrink_and_not_grow() {
+    let (database, limits) = (&mut Database::new(), Limits { max_size: Some(MIB), ..Limits::default() });
+    let insert =
+        |rows| format!("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, {rows}) n");
+    database.run(&format!("CREATE TABLE t (id int, pad text); {}", insert(3000)));
+    assert_eq!(
+        run(database, limits, &insert(10)),
+        "53100: database size exceeds bucketbound.max_size (1024kB)"
+    );
+    assert_eq!(run(database, limits, "UPDATE t SET id = 0 WHERE id = 1"), "UPDATE 1");
+    assert_eq!(run(database, limits, "DELETE FROM t WHERE id > 2000"), "DELETE 1000");
+    assert!(run(database, limits, &insert(10)).starts_with("53100"));
+    assert_eq!(run(database, limits, "DELETE FROM t WHERE id > 500"), "DELETE 1500");
+    assert_eq!(run(database, limits, &insert(10)), "INSERT 0 10");
+}
+
+#[test]
+fn a_database_that_has_its_share_leaves_room_for_others() {
+    let (mut database, pool) = (Database::new(), Arc::new(Pool::new(128 << 20)));
+    database.engine = Engine::new(pool.clone());
+    database.run("CREATE TABLE t (pad text)");
+    let mut other_statements = pool.reservation("shop");
+    other_statements.resize(95 << 20).unwrap();
+    for large in [
+        "SELECT length(repeat('x', 5000000))",
+        "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 10000)",
+        "SELECT n FROM generate_series(1, 100000) n ORDER BY repeat('x', 100) || n OFFSET 99999",
+    ] {
+        assert!(run(&mut database, Limits::default(), large).contains("its share of the node's --memory"));
+        let another = RunOptions { payer: Some("another"), ..options(true) };
+        let run = attempt(&database.engine, &database.image, &statements(large, 0).unwrap(), &another);
+        assert!(run.unwrap().result.is_ok(), "{large}");
+    }
+    assert_eq!(run(&mut database, Limits::default(), "INSERT INTO t VALUES ('small')"), "INSERT 0 1");
+    assert_eq!(pool.bytes_held(), 95 << 20);
+}
+
+/// A refusal can come in any function, in the parser, and at any allocation or page of SQLite's. Code that
+/// then stops short makes nonsense, none of which may stay in a cache or reach an answer.
+#[test]
+fn a_run_refused_at_any_step_changes_no_later_answer() {
+    let mut database = Database::new();
+    database.run(
+        "CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t ON DELETE CASCADE, doc jsonb UNIQUE,
+             amount numeric DEFAULT '1234567890123456789012345678901234567890.5' CHECK (amount > '-1e30'));
+         INSERT INTO t SELECT n, nullif(n / 2, 0), jsonb_build_array(n, repeat('x', 200)) FROM generate_series(1, 40) n",
+    );
+    for text in [
+        "SELECT '{1,2,3}'::int[]::text, '[1, {\"a\": 2}]'::jsonb, '2027-01-31 12:00'::date, upper('abc') GROUP BY 1 + 1",
+        "SELECT log(2.5, 1e30), 2.5 ^ 10.5, 1e30 ^ -2, sqrt(1e40), 1e40 / 3e30, 1e40 % 7, to_char(1e25, 'FM9')",
+        "SELECT regexp_replace(doc::text, '(x+)', '<\\1>'), doc @> '[1]', md5(doc::text) FROM t ORDER BY doc LIMIT 3",
+        "SELECT array_agg(DISTINCT amount), ARRAY[1, 2] <@ array_agg(id), sum(amount) FROM t, generate_series(1, 2)",
+        "INSERT INTO t (id, doc) VALUES (41, '[0]'), (1, '1') ON CONFLICT (id) DO UPDATE SET parent = 1 RETURNING *",
+        "DELETE FROM t WHERE id = 3; UPDATE t SET doc = doc || '1'; SELECT count(*), max(doc::text) FROM t",
+        "CREATE INDEX ON t (amount, (id + 1)); ALTER TABLE t ALTER parent TYPE bigint; SELECT sum(parent) FROM t",
+    ] {
+        let all = statements(text, 0).unwrap();
+        let expected = on_a_new_engine(&database.image, &all);
+        let mut engine = Engine::default();
+        for (turn, budget) in
+            std::iter::successors(Some(0), |steps| Some(steps + 11 + steps / 100)).enumerate()
+        {
+            // With what is cached, the same budget runs out further on.
+            if turn % 3 == 0 {
+                engine = Engine::default();
+            }
+            match attempt(
+                &engine,
+                &database.image,
+                &all,
+                &RunOptions { budget: Some(budget), ..options(true) },
+            ) {
+                Err(Stop::OverBudget) => {}
+                Ok(run) if turn % 3 == 0 => {
+                    assert_eq!(show(&run), expected, "{text}");
+                    break;
+                }
+                run => assert_eq!(show(&run.unwrap()), expected, "{text}"),
+            }
+            if turn % 3 != 0 {
+                let again = attempt(&engine, &database.image, &all, &options(true)).unwrap();
+                assert_eq!(show(&again), expected, "after {budget} steps of {text}");
+            }
+        }
+    }
+}
