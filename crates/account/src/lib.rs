@@ -153,6 +153,12 @@ pub fn spend(steps: usize) -> Result<(), Refusal> {
     if is_due { review_with(0) } else { Ok(()) }
 }
 
+/// Pays for work that must go on regardless. A refusal comes with the next request.
+#[inline]
+pub fn charge(steps: usize) {
+    TALLY.with(|tally| tally.credit.update(|credit| credit.saturating_sub_unsigned(steps as u64)));
+}
+
 /// Pays for copying or comparing so many bytes.
 #[inline]
 pub fn spend_on(bytes: usize) -> Result<(), Refusal> {

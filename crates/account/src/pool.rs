@@ -10,6 +10,8 @@ use crate::Refusal;
 /// A payer may hold this many times what it leaves free. One alone gets three quarters of the pool,
 /// a second gets three quarters of the rest, and there is always something left for a third.
 const HELD_PER_FREE_BYTE: usize = 3;
+/// About what a connection takes anyway.
+const NEGLIGIBLE_BYTES: usize = 128 << 10;
 
 pub struct Pool {
     bytes: usize,
@@ -38,6 +40,19 @@ impl Pool {
     /// A reservation of no bytes yet. The payer is usually a database's name.
     pub fn reservation(self: &Arc<Self>, payer: &str) -> Reservation {
         Reservation { pool: self.clone(), payer: payer.into(), bytes: 0 }
+    }
+
+    /// Resizes the reservation for something that is nearly always too small to need one.
+    pub fn cover(
+        self: &Arc<Self>,
+        reservation: &mut Option<Reservation>,
+        payer: &str,
+        bytes: usize,
+    ) -> Result<(), Refusal> {
+        if bytes <= NEGLIGIBLE_BYTES && reservation.is_none() {
+            return Ok(());
+        }
+        reservation.get_or_insert_with(|| self.reservation(payer)).resize(bytes)
     }
 }
 

@@ -58,6 +58,8 @@ pub struct Config {
     pub secret: [u8; 32],
     /// What `pg_stat_activity` calls this node.
     pub node: Arc<str>,
+    /// The memory that the node's statements share. With `None`, the front has a pool to itself.
+    pub pool: Option<Arc<sql::Pool>>,
 }
 
 const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
@@ -87,7 +89,7 @@ pub struct Front {
 
 impl Front {
     pub fn new(host: Host, config: Config) -> Arc<Self> {
-        let engine = Arc::<sql::Engine>::default();
+        let engine = Arc::new(config.pool.map(sql::Engine::new).unwrap_or_default());
         let of_administrator = |password| Verifier::unstored(&config.secret, ADMINISTRATOR, password);
         Arc::new(Self {
             administrator: config.password.as_deref().map(of_administrator),

@@ -22,6 +22,9 @@ pub struct Budget {
     pub most_unrolled: usize,
     /// Changes that a snapshot has freed, and that a long statement or an open transaction still reads.
     pub old_versions: usize,
+    /// What statements and open transactions hold: see [`sql::Pool`]. The least lets a small node take
+    /// an import of some 100 MB.
+    pub statements: usize,
     /// Statements on threads of their own, each with tens of megabytes of syntax trees and plans.
     pub long_runs: usize,
 }
@@ -37,6 +40,7 @@ impl Budget {
             roll_up: bytes / 48,
             most_unrolled: bytes / 16,
             old_versions: (bytes / 12).max(16 << 20),
+            statements: (memory_bytes / 4).max(192 << 20),
             long_runs: (memory_bytes >> 27).clamp(4, 32),
         }
     }

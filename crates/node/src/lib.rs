@@ -39,7 +39,7 @@ pub use outside::{Inspector, Loan, Visitor};
 use pages::{CacheConfig, PageStore};
 use parking_lot::RwLock;
 pub use peers::secure::{ClusterKey, SecureNetwork};
-use sql::Engine;
+use sql::{Engine, Pool};
 pub use status::{Doubt, NodeStatus, ShardStatus};
 
 #[derive(Clone)]
@@ -142,8 +142,9 @@ impl Node {
         // Some wait for pages. With more than this for each core, the rest would crowd the serving threads.
         config.front.long_runs = Some(budget.long_runs.min(4 * host.threads()));
         config.front.node = config.advertise.as_str().into();
+        let pool = config.front.pool.insert(Arc::new(Pool::new(budget.statements))).clone();
         let front = Front::new(host.clone(), config.front.clone());
-        let (engine, metrics, started_at) = (Engine::default(), Metrics::default(), host.now());
+        let (engine, metrics, started_at) = (Engine::new(pool), Metrics::default(), host.now());
         let shared = Arc::new(Shared {
             host,
             bucket,

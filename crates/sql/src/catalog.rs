@@ -15,6 +15,8 @@ pub type Id = u32;
 /// Lower oids are PostgreSQL's own.
 const FIRST_ID: Id = 16384;
 const FORMAT: u8 = 2;
+/// Every change of schema copies, encodes and hashes the catalog, and nothing can stop those half-way.
+pub const MAX_CATALOG_BYTES: usize = 16 << 20;
 pub const MAX_COLUMNS: usize = 1600;
 /// Every table of PostgreSQL's has these, and none of ours.
 pub const SYSTEM_COLUMNS: [&str; 6] = ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"];
@@ -292,11 +294,11 @@ impl Catalog {
     }
 
     pub fn find(&self, name: &str) -> Option<Relation<'_>> {
-        self.relations().find(|relation| relation.name() == name)
+        self.relations().inspect(|_| account::charge(1)).find(|relation| relation.name() == name)
     }
 
     pub fn find_id(&self, id: Id) -> Option<Relation<'_>> {
-        self.relations().find(|relation| relation.id() == id)
+        self.relations().inspect(|_| account::charge(1)).find(|relation| relation.id() == id)
     }
 
     pub fn relation(&self, name: &str) -> Result<Relation<'_>> {
@@ -376,6 +378,7 @@ impl Table {
     }
 
     pub fn has_constraint(&self, name: &str) -> bool {
+        account::charge(1 + self.indexes.len() + self.checks.len() + self.foreign_keys.len());
         (self.indexes.iter().filter(|index| index.is_constraint()).map(|index| &*index.name))
             .chain(self.checks.iter().map(|check| &*check.name))
             .chain(self.foreign_keys.iter().map(|key| &*key.name))

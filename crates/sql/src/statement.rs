@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use bytes::{BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
-use values::Type;
+use values::{Env, Type, Value};
 
 use crate::{Answer, Shortage, sequence::Grants};
 
@@ -159,6 +159,19 @@ pub struct Argument<'a> {
     pub oid: u32,
     /// `None` is NULL.
     pub bytes: Option<&'a [u8]>,
+}
+
+impl Argument<'_> {
+    pub(crate) fn decode(&self, ty: Type, env: &Env) -> values::Result<Value> {
+        const BYTES_PER_STEP: usize = 8;
+        let Some(bytes) = self.bytes else { return Ok(Value::Null) };
+        account::reserve(bytes.len())?;
+        account::spend(1 + bytes.len() / BYTES_PER_STEP)?;
+        match self.source {
+            Source::Parameter(Format::Binary) => ty.read_binary(bytes, env),
+            _ => ty.read_text(bytes, env),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

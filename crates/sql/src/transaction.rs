@@ -3,10 +3,12 @@
 
 use std::sync::Arc;
 
+use account::Metered;
 use values::{Env, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
-    Answer, Argument, Column, Command, Description, Format, Formats, Source, Statement, Stop,
+    Answer, Argument, Column, Command, Description, Formats, Source, Statement, Stop,
+    catalog::MAX_CATALOG_BYTES,
     define::Definer,
     plan::{Plan, Work},
     run::{self, Runner},
@@ -15,9 +17,6 @@ use crate::{
     sqlite::{Connection, context::Shelf, estimates},
     worker::{Cached, Caches},
 };
-
-const STEPS_PER_ARGUMENT: usize = 3;
-const BYTES_DECODED_PER_STEP: usize = 8;
 
 pub struct Transaction<'a> {
     connection: &'a Connection,
@@ -83,15 +82,21 @@ impl<'a> Transaction<'a> {
         let arguments = self.begin(plan, statement)?;
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
         let mut answer = match &plan.work {
-            Work::Steps(members, step) => {
-                run::steps(runner, &self.schema, plan, members, step, &statement.result_formats)?
-            }
+            Work::Steps(members, step) => run::steps(runner, &self.schema, plan, members, step, statement)?,
             Work::Define(definition) => {
                 *self.defined = true;
                 let mut definer = Definer::new(runner, (*self.schema.catalog).clone());
                 let answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));
                 estimates::revise(self.connection, &self.schema.catalog, &definer.catalog)?;
-                self.schema = self.caches.schema(&definer.catalog.encode(), || Ok(definer.catalog))?;
+                let encoded = definer.catalog.encode();
+                if encoded.len() > MAX_CATALOG_BYTES {
+                    fail!(
+                        LIMIT_EXCEEDED,
+                        "a database's definitions may take {} MiB",
+                        MAX_CATALOG_BYTES >> 20
+                    );
+                }
+                self.schema = self.caches.schema(&encoded, || Ok(definer.catalog))?;
                 self.connection.set_replanning(self.schema.has_partial_indexes)?;
                 answer
             }
@@ -133,25 +138,19 @@ impl<'a> Transaction<'a> {
         }
 
         let wanted = plan.parameters.len();
-        let mut values = Vec::with_capacity(wanted);
-        // The fields of a COPY go round its columns.
-        for (argument, ty) in statement.arguments.iter().zip(plan.parameters.iter().cycle()) {
-            account::spend(
-                STEPS_PER_ARGUMENT + argument.bytes.map_or(0, <[u8]>::len) / BYTES_DECODED_PER_STEP,
-            )?;
-            values.push(match (argument.bytes, argument.source) {
-                (None, _) => Value::Null,
-                (Some(bytes), Source::Parameter(Format::Binary)) => ty.read_binary(bytes, &context.env)?,
-                (Some(bytes), _) => ty.read_text(bytes, &context.env)?,
-            });
-        }
-        match plan.command {
-            Command::Copy if values.len() % wanted.max(1) != 0 => {
-                fail!(BAD_COPY_FORMAT, "missing data for a column")
+        // A COPY's fields are decoded a row at a time, since as values they take many times their size.
+        if plan.command == Command::Copy {
+            if !statement.arguments.iter().metered().count().is_multiple_of(wanted.max(1)) {
+                fail!(BAD_COPY_FORMAT, "missing data for a column");
             }
-            Command::Copy => {}
-            _ if values.len() < wanted => fail!(UNDEFINED_PARAMETER, "there is no parameter ${wanted}"),
-            _ => {}
+            return Ok(Vec::new());
+        }
+        let mut values = Vec::with_capacity(wanted);
+        for (argument, &ty) in statement.arguments.iter().zip(&plan.parameters) {
+            values.push(argument.decode(ty, &context.env)?);
+        }
+        if values.len() < wanted {
+            fail!(UNDEFINED_PARAMETER, "there is no parameter ${wanted}");
         }
         Ok(values)
     }

@@ -4,6 +4,7 @@ use std::ops::Deref;
 
 use crate::{Coercion, Env, Result, Type, Typmod, Value, cast, functions};
 
+const STEPS_PER_CALL: usize = 5;
 const BYTES_READ_PER_STEP: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,7 +96,7 @@ impl<Body> Routine<Body> {
     pub(crate) fn bind<'a>(&'a self, args: &'a [Value], env: &'a Env) -> Result<Option<Call<'a>>> {
         let bytes = args.iter().map(Value::size).sum();
         account::reserve(bytes)?;
-        account::spend(bytes / BYTES_READ_PER_STEP)?;
+        account::spend(STEPS_PER_CALL + bytes / BYTES_READ_PER_STEP)?;
         assert_eq!(args.len(), self.args.len(), "wrong number of arguments for {}", self.name);
         let call = Call { args, types: &self.args, result: self.result, typmod: self.typmod, env };
         Ok((!self.strict || !args.iter().any(Value::is_null)).then_some(call))

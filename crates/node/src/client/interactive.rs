@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use front::{Cancel, Outcome, Routed, Terms, Transaction};
 use protocol::ShardId;
-use sql::{Description, Shortage, Statement};
+use sql::{Description, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
 
 use super::{Client, Draft, digests, new_part, outcome};
@@ -22,6 +22,9 @@ use crate::message::{Cause, Footing, Goal, Notice, Part, Refusal, Reply, Reveal,
 struct Touched {
     shard: ShardId,
     steps: Vec<Step>,
+    /// The steps stay here until the transaction ends, so their database is charged for them.
+    step_bytes: usize,
+    reservation: Option<Reservation>,
     /// The indexes of the steps that have not been undone.
     standing: Vec<usize>,
     pin: Token,
@@ -61,6 +64,8 @@ impl Interactive {
             self.touched.push(Touched {
                 shard: shard.clone(),
                 steps: Vec::new(),
+                step_bytes: 0,
+                reservation: None,
                 standing: Vec::new(),
                 pin: self.client.node.life().token(),
                 footing: Footing::Tip,
@@ -81,6 +86,7 @@ impl Interactive {
         cancel: &Cancel,
     ) -> Result<Told, Refusal> {
         let index = self.touch(&shard);
+        self.make_room(index, &statements)?;
         statements.iter_mut().for_each(Statement::draw_only_grants);
         self.touched[index].creates |= statements.iter().any(Statement::creates_database);
         let told = loop {
@@ -108,6 +114,14 @@ impl Interactive {
             touched.standing.push(touched.steps.len() - 1);
         }
         Ok(told)
+    }
+
+    fn make_room(&mut self, index: usize, statements: &[Statement]) -> Result<(), Refusal> {
+        let Touched { shard, step_bytes, reservation, .. } = &mut self.touched[index];
+        let size = |it: &Statement| size_of::<Step>() + it.template.len() + it.arguments.size_in_bytes();
+        let bytes = *step_bytes + statements.iter().map(size).sum::<usize>();
+        let covered = self.client.node.shared.engine.pool().cover(reservation, &shard.0, bytes);
+        covered.map(|()| *step_bytes = bytes).map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))
     }
 
     fn fail(&mut self, index: usize, refusal: Refusal) -> Refusal {

@@ -16,6 +16,7 @@ mod shard;
 mod snapshots;
 mod turns;
 mod write_rate;
+mod written;
 
 use std::{
     sync::{

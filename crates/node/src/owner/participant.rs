@@ -19,6 +19,7 @@ use super::{
     pins::{Basis, Pin},
     run::{Effort, QUEUE_PATIENCE, Ran},
     turns::Turn,
+    written::Written,
 };
 use crate::{
     life::Life,
@@ -149,6 +150,11 @@ impl Life {
             retold = Some(told).filter(|_| !broken("first-answers-stand"));
         }
         let Hold { lock, shard, bid, tip, ran, turn, .. } = held;
+        let mut written = None;
+        if goal == Goal::Pin {
+            let images = [&tip.state, &tip.state, ran.image.as_ref().unwrap_or(&tip.state)];
+            written.insert(Written::default()).add(images, self.shared.engine.pool(), &shard.id.0)?;
+        }
         let (outcome, _) = self.verdicts.watch(txn);
         let change = if goal == Goal::Commit { ran.change(&tip.state) } else { None };
         let (image, delta) = change.unwrap_or_else(|| (tip.state.clone(), Bytes::new()));
@@ -158,12 +164,12 @@ impl Life {
         };
         drop((lock, turn));
         let pin = (goal == Goal::Pin).then_some(hold);
-        if let Some(pin) = pin {
+        if let Some((pin, written)) = pin.zip(written) {
             let overlay = ran.image.unwrap_or_else(|| tip.state.clone());
             let (epoch, used_at, readers) = (shard.epoch, self.host.now(), shard.join_readers(&tip.state));
             self.owner.pins.insert(
                 pin,
-                Pin { epoch, base: tip, overlay, basis: Basis::Verdict(outcome.clone()), used_at, readers },
+                Pin { epoch, base: tip, overlay, written, basis: Basis::Verdict(outcome.clone()), used_at, readers },
             );
         }
         self.host.duty(self.clone().await_verdict(shard, outcome, pin));

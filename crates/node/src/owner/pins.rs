@@ -17,6 +17,7 @@ use super::{
     Shard,
     readers::Readers,
     run::{Effort, inline},
+    written::Written,
 };
 use crate::{
     life::Life,
@@ -32,6 +33,7 @@ pub struct Pin {
     pub epoch: Epoch,
     pub base: Tip<Image>,
     pub overlay: Image,
+    pub written: Written,
     pub basis: Basis,
     pub used_at: Instant,
     pub readers: Arc<Readers>,
@@ -90,6 +92,7 @@ impl Life {
                 overlay: base.state.clone(),
                 readers: shard.join_readers(&base.state),
                 base,
+                written: Written::default(),
                 basis: Basis::Nothing,
                 used_at: now,
             })?,
@@ -99,6 +102,9 @@ impl Life {
         let mut effort = Effort::default();
         let run = self.run_unlocked(shard, image, part, Goal::Pin, &mut effort);
         let ran = self.unless_canceled(cancel, run).await?;
+        if let Some(after) = &ran.image {
+            pin.written.add([&pin.base.state, image, after], self.shared.engine.pool(), &shard.id.0)?;
+        }
 
         let reply = match (self.proof_of(&pin).await?, Counts::of(ran.told)) {
             (None, Ok(counts)) if reveal.early_counts => Reply::Early(counts),

@@ -13,8 +13,8 @@ use crate::{
     syntax,
 };
 
-/// To copy one.
-pub const STEPS_PER_FIELD: usize = 8;
+/// To make or copy a [`Field`].
+const STEPS_PER_FIELD: usize = 12;
 
 /// A column of a table, a subquery or a result.
 #[derive(Clone)]
@@ -63,6 +63,7 @@ pub const STORED: Place = Place::Source("t");
 impl Place<'_> {
     /// The value at a position of a row, which may be the rowid's.
     pub fn value(self, table: &Table, position: usize) -> Typed {
+        account::charge(STEPS_PER_FIELD);
         let column = table.columns.get(position);
         let ty = column.map_or(values::Type::Int8, |column| column.ty);
         let value = match self {
@@ -402,6 +403,7 @@ impl Binder<'_> {
             let key = field.origin.and_then(|origin| self.catalog.table(origin.relation).primary_key());
             self.used.extend(key.map(|key| Part { relation: key.id, column: None }));
         }
+        account::charge(STEPS_PER_FIELD + scope.keys.len());
         self.used.extend(field.origin);
         self.copied_bytes += field.copied_bytes;
         Ok(field.value)

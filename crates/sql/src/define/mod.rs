@@ -88,7 +88,9 @@ impl<'a> Definer<'a> {
 
     /// Runs SQL that may call our functions, and returns whether it gave a row.
     fn run(&self, sql: &str) -> Result<bool> {
-        self.runner.connection.context().catalog = Arc::new(self.catalog.clone());
+        let (catalog, bytes) = account::measure(|| Arc::new(self.catalog.clone()));
+        account::spend(bytes / 8)?;
+        self.runner.connection.context().catalog = catalog;
         Ok(self.runner.first(&finish(sql), Inputs::default(), &[])?.is_some())
     }
 
@@ -189,7 +191,11 @@ fn invent(table: &str, columns: &[&str], label: &str, is_taken: impl Fn(&str) ->
         }
         [table, columns, &label].into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("_")
     };
-    (0..).map(candidate).find(|name| !is_taken(name)).expect("there are more numbers than names")
+    // After a refusal any name will do, since the definition will be discarded.
+    (0..)
+        .map(candidate)
+        .find(|name| account::spend(1).is_err() || !is_taken(name))
+        .expect("there are more numbers than names")
 }
 
 /// What an expression over a row is for.

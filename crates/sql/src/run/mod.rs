@@ -17,7 +17,7 @@ pub use foreign::{check_deferred, has_pending_checks, orphan, set_deferred};
 
 use self::table::Changer;
 use crate::{
-    Answer, Format, Formats,
+    Answer, Format, Formats, Statement,
     plan::{Direct, Member, Plan, Scalar, Slot, Sql, Step},
     schema::Schema,
     sequence::Counters,
@@ -207,9 +207,9 @@ pub fn steps(
     plan: &Plan,
     members: &[Member],
     last: &Step,
-    formats: &Formats,
+    statement: &Statement,
 ) -> Result<Answer> {
-    let mut changer = Changer::new(runner, schema);
+    let mut changer = Changer { fields: Some(&statement.arguments), ..Changer::new(runner, schema) };
     let (mut changes, mut unread) = (Vec::new(), Vec::new());
     for Member { step, types, needed } in members {
         let mut handles = Vec::new();
@@ -221,7 +221,8 @@ pub fn steps(
     }
     let mut rows = Vec::with_capacity(if plan.columns.is_some() { 256 } else { 0 });
     let later = (!members.is_empty()).then_some(&mut changes);
-    let count = changer.step(last, &mut Output::Client(&plan.types, formats, &mut rows), later)?;
+    let count =
+        changer.step(last, &mut Output::Client(&plan.types, &statement.result_formats, &mut rows), later)?;
     changes.append(&mut unread);
     changer.apply_together(changes)?;
     changer.keep_foreign_keys()?;

@@ -12,6 +12,7 @@ use super::{
     foreign::{Side, Unsettled},
 };
 use crate::{
+    Arguments,
     catalog::{Id, Relation, Term},
     plan::{Assignment, Unique, Writer},
     schema::Schema,
@@ -37,6 +38,8 @@ impl Change<'_> {
 pub struct Changer<'a> {
     pub runner: Runner<'a>,
     pub schema: &'a Schema,
+    /// The statement's arguments as they came, which for a COPY are its rows.
+    pub fields: Option<&'a Arguments>,
     /// What foreign keys still ask for.
     pub unsettled: VecDeque<Unsettled>,
     /// The deferrable keys whose pending checks it has noted already.
@@ -51,7 +54,7 @@ pub fn identity(table: &Writer, row: &[Value]) -> Vec<u8> {
 
 impl<'a> Changer<'a> {
     pub fn new(runner: Runner<'a>, schema: &'a Schema) -> Self {
-        Self { runner, schema, unsettled: VecDeque::new(), noted: Vec::new() }
+        Self { runner, schema, fields: None, unsettled: VecDeque::new(), noted: Vec::new() }
     }
 
     pub fn generate(&self, table: &Writer, row: &mut Row) -> Result<()> {

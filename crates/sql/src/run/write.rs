@@ -9,6 +9,7 @@ use super::{
     table::{Change, Changer, identity},
 };
 use crate::{
+    Arguments,
     plan::{NewRows, OnConflict, Step, Write, WriteKind, Writer},
     syntax::refuse,
 };
@@ -149,8 +150,19 @@ impl Changer<'_> {
             WriteKind::Insert(NewRows::Values(rows), _) => {
                 rows.iter().try_for_each(|row| insert(self, runner.values(row, none)?))
             }
-            WriteKind::Insert(NewRows::Copy(row), _) => (runner.arguments.chunks(runner.types.len().max(1)))
-                .try_for_each(|fields| insert(self, runner.values(row, Inputs::of(fields))?)),
+            WriteKind::Insert(NewRows::Copy(row), _) => {
+                let mut values = Row::new();
+                for (field, &ty) in
+                    self.fields.into_iter().flat_map(Arguments::iter).zip(runner.types.iter().cycle())
+                {
+                    values.push(field.decode(ty, &runner.connection.context().env)?);
+                    if values.len() == runner.types.len() {
+                        insert(self, runner.values(row, Inputs::of(&values))?)?;
+                        values.clear();
+                    }
+                }
+                Ok(())
+            }
             WriteKind::Insert(NewRows::Query(sql, types, row), _) => runner.each(sql, none, types, |found| {
                 insert(self, runner.values(row, Inputs::of(found))?).map(ControlFlow::Continue)
             }),

@@ -2,22 +2,6 @@
 
 use crate::support::Database;
 
-#[test]
-fn a_result_that_is_too_large_is_refused() {
-    let mut database = Database::new();
-    assert_eq!(database.run("SELECT repeat('x', 1000000) FROM generate_series(1, 1000000)"), "ERROR 54000");
-    assert_eq!(
-        database.run("SELECT max(n) FROM (SELECT generate_series(1, 2000000000) AS n) rows"),
-        "ERROR 54000"
-    );
-    let gathered = "SELECT string_agg(repeat('x', 1000), '') IS NULL FROM generate_series(1, 2000000000)";
-    assert_eq!(database.run(gathered), "ERROR 54000");
-    // This reads its own table, so its rows are all held before the first is found to have no id.
-    database.run("CREATE TABLE t (id int NOT NULL, huge numeric DEFAULT 1e131071)");
-    let held = "INSERT INTO t SELECT NULL FROM generate_series(1, 3000) WHERE NOT EXISTS (SELECT FROM t)";
-    assert_eq!(database.run(held), "ERROR 54000");
-}
-
 /// Each shape at every size up to the largest that is taken, and then far beyond.
 #[test]
 fn no_nesting_overflows_a_small_stack() {

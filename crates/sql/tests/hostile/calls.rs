@@ -206,6 +206,12 @@ fn known_attacks() {
                     .into(),
                 "WITH RECURSIVE r AS (SELECT 'a' t UNION SELECT t || t FROM r) SELECT count(*) FROM r".into(),
                 "SELECT max(n) FROM (SELECT generate_series(1, 2000000000) AS n) rows".into(),
+                format!(
+                    "SELECT ('[' || repeat('1,', 40000) || '1]')::jsonb ?| string_to_array(repeat('b,', 40000), ',') FROM {rows}"
+                ),
+                format!(
+                    "SELECT d @> d FROM (SELECT jsonb_agg(n) d FROM generate_series(1, {bytes} / 8) n) s"
+                ),
                 format!("CREATE TABLE t AS SELECT n FROM {rows}"),
             ] {
                 trial.inline(&text);

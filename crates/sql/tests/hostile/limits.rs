@@ -40,6 +40,22 @@ fn memory_is_limited_for_each_statement_of_a_run() {
 }
 
 #[test]
+fn rows_that_are_held_count_as_memory() {
+    let (database, limits) =
+        (&mut Database::new(), Limits { statement_memory: Some(32 * MIB), ..Limits::default() });
+    database.run("CREATE TABLE t (id int NOT NULL, huge numeric DEFAULT 1e131071)");
+    for text in [
+        "SELECT repeat('x', 1000000) FROM generate_series(1, 1000000)",
+        "SELECT max(n) FROM (SELECT generate_series(1, 2000000000) AS n) rows",
+        "SELECT string_agg(repeat('x', 1000), '') IS NULL FROM generate_series(1, 2000000000)",
+        // This reads its own table, so its rows are all held before the first is found to have no id.
+        "INSERT INTO t SELECT NULL FROM generate_series(1, 3000) WHERE NOT EXISTS (SELECT FROM t)",
+    ] {
+        assert!(run(database, limits, text).starts_with("53200"), "{text}");
+    }
+}
+
+#[test]
 fn scratch_space_is_limited() {
     let (database, limits) =
         (&mut Database::new(), Limits { temp_file_limit: Some(MIB), ..Limits::default() });
