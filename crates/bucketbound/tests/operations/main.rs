@@ -6,6 +6,7 @@ mod door;
 mod export;
 mod limits;
 mod membership;
+mod memory;
 mod observing;
 mod strangers;
 mod support;

@@ -123,7 +123,7 @@ impl Trial {
     }
 
     fn report(mut self) {
-        fn worst<T: Ord + Copy + std::fmt::Debug>(what: &str, found: &mut Vec<(T, String)>, most: T) -> bool {
+        fn worst<T: Ord + Copy + std::fmt::Debug>(what: &str, found: &mut [(T, String)], most: T) -> bool {
             found.sort_by(|left, right| right.cmp(left));
             println!("The worst of {} {what}:", found.len());
             found

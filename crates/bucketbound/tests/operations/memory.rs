@@ -1,0 +1,68 @@
+//! The limits that a node sets on its own, as a client meets them.
+
+use anyhow::Result;
+use lab::{client::Connection, cluster::Cluster};
+
+use crate::support::*;
+
+async fn code_of(connection: &mut Connection, sql: &str) -> Option<String> {
+    connection.query(sql).await.err().map(|failure| failure.code().unwrap_or("none").into())
+}
+
+async fn assert_empty(connection: &mut Connection) -> Result<()> {
+    assert_eq!(insist(connection, "DELETE FROM m.t").await?[0].tag, "DELETE 0");
+    Ok(())
+}
+
+fn insert(mebibytes: usize) -> String {
+    format!("INSERT INTO m.t SELECT repeat('x', 1048576) FROM generate_series(1, {mebibytes})")
+}
+
+#[tokio::test]
+async fn an_interactive_transaction_may_write_no_more_than_any_other() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let client = &mut connect(&cluster, 0).await?;
+    insist(client, "CREATE DATABASE m; CREATE TABLE m.t (pad text)").await?;
+    client.query("BEGIN").await?;
+    client.query(&insert(100)).await?;
+    // Pages that are written again count once.
+    for letter in ['y', 'z'] {
+        client.query(&format!("TRUNCATE m.t; {}", insert(100).replace('x', &letter.to_string()))).await?;
+    }
+    client.query(&insert(100)).await?;
+    assert_eq!(code_of(client, &insert(100)).await.as_deref(), Some("54000"));
+    client.query("COMMIT").await?;
+    assert_empty(client).await
+}
+
+/// The node has a pool of 192 MiB, of which one database gets 144, and one statement 96.
+#[tokio::test]
+async fn a_small_node_refuses_what_it_has_no_room_for() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &["--memory", "512MiB"])).await?;
+    let (client, other) = (&mut connect(&cluster, 0).await?, &mut connect(&cluster, 0).await?);
+    insist(client, "CREATE DATABASE m; CREATE TABLE m.t (pad text)").await?;
+    for (sql, code) in [
+        (format!("SELECT {}", ["repeat('x', 60000000)"; 20].join(", ")), "53200"),
+        (
+            "SELECT ('[' || repeat('1,', 10000000) || '1]')::jsonb FROM m.t RIGHT JOIN (SELECT) s ON true"
+                .into(),
+            "53200",
+        ),
+        ("SELECT repeat('x', 1000) || n FROM generate_series(1, 1000000) n ORDER BY 1".into(), "53400"),
+        (format!("SELECT 1 FROM m.t{}{}", " JOIN m.t".repeat(1000), " ON true".repeat(1000)), "54001"),
+    ] {
+        assert_eq!(code_of(client, &sql).await.as_deref(), Some(code), "{sql:.100}");
+    }
+
+    // Its statement fitted when it ran. That its replay does not is no conflict, and no commit either.
+    client.query("BEGIN").await?;
+    client.query(&insert(40)).await?;
+    other.query("BEGIN").await?;
+    other.query(&insert(70)).await?;
+    assert_eq!(code_of(client, "COMMIT").await.as_deref(), Some("53200"));
+    other.query("ROLLBACK").await?;
+    assert_empty(client).await?;
+    eventually("the pool has room again", async || Ok(client.query(&insert(110)).await.is_ok())).await
+}
