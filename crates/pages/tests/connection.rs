@@ -1,5 +1,8 @@
 //! One connection serving many images: what it must forget, what it should keep, and its limits.
 
+use std::sync::Arc;
+
+use account::{Account, Pool, Refusal, Terms};
 use pages::{Connection, Image, OnMiss};
 use rusqlite::{ErrorCode, StatementStatus};
 
@@ -145,8 +148,21 @@ fn writes_and_sorts_are_bounded() {
     let start = one_row(&connection, "start");
     let insert = format!("{ENDLESS} INSERT INTO t SELECT zeroblob(100000) FROM n");
     let sort = format!("{ENDLESS} SELECT i, printf('%.*c', 100000 + i % 2, 'x') FROM n ORDER BY -i");
-    for sql in [insert, sort] {
-        assert_eq!(refusal(&connection, &start, &sql), Some(ErrorCode::DiskFull));
+    let (pool, scratch_bytes) = (Arc::new(Pool::new(1 << 30)), 64 << 20);
+    for (sql, code, verdict) in [
+        (insert, ErrorCode::DiskFull, Ok(())),
+        (sort, ErrorCode::SystemIoFailure, Err(Refusal::Scratch(scratch_bytes))),
+    ] {
+        let reservation = Some(pool.reservation("test"));
+        let account = Account::open(Terms {
+            steps: None,
+            stop: None,
+            memory_bytes: 16 << 20,
+            scratch_bytes,
+            reservation,
+        });
+        assert_eq!(refusal(&connection, &start, &sql), Some(code));
+        assert_eq!(account.close(), verdict);
         assert_eq!(ask(&connection, &start, "SELECT group_concat(v) FROM t"), "start");
     }
 }

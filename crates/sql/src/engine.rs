@@ -116,7 +116,7 @@ impl Engine {
     pub fn run(&self, image: &Image, statements: &[&Statement], options: &RunOptions) -> Result<Run, Stop> {
         let mut answers = Vec::with_capacity(statements.len());
         let result =
-            self.with_account(options, |worker| run(worker, image, statements, options, &mut answers))?;
+            self.with_worker(options, |worker| run(worker, image, statements, options, &mut answers))?;
         if let Ok(after) = &result {
             options.limits.check_growth(image, after)?;
         }
@@ -138,17 +138,14 @@ impl Engine {
             Ok(image) => image,
             Err(error) => return Ok(Err(error)),
         };
-        let described = self.with_account(options, |worker| {
+        let described = self.with_worker(options, |worker| {
             worker.transact(&image, options, |open| open.describe(statement))
         })?;
         Ok(described.map(|(description, _)| description))
     }
 
-    fn with_account<T>(
-        &self,
-        options: &RunOptions,
-        work: impl FnOnce(&mut Worker) -> Result<T, Stop>,
-    ) -> Result<T, Stop> {
+    /// Does other work for a statement, such as scanning it, within the limits that running it would have.
+    pub fn on_account<T>(&self, options: &RunOptions, work: impl FnOnce() -> T) -> Result<T, Stop> {
         let bytes = |limit: Option<u64>| limit.unwrap_or(Limits::default_bytes(&self.pool)) as usize;
         let payer = options.payer.unwrap_or(options.database);
         let account = Account::open(Terms {
@@ -158,12 +155,16 @@ impl Engine {
             scratch_bytes: bytes(options.limits.temp_file_limit),
             reservation: options.budget.is_none().then(|| self.pool.reservation(payer)),
         });
-        let done = self.with_worker(work);
+        let done = work();
         account.close()?;
-        done
+        Ok(done)
     }
 
-    fn with_worker<T>(&self, work: impl FnOnce(&mut Worker) -> T) -> T {
+    fn with_worker<T>(
+        &self,
+        options: &RunOptions,
+        work: impl FnOnce(&mut Worker) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
         static THREADS: AtomicUsize = AtomicUsize::new(0);
         thread_local!(static SEAT: usize = THREADS.fetch_add(1, Ordering::Relaxed) % SEATS);
         let Seat(seat) = &self.seats[SEAT.with(|seat| *seat)];
@@ -171,9 +172,9 @@ impl Engine {
         let spare = || self.seats.iter().rev().find_map(|Seat(other)| other.lock().take());
         let own = seat.lock().take();
         let mut worker = own.or_else(spare).unwrap_or_default();
-        let done = work(&mut worker);
+        let done = self.on_account(options, || work(&mut worker));
         *seat.lock() = Some(worker);
-        done
+        done?
     }
 }
 

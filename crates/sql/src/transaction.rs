@@ -7,7 +7,7 @@ use account::Metered;
 use values::{Env, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
-    Answer, Argument, Column, Command, Description, Formats, Source, Statement, Stop,
+    Answer, Argument, Column, Command, Description, Format, Formats, Source, Statement, Stop,
     catalog::MAX_CATALOG_BYTES,
     define::Definer,
     plan::{Plan, Work},

@@ -6,17 +6,14 @@ use std::{
     collections::BTreeSet,
     future::poll_fn,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicBool},
     task::Poll,
     time::Duration,
 };
 
 use host::Debts;
 use sql::{
-    Statement,
+    ALWAYS_THERE, Engine, RunOptions, Statement,
     scan::{Scanned, Scanner},
 };
 use values::{Result, SqlError, SqlState, fail};
@@ -30,6 +27,8 @@ pub const TURN: u32 = 256;
 const LONG_TEXT_BYTES: usize = 256 << 10;
 /// The same for parsing, which is far slower.
 const LONG_TO_PARSE_BYTES: usize = 4 << 10;
+/// Ample for such text, unless it makes the parser go back again and again.
+const BRIEF_PARSE_STEPS: u64 = 100_000;
 const BYTES_PARSED_PER_WORK: u32 = 4;
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// A client may send its last request and close its end at once. Brief work is still done for it.
@@ -168,11 +167,11 @@ impl<B: Backend> Session<'_, B> {
                 .map(|()| scanned);
         }
         let text = text.to_owned();
-        let scan = move |_| {
+        let scan = move || {
             let mut scanned = Vec::new();
-            Some(Scanner::default().scan(&text, declared, &mut scanned).map(|()| scanned))
+            Scanner::default().scan(&text, declared, &mut scanned).map(|()| scanned)
         };
-        Box::pin(self.on_another_thread(scan)).await?
+        Box::pin(self.at_length(move |engine, options| engine.on_account(options, &scan))).await?
     }
 
     /// Parses statements here, which otherwise only their owners do.
@@ -183,16 +182,17 @@ impl<B: Backend> Session<'_, B> {
         };
         let templates: BTreeSet<_> = statements.iter().filter_map(template).collect();
         let bytes: usize = templates.iter().map(|template| template.len()).sum();
+        let check = move |engine: &Engine, options: &RunOptions| {
+            engine.on_account(options, || templates.iter().cloned().try_for_each(sql::check_syntax))
+        };
         if bytes < LONG_TO_PARSE_BYTES {
             self.spend(bytes as u32 / BYTES_PARSED_PER_WORK).await?;
-            return templates.into_iter().try_for_each(sql::check_syntax);
+            let briefly = RunOptions { budget: Some(BRIEF_PARSE_STEPS), ..RunOptions::new(ALWAYS_THERE) };
+            if let Ok(checked) = check(&self.front.engine, &briefly) {
+                return checked;
+            }
         }
-        let check = move |stop: Arc<AtomicBool>| {
-            let mut wanted = templates.iter().take_while(|_| !stop.load(Relaxed));
-            let checked = wanted.try_for_each(|template| sql::check_syntax(template.clone()));
-            (!stop.load(Relaxed)).then_some(checked)
-        };
-        self.on_another_thread(check).await?
+        self.at_length(check).await?
     }
 
     /// Takes back the emptied vector that [`Session::scan`] returned.

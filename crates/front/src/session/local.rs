@@ -43,17 +43,27 @@ impl<B: Backend> Session<'_, B> {
 
     async fn locally<T: Send + 'static>(&mut self, statement: Statement, act: Act<T>) -> Result<T> {
         self.spend(TURN / 4).await?;
-        let terms = self.terms(&self.own);
-        let options = move || RunOptions { limits: terms.limits, ..RunOptions::new(ALWAYS_THERE) };
-        match act(&self.front.engine, &statement, &RunOptions { budget: Some(INLINE_BUDGET), ..options() }) {
+        let limits = self.terms(&self.own).limits;
+        let briefly = RunOptions { budget: Some(INLINE_BUDGET), limits, ..RunOptions::new(ALWAYS_THERE) };
+        match act(&self.front.engine, &statement, &briefly) {
             Err(Stop::OverBudget) => {}
             done => return done.map_err(stopped),
         }
+        Box::pin(self.at_length(move |engine, options| act(engine, &statement, options))).await
+    }
+
+    /// Has the engine work on another thread, within the session's limits and its tenant's share.
+    pub(super) async fn at_length<T: Send + 'static>(
+        &mut self,
+        work: impl Fn(&Engine, &RunOptions) -> Result<T, Stop> + Send + Sync + 'static,
+    ) -> Result<T> {
         let (engine, tenant): (_, Arc<str>) = (self.front.engine.clone(), self.tenant());
-        let at_length = move |stop| {
-            let options = RunOptions { cancel: Some(stop), payer: Some(&tenant), ..options() };
-            Some(act(&engine, &statement, &options)).filter(|done| !matches!(done, Err(Stop::Canceled)))
+        let limits = self.terms(&self.own).limits;
+        let until_stopped = move |stop| {
+            let (cancel, payer) = (Some(stop), Some(&*tenant));
+            let options = RunOptions { cancel, payer, limits, ..RunOptions::new(ALWAYS_THERE) };
+            Some(work(&engine, &options)).filter(|done| !matches!(done, Err(Stop::Canceled)))
         };
-        Box::pin(self.on_another_thread(at_length)).await?.map_err(stopped)
+        self.on_another_thread(until_stopped).await?.map_err(stopped)
     }
 }

@@ -169,7 +169,15 @@ impl Life {
             let (epoch, used_at, readers) = (shard.epoch, self.host.now(), shard.join_readers(&tip.state));
             self.owner.pins.insert(
                 pin,
-                Pin { epoch, base: tip, overlay, written, basis: Basis::Verdict(outcome.clone()), used_at, readers },
+                Pin {
+                    epoch,
+                    base: tip,
+                    overlay,
+                    written,
+                    basis: Basis::Verdict(outcome.clone()),
+                    used_at,
+                    readers,
+                },
             );
         }
         self.host.duty(self.clone().await_verdict(shard, outcome, pin));

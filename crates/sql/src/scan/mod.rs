@@ -97,6 +97,7 @@ impl Scanner {
                     let message = format!("a query may hold at most {MAX_STATEMENTS} statements");
                     break Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message));
                 }
+                Ok(true) if let Err(refusal) = account::spend(self.tokens.len()) => break Err(refusal.into()),
                 Ok(true) => statements.push(self.statement(text, declared)),
                 finished => break finished.map(drop),
             }
