@@ -121,6 +121,11 @@ impl Bench {
         stage::run(self, rate, &mut observe).await
     }
 
+    /// Adds a fault to the stages still to come.
+    pub fn plan_fault(&mut self, fault: faults::Fault) {
+        Arc::make_mut(&mut self.options).trouble.fault.push(fault);
+    }
+
     /// Ends the current stage early.
     pub fn stop(&self) {
         self.stopped.store(true, Relaxed);

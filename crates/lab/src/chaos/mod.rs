@@ -8,6 +8,7 @@ mod cache;
 mod clock;
 mod episode;
 mod fault;
+mod hostile;
 mod remote;
 mod report;
 mod rig;
@@ -98,9 +99,14 @@ pub struct Args {
     /// Print the report as JSON
     #[arg(long, env = "BUCKETBOUND_JSON")]
     json: bool,
+    #[command(flatten)]
+    tenants: hostile::Args,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(tenants) = args.tenants.hostile {
+        return hostile::run(&args, tenants).await;
+    }
     let report = match &args.check {
         Some(saved) => Report::new(&History::load(saved)?, Vec::new(), Vec::new()),
         None if args.addresses.is_empty() => experiment(&args).await?,

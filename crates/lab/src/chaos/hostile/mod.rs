@@ -1,0 +1,210 @@
+//! `bucketbound chaos --hostile N`: the month-end load, beside tenants who do all the harm that they can.
+//!
+//! The load runs three times on one cluster: calm, with the hostile tenants, and with them while a node
+//! is killed. [`statements`] makes up what they send, and [`tenant`] how they send it.
+
+mod statements;
+mod tenant;
+mod wire;
+
+use std::{collections::BTreeMap, fmt, path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use self::tenant::Tenant;
+use crate::{
+    bench::{Bench, Kind, Options, report::StageReport},
+    cluster::Cluster,
+    units,
+};
+
+/// How far a node's resident memory may exceed `--memory`, as `docs/security.md` states.
+pub const MEMORY_OVERHEAD: u64 = 512 << 20;
+/// Promise 5.
+const TAKEOVER_LIMIT: Duration = Duration::from_secs(30);
+const SLOWDOWN_BAR: f64 = 1.5;
+/// For each hostile tenant, on each node. Far more than its logins take, and far less than a line a request.
+const LOG_BYTES_PER_SECOND: f64 = 10_000.0;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "Hostile tenants")]
+pub struct Args {
+    /// Run the month-end load instead, for --duration each [default: 30s]: calm, beside this many hostile
+    /// tenants, and beside them while a node is killed
+    #[arg(
+        long,
+        env = "BUCKETBOUND_HOSTILE",
+        value_name = "TENANTS",
+        conflicts_with_all = ["addresses", "check", "bucket", "versitygw", "faults"]
+    )]
+    pub hostile: Option<usize>,
+    /// The connections of each hostile tenant
+    #[arg(long, env = "BUCKETBOUND_HOSTILE_CONNECTIONS", default_value_t = 70, value_name = "N")]
+    hostile_connections: usize,
+    /// Honest merchants
+    #[arg(long, env = "BUCKETBOUND_MERCHANTS", default_value_t = 2000, value_name = "N")]
+    merchants: u32,
+    /// Their transactions per second
+    #[arg(long, env = "BUCKETBOUND_RATE", default_value_t = 2000, value_name = "N")]
+    rate: u32,
+    /// Each node's --memory
+    #[arg(long, env = "BUCKETBOUND_MEMORY", default_value = "512MiB", value_parser = units::size)]
+    memory: u64,
+    /// Each node's --threads [default: its share of the cores]
+    #[arg(long, env = "BUCKETBOUND_NODE_THREADS", value_name = "N")]
+    node_threads: Option<usize>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// Empty if every promise held.
+    pub broken: Vec<String>,
+    /// For each kind of the honest merchants' transactions: calm, and beside the hostile tenants.
+    pub p99_ms: BTreeMap<Kind, [f64; 2]>,
+    pub takeover_seconds: f64,
+    pub peak_resident_bytes: u64,
+    pub allowed_resident_bytes: u64,
+    pub log_bytes: u64,
+    /// How the hostile tenants' requests ended, mostly by SQLSTATE.
+    pub endings: BTreeMap<String, u64>,
+}
+
+pub async fn run(chaos: &super::Args, tenants: usize) -> Result<()> {
+    let seed = chaos.seed();
+    let dir = chaos.new_dir(seed)?;
+    eprintln!("Seed {seed}. The report and logs go to {}", dir.display());
+    let report = experiment(chaos, tenants, seed, &dir).await?;
+    std::fs::write(dir.join("report.json"), serde_json::to_vec_pretty(&report)?)?;
+    match chaos.json {
+        true => println!("{}", serde_json::to_string_pretty(&report)?),
+        false => print!("\n{report}"),
+    }
+    ensure!(report.broken.is_empty(), "hostile tenants broke a promise");
+    super::discard_data(&dir)?;
+    ensure!(
+        report.slowdown() <= SLOWDOWN_BAR || chaos.promises_only,
+        "every promise was kept, but the other merchants were slowed beyond the bar"
+    );
+    Ok(())
+}
+
+async fn experiment(chaos: &super::Args, tenants: usize, seed: u64, dir: &Path) -> Result<Report> {
+    let (args, duration) = (&chaos.tenants, chaos.duration.unwrap_or(Duration::from_secs(30)));
+    let mut options =
+        Options::from_flags(&format!("--nodes {} --merchants {}", chaos.nodes, args.merchants))?;
+    let threads = args.node_threads.map_or(String::new(), |threads| format!("--threads {threads}"));
+    options.target.node_flags = Some(format!("--memory {} {threads}", args.memory));
+    (options.target.dir, options.target.latency) = (Some(dir.into()), chaos.latency);
+    (options.traffic.duration, options.traffic.warm_up) = (duration, duration / 6);
+    options.data.seed = Some(seed);
+    let mut bench = Bench::start(options).await?;
+    let cluster = bench.cluster().context("the cluster is ours")?;
+    let (nodes, addresses) = (cluster.nodes(), cluster.sql_addresses());
+    let hostile = (0..tenants).map(|number| Tenant::create(number, &addresses, bench.busiest_database()));
+    let hostile: Vec<_> = futures::future::try_join_all(hostile).await?.into_iter().map(Arc::new).collect();
+
+    eprintln!("Calm");
+    let calm = bench.stage(Some(args.rate), |_| {}).await?;
+    eprintln!("With {tenants} hostile tenants");
+    let (logged_before, began, mut mischief) =
+        (log_bytes(cluster), std::time::Instant::now(), JoinSet::new());
+    for (tenant, _) in hostile.iter().flat_map(|it| (0..args.hostile_connections).map(move |n| (it, n))) {
+        mischief.spawn(tenant.clone().misbehave(seed << 20 | mischief.len() as u64));
+    }
+    // The peak of a process is lost with it, so it is read all along.
+    let mut peak_resident_bytes = 0;
+    let mut watch = |_: &_| {
+        let peaks = nodes.iter().filter_map(|node| node.peak_resident_bytes().ok());
+        peak_resident_bytes = peaks.fold(peak_resident_bytes, u64::max);
+    };
+    let beside = bench.stage(Some(args.rate), &mut watch).await?;
+    let mut died: Vec<_> = nodes[..1].iter().filter(|node| node.exit_status().is_some()).collect();
+    eprintln!("With them, while a node is killed");
+    bench.plan_fault(format!("kill@{}ms", duration.as_millis() / 3).parse().map_err(anyhow::Error::msg)?);
+    let killing = bench.stage(Some(args.rate), &mut watch).await?;
+    died.extend(nodes[1..].iter().filter(|node| node.exit_status().is_some()));
+    mischief.shutdown().await;
+
+    let mut report = Report {
+        broken: died.iter().map(|node| format!("node {} died:\n{}", node.index, node.log_tail())).collect(),
+        p99_ms: p99s(&calm, &beside),
+        takeover_seconds: killing.faults.first().context("no node was killed")?.outage_seconds,
+        peak_resident_bytes,
+        allowed_resident_bytes: args.memory + MEMORY_OVERHEAD,
+        log_bytes: log_bytes(bench.cluster().context("the cluster is ours")?) - logged_before,
+        endings: BTreeMap::new(),
+    };
+    for (ending, count) in hostile.iter().flat_map(|tenant| tenant.endings()) {
+        *report.endings.entry(ending).or_default() += count;
+    }
+    let allowed_log_bytes = LOG_BYTES_PER_SECOND * began.elapsed().as_secs_f64() * tenants as f64;
+    report.judge(beside.counts.failed + killing.counts.failed, allowed_log_bytes as u64);
+    report.broken.extend(bench.finish(vec![calm, beside, killing]).await?.violations.examples);
+    Ok(report)
+}
+
+fn p99s(calm: &StageReport, beside: &StageReport) -> BTreeMap<Kind, [f64; 2]> {
+    let both =
+        |kind: &Kind| Some((*kind, [calm.latency.get(kind)?.p99_ms, beside.latency.get(kind)?.p99_ms]));
+    calm.latency.keys().filter_map(both).collect()
+}
+
+/// Of the node that has logged the most.
+fn log_bytes(cluster: &Cluster) -> u64 {
+    let sizes = cluster.nodes().into_iter().filter_map(|node| std::fs::metadata(&node.launch.log).ok());
+    sizes.map(|metadata| metadata.len()).max().unwrap_or(0)
+}
+
+impl Report {
+    fn judge(&mut self, given_up: u64, allowed_log_bytes: u64) {
+        let checks = [
+            (given_up == 0, "honest transactions did not get through in 30 s"),
+            (self.takeover_seconds < TAKEOVER_LIMIT.as_secs_f64(), "the takeover took 30 s or more"),
+            (self.peak_resident_bytes <= self.allowed_resident_bytes, "a node took too much memory"),
+            (self.log_bytes <= allowed_log_bytes, "a node's log was flooded"),
+            (
+                !self.endings.keys().any(|ending| ending.starts_with("XX")),
+                "a statement got an internal error",
+            ),
+            (self.endings.contains_key(wire::SUCCESS), "no hostile request ever ran"),
+        ];
+        self.broken.extend(checks.into_iter().filter(|(holds, _)| !holds).map(|(_, problem)| problem.into()));
+    }
+
+    /// Of the kind that suffered most.
+    pub fn slowdown(&self) -> f64 {
+        self.p99_ms.values().map(|[calm, beside]| beside / calm).fold(0.0, f64::max)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let endings: Vec<_> =
+            self.endings.iter().map(|(ending, count)| format!("{ending} {count}")).collect();
+        writeln!(f, "Hostile requests: {}\n", endings.join(", "))?;
+        for (kind, [calm, beside]) in &self.p99_ms {
+            writeln!(
+                f,
+                "p99 of {:<10}{calm:>7.0} ms calm,{beside:>7.0} ms beside them",
+                format!("{kind:?}")
+            )?;
+        }
+        let (peak, allowed) = (self.peak_resident_bytes >> 20, self.allowed_resident_bytes >> 20);
+        writeln!(f, "Slowdown         {:.2}, with a bar of {SLOWDOWN_BAR}", self.slowdown())?;
+        writeln!(
+            f,
+            "Takeover         {:.1} s, of {} allowed",
+            self.takeover_seconds,
+            TAKEOVER_LIMIT.as_secs()
+        )?;
+        writeln!(f, "Resident memory  {peak} MiB, of {allowed} allowed")?;
+        writeln!(f, "Log              {} KiB\n", self.log_bytes >> 10)?;
+        match self.broken.is_empty() {
+            true => writeln!(f, "kept    No node died, and every honest answer was right"),
+            false => self.broken.iter().try_for_each(|problem| writeln!(f, "BROKEN  {problem}")),
+        }
+    }
+}
