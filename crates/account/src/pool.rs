@@ -8,10 +8,14 @@ use rustc_hash::FxHashMap;
 use crate::Refusal;
 
 /// A payer may hold this many times what it leaves free. One alone gets three quarters of the pool,
-/// a second gets three quarters of the rest, and there is always something left for a third.
+/// a second gets less, and there is always something left for a third.
 const HELD_PER_FREE_BYTE: usize = 3;
 /// About what a connection takes anyway.
 const NEGLIGIBLE_BYTES: usize = 128 << 10;
+/// So that a few greedy payers cannot leave next to nothing, the last eighth of the pool is only for those
+/// who hold less than a sixty-fourth of it.
+const KEPT_FOR_THE_MODEST: usize = 8;
+const MODEST: usize = 64;
 
 pub struct Pool {
     bytes: usize,
@@ -35,6 +39,17 @@ impl Pool {
 
     pub fn bytes_held(&self) -> usize {
         self.held.lock().total
+    }
+
+    /// Whether one payer could have so much if nobody else held anything.
+    pub fn could_hold(&self, bytes: usize) -> bool {
+        self.is_fair(bytes, bytes)
+    }
+
+    fn is_fair(&self, own: usize, total: usize) -> bool {
+        let free = self.bytes.saturating_sub(total);
+        own <= free.saturating_mul(HELD_PER_FREE_BYTE)
+            && (own <= self.bytes / MODEST || free >= self.bytes / KEPT_FOR_THE_MODEST)
     }
 
     /// A reservation of no bytes yet. The payer is usually a database's name.
@@ -70,14 +85,22 @@ impl Reservation {
 
     /// Shrinking always succeeds. After a refusal the reservation is as it was.
     pub fn resize(&mut self, bytes: usize) -> Result<(), Refusal> {
+        self.change(bytes, false)
+    }
+
+    /// For memory that is in use already. If that is too much, whatever is asked for next is refused.
+    pub fn insist(&mut self, bytes: usize) {
+        self.change(bytes, true).expect("nothing is refused to one who insists");
+    }
+
+    fn change(&mut self, bytes: usize, insists: bool) -> Result<(), Refusal> {
         if bytes == self.bytes {
             return Ok(());
         }
         let mut held = self.pool.held.lock();
         let total = (held.total - self.bytes).saturating_add(bytes);
         let own = (held.by_payer.get(&self.payer).unwrap_or(&0) - self.bytes).saturating_add(bytes);
-        let free = self.pool.bytes.saturating_sub(total);
-        if bytes > self.bytes && own > free.saturating_mul(HELD_PER_FREE_BYTE) {
+        if bytes > self.bytes && !insists && !self.pool.is_fair(own, total) {
             return Err(Refusal::Share);
         }
         match own {
@@ -91,7 +114,7 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.resize(0).expect("a reservation can always shrink");
+        self.insist(0);
     }
 }
 
@@ -106,9 +129,11 @@ mod tests {
         assert_eq!(first.resize(1201), Err(Refusal::Share));
         assert_eq!(first.resize(1200), Ok(()));
         assert_eq!(again.resize(1), Err(Refusal::Share), "a payer's reservations count together");
-        assert_eq!(second.resize(301), Err(Refusal::Share));
-        assert_eq!(second.resize(300), Ok(()));
-        assert_eq!(first.resize(1199), Ok(()), "it is now over its share, and may still shrink");
+        assert_eq!(second.resize(201), Err(Refusal::Share));
+        assert_eq!(second.resize(200), Ok(()));
+        assert_eq!(pool.reservation("c").resize(26), Err(Refusal::Share));
+        assert_eq!(pool.reservation("c").resize(25), Ok(()), "the rest is for the modest");
+        assert_eq!(first.resize(1199), Ok(()), "it may always shrink");
         drop((first, second));
         assert_eq!(pool.bytes_held(), 0);
         assert!(pool.held.lock().by_payer.is_empty());

@@ -14,6 +14,7 @@ mod lobby;
 mod quota;
 mod registry;
 mod roles;
+mod room;
 mod scram;
 mod session;
 mod settings;
@@ -29,6 +30,7 @@ pub use cancel::{Cancel, Interrupt};
 use host::{Debts, Host, TenantThreads};
 pub use lobby::Arrival;
 pub use registry::{Inquiry, Report};
+pub use room::{UNCOUNTED_BYTES, count_answers, no_room, tie_answers};
 pub use tls::Tls;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -60,10 +62,13 @@ pub struct Config {
     pub node: Arc<str>,
     /// The memory that the node's statements share. With `None`, the front has a pool to itself.
     pub pool: Option<Arc<sql::Pool>>,
+    /// The memory for requests and results on their way. `None` for the default.
+    pub transit_bytes: Option<usize>,
 }
 
 const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
 const DEFAULT_LONG_RUNS: usize = 4;
+const DEFAULT_TRANSIT_BYTES: usize = 1 << 30;
 /// How long a draining node waits for a client that is thinking inside a transaction.
 const DRAIN_GRACE: Duration = Duration::from_secs(2);
 
@@ -82,9 +87,10 @@ pub struct Front {
     listings: Semaphore,
     /// For statements that read no database.
     engine: Arc<sql::Engine>,
-    /// The backend shares these two, so that a tenant has one share of the node.
+    /// The backend shares these three, so that a tenant has one share of the node.
     pub threads: Arc<TenantThreads>,
     pub debts: Debts,
+    pub transit: Arc<sql::Pool>,
 }
 
 impl Front {
@@ -104,6 +110,7 @@ impl Front {
             engine,
             threads: TenantThreads::new(&host, config.long_runs.unwrap_or(DEFAULT_LONG_RUNS)),
             debts: Debts::default(),
+            transit: Arc::new(sql::Pool::new(config.transit_bytes.unwrap_or(DEFAULT_TRANSIT_BYTES))),
             host,
         })
     }

@@ -8,7 +8,10 @@ use host::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use values::{SqlError, SqlState};
 
-use crate::wire::{Frame, Replies, Severity};
+use crate::{
+    room::Room,
+    wire::{Frame, Replies, Severity},
+};
 
 /// Holds a usual transaction. Buffers grow as bytes arrive, never by what a header claims.
 const USUAL_BYTES: usize = 4 << 10;
@@ -51,11 +54,24 @@ pub struct Link<'a> {
     /// Messages that should be answered now end here.
     due: usize,
     grown: bool,
+    /// Where the message that is arriving will end.
+    awaited: usize,
+    /// For `input`, once the client has logged in.
+    pub room: Option<Room>,
 }
 
 impl<'a> Link<'a> {
     pub fn new(stream: Box<dyn Stream + 'a>) -> Self {
-        Self { stream, input: BytesMut::new(), ahead: Vec::new(), framed: 0, due: 0, grown: false }
+        Self {
+            stream,
+            input: BytesMut::new(),
+            ahead: Vec::new(),
+            framed: 0,
+            due: 0,
+            grown: false,
+            awaited: 0,
+            room: None,
+        }
     }
 
     /// For TLS. Nothing is buffered, because startup reads no further than each message's end: no
@@ -107,6 +123,7 @@ impl<'a> Link<'a> {
         self.grown |= self.input.len() > KEPT_BYTES;
         if self.grown && self.input.is_empty() {
             (self.input, self.grown) = (BytesMut::new(), false);
+            self.room.iter_mut().for_each(|room| room.insist(0));
         }
     }
 
@@ -114,6 +131,11 @@ impl<'a> Link<'a> {
     pub async fn receive(&mut self) -> Result<(), Closed> {
         self.frame()?;
         while self.due == 0 {
+            // All of a message at once, or those of several connections could each wait for the others' room.
+            if let Some(room) = self.room.as_mut().filter(|_| self.awaited > KEPT_BYTES) {
+                self.grown = true;
+                room.grow(self.awaited).await?;
+            }
             self.input.reserve(USUAL_BYTES);
             if self.stream.read_buf(&mut self.input).await? == 0 {
                 return Err(Closed::Quietly);
@@ -130,6 +152,7 @@ impl<'a> Link<'a> {
     }
 
     fn frame(&mut self) -> Result<(), Closed> {
+        self.awaited = self.input.len();
         while let Some(&[tag, length @ ..]) =
             self.input[self.framed..].first_chunk::<{ Frame::HEADER_BYTES }>()
         {
@@ -144,6 +167,7 @@ impl<'a> Link<'a> {
                 };
             }
             if end > self.input.len() {
+                self.awaited = end;
                 break;
             }
             self.framed = end;

@@ -251,6 +251,17 @@ impl Scoped {
         Self { current: settings.clone(), after_commit: settings.clone(), after_rollback: settings.clone() }
     }
 
+    pub fn size_in_bytes(&self) -> usize {
+        let Self { current, after_commit, after_rollback } = self;
+        let others =
+            [after_commit, after_rollback].into_iter().filter(|it| !Arc::ptr_eq(&it.values, &current.values));
+        others
+            .chain([current])
+            .flat_map(|it| it.values.iter())
+            .map(|(name, value)| name.len() + value.len())
+            .sum()
+    }
+
     /// As they were when the transaction began.
     pub fn at_start(&self) -> &Settings {
         &self.after_rollback

@@ -156,8 +156,24 @@ impl Host {
     /// Runs blocking or long work on another thread. The work finishes even if the caller gives up.
     /// Work that a client can lengthen belongs on [`TenantThreads`] instead.
     pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.hand_over(Machine::offload, work).await
+    }
+
+    /// The same at a tenant's priority, for copying what it has already been allowed to hold in memory.
+    pub async fn offload_for_tenant<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.hand_over(Machine::offload_for_tenant, work).await
+    }
+
+    async fn hand_over<T: Send + 'static>(
+        &self,
+        offload: impl FnOnce(&(dyn Machine + 'static), Box<dyn FnOnce() + Send>),
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let (done, result) = oneshot::channel();
-        self.machine.offload(Box::new(move || drop(done.send(work()))));
+        offload(&*self.machine, Box::new(move || drop(done.send(work()))));
         match result.await {
             Ok(value) => value,
             // Only a machine that is shutting down drops work, and the caller goes with it.

@@ -3,6 +3,9 @@
 //! The shares are of what we can count, and leave room for what follows from each: a dirty page
 //! takes a third more than its size, and a roll-up exists as entries, as frames and as a body. With
 //! everything at its limit they come to about the whole, which leaves the allocator its quarter.
+//!
+//! The pools for tenants' work (`statements`, `transit` and `old_versions`) are usually empty, so they have
+//! no share of their own. The cache shrinks by what they hold.
 
 /// Code, stacks, connections, plans and SQLite's own memory.
 const RESERVE: usize = 160 << 20;
@@ -20,6 +23,8 @@ pub struct Budget {
     pub roll_up: usize,
     /// With more than this, writers wait.
     pub most_unrolled: usize,
+    /// Large requests and results, between their clients and their owners.
+    pub transit: usize,
     /// Changes that a snapshot has freed, and that a long statement or an open transaction still reads.
     pub old_versions: usize,
     /// What statements and open transactions hold: see [`sql::Pool`]. The least lets a small node take
@@ -39,6 +44,7 @@ impl Budget {
             uploads: (bytes / 12).max(1),
             roll_up: bytes / 48,
             most_unrolled: bytes / 16,
+            transit: (memory_bytes / 8).max(192 << 20),
             old_versions: (bytes / 12).max(16 << 20),
             statements: (memory_bytes / 4).max(192 << 20),
             long_runs: (memory_bytes >> 27).clamp(4, 32),

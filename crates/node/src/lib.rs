@@ -143,6 +143,7 @@ impl Node {
         config.front.long_runs = Some(budget.long_runs.min(4 * host.threads()));
         config.front.node = config.advertise.as_str().into();
         let pool = config.front.pool.insert(Arc::new(Pool::new(budget.statements))).clone();
+        config.front.transit_bytes = Some(budget.transit);
         let front = Front::new(host.clone(), config.front.clone());
         let (engine, metrics, started_at) = (Engine::new(pool), Metrics::default(), host.now());
         let shared = Arc::new(Shared {

@@ -97,6 +97,7 @@ impl Life {
         life.host.duty(life.clone().keep_snapshots());
         life.host.duty(life.clone().serve_writers());
         life.host.duty(life.clone().sweep());
+        life.host.duty(life.clone().lend_cache());
         life.host.duty(life.clone().chase_verdicts());
         life.host.duty(life.clone().sound_bucket());
         life.host.duty(life.clone().balance());

@@ -2,11 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use front::Terms;
+use front::{Terms, tie_answers};
 use host::Map;
 use protocol::{Epoch, Incarnation, Listing, ShardId, TxnId, Verdict};
 use serde::{Deserialize, Serialize};
-use sql::{Answer, Description, Shortage, Statement};
+use sql::{Answer, Description, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
 
 use crate::{
@@ -234,6 +234,20 @@ pub enum Request {
     Holding(Incarnation, Vec<ShardId>),
 }
 
+impl Request {
+    /// Whose work it is, unless it is the cluster's own.
+    pub fn tenant(&self) -> Option<&Arc<str>> {
+        let Self::Owner { shard, task, .. } = self else { return None };
+        match task {
+            Task::Run(part, _) | Task::Lock(Bid { part, .. }) | Task::Warm(part) => Some(part.tenant()),
+            Task::Step { part, .. } | Task::Reserve(part, _) => Some(part.tenant()),
+            Task::Coordinate(plan) => plan.parts.first().map(|part| part.tenant()),
+            Task::Describe { terms, .. } => Some(terms.tenant_or(&shard.0)),
+            _ => None,
+        }
+    }
+}
+
 /// What one node does in the bucket for all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Errand {
@@ -300,6 +314,17 @@ pub enum Reply {
         is_slow: bool,
     },
     Done,
+}
+
+impl Reply {
+    /// Keeps `reservation` for as long as its answers are in memory.
+    pub fn tie(&mut self, reservation: Reservation) {
+        match self {
+            Self::Told(told) | Self::Pinned(told, _) => told.tie(reservation),
+            Self::Locked(told) => tie_answers(&mut told.answers, reservation),
+            _ => {}
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -61,6 +61,10 @@ impl Proven<Told> {
     pub fn silence() -> Self {
         Self(Told::default())
     }
+
+    pub fn tie(&mut self, reservation: sql::Reservation) {
+        front::tie_answers(&mut self.0.answers, reservation);
+    }
 }
 
 /// Row counts of writes, none of them zero. An interactive transaction's client may hear these at once:

@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use front::Cancel;
+use front::{Cancel, no_room};
 use host::Map;
 use parking_lot::RwLock;
 use protocol::{Incarnation, ShardId};
@@ -98,6 +98,11 @@ impl Life {
                 self.call_cancellably(node, request, cancel).await.map_err(|error| match error {
                     CallError::Lost if task.may_commit() => Refusal::Unknown(Cause::Lost),
                     CallError::Lost => Refusal::Retry(Cause::Lost),
+                    CallError::NoRoom if task.may_commit() => Refusal::Unknown(Cause::Overloaded),
+                    CallError::NoRoom if matches!(task, Task::Run(..) | Task::Coordinate(_)) => {
+                        Refusal::Failed(Box::new(no_room(&self.shared.front.transit)))
+                    }
+                    CallError::NoRoom => Refusal::Retry(Cause::Overloaded),
                     CallError::NotSent => Refusal::Retry(Cause::Unreachable),
                 })?;
             response.heat.inspect(|&heat| self.routes.set_heat(shard, heat));

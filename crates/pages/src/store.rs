@@ -94,6 +94,8 @@ pub struct PageStore {
     pub(crate) bucket: Bucket,
     pub(crate) tuning: Tuning,
     pub(crate) memory: Memory,
+    /// What `memory` may hold when none of it is lent.
+    full_capacity: u64,
     /// Pages held beside the cache for scans, as permits.
     pub(crate) read_ahead: Arc<Semaphore>,
     pub(crate) warmers: Arc<Semaphore>,
@@ -124,8 +126,10 @@ impl PageStore {
             disk
         });
         let read_ahead_pages = config.memory_bytes / 8 / PAGE_FOOTPRINT;
+        let memory = cache::memory(config.memory_bytes - read_ahead_pages * PAGE_FOOTPRINT);
         Arc::new(Self {
-            memory: cache::memory(config.memory_bytes - read_ahead_pages * PAGE_FOOTPRINT),
+            full_capacity: memory.capacity(),
+            memory,
             read_ahead: Arc::new(Semaphore::new(read_ahead_pages)),
             warmers: Arc::new(Semaphore::new(WARMERS)),
             disk,
@@ -142,6 +146,18 @@ impl PageStore {
             bucket: bucket.for_class(Class::Bulk),
             tuning,
         })
+    }
+
+    /// Makes the cache smaller by about so much, for as long as something else needs the memory. It gives
+    /// way in sixteenths, and always keeps a quarter.
+    pub async fn lend_memory(self: &Arc<Self>, bytes: usize) {
+        let step = (self.full_capacity / 16).max(1);
+        let capacity = self.full_capacity.saturating_sub((bytes as u64 / step).min(12) * step);
+        // The cache rounds its capacity up to a multiple of its parts.
+        if capacity.abs_diff(self.memory.capacity()) > step / 2 {
+            let store = self.clone();
+            self.host.offload(move || store.memory.set_capacity(capacity)).await;
+        }
     }
 
     pub fn stats(&self) -> CacheStats {

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use account::Reservation;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -186,6 +187,17 @@ impl Answer {
 
     pub fn size_in_bytes(&self) -> usize {
         self.rows.len()
+    }
+
+    /// Keeps `reservation` for as long as any of the rows are in memory, wherever they go.
+    pub fn tie(&mut self, reservation: Arc<Reservation>) {
+        struct Tied(Bytes, #[expect(dead_code, reason = "it is only held")] Arc<Reservation>);
+        impl AsRef<[u8]> for Tied {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+        self.rows = Bytes::from_owner(Tied(std::mem::take(&mut self.rows), reservation));
     }
 
     /// A strong digest of all that the client is told.

@@ -1,8 +1,17 @@
 //! One client's slow or greedy work, and what the others see of it.
 
 use anyhow::{Context, Result};
-use lab::{client::Connection, cluster::Cluster};
-use tokio::time::timeout;
+use futures::future::try_join_all;
+use lab::{
+    chaos::MEMORY_OVERHEAD,
+    client::{Connection, Login},
+    cluster::Cluster,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
 
 use crate::support::*;
 
@@ -49,6 +58,47 @@ async fn a_write_stops_when_its_client_or_its_clients_node_is_gone() -> Result<(
         let write = timeout(25 * SECOND, insist(&mut other, "INSERT INTO m.t VALUES (1)")).await;
         write.with_context(|| format!("the lock is still held after its caller {fate}"))??;
         cluster.node(gateway).resume();
+    }
+    Ok(())
+}
+
+/// Through the owner and through its peer, so that both whole frames and pieces are counted.
+#[tokio::test]
+async fn large_requests_and_unread_results_are_bounded_and_leave_room_for_others() -> Result<()> {
+    const MEMORY: u64 = 256 << 20;
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 2, &["--memory", &MEMORY.to_string()])).await?;
+    let mut honest = [connect(&cluster, 0).await?, connect(&cluster, 1).await?];
+    insist(&mut honest[0], "CREATE DATABASE greedy; CREATE TABLE greedy.t AS SELECT 1 AS n").await?;
+    insist(&mut honest[0], "CREATE USER greedy PASSWORD 'p'; GRANT SELECT ON DATABASE greedy TO greedy")
+        .await?;
+    insist(&mut honest[0], "CREATE DATABASE m; CREATE TABLE m.t (note TEXT)").await?;
+
+    // Three gigabytes in all.
+    let report = "SELECT repeat('x', 1000000) FROM t, generate_series(1, 30)";
+    let login = Login { user: "greedy".into(), password: Some("p".into()), database: "greedy".into() };
+    let ask = async |node: usize| {
+        let mut stream = TcpStream::connect(cluster.node(node % 2).sql).await?;
+        Connection::open(&mut stream, &login).await?;
+        let length = (report.len() as u32 + 5).to_be_bytes();
+        stream.write_all(&[b"Q", &length[..], report.as_bytes(), b"\0"].concat()).await?;
+        let mut beginning = [0; 32];
+        stream.read_exact(&mut beginning).await?;
+        anyhow::Ok((beginning, stream))
+    };
+    let unread = try_join_all((0..100).map(ask)).await?;
+    let count =
+        |text: &[u8]| unread.iter().filter(|(it, _)| it.windows(text.len()).any(|it| it == text)).count();
+    assert!(count(b"repeat") > 0 && count(b"C53200") > 0, "some are answered, and the rest are refused");
+
+    let note: String = (0..100_000).map(|number| format!("{number:08x}")).collect();
+    for connection in &mut honest {
+        let sql = format!("INSERT INTO m.t VALUES ('{note}') RETURNING note");
+        assert_eq!(insist(connection, &sql).await?[0].rows[0].text(0), Some(&*note));
+    }
+    for node in cluster.nodes() {
+        let peak = node.peak_resident_bytes()?;
+        assert!(peak < MEMORY + MEMORY_OVERHEAD, "a node took {} MiB", peak >> 20);
     }
     Ok(())
 }

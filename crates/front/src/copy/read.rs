@@ -82,8 +82,12 @@ impl Reader {
         Ok((std::mem::take(&mut self.full_batches), self.rows))
     }
 
+    pub fn size_in_bytes(&self) -> usize {
+        self.full_bytes + self.batch.size_in_bytes() + self.partial.len()
+    }
+
     fn check_size(&self) -> Result<()> {
-        if self.full_bytes + self.partial.len() > MAX_BYTES {
+        if self.size_in_bytes() > MAX_BYTES {
             fail!(LIMIT_EXCEEDED, "one COPY may hold at most {} MiB", MAX_BYTES >> 20);
         }
         Ok(())

@@ -27,6 +27,12 @@ pub struct CopyIn {
     origin: Origin,
 }
 
+impl CopyIn {
+    pub fn size_in_bytes(&self) -> usize {
+        self.reader.size_in_bytes()
+    }
+}
+
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn copy(&mut self, copy: &Copy, ends_query: bool) -> Result<()> {
         let Copy { direction, query, options } = copy;
@@ -64,7 +70,7 @@ impl<B: Backend> Session<'_, B> {
             _ => {}
         }
         self.copying = Some(copy);
-        Ok(())
+        self.make_room(0).await
     }
 
     pub(super) fn interrupt_copy(&mut self, frame: Frame<'_>) -> Result<()> {

@@ -2,23 +2,17 @@
 //! a client sends at once, the session works in short turns, and its replies stay bounded.
 
 use std::{
-    cell::RefCell,
-    collections::BTreeSet,
-    future::poll_fn,
-    pin::pin,
-    sync::{Arc, atomic::AtomicBool},
-    task::Poll,
-    time::Duration,
+    cell::RefCell, collections::BTreeSet, future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration,
 };
 
 use host::Debts;
 use sql::{
-    ALWAYS_THERE, Engine, RunOptions, Statement,
+    ALWAYS_THERE, Engine, RunOptions, Statement, Stop,
     scan::{Scanned, Scanner},
 };
 use values::{Result, SqlError, SqlState, fail};
 
-use super::Session;
+use super::{Session, local::stopped};
 use crate::{Backend, Front, Routed, Terms, link::Link};
 
 /// Statements, of about a microsecond each, that a session handles before others get their turn.
@@ -117,12 +111,22 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    /// Runs work that is too long for this thread, as [`host::TenantThreads::run`] does, until it is canceled.
-    pub(super) async fn on_another_thread<T: Send + 'static>(
+    /// Does work that is too long for this thread on one of the tenants', within the session's limits.
+    pub(super) async fn at_length<T: Send + 'static>(
         &mut self,
-        work: impl Fn(Arc<AtomicBool>) -> Option<T> + Send + Sync + 'static,
+        work: impl Fn(&Engine, &RunOptions) -> Result<T, Stop> + Send + Sync + 'static,
     ) -> Result<T> {
         let (front, tenant, cancel) = (self.front, self.tenant(), self.cancel.clone());
+        let (engine, payer, limits) = (front.engine.clone(), tenant.clone(), self.terms(&self.own).limits);
+        let work = move |stop| {
+            let options = RunOptions {
+                cancel: Some(stop),
+                payer: Some(&payer),
+                limits,
+                ..RunOptions::new(ALWAYS_THERE)
+            };
+            Some(work(&engine, &options)).filter(|done| !matches!(done, Err(Stop::Canceled)))
+        };
         let no_thread =
             || SqlError::new(SqlState::RETRY, "this node has more long statements than it can run");
         let run = pin!(async {
@@ -134,7 +138,7 @@ impl<B: Backend> Session<'_, B> {
         });
         let done = self.watch.limit(self.time_limit(), &cancel, run).await;
         self.renew_cancel();
-        done
+        done?.map_err(stopped)
     }
 
     /// Accounts for work that is about to be done, after giving way if the turn is over.
@@ -155,6 +159,7 @@ impl<B: Backend> Session<'_, B> {
             Box::pin(self.rest()).await;
             self.cancel.get().cloned().map_or(Ok(()), Err)?;
         }
+        self.make_room(0).await?;
         self.spent += work;
         Ok(())
     }
@@ -162,16 +167,21 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn scan(&mut self, text: &str, declared: usize) -> Result<Vec<Result<Scanned>>> {
         let mut scanned = std::mem::take(&mut self.scanned);
         if text.len() < LONG_TEXT_BYTES {
-            return SCANNER
-                .with_borrow_mut(|scanner| scanner.scan(text, declared, &mut scanned))
-                .map(|()| scanned);
+            SCANNER.with_borrow_mut(|scanner| scanner.scan(text, declared, &mut scanned))?;
+        } else {
+            // For our copy of the text, and then for the templates and literals that are made of it.
+            self.make_room(text.len()).await?;
+            let text = text.to_owned();
+            let scan = move |engine: &Engine, options: &RunOptions| {
+                let mut scanned = Vec::new();
+                engine.on_account(options, || {
+                    Scanner::default().scan(&text, declared, &mut scanned).map(|()| scanned)
+                })
+            };
+            scanned = Box::pin(self.at_length(scan)).await??;
         }
-        let text = text.to_owned();
-        let scan = move || {
-            let mut scanned = Vec::new();
-            Scanner::default().scan(&text, declared, &mut scanned).map(|()| scanned)
-        };
-        Box::pin(self.at_length(move |engine, options| engine.on_account(options, &scan))).await?
+        self.memory.scanned_bytes = scanned.len() * size_of::<Result<Scanned>>();
+        Ok(scanned)
     }
 
     /// Parses statements here, which otherwise only their owners do.

@@ -1,21 +1,19 @@
 //! Statements that read no database, such as a pool's `SELECT 1`. They run right here on an empty
 //! image, and cost no bucket round trip.
 
-use std::sync::Arc;
-
 use pages::Image;
 use sql::{ALWAYS_THERE, Answer, Description, Engine, RunOptions, Statement, Stop};
 use values::{Result, SqlError, SqlState};
 
 use super::{Session, fairness::TURN, pending::Reply};
-use crate::Backend;
+use crate::{Backend, count_answers};
 
 /// About a fifth of a millisecond. What takes longer starts again on a thread of its own.
 const INLINE_BUDGET: u64 = 10_000;
 
 type Act<T> = fn(&Engine, &Statement, &RunOptions) -> Result<T, Stop>;
 
-fn stopped(stop: Stop) -> SqlError {
+pub fn stopped(stop: Stop) -> SqlError {
     match stop {
         Stop::OverLimit(error) => *error,
         _ => SqlError::new(SqlState::INTERNAL, format!("a statement without a database stopped: {stop:?}")),
@@ -26,6 +24,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn run_locally(&mut self, statement: Statement, reply: Reply) -> Result<()> {
         let answer = self.evaluate_locally(statement).await?;
         self.answer(reply, answer);
+        self.count_replies();
         Ok(())
     }
 
@@ -33,6 +32,7 @@ impl<B: Backend> Session<'_, B> {
         let act: Act<_> = |engine, statement, options| engine.run(&Image::empty(), &[statement], options);
         let mut run = self.locally(statement, act).await?;
         run.result?;
+        count_answers(&mut run.answers, &self.front.transit, &self.tenant())?;
         Ok(run.answers.swap_remove(0))
     }
 
@@ -44,26 +44,12 @@ impl<B: Backend> Session<'_, B> {
     async fn locally<T: Send + 'static>(&mut self, statement: Statement, act: Act<T>) -> Result<T> {
         self.spend(TURN / 4).await?;
         let limits = self.terms(&self.own).limits;
-        let briefly = RunOptions { budget: Some(INLINE_BUDGET), limits, ..RunOptions::new(ALWAYS_THERE) };
-        match act(&self.front.engine, &statement, &briefly) {
-            Err(Stop::OverBudget) => {}
-            done => return done.map_err(stopped),
+        let options = RunOptions { budget: Some(INLINE_BUDGET), limits, ..RunOptions::new(ALWAYS_THERE) };
+        match act(&self.front.engine, &statement, &options) {
+            Err(Stop::OverBudget) => {
+                Box::pin(self.at_length(move |engine, options| act(engine, &statement, options))).await
+            }
+            done => done.map_err(stopped),
         }
-        Box::pin(self.at_length(move |engine, options| act(engine, &statement, options))).await
-    }
-
-    /// Has the engine work on another thread, within the session's limits and its tenant's share.
-    pub(super) async fn at_length<T: Send + 'static>(
-        &mut self,
-        work: impl Fn(&Engine, &RunOptions) -> Result<T, Stop> + Send + Sync + 'static,
-    ) -> Result<T> {
-        let (engine, tenant): (_, Arc<str>) = (self.front.engine.clone(), self.tenant());
-        let limits = self.terms(&self.own).limits;
-        let until_stopped = move |stop| {
-            let (cancel, payer) = (Some(stop), Some(&*tenant));
-            let options = RunOptions { cancel, payer, limits, ..RunOptions::new(ALWAYS_THERE) };
-            Some(work(&engine, &options)).filter(|done| !matches!(done, Err(Stop::Canceled)))
-        };
-        self.on_another_thread(until_stopped).await?.map_err(stopped)
     }
 }

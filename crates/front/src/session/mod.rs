@@ -17,6 +17,7 @@ mod copying;
 mod extended;
 mod fairness;
 mod local;
+mod memory;
 mod modes;
 mod named;
 mod pending;
@@ -37,6 +38,7 @@ use values::{Result, SqlError, SqlState, fail};
 
 use self::{
     copying::CopyIn,
+    memory::Memory,
     pending::{Describe, Pending, Reply},
     portal::{PortalId, Portals},
     prepared::Statements,
@@ -49,6 +51,7 @@ use crate::{
     link::{Closed, Link},
     registry::Seat,
     roles::Access,
+    room::Room,
     settings::{Scoped, Settings, Values},
     startup::Client,
     watch::Watch,
@@ -118,6 +121,7 @@ struct Session<'a, B: Backend> {
     closed: Option<Closed>,
     cancel: Cancel,
     watch: Watch,
+    memory: Memory,
     /// Work done since other connections last had their turn.
     spent: u32,
     /// Empty, and kept only for its memory.
@@ -125,14 +129,18 @@ struct Session<'a, B: Backend> {
 }
 
 pub async fn serve<'a, B: Backend>(front: &'a Front, mut link: Link<'_>, client: Client<'a>, backend: B) {
-    let mut session = Session::new(front, client, backend);
+    let tenant = client.access.tenant();
+    let room = || Room::new(&front.host, &front.transit, tenant.as_deref().unwrap_or(&client.database));
+    link.room = Some(room());
+    let memory = Memory::new(room(), tenant.is_some());
+    let mut session = Session::new(front, client, backend, memory);
     let Err(why) = session.converse(&mut link).await;
     session.block = Block::default();
     front.host.timeout(PARTING, link.close(why)).await;
 }
 
 impl<'a, B: Backend> Session<'a, B> {
-    fn new(front: &'a Front, client: Client<'a>, backend: B) -> Self {
+    fn new(front: &'a Front, client: Client<'a>, backend: B, memory: Memory) -> Self {
         let initial = Arc::new(client.settings);
         let cancel = client.seat.line.cancel.lock().clone();
         Self {
@@ -159,6 +167,7 @@ impl<'a, B: Backend> Session<'a, B> {
             closed: None,
             cancel,
             watch: Watch::new(front.host.clone()),
+            memory,
             spent: 0,
             scanned: Vec::new(),
         }
@@ -182,10 +191,13 @@ impl<'a, B: Backend> Session<'a, B> {
                 return Err(why);
             }
             self.show_waiting();
+            self.count_the_rest().await?;
             self.receive(link).await?;
             self.check_role().await?;
             let used = self.feed_while_connected(link).await;
             link.consume(used);
+            self.memory.scanned_bytes = 0;
+            self.count_replies();
         }
     }
 
@@ -421,6 +433,7 @@ impl<'a, B: Backend> Session<'a, B> {
                     Box::pin(self.manage_database(&database, query)).await?;
                 }
                 self.pending.changes_schema |= query.may_change_schema;
+                self.make_room(statement.template.len() + statement.arguments.size_in_bytes()).await?;
                 self.defer(self.routed(database, statement), reply)
             }
             None if query.names.concern_only_sessions() => {

@@ -94,6 +94,10 @@ impl Pending {
         self.gaps.len()
     }
 
+    pub fn size_in_bytes(&self) -> usize {
+        self.bytes + self.gaps.len() * (size_of::<Gap>() + size_of::<Routed>())
+    }
+
     /// The innermost savepoint that the statement at this index is under.
     pub fn savepoint_of(&self, index: usize) -> Option<&Arc<Savepoint>> {
         self.gaps.get(index)?.mark.savepoint.as_ref()

@@ -9,7 +9,7 @@ use sql::{Answer, Arguments, Formats};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{Session, prepared::Prepared};
-use crate::Backend;
+use crate::{Backend, UNCOUNTED_BYTES};
 
 const MAX_PORTALS: usize = 256;
 const MAX_PORTAL_BYTES: usize = 256 << 20;
@@ -96,13 +96,22 @@ impl Portals {
         })
     }
 
-    pub fn check_size(&self) -> Result<()> {
+    /// Large results carry their own reservations.
+    pub fn uncounted_bytes(&self) -> usize {
+        self.size_in_bytes(UNCOUNTED_BYTES)
+    }
+
+    fn size_in_bytes(&self, most_of_a_result: usize) -> usize {
         let size = |portal: &Portal| match &portal.state {
             State::Bound(binding) => binding.arguments.size_in_bytes(),
             State::Run | State::Failed => 0,
-            State::Rest(rest) => rest.size_in_bytes(),
+            State::Rest(rest) => rest.size_in_bytes().min(most_of_a_result),
         };
-        if self.open.iter().map(size).sum::<usize>() > MAX_PORTAL_BYTES {
+        self.open.iter().map(size).sum()
+    }
+
+    pub fn check_size(&self) -> Result<()> {
+        if self.size_in_bytes(usize::MAX) > MAX_PORTAL_BYTES {
             fail!(LIMIT_EXCEEDED, "open portals may hold at most {} MiB", MAX_PORTAL_BYTES >> 20);
         }
         Ok(())

@@ -86,6 +86,10 @@ pub struct Statements {
 type Change = (Box<str>, Option<Arc<Prepared>>);
 
 impl Statements {
+    pub fn size_in_bytes(&self) -> usize {
+        self.bytes + self.unnamed.as_ref().map_or(0, |unnamed| unnamed.size)
+    }
+
     pub fn get(&self, name: &str) -> Result<&Arc<Prepared>> {
         let found = if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) };
         found.ok_or_else(|| {

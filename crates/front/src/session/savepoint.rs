@@ -26,6 +26,8 @@ pub struct Savepoint {
     /// The backend's, once a statement has run under it.
     mark: OnceLock<usize>,
     depth: usize,
+    /// At most, with those around it. Each may have settings of its own.
+    pub size_in_bytes: usize,
     outer: Option<Arc<Savepoint>>,
 }
 
@@ -82,6 +84,7 @@ impl<B: Backend> Session<'_, B> {
         if depth == MAX_SAVEPOINTS {
             fail!(LIMIT_EXCEEDED, "a transaction may hold at most {MAX_SAVEPOINTS} savepoints");
         }
+        let outer_bytes = self.block.savepoint.as_ref().map_or(0, |outer| outer.size_in_bytes);
         self.block.savepoint = Some(Arc::new(Savepoint {
             name: name.into(),
             settings: self.settings.clone(),
@@ -90,6 +93,7 @@ impl<B: Backend> Session<'_, B> {
             changes: self.block.changes.len(),
             mark: OnceLock::new(),
             depth,
+            size_in_bytes: outer_bytes + size_of::<Savepoint>() + self.settings.size_in_bytes(),
             outer: self.block.savepoint.take(),
         }));
         Ok(())

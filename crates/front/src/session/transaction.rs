@@ -180,7 +180,9 @@ impl<B: Backend> Session<'_, B> {
             self.report_changes("unknown");
         }
         self.renew_cancel();
-        self.fill_gaps(outcome)
+        let filled = self.fill_gaps(outcome);
+        self.count_replies();
+        filled
     }
 
     /// After a statement's error the transaction is still there, to be aborted. After the commit's

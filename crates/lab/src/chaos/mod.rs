@@ -24,6 +24,7 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 pub use clock::{ClockSetting, FaultyClock};
 pub use fault::Fault;
+pub use hostile::MEMORY_OVERHEAD;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 pub use report::Report;
 pub use rig::Rig;

@@ -130,7 +130,7 @@ impl Interactive {
                 self.touched.iter().map(|touched| touched.shard.clone()).collect();
         }
         // The step may still run, so after ROLLBACK TO its pin could not be trusted.
-        if let Refusal::Retry(Cause::Unreachable | Cause::Lost) = refusal {
+        if let Refusal::Retry(Cause::Unreachable | Cause::Lost | Cause::Overloaded) = refusal {
             self.touched[index].pin = self.client.node.life().token();
         }
         refusal

@@ -256,6 +256,18 @@ impl Life {
         Ok(Reply::Exists(self.settle(tip.read(&self.log), false).await?.covers(!tip.state.is_empty())))
     }
 
+    /// Keeps the cache smaller by as much as tenants' work holds: see [`Budget`].
+    pub async fn lend_cache(self: Arc<Self>) {
+        let pools = [self.shared.engine.pool(), &self.shared.front.transit, &self.owner.old_versions];
+        let mut lent = 0;
+        loop {
+            // It grows back slowly, since a cache that is emptied every few moments is no use.
+            lent = (lent - lent / 16).max(pools.iter().map(|pool| pool.bytes_held()).sum());
+            self.shared.pages.lend_memory(lent).await;
+            self.host.sleep(Duration::from_millis(250)).await;
+        }
+    }
+
     /// Lets go of the locks and pins of those who have gone quiet, and logs what has happened.
     pub async fn sweep(self: Arc<Self>) {
         for round in 0u64.. {

@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use front::count_answers;
 use host::{Debts, broken};
 use pages::{Held, Image, Miss, OnMiss, PageError};
 use protocol::Tip;
@@ -188,7 +189,12 @@ impl Life {
                 })
             };
             match performed {
-                Ok(ran) => return Ok(Ok(ran)),
+                Ok(mut ran) => {
+                    // Now, while a refusal can still say that nothing was committed.
+                    let counted =
+                        count_answers(&mut ran.told.answers, &self.shared.front.transit, part.tenant());
+                    return counted.map(|()| Ok(ran)).map_err(|error| Refusal::Failed(Box::new(error)));
+                }
                 Err(Halt::Stopped(Stop::OverBudget)) => effort.long = true,
                 Err(Halt::Stopped(Stop::Miss(miss))) => return Ok(Err(miss)),
                 Err(Halt::Stopped(Stop::Unreadable(error))) => {

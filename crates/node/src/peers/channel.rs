@@ -7,16 +7,18 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
+use front::UNCOUNTED_BYTES;
 use host::{Host, Instant};
 use parking_lot::Mutex;
 use protocol::Incarnation;
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    sync::Notify,
+    sync::{Notify, Semaphore},
 };
 
+use super::large::Heading;
 use crate::message::{Bid, Notice, Patience, Request, Response, Task};
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
@@ -49,6 +51,9 @@ pub enum Frame {
     Cancel(u64),
     Return(u64, Response),
     Notice(Notice),
+    /// Announces a [large](super::large) call or return, whose encoding follows in pieces.
+    Heading(Heading),
+    Piece(Bytes),
 }
 
 /// Whether a frame may wait a moment for company. It may not while a lock or a thinking client waits for it.
@@ -83,17 +88,27 @@ impl Haste {
 struct Gathered {
     bytes: Vec<u8>,
     haste: Haste,
+    has_piece: bool,
 }
 
 pub struct Outbox {
     gathered: Mutex<Gathered>,
     filled: Notify,
+    pub(super) sending_pieces: tokio::sync::Mutex<()>,
+    /// Has a permit while no piece is waiting to be written. Closed with the connection.
+    room_for_piece: Semaphore,
 }
 
 impl Outbox {
     pub fn new() -> Self {
-        let gathered = Mutex::new(Gathered { bytes: PREAMBLE.to_vec(), haste: Haste::Urgent });
-        let outbox = Self { gathered, filled: Notify::new() };
+        let gathered =
+            Mutex::new(Gathered { bytes: PREAMBLE.to_vec(), haste: Haste::Urgent, has_piece: false });
+        let outbox = Self {
+            gathered,
+            filled: Notify::new(),
+            sending_pieces: tokio::sync::Mutex::new(()),
+            room_for_piece: Semaphore::new(1),
+        };
         outbox.filled.notify_one();
         outbox
     }
@@ -103,10 +118,31 @@ impl Outbox {
     }
 
     pub fn send_with(&self, haste: Haste, frame: &Frame) {
+        self.send_within(usize::MAX, haste, frame);
+    }
+
+    /// Returns whether it did. If not, the frame should go [in pieces](super::large).
+    pub fn send_if_small(&self, haste: Haste, frame: &Frame) -> bool {
+        self.send_within(UNCOUNTED_BYTES, haste, frame)
+    }
+
+    /// Waits until the piece before it has been written. Returns whether the connection is still there.
+    pub(super) async fn send_piece(&self, piece: Bytes) -> bool {
+        let Ok(permit) = self.room_for_piece.acquire().await else { return false };
+        permit.forget();
+        self.send_within(usize::MAX, Haste::Urgent, &Frame::Piece(piece))
+    }
+
+    fn send_within(&self, most_bytes: usize, haste: Haste, frame: &Frame) -> bool {
         let mut gathered = self.gathered.lock();
+        gathered.has_piece |= matches!(frame, Frame::Piece(_));
         let (start, bytes) = (gathered.bytes.len(), &mut gathered.bytes);
         bytes.extend([0; 4]);
-        postcard::to_io(frame, &mut *bytes).expect("messages serialize");
+        if postcard::to_io(frame, Bounded { end: bytes.len().saturating_add(most_bytes), bytes }).is_err() {
+            assert!(most_bytes < usize::MAX, "messages serialize");
+            bytes.truncate(start);
+            return false;
+        }
         let length = (bytes.len() - start - 4) as u32;
         bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
         if start == 0 || (haste, gathered.haste) == (Haste::Urgent, Haste::Patient) {
@@ -114,6 +150,7 @@ impl Outbox {
             drop(gathered);
             self.filled.notify_one();
         }
+        true
     }
 
     /// Writes until the stream fails. Patient frames go at most once in each `beat` of the clock,
@@ -124,6 +161,7 @@ impl Outbox {
         host: &Host,
         beat: Duration,
     ) -> io::Result<()> {
+        let _closing = Closing(&self.room_for_piece);
         let (mut writing, mut next_beat) = (Vec::new(), Instant::default());
         loop {
             self.filled.notified().await;
@@ -132,14 +170,54 @@ impl Outbox {
                 host.timeout(next_beat - now, self.filled.notified()).await;
                 now = host.now();
             }
-            std::mem::swap(&mut writing, &mut self.gathered.lock().bytes);
+            let had_piece = {
+                let mut gathered = self.gathered.lock();
+                std::mem::swap(&mut writing, &mut gathered.bytes);
+                std::mem::take(&mut gathered.has_piece)
+            };
             stream.write_all(&writing).await?;
             stream.flush().await?;
+            if had_piece {
+                self.room_for_piece.add_permits(1);
+            }
             writing.clear();
             writing.shrink_to(BUFFER);
             let into_beat = now.0.as_nanos().checked_rem(beat.as_nanos()).unwrap_or(0);
             next_beat = now + (beat - Duration::from_nanos(into_beat as u64));
         }
+    }
+}
+
+struct Closing<'a>(&'a Semaphore);
+
+impl Drop for Closing<'_> {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+/// Refuses to grow beyond `end`, so that finding a frame too large costs little however large it is.
+struct Bounded<'a> {
+    bytes: &'a mut Vec<u8>,
+    end: usize,
+}
+
+impl io::Write for Bounded<'_> {
+    fn write(&mut self, more: &[u8]) -> io::Result<usize> {
+        self.write_all(more).map(|()| more.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, more: &[u8]) -> io::Result<()> {
+        if self.bytes.len() + more.len() > self.end {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        self.bytes.extend_from_slice(more);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

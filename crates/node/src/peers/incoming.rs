@@ -2,15 +2,62 @@
 //! the peer itself is gone: otherwise a statement could hold its database's lock for ever.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use front::Cancel;
+use front::{Cancel, no_room};
 use host::{Host, Map};
 use parking_lot::Mutex;
 
-use super::link::{HANG_UP_AFTER, REASSURE_EVERY};
+use super::{
+    channel::{Frame, Haste, Outbox},
+    large::Large,
+    link::{HANG_UP_AFTER, REASSURE_EVERY},
+};
+use crate::{
+    life::Life,
+    message::{Cause, Refusal, Request, Response},
+};
+
+impl Life {
+    pub(super) async fn serve_call(
+        self: &Arc<Self>,
+        outbox: &Arc<Outbox>,
+        id: u64,
+        request: Request,
+        time_left: Option<Duration>,
+        cancel: Cancel,
+    ) {
+        // A little more, so that a caller that is alive is the first to know, even if its clock is slower.
+        let grace = |time: Duration| time.saturating_add(time / 500 + Duration::from_millis(20));
+        cancel.allow(&self.host, time_left.map(grace));
+        let haste = Haste::of_return(&request, || self.peers.haste_of_verdicts());
+        let tenant = request.tenant().cloned();
+        let response = self.handle(request, Some(cancel)).await;
+        outbox.send_for(&self.host, id, tenant, haste, Frame::Return(id, response));
+    }
+
+    pub(super) async fn serve_large_call(
+        self: &Arc<Self>,
+        outbox: &Arc<Outbox>,
+        large: Large,
+        cancel: Cancel,
+    ) {
+        let (id, bytes, transit) = (large.heading.call, large.heading.bytes, &self.shared.front.transit);
+        let refusal = match large.decode(&self.host).await {
+            Some((Frame::Call(_, request, time_left), _reservation)) => {
+                return self.serve_call(outbox, id, request, time_left, cancel).await;
+            }
+            _ if transit.could_hold(bytes) => Cause::Overloaded.into(),
+            _ => Refusal::Failed(Box::new(no_room(transit))),
+        };
+        outbox.send(&Frame::Return(id, Response { result: Err(refusal), heat: None }));
+    }
+}
 
 #[derive(Default)]
 pub struct Incoming {
@@ -19,10 +66,8 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    pub fn open(&self, host: &Host, id: u64, time_left: Option<Duration>) -> Cancel {
+    pub fn open(&self, id: u64) -> Cancel {
         let cancel = Cancel::default();
-        // A little more, so that a caller that is alive is the first to know, even if its clock is slower.
-        cancel.allow(host, time_left.map(|time| time.saturating_add(time / 500 + Duration::from_millis(20))));
         self.calls.lock().insert(id, cancel.clone());
         cancel
     }

@@ -16,6 +16,7 @@ use tokio::sync::{Notify, oneshot};
 use super::{
     CallError,
     channel::{Frame, Haste, Inbox, Outbox},
+    large::{Assembly, Large},
 };
 use crate::{
     life::Life,
@@ -29,9 +30,14 @@ pub const HANG_UP_AFTER: Duration = Duration::from_millis(2500);
 pub const REASSURE_EVERY: Duration = Duration::from_millis(500);
 const REDIAL_EVERY: Duration = Duration::from_millis(250);
 
+enum Returned {
+    Whole(Response),
+    InPieces(Box<Large>),
+}
+
 struct Connection {
     outbox: Arc<Outbox>,
-    calls: Map<u64, oneshot::Sender<Response>>,
+    calls: Map<u64, oneshot::Sender<Returned>>,
     path: Path,
 }
 
@@ -104,7 +110,7 @@ impl Link {
         request: Request,
         cancel: Option<&Cancel>,
     ) -> Result<Response, CallError> {
-        let (respond, mut response) = oneshot::channel();
+        let (respond, returned) = oneshot::channel();
         let (outbox, id) = loop {
             let connected = self.connected.notified();
             let patience = {
@@ -124,19 +130,36 @@ impl Link {
             life.host.timeout(patience, connected).await;
         };
         let time_left = cancel.and_then(|cancel| cancel.time_left(&life.host));
-        outbox.send_with(Haste::of_call(&request), &Frame::Call(id, request, time_left));
-        if let Some(cancel) = cancel {
-            let mut unwanted = Unwanted(Some((&outbox, id)));
-            tokio::select! {
-                biased;
-                response = &mut response => {
-                    unwanted.0 = None;
-                    return response.map_err(|_| CallError::Lost);
-                }
-                _ = cancel.wait() => {}
-            }
+        let mut unwanted = Unwanted(cancel.map(|_| (&*outbox, id)));
+        if let Some(sent) = outbox.send_call(&life.host, id, request, time_left) {
+            // So that a cancellation cannot overtake it.
+            let _ = sent.await;
         }
-        response.await.map_err(|_| CallError::Lost)
+        let canceled = async {
+            if let Some(cancel) = cancel {
+                cancel.wait().await;
+                unwanted.cancel();
+            }
+            std::future::pending().await
+        };
+        let returned = tokio::select! {
+            biased;
+            returned = returned => returned,
+            never = canceled => never,
+        };
+        unwanted.0 = None;
+        match returned.map_err(|_| CallError::Lost)? {
+            Returned::Whole(response) => Ok(response),
+            Returned::InPieces(large) => match Box::pin(large.decode(&life.host)).await {
+                Some((Frame::Return(_, mut response), reservation)) => {
+                    if let Ok(reply) = &mut response.result {
+                        reply.tie(reservation);
+                    }
+                    Ok(response)
+                }
+                _ => Err(CallError::NoRoom),
+            },
+        }
     }
 
     /// `lost_time` is how long we were not running ourselves, which is not the peer's fault.
@@ -240,9 +263,16 @@ impl Link {
                 Some(Connection { outbox: outbox.clone(), calls: Map::default(), path });
             self.heard(life.host.now());
             self.connected.notify_waiters();
+            let mut assembly = Assembly::default();
             loop {
                 match inbox.next(|| self.heard(life.host.now())).await? {
-                    Frame::Return(id, response) => self.respond(id, response)?,
+                    Frame::Return(id, response) => self.respond(id, Returned::Whole(response))?,
+                    Frame::Heading(heading) => assembly.begin(heading, &life.shared.front.transit)?,
+                    Frame::Piece(piece) => {
+                        if let Some(large) = assembly.add(&piece)? {
+                            self.respond(large.heading.call, Returned::InPieces(Box::new(large)))?;
+                        }
+                    }
                     Frame::Here(_, load) => self.state.lock().load = load,
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 }
@@ -262,10 +292,10 @@ impl Link {
     }
 
     /// A reply to no call means that some call will get none, and its caller would wait for ever.
-    fn respond(&self, id: u64, response: Response) -> io::Result<()> {
+    fn respond(&self, id: u64, returned: Returned) -> io::Result<()> {
         let caller =
             self.state.lock().connection.as_mut().and_then(|connection| connection.calls.remove(&id));
-        let _ = caller.ok_or(io::ErrorKind::InvalidData)?.send(response);
+        let _ = caller.ok_or(io::ErrorKind::InvalidData)?.send(returned);
         Ok(())
     }
 }
@@ -295,9 +325,15 @@ async fn dial(
 /// Cancels a call when it is dropped, so that a caller need only stop waiting.
 struct Unwanted<'a>(Option<(&'a Outbox, u64)>);
 
+impl Unwanted<'_> {
+    fn cancel(&mut self) {
+        self.0.take().inspect(|(outbox, id)| outbox.send(&Frame::Cancel(*id)));
+    }
+}
+
 impl Drop for Unwanted<'_> {
     fn drop(&mut self) {
-        self.0.inspect(|(outbox, id)| outbox.send(&Frame::Cancel(*id)));
+        self.cancel();
     }
 }
 

@@ -3,6 +3,7 @@
 pub mod channel;
 mod detour;
 mod incoming;
+mod large;
 mod link;
 pub mod secure;
 
@@ -12,6 +13,7 @@ use channel::{Card, Frame, Haste, Inbox, Outbox};
 use front::Cancel;
 use host::{Instant, Stream};
 use incoming::Incoming;
+use large::Assembly;
 use link::Link;
 use parking_lot::RwLock;
 use protocol::{Incarnation, Verdict};
@@ -31,6 +33,8 @@ pub enum CallError {
     NotSent,
     /// The peer may have acted on it.
     Lost,
+    /// The peer has acted on it, and its tenant had no room here for the reply.
+    NoRoom,
 }
 
 pub struct Peers {
@@ -199,17 +203,25 @@ impl Life {
             if opening == detour::OPENING {
                 return Ok(());
             }
-            let mut inbox = Inbox::new(opening.chain(&mut reader));
+            let (mut inbox, mut assembly) = (Inbox::new(opening.chain(&mut reader)), Assembly::default());
             loop {
                 match inbox.next(|| incoming.hear()).await? {
                     Frame::Call(id, request, time_left) => {
                         let (life, outbox, incoming) = (self.clone(), outbox.clone(), incoming.clone());
-                        let cancel = incoming.open(&self.host, id, time_left);
-                        let haste = Haste::of_return(&request, || self.peers.haste_of_verdicts());
+                        let cancel = incoming.open(id);
                         self.host.spawn(async move {
-                            let response = life.handle(request, Some(cancel)).await;
+                            life.serve_call(&outbox, id, request, time_left, cancel).await;
                             incoming.close(id);
-                            outbox.send_with(haste, &Frame::Return(id, response));
+                        });
+                    }
+                    Frame::Heading(heading) => assembly.begin(heading, &self.shared.front.transit)?,
+                    Frame::Piece(piece) => {
+                        let Some(large) = assembly.add(&piece)? else { continue };
+                        let (life, outbox, incoming) = (self.clone(), outbox.clone(), incoming.clone());
+                        let (id, cancel) = (large.heading.call, incoming.open(large.heading.call));
+                        self.host.spawn(async move {
+                            life.serve_large_call(&outbox, large, cancel).await;
+                            incoming.close(id);
                         });
                     }
                     Frame::Cancel(id) => incoming.cancel(id),

@@ -31,7 +31,7 @@ impl Generator {
             return format!("repeat('{seed}', {n} + (g % 2)::int)");
         }
         let (a, b, few) = (self.text(depth - 1), self.text(0), self.size(30_000));
-        match self.below(13) {
+        match self.below(14) {
             0 => format!("({a} || {b})"),
             1 => format!("replace({a}, 'a', {b})"),
             2 => format!("({a} LIKE '%' || repeat('a', {few}) || 'b')::text"),
@@ -44,6 +44,7 @@ impl Generator {
             9 => format!("{}({a})", self.pick(&["upper", "reverse", "md5", "quote_literal", "initcap"])),
             10 => format!("translate({a}, {b}, 'x')"),
             11 => format!("to_jsonb({a})::text"),
+            12 => format!("{a}::int::text"),
             _ => format!("lpad({a}, {n}, {b})"),
         }
     }

@@ -1,0 +1,60 @@
+//! What a session holds in memory, which is counted against its tenant's [`Room`].
+//!
+//! Whatever can grow by much asks first, and a refusal is an ordinary error. The rest is counted after
+//! each request, and a session that has grown when there was no room for it is closed.
+
+use values::Result;
+
+use super::Session;
+use crate::{Backend, room::Room};
+
+pub struct Memory {
+    room: Room,
+    /// The statements that the current request was scanned into.
+    pub scanned_bytes: usize,
+    /// What the session held when it last waited for its client.
+    resting_bytes: usize,
+    /// The platform's pools keep hundreds of prepared statements on each of thousands of connections.
+    /// Refusing one would stop every merchant's billing, so only a merchant's own are counted.
+    counts_prepared: bool,
+}
+
+impl Memory {
+    pub fn new(room: Room, counts_prepared: bool) -> Self {
+        Self { room, scanned_bytes: 0, resting_bytes: 0, counts_prepared }
+    }
+}
+
+impl<B: Backend> Session<'_, B> {
+    fn bytes_held(&self) -> usize {
+        self.replies.0.len()
+            + self.memory.scanned_bytes
+            + self.pending.size_in_bytes()
+            + self.portals.uncounted_bytes()
+            + self.settings.size_in_bytes()
+            + self.copying.as_ref().map_or(0, |copy| copy.size_in_bytes())
+            + self.block.savepoint.as_ref().map_or(0, |savepoint| savepoint.size_in_bytes)
+            + if self.memory.counts_prepared { self.statements.size_in_bytes() } else { 0 }
+    }
+
+    /// For all that it holds, and so much more.
+    pub(super) async fn make_room(&mut self, bytes: usize) -> Result<()> {
+        let bytes = self.bytes_held() + bytes;
+        self.memory.room.resize(bytes, Some(&self.cancel)).await
+    }
+
+    /// They cannot be refused, since they may say that a transaction has committed. But the results in them
+    /// were counted where they were made, so no tenant gets far beyond its share.
+    pub(super) fn count_replies(&mut self) {
+        let bytes = self.bytes_held();
+        self.memory.room.insist(bytes);
+    }
+
+    /// Once the replies have gone.
+    pub(super) async fn count_the_rest(&mut self) -> Result<()> {
+        let bytes = self.bytes_held();
+        let Memory { room, resting_bytes, .. } = &mut self.memory;
+        room.insist(bytes.min(std::mem::replace(resting_bytes, bytes)));
+        room.resize(bytes, None).await
+    }
+}
