@@ -1,6 +1,6 @@
 //! `dev`: a local cluster that runs until it is told to stop.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, io::Write, path::PathBuf};
 
 use anyhow::Context;
 use bucket::Latency;
@@ -41,11 +41,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let (program, variables) = (std::env::args().next().unwrap_or_default(), write_variables(&cluster)?);
     cluster.manifest().write(cluster.dir())?;
-    println!("{} nodes are running, over a local bucket at {}.", args.nodes, args.latency);
-    println!("  connect   psql -h 127.0.0.1 -p {} -U postgres", args.port);
-    println!("  inspect   . {} && {program} status", variables.display());
-    println!("  details   {}, and the logs beside it", Manifest::path(cluster.dir()).display());
-    println!("  stop      Ctrl-C");
+    let greeting = [
+        format!("{} nodes are running, over a local bucket at {}.", args.nodes, args.latency),
+        format!("  connect   psql -h 127.0.0.1 -p {} -U postgres", args.port),
+        format!("  inspect   . {} && {program} status", variables.display()),
+        format!("  details   {}, and the logs beside it", Manifest::path(cluster.dir()).display()),
+        "  stop      Ctrl-C".into(),
+    ];
+    // The nodes die with us, so it must not matter whether anyone reads this.
+    std::thread::spawn(move || writeln!(std::io::stdout(), "{}", greeting.join("\n")));
 
     tokio::select! {
         () = stop => {}

@@ -68,11 +68,17 @@ fn respond(path: &str, node: Option<&Arc<Node>>) -> Response<Full<Bytes>> {
             Ok(()) => (StatusCode::OK, "ready\n".into()),
             Err(trouble) => (StatusCode::SERVICE_UNAVAILABLE, trouble + "\n"),
         },
-        ("/metrics", Some(node)) => (StatusCode::OK, node.metrics() + &process_metrics()),
+        ("/metrics", Some(node)) => (StatusCode::OK, node.metrics() + &log_metrics() + &process_metrics()),
         _ => (StatusCode::NOT_FOUND, "try /metrics, /health or /ready\n".into()),
     };
     let response = Response::builder().status(status).header("content-type", "text/plain; version=0.0.4");
     response.body(text.into()).expect("the headers are valid")
+}
+
+fn log_metrics() -> String {
+    let name = "bucketbound_log_lines_dropped_total";
+    let dropped = crate::logging::dropped_lines();
+    format!("# HELP {name} Lines that standard error did not take\n# TYPE {name} counter\n{name} {dropped}\n")
 }
 
 /// Under the names that every Prometheus client uses.

@@ -6,6 +6,7 @@ mod dev;
 mod export;
 mod http;
 mod location;
+mod logging;
 mod node;
 mod process;
 mod progress;
@@ -76,11 +77,13 @@ impl Command {
 
 fn main() -> ExitCode {
     let Cli { command, process } = Cli::parse();
-    match process.run(command.run()) {
+    let code = match process.run(command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            logging::say(&format!("error: {error:#}"));
             ExitCode::FAILURE
         }
-    }
+    };
+    logging::finish();
+    code
 }

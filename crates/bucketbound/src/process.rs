@@ -8,8 +8,11 @@ use std::{
 };
 
 use anyhow::Context;
+use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+
+use crate::logging;
 
 /// For the node's own work, since tenants have threads apart. Each has a heap of its own.
 const BLOCKING_THREADS: usize = 32;
@@ -43,11 +46,8 @@ enum LogFormat {
 
 impl Args {
     pub fn run(self, command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-        self.start_logging()?;
-        // The usual soft limit of 1,024 is far below a busy node's connections.
-        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
+        logging::start().context("cannot start the log")?;
+        self.subscribe()?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         if let Some(threads) = self.threads {
             builder.worker_threads(threads.get());
@@ -57,16 +57,22 @@ impl Args {
         builder.global_queue_interval(3);
         builder.max_blocking_threads(BLOCKING_THREADS);
         let runtime = builder.enable_all().build().context("cannot start threads")?;
+        // With a handler, a log or cache file that reaches the limit on size gives an error, and kills nobody.
+        let _ = runtime.block_on(async { signal(SignalKind::from_raw(Signal::XFSZ.as_raw())) });
+        // The usual soft limit of 1,024 is far below a busy node's connections.
+        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
         let outcome = runtime.block_on(command);
         // The command has finished all that matters: a stray blocking task must not delay the exit.
         runtime.shutdown_background();
         outcome
     }
 
-    fn start_logging(&self) -> anyhow::Result<()> {
+    fn subscribe(&self) -> anyhow::Result<()> {
         // The local bucket's S3 library logs every 404 as an error.
         let filter = EnvFilter::try_new(format!("s3s=off,{}", self.log)).context("bad --log filter")?;
-        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| logging::Log);
         match self.log_format {
             LogFormat::Text => logger.with_ansi(stderr().is_terminal()).init(),
             LogFormat::Json => logger.json().flatten_event(true).init(),

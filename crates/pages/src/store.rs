@@ -8,16 +8,17 @@ use std::{
     ops::Range,
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use bucket::{Bucket, Class, envelope::Corrupt};
 use bytes::Bytes;
 use host::{Host, Map};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 
 use crate::{
     PageError, Tuning,
@@ -31,6 +32,8 @@ use crate::{
 const DISK_READERS: usize = 8;
 const DISK_WRITERS: usize = 2;
 const COMPUTERS: usize = 6;
+/// Several bucket round trips. A read may wait this long for its turn, and as long again for the disk.
+const DISK_PATIENCE: Duration = Duration::from_millis(300);
 /// Neighbourhoods being warmed at once.
 const WARMERS: usize = 4;
 /// Bytes waiting for the disk are an eighth of the cache, within these. Beyond that, it does without.
@@ -101,7 +104,9 @@ pub struct PageStore {
     pub(crate) warmers: Arc<Semaphore>,
     disk: Option<Arc<Disk>>,
     disk_backlog: Arc<Semaphore>,
-    disk_readers: Semaphore,
+    disk_readers: Arc<Semaphore>,
+    /// The turn of the last read that was given up, for as long as that goes on.
+    overdue_read: Mutex<Weak<OwnedSemaphorePermit>>,
     disk_writers: Arc<Semaphore>,
     computers: Semaphore,
     flights: Mutex<Flights>,
@@ -136,7 +141,8 @@ impl PageStore {
             disk_backlog: Arc::new(Semaphore::new(
                 (config.memory_bytes / 8).clamp(LEAST_DISK_BACKLOG, MOST_DISK_BACKLOG),
             )),
-            disk_readers: Semaphore::new(DISK_READERS),
+            disk_readers: Arc::new(Semaphore::new(DISK_READERS)),
+            overdue_read: Mutex::default(),
             disk_writers: Arc::new(Semaphore::new(DISK_WRITERS)),
             computers: Semaphore::new(COMPUTERS),
             flights: Mutex::default(),
@@ -219,9 +225,8 @@ impl PageStore {
         let length = range.end - range.start;
         if let Some(disk) = self.disk.clone().filter(|disk| disk.has(nonce, &range)) {
             let (key, range, decode) = (key.clone(), range.clone(), decode.clone());
-            let read = move || decode(&key, &disk.read(nonce, &range)?).ok();
-            let _turn = self.disk_readers.acquire().await;
-            if let Some(decoded) = self.host.offload(read).await {
+            if let Some(decoded) = self.try_disk(move || decode(&key, &disk.read(nonce, &range)?).ok()).await
+            {
                 self.count(|totals| totals.disk_reads += 1);
                 return Ok(decoded);
             }
@@ -233,6 +238,29 @@ impl PageStore {
             decoded => decoded,
         });
         decoded.await.inspect(|_| self.keep_on_disk(nonce, range.start, bytes))
+    }
+
+    /// Gives up on a disk that is slower than the bucket would be, and leaves it alone until that read ends.
+    /// A read keeps its turn for as long as it hangs, so a dead disk holds only a few threads.
+    async fn try_disk<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        if self.overdue_read.lock().strong_count() > 0 {
+            return None;
+        }
+        let turn = self.host.timeout(DISK_PATIENCE, self.disk_readers.clone().acquire_owned()).await?;
+        let turn = Arc::new(turn.expect("never closed"));
+        let reader = Arc::downgrade(&turn);
+        let reading = self.host.offload(move || (read(), drop(turn)).0);
+        self.host.timeout(DISK_PATIENCE, reading).await.unwrap_or_else(|| {
+            if std::mem::replace(&mut *self.overdue_read.lock(), reader).strong_count() == 0 {
+                tracing::warn!(
+                    "the cache disk is not answering, so pages come from the bucket until it does"
+                );
+            }
+            None
+        })
     }
 
     pub(crate) async fn download(

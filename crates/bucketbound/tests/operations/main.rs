@@ -11,4 +11,5 @@ mod observing;
 mod strangers;
 mod support;
 mod tenants;
+mod surroundings;
 mod verify;

@@ -25,7 +25,7 @@ async fn get(address: SocketAddr, path: &str) -> Result<(u16, String)> {
 }
 
 /// The sum of the samples whose names and labels start so.
-async fn metric(address: SocketAddr, start: &str) -> Result<f64> {
+pub async fn metric(address: SocketAddr, start: &str) -> Result<f64> {
     let (_, text) = get(address, "/metrics").await?;
     let samples =
         text.lines().filter(|line| !line.starts_with('#')).map(|line| line.rsplit_once(' ').unwrap());

@@ -1,0 +1,206 @@
+//! A node needs only the bucket. Whatever becomes of its log, its monitors or its cache disk, it serves.
+
+use std::{
+    fs,
+    io::{PipeWriter, Write},
+    net::SocketAddr,
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use anyhow::{Result, ensure};
+use lab::{
+    client::{Connection, Login},
+    cluster::{Cluster, Port},
+};
+use tokio::{net::TcpStream, time::timeout};
+
+use crate::{observing::metric, support::*};
+
+/// A node beside the cluster's own, started through a shell so that a test can set its limits.
+struct Guest {
+    process: tokio::process::Child,
+    sql: SocketAddr,
+    http: SocketAddr,
+    _ports: [Port; 2],
+}
+
+impl Guest {
+    async fn start(cluster: &Cluster, prelude: &str, flags: &[&str], log: impl Into<Stdio>) -> Result<Self> {
+        let ports = [Port::any()?, Port::any()?];
+        let [sql, http] = ports.each_ref().map(Port::address);
+        let mut command = tokio::process::Command::new("/bin/sh");
+        command.args(["-c", &format!("{prelude}\nexec \"$0\" \"$@\""), BINARY, "node", "--threads", "2"]);
+        command.args(["--bucket", &cluster.location(), "--listen", &sql.to_string()]);
+        command.args(["--http-listen", &http.to_string()]).args(flags).envs(cluster.variables("guest"));
+        let mut process =
+            command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).kill_on_drop(true).spawn()?;
+        eventually("the node takes clients", async || {
+            ensure!(process.try_wait()?.is_none(), "the node has ended");
+            Ok(TcpStream::connect(sql).await.is_ok())
+        })
+        .await?;
+        Ok(Self { process, sql, http, _ports: ports })
+    }
+
+    async fn ask(&self, sql: &str) -> Result<String> {
+        let mut connection = Connection::connect(&self.sql.to_string(), &Login::default()).await?;
+        let answers = timeout(60 * SECOND, insist(&mut connection, sql)).await??;
+        Ok(format!("{:?}", answers.last().unwrap().rows))
+    }
+
+    async fn stops_in_good_order(mut self) -> Result<()> {
+        let pid = self.process.id().expect("it is running");
+        Command::new("/bin/sh").args(["-c", &format!("kill {pid}")]).status()?;
+        let status = timeout(60 * SECOND, self.process.wait()).await??;
+        ensure!(status.success(), "the node ended with {status}");
+        Ok(())
+    }
+}
+
+/// It logs the death of the only other node, and must live to take that one's databases over.
+async fn outlives_its_peer(prelude: &str, log: impl Into<Stdio>, drops_lines: bool) -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let guest = Guest::start(&cluster, prelude, &[], log).await?;
+    for n in 0..8 {
+        guest.ask(&format!("CREATE DATABASE m{n}; CREATE TABLE m{n}.t AS SELECT {n} AS n")).await?;
+    }
+    cluster.node(0).kill().await;
+    for n in 0..8 {
+        assert_eq!(guest.ask(&format!("SELECT n FROM m{n}.t")).await?, format!("[[\"{n}\"]]"));
+    }
+    assert_eq!(metric(guest.http, "log_lines_dropped_total").await? > 0.0, drops_lines);
+    guest.stops_in_good_order().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_goes_to_a_pipe_that_is_closed() -> Result<()> {
+    let (_, writer) = std::io::pipe()?;
+    outlives_its_peer("", writer, true).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_goes_to_a_full_disk() -> Result<()> {
+    outlives_its_peer("", fs::File::options().write(true).open("/dev/full")?, true).await
+}
+
+/// By default the signal for that kills a process.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_is_as_large_as_a_file_may_be() -> Result<()> {
+    outlives_its_peer("ulimit -f 0", tempfile::tempfile()?, true).await
+}
+
+/// Blocks a thread until the pipe is closed, and so leaves no room in it.
+fn fill(mut pipe: PipeWriter) {
+    std::thread::spawn(move || while pipe.write_all(b"\n").is_ok() {});
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_goes_to_a_pipe_that_nobody_reads() -> Result<()> {
+    let (_reader, writer) = std::io::pipe()?;
+    fill(writer.try_clone()?);
+    outlives_its_peer("", writer, false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_stuck_keeps_a_bounded_amount_and_says_what_it_dropped() -> Result<()> {
+    let (dir, (reader, writer)) = (tempfile::tempdir()?, std::io::pipe()?);
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let guest = Guest::start(&cluster, "", &["--log", "trace"], writer).await?;
+    guest.ask("CREATE DATABASE m1; CREATE TABLE m1.t (n int)").await?;
+    eventually("lines are dropped", async || {
+        futures::future::try_join_all((0..8).map(|_| guest.ask("INSERT INTO m1.t VALUES (1)"))).await?;
+        for node in 0..40 {
+            guest.ask(&format!("SELECT FROM absent{node}.t")).await.unwrap_err();
+        }
+        Ok(metric(guest.http, "log_lines_dropped_total").await? > 0.0)
+    })
+    .await?;
+    let lines = std::io::BufRead::lines(std::io::BufReader::new(reader));
+    let says_so = move || lines.map_while(Result::ok).any(|line| line.contains("did not take some lines"));
+    assert!(timeout(60 * SECOND, tokio::task::spawn_blocking(says_so)).await??);
+    guest.stops_in_good_order().await
+}
+
+const SUM: &str = "SELECT count(*), sum(length(note)) FROM m1.notes";
+const RIGHT_SUM: &str = r#"[["20000", "5120000"]]"#;
+
+/// A bucket with a snapshot of a large database in it, and no node.
+async fn stocked(dir: &Path) -> Result<Cluster> {
+    let mut options = without_latency(dir, 1);
+    options.nodes[0].args.push("--collect-eagerly".into());
+    let cluster = Cluster::start(options).await?;
+    create_large(&mut connect(&cluster, 0).await?, "m1").await?;
+    printed(&cluster, &["export", "m1", "--output", "m1.sqlite"]).await?;
+    cluster.node(0).terminate(30 * SECOND).await;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_cache_disk_hangs_and_fails_and_is_used_again_once_it_is_well() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let [library, sickness, cache] = ["sick_disk.so", "sickness", "cache"].map(|name| dir.path().join(name));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/sick_disk.c");
+    ensure!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status()?.success());
+    let cluster = stocked(&dir.path().join("cluster")).await?;
+    let prelude = format!("export LD_PRELOAD='{}' SICK_DISK='{}'", library.display(), sickness.display());
+    // With so little memory, each scan needs the disk.
+    let flags = ["--memory", "8MiB", "--cache-dir", cache.to_str().unwrap()];
+    let guest = Guest::start(&cluster, &prelude, &flags, Stdio::null()).await?;
+    let reads = async |from: &str| metric(guest.http, &format!("page_reads_total{{from=\"{from}\"}}")).await;
+    for trouble in ["hangs", "fails"] {
+        let before = reads("disk").await?;
+        eventually("the disk is read", async || {
+            assert_eq!(guest.ask(SUM).await?, RIGHT_SUM);
+            Ok(reads("disk").await? > before)
+        })
+        .await?;
+        fs::write(&sickness, trouble)?;
+        let before = reads("bucket").await?;
+        for _ in 0..3 {
+            assert_eq!(
+                guest.ask(&format!("UPDATE m1.notes SET note = note WHERE id % 997 = 0; {SUM}")).await?,
+                RIGHT_SUM
+            );
+        }
+        assert!(reads("bucket").await? > before, "the disk {trouble}, and it made no difference");
+        fs::remove_file(&sickness)?;
+    }
+    fs::remove_dir_all(&cache)?;
+    assert_eq!(guest.ask(SUM).await?, RIGHT_SUM);
+    fs::write(&sickness, "hangs")?;
+    assert_eq!(guest.ask(SUM).await?, RIGHT_SUM);
+    guest.stops_in_good_order().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_cache_folder_cannot_be_made_or_cannot_grow() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, cache) = (stocked(&dir.path().join("cluster")).await?, dir.path().join("cache"));
+    for (prelude, folder) in [("", "/proc/no/such/folder"), ("ulimit -f 200", cache.to_str().unwrap())] {
+        let guest =
+            Guest::start(&cluster, prelude, &["--memory", "8MiB", "--cache-dir", folder], Stdio::null())
+                .await?;
+        for _ in 0..2 {
+            assert_eq!(guest.ask(SUM).await?, RIGHT_SUM);
+        }
+        guest.stops_in_good_order().await?;
+    }
+    Ok(())
+}
+
+/// A monitor that restarts whatever does not answer would otherwise kill the node.
+#[tokio::test(flavor = "multi_thread")]
+async fn monitors_that_hang_do_not_keep_out_the_next() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 0)).await?;
+    let guest = Guest::start(&cluster, "", &[], Stdio::null()).await?;
+    let mut stuck = Vec::new();
+    for _ in 0..300 {
+        stuck.push(TcpStream::connect(guest.http).await?);
+    }
+    // Less than the time after which a silent connection is closed anyway.
+    assert_eq!(timeout(20 * SECOND, metric(guest.http, "ready")).await??, 1.0);
+    Ok(())
+}
