@@ -5,6 +5,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 ## Committing
 
 - [An answer waits for two things, and shards keep no lists of waiters](tickets.md)
+- [Answers need a proof, and `pg_database` joins the order](proven-answers.md)
 - [Releasing a lock at the prepare, not at the verdict](early-release.md)
 - [Deciding a chain of payments at once](chains-of-verdicts.md)
 - [The owner says how busy a shard is, and everyone locks in that order](lock-order.md)
@@ -46,6 +47,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [A statement carries the types that it was given, and the owner checks them](statements-keep-their-types.md)
 - [Planning without statistics](planning-without-statistics.md)
 - [Round trips that savepoints and sequences did not need](needless-round-trips.md)
+- [`nextval` and `setval` are never rolled back](sequences-outside-transactions.md)
 - [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md)
 
 ## Speed and scale

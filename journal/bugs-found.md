@@ -77,6 +77,18 @@ The first two were reported from outside. See [the model of a session](a-model-o
 | After a failed Parse or a simple query, Bind ran the unnamed statement from before | Every generated Bind followed its own Parse | It is dropped, as in PostgreSQL | The model |
 | If a simple query's commit failed, the error was put on its last statement that needed a database, or on an Execute before the query, whose client then waited for ever | No generated commit could fail | Only the last tag is taken back | The model |
 
+## Answers that went round the commit path
+
+| Bug | Why our tests missed it | Fix |
+|---|---|---|
+| **A deposed owner said that a dropped database existed,** to `pg_database`, a login and a Describe | The checker reads only rows, and the short cuts looked harmless | [Every answer needs a proof](proven-answers.md) |
+| **`pg_database` showed half a transaction, and allowed write skew.** So did `pg_roles`, and a catalog query about an absent schema | No test read a catalog while it changed | They are read inside the transaction |
+| Beside a user's table, or through a view, `pg_database` listed one database | Only the test of isolation tried it, where that is the right answer | The first is supplied, and the second refused |
+| **A sequence value was given twice** after a `setval` that was rolled back, after ROLLBACK TO, or after a whole transaction had failed | The checks counted only committed values, and never called `setval` | [They are never rolled back](sequences-outside-transactions.md) |
+| **A node aborted when it could not write its log,** and would have hung on a pipe that nobody read. A limit on file size killed it | Tests always logged to a healthy file | [A bounded buffer and a thread](overdue-requests.md#the-log-and-the-cache-disk) |
+| A cache disk that hung stopped every read of what it held | We had corrupted and wiped the cache, but never stalled it | After 300 ms a read goes to the bucket |
+| A long statement could wait for ever for a page, and a call for a peer that had lost it | The simulator blocks no thread, and its connections lose nothing without closing | [Every request is watched](overdue-requests.md) |
+
 ## Tests that were wrong
 
 | Test | What happened | Replacement |

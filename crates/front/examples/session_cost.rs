@@ -83,9 +83,6 @@ impl Backend for Agreeable {
     async fn exists(&mut self, _: &str) -> Result<bool, SqlError> {
         unreachable!()
     }
-    async fn databases(&mut self, _: &Cancel) -> Result<Vec<String>, SqlError> {
-        unreachable!()
-    }
 }
 
 impl Transaction for Agreeable {
@@ -93,6 +90,14 @@ impl Transaction for Agreeable {
         unreachable!()
     }
     async fn describe(&mut self, _: Routed) -> Result<Description, SqlError> {
+        unreachable!()
+    }
+    async fn databases(
+        &mut self,
+        _: Option<Vec<std::sync::Arc<str>>>,
+        _: &std::sync::Arc<str>,
+        _: &Cancel,
+    ) -> Result<Vec<String>, SqlError> {
         unreachable!()
     }
     fn savepoint(&mut self) -> usize {

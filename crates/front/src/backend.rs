@@ -66,7 +66,7 @@ pub trait Backend: Send + 'static {
 
     fn describe(&mut self, statement: Routed) -> impl Future<Output = Result<Description, SqlError>> + Send;
 
-    /// For a connection's `dbname`.
+    /// For a connection's `dbname`. It is true now, and no part of a transaction.
     fn exists(&mut self, database: &str) -> impl Future<Output = Result<bool, SqlError>> + Send;
 
     /// A number that changes when the database does, from its owner's memory and at no cost to the
@@ -80,9 +80,6 @@ pub trait Backend: Send + 'static {
     fn ask_peers(&mut self, _: &Inquiry) -> impl Future<Output = Vec<Option<Report>>> + Send {
         async { Vec::new() }
     }
-
-    /// For `pg_database`. It costs in proportion to their number, and is no part of a transaction.
-    fn databases(&mut self, cancel: &Cancel) -> impl Future<Output = Result<Vec<String>, SqlError>> + Send;
 }
 
 /// An interactive transaction. Dropping it rolls it back.
@@ -98,6 +95,15 @@ pub trait Transaction: Send + 'static {
 
     /// Sees the transaction's own DDL.
     fn describe(&mut self, statement: Routed) -> impl Future<Output = Result<Description, SqlError>> + Send;
+
+    /// Which of these databases exist, or with `None` which exist at all, which costs in proportion to their
+    /// number. The statement that shows them will run on `beside`.
+    fn databases(
+        &mut self,
+        among: Option<Vec<Arc<str>>>,
+        beside: &Arc<str>,
+        cancel: &Cancel,
+    ) -> impl Future<Output = Result<Vec<String>, SqlError>> + Send;
 
     /// A mark for `rollback_to`, which may be used any number of times.
     fn savepoint(&mut self) -> usize;

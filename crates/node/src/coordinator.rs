@@ -48,6 +48,8 @@ struct Locked {
     node: Incarnation,
     hold: Token,
     told: Told,
+    /// How many of its statements come no later than the transaction's first error.
+    reached: usize,
 }
 
 /// Locks that are released unless their prepares have used them.
@@ -80,6 +82,9 @@ impl Life {
         }
         // A transaction that failed prepares too: its answers must be true of one moment.
         let goal = if has_failed && plan.goal == Goal::Commit { Goal::Rollback } else { plan.goal };
+        if has_failed {
+            count_reached(plan, &mut locks.held);
+        }
 
         let ballot = self.recorder.enlist();
         let outcome = ballot.outcome();
@@ -215,7 +220,7 @@ impl Life {
                 renew_at = self.host.now() + RENEW_EVERY;
             };
             let Reply::Locked(told) = reply else { return Err(Refusal::unexpected(reply)) };
-            locks.held.push(Locked { part: index, node, hold, told });
+            locks.held.push(Locked { part: index, node, hold, told, reached: usize::MAX });
             if is_slow {
                 may_run = may_run.min((self.host.now() - asked_at) * 4 + SLOW_SLACK);
             } else {
@@ -234,8 +239,15 @@ impl Life {
     ) -> Result<Vec<Outcome>, Cause> {
         let txn = outcome.txn();
         let vote = async |locked: &mut Locked| -> Result<Option<(TxnId, Incarnation)>, Cause> {
-            let response = self.call(locked.node, Request::Prepare { hold: locked.hold, txn, goal }).await;
+            let Locked { node, hold, reached, .. } = *locked;
+            let response = self.call(node, Request::Prepare { hold, txn, goal, reached }).await;
             match response.map_err(|_| Cause::Unreachable)?.result {
+                // The error has moved, and the other parts were told what to keep by where it was.
+                Ok(Reply::Vote(Vote { retold: Some(told), .. }))
+                    if told.answers.len() != locked.told.answers.len() =>
+                {
+                    Err(Cause::Rewound)
+                }
                 Ok(Reply::Vote(Vote { follows, retold })) => {
                     if let Some(told) = retold {
                         locked.told = *told;
@@ -257,20 +269,36 @@ impl Life {
     }
 }
 
+/// Each part has run all that it could, but a `setval` that comes after the error must have no effect.
+fn count_reached(plan: &Plan, held: &mut [Locked]) {
+    let (mut answered, mut reached) = (vec![0; plan.parts.len()], vec![0; plan.parts.len()]);
+    held.iter().for_each(|locked| answered[locked.part] = locked.told.answers.len());
+    for &part in &plan.order {
+        reached[part] += 1;
+        if reached[part] > answered[part] {
+            break;
+        }
+    }
+    held.iter_mut().for_each(|locked| locked.reached = reached[locked.part]);
+}
+
 /// The answers up to the first error in the client's order. A retried payment must hear
 /// "duplicate key", whichever shard was locked first.
 fn merge(plan: &Plan, held: &mut [Locked]) -> Told {
     let mut parts: Vec<_> = plan.parts.iter().map(|_| (Vec::new().into_iter(), None)).collect();
+    // In a joint snapshot, only one part runs new statements that may write.
+    let mut drawn = Vec::new();
     for locked in held {
-        let Told { answers, error } = std::mem::take(&mut locked.told);
+        let Told { answers, error, drawn: of_part } = std::mem::take(&mut locked.told);
+        drawn.extend(of_part);
         parts[locked.part] = (answers.into_iter(), error);
     }
     let mut answers = Vec::with_capacity(plan.order.len());
     for &part in &plan.order {
         match parts[part].0.next() {
             Some(answer) => answers.push(answer),
-            None => return Told { answers, error: parts[part].1.take() },
+            None => return Told { answers, error: parts[part].1.take(), drawn },
         }
     }
-    Told { answers, error: parts.into_iter().find_map(|(_, error)| error) }
+    Told { answers, error: parts.into_iter().find_map(|(_, error)| error), drawn }
 }

@@ -143,8 +143,8 @@ impl Life {
             Request::Owner { shard, task, creates, insist } => {
                 Box::pin(self.as_owner(shard, task, creates, insist, cancel.unwrap_or_default()))
             }
-            Request::Prepare { hold, txn, goal } => {
-                Box::pin(async move { plain(self.prepare(hold, txn, goal).await) })
+            Request::Prepare { hold, txn, goal, reached } => {
+                Box::pin(async move { plain(self.prepare(hold, txn, goal, reached).await) })
             }
             Request::Verdict(txn) => Box::pin(async move {
                 let (outcome, _) = self.verdicts.watch(txn);

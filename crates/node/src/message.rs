@@ -6,7 +6,7 @@ use front::{Terms, tie_answers};
 use host::Map;
 use protocol::{Epoch, Incarnation, Listing, ShardId, TxnId, Verdict};
 use serde::{Deserialize, Serialize};
-use sql::{Answer, Description, Reservation, Shortage, Statement};
+use sql::{Answer, Description, Drawn, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
 
 use crate::{
@@ -194,6 +194,19 @@ impl Task {
         matches!(self, Self::Run(..) | Self::Coordinate(_) | Self::Step { footing: Footing::Tip, .. })
     }
 
+    /// Whether it may be sent again though the first may yet arrive. A step changes its overlay, and
+    /// even a transaction that is rolled back may set a sequence.
+    pub fn is_repeatable(&self) -> bool {
+        match self {
+            Self::Step { .. } | Self::Reserve(..) => false,
+            Self::Run(part, _) => !part.may_write(),
+            Self::Coordinate(plan) => {
+                plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
+            }
+            _ => true,
+        }
+    }
+
     /// Whether losing its reply leaves the outcome unknown.
     pub fn may_commit(&self) -> bool {
         match self {
@@ -219,6 +232,8 @@ pub enum Request {
         hold: Token,
         txn: TxnId,
         goal: Goal,
+        /// How many of the part's statements come no later than the transaction's first error.
+        reached: usize,
     },
     Verdict(TxnId),
     /// Which of these have you recorded, and are waiting on?
@@ -269,11 +284,22 @@ pub enum Notice {
     Tally(Vec<Listing>),
 }
 
+/// Whether a shard holds a database. If two of these are equal, it did not change between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Existence {
+    pub exists: bool,
+    pub epoch: Epoch,
+    /// How often a database has been created or dropped there in this epoch.
+    pub changes: u64,
+}
+
 /// What statements gave.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Told {
     pub answers: Vec<Answer>,
     pub error: Option<SqlError>,
+    /// What an interactive transaction did to its own sequences, which ROLLBACK TO must not undo.
+    pub drawn: Vec<Drawn>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -282,7 +308,7 @@ pub enum Reply {
     /// With the pin of each part.
     Pinned(Proven<Told>, Vec<Token>),
     Described(Proven<Result<Description, SqlError>>),
-    Exists(Proven<bool>),
+    Exists(Proven<Existence>),
 
     // What a client may hear without a proof.
     /// Only counts, which nothing vouches for yet.

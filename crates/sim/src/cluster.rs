@@ -198,9 +198,16 @@ impl Cluster {
 
     /// A connection whose transactions are not recorded.
     pub async fn log_in(&self, node: usize) -> Result<Connection<Box<dyn Stream>>, Failure> {
-        let stream = self.connect(node);
-        Connection::open(stream.map_err(|error| Failure::NeverSent(error.to_string()))?, &Login::default())
-            .await
+        self.log_in_to(node, "postgres").await
+    }
+
+    pub async fn log_in_to(
+        &self,
+        node: usize,
+        database: &str,
+    ) -> Result<Connection<Box<dyn Stream>>, Failure> {
+        let stream = self.connect(node).map_err(|error| Failure::NeverSent(error.to_string()))?;
+        Connection::open(stream, &Login { database: database.into(), ..Login::default() }).await
     }
 
     /// Sends one recorded transaction, whole, on a new connection.

@@ -21,6 +21,9 @@ use crate::{
 /// The database that exists without having been created, and that anyone may connect to.
 pub const ALWAYS_THERE: &str = "postgres";
 
+/// The template of [`Statement::probe`]. No client can send it, since it has no statement in it.
+pub const PROBE: &str = "-- exists";
+
 /// What turns an empty image into a new database.
 ///
 /// With auto-vacuum, SQLite keeps the root pages of tables and indexes together at the start of the
@@ -32,7 +35,7 @@ static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
     let tables = format!(
         "PRAGMA auto_vacuum = INCREMENTAL;
          CREATE TABLE {CATALOG} (id INTEGER PRIMARY KEY, catalog BLOB);
-         CREATE TABLE {SEQUENCES} (id INTEGER PRIMARY KEY, last INTEGER, called INTEGER, set_at INTEGER);
+         CREATE TABLE {SEQUENCES} (id INTEGER PRIMARY KEY, last INTEGER, called INTEGER, life INTEGER, made_in INTEGER);
          CREATE TABLE {DEFERRED} (foreign_key INTEGER, value BLOB, PRIMARY KEY (foreign_key, value)) WITHOUT ROWID"
     );
     let made =
@@ -57,7 +60,7 @@ pub fn existing<'a>(image: &'a Image, name: &str) -> Result<Cow<'a, Image>> {
     Ok(image)
 }
 
-/// CREATE or DROP DATABASE. It replaces the whole file, so it is not planned or run as other statements are.
+/// CREATE or DROP DATABASE, or a probe. It concerns the whole file, so it is not planned or run as other statements are.
 pub struct Management {
     command: Command,
     /// IF EXISTS, or IF NOT EXISTS.
@@ -69,6 +72,9 @@ pub struct Management {
 impl Management {
     pub fn is(statement: &Statement) -> bool {
         let text = statement.template.as_bytes();
+        if text == PROBE.as_bytes() {
+            return true;
+        }
         let starts = |text: &[u8], word: &[u8]| {
             text.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word))
         };
@@ -82,6 +88,9 @@ impl Management {
 
     pub fn parse(statement: &Statement) -> Result<Self> {
         use Keyword::*;
+        if *statement.template == *PROBE {
+            return Ok(Self { command: Command::Select, lenient: false, cascade: false, read_only: false });
+        }
         let (management, options) = syntax::parse(&statement.template, |parser| {
             let creates = parser.expect_one_of_keywords(&[CREATE, DROP])? == CREATE;
             let is_schema = parser.expect_one_of_keywords(&[DATABASE, SCHEMA])? == SCHEMA;
@@ -122,6 +131,7 @@ impl Management {
     pub fn apply(&self, image: &mut Image, name: &str, holds_objects: bool) -> Result<Answer> {
         let exists = !image.is_empty() || name == ALWAYS_THERE;
         match (self.command, exists) {
+            (Command::Select, _) => return Ok(Answer::counted(self.command, exists.into())),
             _ if self.read_only => return Err(crate::transaction::read_only(self.command)),
             (Command::Create(_), false) => create(image),
             (Command::Create(_), true) | (_, false) if self.lenient => {}

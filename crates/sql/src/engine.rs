@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use values::{SqlError, SqlState};
 
 use crate::{
-    Answer, Arguments, Description, Effect, Limits, Shortage, Statement,
+    Answer, Arguments, Description, Drawn, Effect, Limits, Shortage, Statement,
     database::{self, Management},
     syntax,
     worker::Worker,
@@ -67,6 +67,8 @@ pub struct Run {
     /// The image after all of them, or the first error. A deferred constraint's error comes after
     /// the last answer.
     pub result: Result<Image, SqlError>,
+    /// What became of sequences, in order. It must be kept even if the image is not.
+    pub drawn: Vec<Drawn>,
 }
 
 /// Why a run has no result yet. None of these says anything about the data.
@@ -114,13 +116,14 @@ impl Engine {
 
     /// An empty image is a database that does not exist, except for `postgres`, which always does.
     pub fn run(&self, image: &Image, statements: &[&Statement], options: &RunOptions) -> Result<Run, Stop> {
-        let mut answers = Vec::with_capacity(statements.len());
-        let result =
-            self.with_worker(options, |worker| run(worker, image, statements, options, &mut answers))?;
+        let (mut answers, mut drawn) = (Vec::with_capacity(statements.len()), Vec::new());
+        let result = self.with_worker(options, |worker| {
+            run(worker, image, statements, options, &mut answers, &mut drawn)
+        })?;
         if let Ok(after) = &result {
             options.limits.check_growth(image, after)?;
         }
-        Ok(Run { answers, result })
+        Ok(Run { answers, result, drawn })
     }
 
     pub fn describe(
@@ -195,6 +198,7 @@ fn run(
     statements: &[&Statement],
     options: &RunOptions,
     answers: &mut Vec<Answer>,
+    drawn: &mut Vec<Drawn>,
 ) -> Result<Result<Image, SqlError>, Stop> {
     let mut image = image.clone();
     let mut rest = statements;
@@ -209,7 +213,7 @@ fn run(
                 Ok(before) => before,
                 Err(error) => return Ok(Err(error)),
             };
-            match worker.transact(&before, options, |open| open.run(ordinary, last, answers))? {
+            match worker.transact(&before, options, |open| open.run(ordinary, last, answers, drawn))? {
                 // The database `postgres` gets a file only when something is put in it.
                 Ok((false, _)) if image.is_empty() => {}
                 Ok(after) => (holds_objects, image) = after,

@@ -43,6 +43,6 @@ pub use database::ALWAYS_THERE;
 pub use engine::{Engine, Run, RunOptions, Stop, check_syntax};
 pub use limits::{Limits, writes_too_much};
 pub use schema::schema_fingerprint;
-pub use sequence::Shortage;
+pub use sequence::{Drawn, Shortage};
 pub use statement::{Argument, Arguments, Effect, Format, Formats, Settings, Source, Statement};
 pub use system::{Activity, SessionState, Sessions, Signal};

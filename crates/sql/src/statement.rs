@@ -25,7 +25,7 @@ use bytes::{BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
 use values::{Env, Type, Value};
 
-use crate::{Answer, Shortage, sequence::Grants};
+use crate::{Answer, Shortage, database::PROBE, sequence::Grants};
 
 /// What the wire protocol can carry.
 pub const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -129,6 +129,11 @@ impl Statement {
         }
     }
 
+    /// Asks whether the database exists, and counts 1 if it does.
+    pub fn probe() -> Self {
+        Self::new(PROBE.into(), Arguments::default(), Effect::Read)
+    }
+
     /// False only if it cannot change the database. Such statements run without a lock.
     pub fn may_write(&self) -> bool {
         self.effect != Effect::Read
@@ -140,14 +145,15 @@ impl Statement {
     }
 
     /// Adds the values that [`Shortage::reservation`] returned to those it will draw from. `None` if
-    /// `reserved` is the answer to something else, such as a counter that has been set since.
+    /// `reserved` is the answer to something else, such as a counter that has been restarted since.
     pub fn grant(&mut self, shortage: &Shortage, reserved: &Answer) -> Option<()> {
-        self.grants.get_or_insert_default().add(shortage, reserved)
+        self.grants.as_mut()?.add(shortage, reserved)
     }
 
     /// From now on it takes sequence values only from grants, so that a replay draws the same ones.
-    pub fn draw_only_grants(&mut self) {
-        self.grants.get_or_insert_default();
+    /// `transaction` is a random name for its interactive transaction.
+    pub fn draw_only_grants(&mut self, transaction: u64) {
+        self.grants = Some(Box::new(Grants::none(transaction)));
     }
 }
 

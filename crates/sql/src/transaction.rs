@@ -13,7 +13,7 @@ use crate::{
     plan::{Plan, Work},
     run::{self, Runner},
     schema::{self, Schema},
-    sequence::Counters,
+    sequence::{Counters, Drawn},
     sqlite::{Connection, context::Shelf, estimates},
     worker::{Cached, Caches},
 };
@@ -48,7 +48,13 @@ impl<'a> Transaction<'a> {
     }
 
     /// Runs the statements and commits them. Returns whether the database then holds anything.
-    pub fn run(&mut self, statements: &[&Statement], last: bool, answers: &mut Vec<Answer>) -> Result<bool> {
+    pub fn run(
+        &mut self,
+        statements: &[&Statement],
+        last: bool,
+        answers: &mut Vec<Answer>,
+        drawn: &mut Vec<Drawn>,
+    ) -> Result<bool> {
         let one_read = matches!(statements, [only] if !only.may_write()) && !self.schema.has_deferrable_keys;
         if !one_read {
             self.connection.execute("BEGIN", ())?;
@@ -56,7 +62,7 @@ impl<'a> Transaction<'a> {
         for statement in statements {
             let answer = self.statement(statement);
             let mut context = self.connection.context();
-            if let Some(shortage) = context.counters.shortage.take() {
+            if let Some(shortage) = context.counters.end(answers.len(), drawn) {
                 context.stop = Some(Stop::Short(answers.len(), shortage));
                 fail!(CANCELED, "the run was stopped");
             }
@@ -132,7 +138,7 @@ impl<'a> Transaction<'a> {
         context.databases.clone_from(&statement.databases);
         context.roles.clone_from(&statement.roles);
         context.sessions.clone_from(&statement.sessions);
-        context.counters.begin(statement.grants.as_deref());
+        context.counters.begin(statement);
         if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {
             context.catalog = self.schema.catalog.clone();
         }

@@ -9,5 +9,6 @@ mod generator;
 mod pair;
 mod psql;
 mod scripts;
+mod sequences;
 mod wire;
 mod written;

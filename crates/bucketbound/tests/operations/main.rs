@@ -10,6 +10,6 @@ mod memory;
 mod observing;
 mod strangers;
 mod support;
-mod tenants;
 mod surroundings;
+mod tenants;
 mod verify;

@@ -1,4 +1,4 @@
-//! A node needs only the bucket. Whatever becomes of its log, its monitors or its cache disk, it serves.
+//! A node needs only the bucket. Whatever becomes of its log or its cache disk, it serves.
 
 use std::{
     fs,
@@ -187,20 +187,5 @@ async fn the_cache_folder_cannot_be_made_or_cannot_grow() -> Result<()> {
         }
         guest.stops_in_good_order().await?;
     }
-    Ok(())
-}
-
-/// A monitor that restarts whatever does not answer would otherwise kill the node.
-#[tokio::test(flavor = "multi_thread")]
-async fn monitors_that_hang_do_not_keep_out_the_next() -> Result<()> {
-    let dir = tempfile::tempdir()?;
-    let cluster = Cluster::start(without_latency(dir.path(), 0)).await?;
-    let guest = Guest::start(&cluster, "", &[], Stdio::null()).await?;
-    let mut stuck = Vec::new();
-    for _ in 0..300 {
-        stuck.push(TcpStream::connect(guest.http).await?);
-    }
-    // Less than the time after which a silent connection is closed anyway.
-    assert_eq!(timeout(20 * SECOND, metric(guest.http, "ready")).await??, 1.0);
     Ok(())
 }

@@ -17,7 +17,7 @@ use sql::{
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
 
 use crate::{
-    Backend, Terms,
+    Terms,
     limits::{Amounts, Limit, UNLIMITED},
     scram::Verifier,
 };
@@ -155,12 +155,9 @@ impl<'a> Access<'a> {
         self.right(ALL).is_none().then(|| self.role.grants.keys().cloned().collect())
     }
 
-    /// For `pg_roles`, with whether each may log in. A role learns of no other.
-    pub async fn visible_roles(&self, backend: &mut impl Backend) -> Result<Vec<(String, bool)>> {
-        match self.only_role() {
-            Some(own) => Ok(vec![(own, self.role.may_log_in)]),
-            None => store::list_roles(backend).await,
-        }
+    /// For `pg_roles`, with whether it may log in. `None` if it may learn of all.
+    pub fn only_visible_role(&self) -> Option<(String, bool)> {
+        Some((self.only_role()?, self.role.may_log_in))
     }
 
     pub fn check_reading(&self, database: &str) -> Result<()> {

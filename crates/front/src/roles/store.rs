@@ -13,7 +13,9 @@ use sql::{
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{ADMINISTRATOR, ALL, Access, ROLES_DATABASE, Role, Stored};
-use crate::{Backend, Cancel, Ending, Routed, Terms, audit::Change, limits::Limit, scram::Verifier};
+use crate::{
+    Backend, Cancel, Ending, Routed, Terms, Transaction, audit::Change, limits::Limit, scram::Verifier,
+};
 
 const EVERY_ROLE: &str = RoleChange::EVERY_ROLE;
 
@@ -92,10 +94,12 @@ fn role(name: &Arc<str>, [row, grants, settings]: &[Answer; 3]) -> Role {
     role
 }
 
-pub(super) async fn list_roles(backend: &mut impl Backend) -> Result<Vec<(String, bool)>> {
+/// For `pg_roles`, with whether each may log in.
+pub async fn list_roles(transaction: &mut impl Transaction, cancel: &Cancel) -> Result<Vec<(String, bool)>> {
     let all = statement(Effect::Read, "SELECT name, may_log_in FROM roles ORDER BY name", &[]);
-    let answers = ask(backend, vec![all]).await?;
-    Ok(answers.iter().flat_map(rows).map(|[name, may_log_in]| (name, may_log_in == "t")).collect())
+    let outcome = transaction.run(vec![all], false, cancel).await;
+    let roles = outcome.answers.iter().flat_map(rows).map(|[name, may_log_in]| (name, may_log_in == "t"));
+    outcome.error.map_or_else(|| Ok(roles.collect()), Err)
 }
 
 /// No answers if there has never been a role.

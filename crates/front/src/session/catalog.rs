@@ -3,8 +3,11 @@
 //! Each database has a catalog of its own, where PostgreSQL has one for all schemas. Tools ask for a
 //! schema's tables by its name and then for their details by oid, so the first kind of query picks
 //! the database and the second stays with it.
+//!
+//! Which databases and roles there are is no part of any one database. The session finds that out
+//! inside the client's transaction, so that it is true of the same moment, and sends it with the statement.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use sql::{
     Statement,
@@ -13,57 +16,96 @@ use sql::{
 use values::Result;
 
 use super::{Session, control};
-use crate::Backend;
+use crate::{Backend, Transaction, roles};
 
 impl<B: Backend> Session<'_, B> {
     /// The database whose catalog answers `query`, which the search path sends to `current`.
     pub(super) async fn aim_at_catalog(
         &mut self,
         query: &Query,
-        statement: &mut Statement,
+        statement: &Statement,
         current: Arc<str>,
     ) -> Result<Arc<str>> {
-        let name = |operand| control::operand(operand, &statement.arguments).ok().map(Arc::<str>::from);
-        let (named, listed) = match &query.names.subject {
-            Subject::Unsaid => (self.catalog_in_use.take(), None),
-            Subject::SearchPath => (None, None),
-            Subject::Schema(schema) => (name(schema), None),
-            Subject::Database(database) => (None, name(database)),
+        let named = match &query.names.subject {
+            Subject::Unsaid => self.catalog_in_use.take(),
+            Subject::Schema(schema) => control::operand(schema, &statement.arguments).ok().map(Arc::from),
+            Subject::SearchPath | Subject::Database(_) | Subject::OwnDatabase => None,
         };
-        if query.names.lists_databases {
-            statement.databases = Some(self.visible_databases(listed).await?.into());
-        }
-        if query.names.lists_roles {
-            statement.roles = Some(self.access.visible_roles(&mut self.backend).await?.into());
-        }
         self.catalog_in_use = match named.map(|name| if &*name == "public" { self.own.clone() } else { name })
         {
-            Some(name) if self.is_visible(&name).await? => Some(name),
+            Some(name) if name == current => Some(name),
+            // A database that the role may not read is passed over just like one that is not there.
+            Some(name)
+                if self.access.check_reading(&name).is_ok() && self.is_there(&name, &current).await? =>
+            {
+                Some(name)
+            }
             _ => None,
         };
         Ok(self.catalog_in_use.clone().unwrap_or(current))
     }
 
-    /// A database that the role may not read is passed over just like one that is not there.
-    async fn is_visible(&mut self, database: &str) -> Result<bool> {
-        Ok(self.access.check_reading(database).is_ok() && self.backend.exists(database).await?)
+    /// Gives a statement that will run on `database` the rows of `pg_database` and `pg_roles`, if it reads them.
+    pub(super) async fn supply_catalogs(
+        &mut self,
+        query: &Query,
+        statement: &mut Statement,
+        database: &Arc<str>,
+    ) -> Result<()> {
+        if query.names.lists_roles {
+            statement.roles = Some(self.visible_roles(database).await?.into());
+        }
+        if query.names.lists_databases {
+            let only = match &query.names.subject {
+                Subject::Database(name) => control::operand(name, &statement.arguments).ok().map(Arc::from),
+                Subject::OwnDatabase => Some(database.clone()),
+                _ => None,
+            };
+            statement.databases = Some(self.visible_databases(only, database).await?.into());
+        }
+        Ok(())
+    }
+
+    /// For a database that the caller goes on to read if it is there. A transaction that has seen nothing yet
+    /// will find that out for itself, so only its absence needs vouching for.
+    async fn is_there(&mut self, name: &Arc<str>, otherwise: &Arc<str>) -> Result<bool> {
+        Ok((self.block.interactive.is_none() && self.backend.exists(name).await?)
+            || !self.databases(Some(vec![name.clone()]), otherwise).await?.is_empty())
     }
 
     /// Asks for the whole list only if neither the query nor the role narrows it.
-    async fn visible_databases(&mut self, only: Option<Arc<str>>) -> Result<Vec<String>> {
-        let mut names = Vec::new();
-        if let Some(candidates) = only.map(|name| vec![name.to_string()]).or(self.access.only_databases()) {
-            for name in candidates {
-                if self.is_visible(&name).await? {
-                    names.push(name);
-                }
+    async fn visible_databases(&mut self, only: Option<Arc<str>>, beside: &Arc<str>) -> Result<Vec<String>> {
+        let granted = || Some(self.access.only_databases()?.into_iter().map(Arc::from).collect());
+        let mut among: Option<Vec<Arc<str>>> = only.map(|name| vec![name]).or_else(granted);
+        if let Some(among) = &mut among {
+            among.retain(|name| !name.starts_with("pg_") && self.access.check_reading(name).is_ok());
+            // The statement itself fails if its own database is not there.
+            if among.iter().all(|name| name == beside) {
+                return Ok(among.iter().map(ToString::to_string).collect());
             }
-        } else {
-            let limit = self.time_limit();
-            let listing = std::pin::pin!(self.backend.databases(&self.cancel));
-            names = self.watch.limit(limit, &self.cancel, listing).await?;
         }
+        let mut names = self.databases(among, beside).await?;
         names.retain(|name| !name.starts_with("pg_"));
         Ok(names)
+    }
+
+    async fn databases(&mut self, among: Option<Vec<Arc<str>>>, beside: &Arc<str>) -> Result<Vec<String>> {
+        self.run_pending_in_passing().await?;
+        let limit = self.time_limit();
+        let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
+        self.watch.limit(limit, &self.cancel, pin!(transaction.databases(among, beside, &self.cancel))).await
+    }
+
+    /// With whether each may log in. A role learns of no other.
+    async fn visible_roles(&mut self, beside: &Arc<str>) -> Result<Vec<(String, bool)>> {
+        if let Some(own) = self.access.only_visible_role() {
+            return Ok(vec![own]);
+        } else if !self.is_there(&roles::ROLES_DATABASE.into(), beside).await? {
+            return Ok(Vec::new());
+        }
+        self.run_pending_in_passing().await?;
+        let limit = self.time_limit();
+        let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
+        self.watch.limit(limit, &self.cancel, pin!(roles::store::list_roles(transaction, &self.cancel))).await
     }
 }

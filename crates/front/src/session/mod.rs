@@ -427,7 +427,10 @@ impl<'a, B: Backend> Session<'a, B> {
         match database {
             Some(mut database) => {
                 if query.reads_only_catalog() {
-                    database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
+                    database = Box::pin(self.aim_at_catalog(query, &statement, database)).await?;
+                }
+                if query.names.lists_databases || query.names.lists_roles {
+                    Box::pin(self.supply_catalogs(query, &mut statement, &database)).await?;
                 }
                 if query.manages_database && !statement.read_only {
                     Box::pin(self.manage_database(&database, query)).await?;

@@ -180,12 +180,6 @@ impl Backend for Databases {
     async fn revision(&mut self, _: &str) -> Result<Option<u128>, SqlError> {
         Ok((self.1 == Caller::MisledDuties).then_some(0))
     }
-
-    async fn databases(&mut self, _: &Cancel) -> Result<Vec<String>, SqlError> {
-        self.record("databases", []);
-        let images = self.0.images.lock();
-        Ok(images.iter().filter(|(_, image)| !image.is_empty()).map(|(name, _)| name.to_string()).collect())
-    }
 }
 
 impl Transaction for Overlay {
@@ -206,6 +200,21 @@ impl Transaction for Overlay {
         }
         let engine = &self.databases.0.engine;
         engine.describe(&self.image(&database), &statement, &options(&database)).map_err(stopped)?
+    }
+
+    async fn databases(
+        &mut self,
+        among: Option<Vec<Arc<str>>>,
+        _: &Arc<str>,
+        _: &Cancel,
+    ) -> Result<Vec<String>, SqlError> {
+        self.databases.record("databases", among.iter().flatten().map(|name| &**name));
+        let mut all = self.databases.0.images.lock().clone();
+        all.extend(self.changed.clone());
+        all.retain(|name, image| {
+            !image.is_empty() && among.as_ref().is_none_or(|among| among.contains(name))
+        });
+        Ok(all.keys().map(ToString::to_string).collect())
     }
 
     fn savepoint(&mut self) -> usize {

@@ -180,6 +180,21 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         }
     }
 
+    /// Asks for a statement's types without running it, and says only whether they were given.
+    pub async fn describe(&mut self, sql: &str) -> Result<(), Failure> {
+        self.broken = true;
+        let described = async {
+            frontend::parse("", sql, None, &mut self.output)?;
+            frontend::describe(b'S', "", &mut self.output)?;
+            frontend::sync(&mut self.output);
+            self.flush().await?;
+            self.read_until_ready(0, &[]).await
+        };
+        let (_, refusal) = described.await.map_err(|error| Failure::NeverSent(error.to_string()))?;
+        self.broken = false;
+        refusal.map_or(Ok(()), |refusal| Err(Failure::Refused(refusal)))
+    }
+
     async fn step_through(&mut self, statements: &[Statement]) -> Result<Vec<Answer>, Failure> {
         self.query("BEGIN").await.map_err(Failure::before_commit)?;
         let mut answers = Vec::with_capacity(statements.len());

@@ -1,8 +1,8 @@
 //! A client connection's side of a transaction: split it by shard, send it on, and try again when
 //! that is both safe and likely to help.
 
+mod census;
 mod interactive;
-mod listing;
 mod views;
 
 use std::{sync::Arc, time::Duration};
@@ -117,6 +117,7 @@ impl Client {
                 Cause::Rewound | Cause::Moving | Cause::LockBusy => RETRY_FOR,
                 // A step whose reply was lost may have changed its overlay, or may yet.
                 Cause::Unreachable | Cause::Lost if matches!(task, Task::Step { .. }) => Duration::ZERO,
+                Cause::Lost if !task.is_repeatable() => Duration::ZERO,
                 // It may be the request that kills them, and it must not be taken to every node in turn.
                 Cause::Lost if losses > 1 => Duration::ZERO,
                 // Long enough to find that a process has died, and not to wait out one that is paused.
@@ -264,12 +265,8 @@ impl Backend for Client {
         if database == ALWAYS_THERE {
             return Ok(true);
         }
-        match self.ask(&ShardId(database.into()), Task::Exists, false, &Cancel::default()).await {
-            Ok(Reply::Exists(exists)) => Ok(exists.into_inner()),
-            Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
-            Err(Refusal::NoSuchShard(_)) => Ok(false),
-            Err(refusal) => Err(refusal.into_error()),
-        }
+        let existence = self.existence(&ShardId(database.into()), &Cancel::default()).await;
+        existence.map(|existence| existence.exists).map_err(Refusal::into_error)
     }
 
     async fn revision(&mut self, database: &str) -> Result<Option<u128>, SqlError> {
@@ -295,10 +292,6 @@ impl Backend for Client {
         };
         futures::future::join_all(roster.live.keys().filter(|&&node| node != life.me).map(ask)).await
     }
-
-    async fn databases(&mut self, cancel: &Cancel) -> Result<Vec<String>, SqlError> {
-        self.list_databases(cancel).await
-    }
 }
 
 /// For a statement on a database that does not exist, which fails before it has done much.
@@ -321,7 +314,7 @@ fn new_part(shard: ShardId) -> Part {
 
 fn outcome(result: Result<Told, Refusal>) -> Outcome {
     match result {
-        Ok(Told { answers, error }) => Outcome { answers, error },
+        Ok(Told { answers, error, .. }) => Outcome { answers, error },
         Err(refusal) => Outcome { answers: Vec::new(), error: Some(refusal.into_error()) },
     }
 }

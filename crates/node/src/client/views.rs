@@ -14,7 +14,7 @@ use values::{SqlError, SqlState};
 use crate::{
     NodeStatus,
     life::Life,
-    message::{Cause, Refusal, Reply, Request, Response, Task, Told},
+    message::{Cause, Existence, Refusal, Reply, Request, Response, Task, Told},
     proof::Proven,
 };
 
@@ -54,7 +54,9 @@ impl Life {
     pub async fn consult_views(self: &Arc<Self>, task: Task) -> Result<Reply, Refusal> {
         let shared = self.shared.clone();
         let part = match task {
-            Task::Exists => return Ok(Reply::Exists(observed(true))),
+            Task::Exists => {
+                return Ok(Reply::Exists(observed(Existence { exists: true, ..Existence::default() })));
+            }
             Task::Describe { statement, .. } => {
                 let options = RunOptions { budget: Some(DESCRIBING_STEPS), ..RunOptions::new(DATABASE) };
                 let described =
@@ -79,8 +81,8 @@ impl Life {
             };
             let options = RunOptions { cancel: Some(stop), ..RunOptions::new(DATABASE) };
             match shared.engine.run(&image, &Vec::from_iter(&part.statements), &options) {
-                Ok(Run { answers, result }) => {
-                    Some(Ok(Reply::Told(observed(Told { answers, error: result.err() }))))
+                Ok(Run { answers, result, .. }) => {
+                    Some(Ok(Reply::Told(observed(Told { answers, error: result.err(), drawn: Vec::new() }))))
                 }
                 Err(Stop::Canceled) => None,
                 Err(stop) => Some(Err(stopped(stop))),

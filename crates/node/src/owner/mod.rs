@@ -40,7 +40,7 @@ use crate::{
     admission::Door,
     budget::Budget,
     life::Life,
-    message::{Bid, Cause, Goal, Part, Patience, Refusal, Reply, Response, Task, Told},
+    message::{Bid, Cause, Existence, Goal, Part, Patience, Refusal, Reply, Response, Task, Told},
 };
 
 /// With the log this far behind, new work is refused at once rather than left to time out.
@@ -149,8 +149,8 @@ impl Life {
         goal: Goal,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
-        let (ticket, appended, told) = if goal == Goal::Commit && part.may_write() {
-            self.unless_canceled(cancel, self.write(shard, &part)).await?
+        let (ticket, appended, told) = if part.may_write() {
+            self.unless_canceled(cancel, self.write(shard, &part, goal)).await?
         } else {
             let tip = shard.tip(self.host.now())?;
             let tip = if broken("read-last-settled") { shard.settled() } else { tip };
@@ -169,17 +169,18 @@ impl Life {
         Ok(Reply::Told(proof.covers(told)))
     }
 
-    /// Also says whether it appended anything, which it does only after its last await.
+    /// Also says whether it appended a commit. It appends only after its last await.
     async fn write(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
         part: &Arc<Part>,
+        goal: Goal,
     ) -> Result<(Ticket, bool, Told), Refusal> {
         // What it sends is our first guess at what it will write.
         let mut expected_bytes = part.size_in_bytes();
         loop {
             let admitted = self.admit_write(shard, expected_bytes).await?;
-            let (_lock, tip, ran) = match self.run_locked(shard, part, Goal::Commit, Patience::Free).await {
+            let (_lock, tip, ran) = match self.run_locked(shard, part, goal, Patience::Free).await {
                 Err(Refusal::Cold) => {
                     drop(admitted);
                     Box::pin(self.await_write_rate(shard, part)).await?;
@@ -187,14 +188,19 @@ impl Life {
                 }
                 ran => ran?,
             };
-            match ran.change(&tip.state) {
-                // A transaction that fails or changes nothing is a read.
+            let commits = goal == Goal::Commit && ran.image.is_some();
+            let change = match commits {
+                true => ran.change(&tip.state),
+                false => Box::pin(self.keep_drawn(shard, &tip.state, &ran.drawn, usize::MAX)).await?,
+            };
+            match change {
+                // A transaction that changes nothing is a read.
                 None => return Ok((tip.read(&self.log), false, ran.told)),
                 Some((_, delta)) if self.must_queue_again(expected_bytes, delta.len()) => {
                     expected_bytes = delta.len()
                 }
                 Some((image, delta)) => {
-                    return Ok((self.append(shard, part, &tip, image, delta, None)?, true, ran.told));
+                    return Ok((self.append(shard, part, &tip, image, delta, None)?, commits, ran.told));
                 }
             }
         }
@@ -213,6 +219,7 @@ impl Life {
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));
         // An entry takes room in the log even if its delta is empty.
         let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
+        state.changes_of_existence += u64::from(image.is_empty() != base.state.is_empty());
         let image = state.published.take().map(|snapshot| snapshot.rebase(&image)).unwrap_or(image);
         let (logged, staged) = match self.shared.pages.should_stage(delta.len()) {
             true => (None, Some((image.clone(), delta))),
@@ -252,8 +259,9 @@ impl Life {
     }
 
     async fn exists(&self, shard: &Shard) -> Result<Reply, Refusal> {
-        let tip = shard.tip(self.host.now())?;
-        Ok(Reply::Exists(self.settle(tip.read(&self.log), false).await?.covers(!tip.state.is_empty())))
+        let (tip, changes) = shard.tip_with(self.host.now(), |state| state.changes_of_existence)?;
+        let existence = Existence { exists: !tip.state.is_empty(), epoch: shard.epoch, changes };
+        Ok(Reply::Exists(self.settle(tip.read(&self.log), false).await?.covers(existence)))
     }
 
     /// Keeps the cache smaller by as much as tenants' work holds: see [`Budget`].

@@ -142,7 +142,13 @@ impl Life {
 
     /// A participant that keeps nothing still appends an empty prepare. Without it, a transaction
     /// could carry an undecided write from this shard to another without the dependency.
-    pub async fn prepare(self: &Arc<Self>, hold: Token, txn: TxnId, goal: Goal) -> Result<Reply, Refusal> {
+    pub async fn prepare(
+        self: &Arc<Self>,
+        hold: Token,
+        txn: TxnId,
+        goal: Goal,
+        reached: usize,
+    ) -> Result<Reply, Refusal> {
         let mut held = self.owner.holds.take(hold).ok_or(Cause::LockBusy)?;
         let (newest, mut retold) = (held.shard.state.lock().history.tip(), None);
         if newest.version < held.tip.version && !broken("no-second-run") {
@@ -155,8 +161,12 @@ impl Life {
             let images = [&tip.state, &tip.state, ran.image.as_ref().unwrap_or(&tip.state)];
             written.insert(Written::default()).add(images, self.shared.engine.pool(), &shard.id.0)?;
         }
+        let change = match goal {
+            Goal::Commit => ran.change(&tip.state),
+            Goal::Rollback => Box::pin(self.keep_drawn(&shard, &tip.state, &ran.drawn, reached)).await?,
+            Goal::Pin => None,
+        };
         let (outcome, _) = self.verdicts.watch(txn);
-        let change = if goal == Goal::Commit { ran.change(&tip.state) } else { None };
         let (image, delta) = change.unwrap_or_else(|| (tip.state.clone(), Bytes::new()));
         let ticket = match broken("no-empty-prepare") && delta.is_empty() {
             true => tip.read(&self.log),

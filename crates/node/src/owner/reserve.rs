@@ -1,19 +1,21 @@
-//! Sequence values for an interactive transaction, usually without waiting for the bucket.
+//! What transactions do to sequences, which is kept whether or not they commit.
 //!
+//! An interactive transaction reserves its values, usually without waiting for the bucket.
 //! A value must never be given out twice, so its reservation must outlive any crash or rewind. Either
 //! it has settled itself, or an earlier one has whose ceiling is above it: if ours is then lost, the
 //! era has changed, and the sequence skips to that ceiling.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use front::Cancel;
 use host::broken;
 use pages::Image;
-use sql::Shortage;
+use sql::{Drawn, Shortage};
 
 use super::{
     Shard,
-    run::{Ran, inline},
+    run::{Effort, Ran, inline},
 };
 use crate::{
     life::Life,
@@ -21,6 +23,25 @@ use crate::{
 };
 
 impl Life {
+    /// The one change that a transaction makes if it fails or is rolled back: what its first `reached`
+    /// statements drew from sequences stays drawn, since their client may have seen it. The caller holds the lock.
+    pub(super) async fn keep_drawn(
+        &self,
+        shard: &Shard,
+        base: &Image,
+        drawn: &[Drawn],
+        reached: usize,
+    ) -> Result<Option<(Image, Bytes)>, Refusal> {
+        let kept = Drawn::latest(drawn.iter().filter(|drawn| drawn.statement < reached));
+        let statements: Vec<_> = kept.map(|drawn| drawn.restoration()).collect();
+        if statements.is_empty() {
+            return Ok(None);
+        }
+        let part = Arc::new(Part { statements, ..Part::new(shard.id.clone()) });
+        // It fails only if the database itself was created by the transaction, and then nothing is left to keep.
+        Ok(self.run_unlocked(shard, base, &part, Goal::Rollback, &mut Effort::default()).await?.change(base))
+    }
+
     pub(super) async fn reserve(
         self: &Arc<Self>,
         shard: &Arc<Shard>,

@@ -10,7 +10,7 @@ use front::count_answers;
 use host::{Debts, broken};
 use pages::{Held, Image, Miss, OnMiss, PageError};
 use protocol::Tip;
-use sql::{Engine, Run, RunOptions, Stop};
+use sql::{Drawn, Engine, Run, RunOptions, Stop};
 
 use super::{
     Shard,
@@ -40,6 +40,7 @@ pub struct Ran {
     pub told: Told,
     /// `None` after an error.
     pub image: Option<Image>,
+    pub drawn: Vec<Drawn>,
 }
 
 impl Ran {
@@ -301,12 +302,14 @@ fn perform(engine: &Engine, image: &Image, part: &Part, options: RunOptions) -> 
     }
     undo(engine, image, &mut standing, part.depth, &options)?;
     options.last = last;
-    let Run { mut answers, result } = replay(engine, image, &standing, &part.statements, &options)?;
+    let Run { mut answers, result, mut drawn } =
+        replay(engine, image, &standing, &part.statements, &options)?;
     answers.drain(..standing.len().min(answers.len()));
-    Ok(match result {
-        Ok(image) => Ran { told: Told { answers, error: None }, image: Some(image) },
-        Err(error) => Ran { told: Told { answers, error: Some(error) }, image: None },
-    })
+    drawn.retain(|drawn| drawn.statement >= standing.len());
+    drawn.iter_mut().for_each(|drawn| drawn.statement -= standing.len());
+    let own = if part.interactive.is_some() && !last { drawn.clone() } else { Vec::new() };
+    let (image, error) = result.map_or_else(|error| (None, Some(error)), |image| (Some(image), None));
+    Ok(Ran { told: Told { answers, error, drawn: own }, image, drawn })
 }
 
 /// Steps that were rolled back to a savepoint still told the client something.

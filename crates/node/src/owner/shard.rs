@@ -60,6 +60,8 @@ pub struct State {
     /// How far our newest snapshot covers the log. `None` until there is one in this epoch.
     pub covered: Option<Version>,
     pub logged_bytes: usize,
+    /// Versions that have created or dropped the database, rewound or not.
+    pub changes_of_existence: u64,
     /// What this shard has added to the node's total, and whether it has counted that as a load's.
     pub dirty_bytes: usize,
     pub is_loaded: bool,
@@ -87,6 +89,7 @@ impl Shard {
             traffic: Traffic { since: now, ..Traffic::default() },
             covered: None,
             logged_bytes: 0,
+            changes_of_existence: 0,
             dirty_bytes: 0,
             is_loaded: false,
             staged: None,
@@ -111,12 +114,21 @@ impl Shard {
 
     /// The version for a transaction to run on.
     pub fn tip(&self, now: Instant) -> Result<Tip<Image>, Cause> {
+        self.tip_with(now, |_| ()).map(|(tip, ())| tip)
+    }
+
+    /// With something else from the same moment.
+    pub fn tip_with<T>(
+        &self,
+        now: Instant,
+        read: impl FnOnce(&State) -> T,
+    ) -> Result<(Tip<Image>, T), Cause> {
         let mut state = self.state.lock();
         if state.tenure != Tenure::Serving {
             return Err(Cause::Moving);
         }
         state.traffic.count_use(now);
-        Ok(state.history.tip())
+        Ok((state.history.tip(), read(&state)))
     }
 
     pub fn settled(&self) -> Tip<Image> {

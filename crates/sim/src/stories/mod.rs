@@ -9,9 +9,11 @@ mod chains;
 mod collection;
 mod conversations;
 mod crowds;
+mod draws;
 mod errands;
 mod failover;
 mod handovers;
+mod listings;
 mod payments;
 mod sealing;
 mod sequences;
@@ -106,6 +108,11 @@ pub const STORIES: &[Story] = &stories![
     staging::an_upload_hangs in staging::prepare,
     births::a_database_is_created_behind_a_listing in trio,
     births::a_database_is_created_behind_a_savepoint in trio,
+    listings::a_deposed_owner_is_asked_about_a_dropped_database in trio,
+    listings::two_create_what_the_other_looked_for in trio,
+    listings::twins_come_and_go in trio,
+    listings::twins_come_and_go_in_a_storm in |_| {},
+    draws::no_value_is_given_twice in |_| {},
     sequences::a_reservation_dies_with_its_owner in trio,
     sequences::a_reservation_is_rewound in trio,
     sequences::a_rewound_reservation_finds_a_later_ceiling in stalling_trio,

@@ -5,13 +5,18 @@ use values::{Result, Type, fail};
 use super::{Definer, tree::SequenceOptions};
 use crate::{
     catalog::{Fill, Id, Part, Relation, Sequence},
-    sequence::Counter,
+    sequence::Counters,
     sqlite::layout,
     syntax::refuse,
 };
 
 fn largest(integer: Type) -> i64 {
     i64::MAX >> (64 - 8 * integer.length())
+}
+
+/// All that decides which value follows which.
+fn counting(sequence: &Sequence) -> (i64, i64, i64, bool) {
+    (sequence.increment, sequence.min, sequence.max, sequence.cycle)
 }
 
 /// Bounds that were the old type's become the new one's.
@@ -72,6 +77,9 @@ impl Definer<'_> {
 
     fn replace_sequence(&mut self, sequence: Sequence) -> Result<()> {
         let (id, min, max) = (sequence.id, sequence.min, sequence.max);
+        if counting(&sequence) != counting(self.catalog.sequence(id)?) {
+            Counters::redefine(self.runner.connection, id)?;
+        }
         let counters = layout::SEQUENCES;
         if self
             .run(&format!("SELECT 1 FROM {counters} WHERE id = {id} AND last NOT BETWEEN {min} AND {max}"))?
@@ -141,7 +149,6 @@ impl Definer<'_> {
                 sequence.name
             );
         }
-        let set_at = self.runner.connection.context().env.transaction_time;
-        Counter::set(sequence.id, next, false, set_at).store(self.runner.connection, None)
+        Counters::restart(self.runner.connection, sequence.id, next)
     }
 }

@@ -16,6 +16,8 @@ pub enum Subject {
     Schema(Operand),
     /// It reads nothing of `pg_database` but `WHERE datname = ...`.
     Database(Operand),
+    /// The same, with `current_database()`.
+    OwnDatabase,
 }
 
 impl Subject {
@@ -32,11 +34,9 @@ impl Subject {
                 "current_database",
             ]) {
                 subject = Self::SearchPath;
-            } else if lists_once && cursor.eat("pg_database where datname =") {
-                if let Some(name) = control::operand(&mut cursor)
-                    && (cursor.rest.is_empty() || cursor.eat(")"))
-                {
-                    return Self::Database(name);
+            } else if lists_once && cursor.eat("pg_database") {
+                if let Some(only) = only_database(cursor) {
+                    return only;
                 }
             } else if cursor.eat_any(SCHEMA_COLUMNS) {
                 match compared_with(&mut cursor) {
@@ -51,6 +51,26 @@ impl Subject {
         }
         subject
     }
+}
+
+/// Reads what follows `pg_database`. It must be sure that no other row can pass.
+fn only_database(mut cursor: Cursor) -> Option<Subject> {
+    let name = |cursor: &mut Cursor| {
+        cursor.take(|text, token| token.is_name().then(|| cursor::name(text, token).into_owned()))
+    };
+    let mut alias = "pg_database".to_owned();
+    if !cursor.eat("where") {
+        cursor.eat("as");
+        alias = name(&mut cursor).filter(|_| cursor.eat("where"))?;
+    }
+    (cursor.eat("datname =") || (name(&mut cursor)? == alias && cursor.eat(". datname ="))).then_some(())?;
+    let subject = match cursor.eat_any(&["current_database ( )", "pg_catalog . current_database ( )"]) {
+        true => Subject::OwnDatabase,
+        false => Subject::Database(control::operand(&mut cursor)?),
+    };
+    let has_or = cursor.rest.iter().any(|token| token.text(cursor.text).eq_ignore_ascii_case("or"));
+    (cursor.rest.is_empty() || cursor.eat_any(&[")", "order", "limit"]) || (cursor.eat("and") && !has_or))
+        .then_some(subject)
 }
 
 fn compared_with(cursor: &mut Cursor) -> Option<Operand> {

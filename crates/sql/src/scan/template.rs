@@ -107,7 +107,7 @@ pub fn query(
     writer.skip(end, end);
 
     let mut names = std::mem::take(&mut walk.names);
-    if names.catalog && !walk.writes {
+    if names.catalog && (!walk.writes || names.lists_databases) {
         names.subject = Subject::of(Cursor::new(text, tokens));
     }
     // A definition always concerns some database, even if we saw no name in it.

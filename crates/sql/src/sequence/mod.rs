@@ -1,25 +1,31 @@
-//! Sequences, and the grants that let a replayed statement draw the same values again.
+//! Sequences. As in PostgreSQL, `nextval` and `setval` are never rolled back, so that no value is given twice.
 //!
-//! A counter is a row in the database, so a transaction that arrives whole simply advances it. An
-//! interactive one runs twice, on different versions, and must not conflict with every other insert:
-//! it draws only values that a separate transaction has reserved for it. The exception is a counter
-//! that its own transaction made or set, which no other transaction can see yet.
+//! A counter is a row in the database, and rows *are* rolled back. Three things make up for that:
 //!
-//! A grant is void once its counter has been set or made again, for that counter will give out the
-//! same values to others.
+//! - A run reports each counter that it moved as [`Drawn`]. Whoever discards the run's other changes,
+//!   after an error or a rollback, writes these back.
+//! - An interactive transaction runs on a private version, so it uses a counter that others can see
+//!   only through [`grants`]. One that it made or restarted itself, it simply moves.
+//! - A reservation that has not settled may be lost, and the counter would then go back. So each also
+//!   notes a *ceiling*, some way ahead, with the [era](crate::RunOptions::era). Whoever draws in another
+//!   era first skips to the ceiling. Values under a ceiling that has settled can thus be granted at
+//!   once, and yet follow each other without gaps for as long as the era lasts.
 //!
-//! A reservation that has not settled may be lost, and the counter would then go back. So each also
-//! notes a *ceiling*, some way ahead, with the [era](crate::RunOptions::era). Whoever draws in another
-//! era first skips to the ceiling. Values under a ceiling that has settled can thus be granted at
-//! once, and yet follow each other without gaps for as long as the era lasts.
+//! Creating, restarting or redefining a sequence begins a new *life* of its counter. That is rolled back,
+//! as in PostgreSQL, together with whatever was drawn in that life.
 
-use std::sync::LazyLock;
+mod grants;
 
+use std::{collections::BTreeMap, sync::LazyLock};
+
+pub(crate) use grants::Grants;
+pub use grants::Shortage;
+use grants::{Lack, Want};
 use serde::{Deserialize, Serialize};
 use values::{Result, Value, fail};
 
 use crate::{
-    Answer, Arguments, Effect, Statement,
+    Answer, Arguments, Command, Effect, Statement,
     catalog::{Id, Sequence},
     sqlite::{Connection, context::Context, failure, layout::SEQUENCES},
 };
@@ -27,73 +33,58 @@ use crate::{
 /// How many values a ceiling is ahead. A sequence that gives more in a bucket round trip waits for the bucket.
 const HEADROOM: i64 = 256;
 
-/// A sequence of which a statement needs more values than it was granted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Shortage {
-    sequence: Id,
-    set_at: i64,
-    count: u32,
+/// A statement of our own that calls one of the functions below.
+fn call(template: &str, numbers: &[i64]) -> Statement {
+    let mut arguments = Arguments::default();
+    numbers.iter().for_each(|number| arguments.push_number(&number.to_string()));
+    Statement::new(template.into(), arguments, Effect::Write)
 }
 
-impl Shortage {
-    /// A statement, to be committed on its own, that takes the values from the sequence.
-    pub fn reservation(&self) -> Statement {
-        self.statement("SELECT bucketbound_reserve($1, $2)", &[self.count.into()])
-    }
-
-    /// A query that gives a row if the image has a ceiling over all that was `reserved`.
-    pub fn cover(&self, reserved: &Answer) -> Option<Statement> {
-        let Grant { next, increment, left, set_at, .. } =
-            self.grant(reserved).filter(|it| it.increment > 0)?;
-        let last = next.wrapping_add(increment.wrapping_mul(i64::from(left) - 1));
-        Some(self.statement("SELECT WHERE bucketbound_covers($1, $2, $3)", &[set_at, last]))
-    }
-
-    fn statement(&self, template: &str, numbers: &[i64]) -> Statement {
-        let mut arguments = Arguments::default();
-        [self.sequence.into()]
-            .iter()
-            .chain(numbers)
-            .for_each(|it: &i64| arguments.push_number(&it.to_string()));
-        Statement::new(template.into(), arguments, Effect::Write)
-    }
-
-    fn grant(&self, reserved: &Answer) -> Option<Grant> {
-        let field = reserved.rows().next().and_then(|row| row.fields().next().flatten());
-        let text = field.and_then(|field| str::from_utf8(field).ok()).unwrap_or_default();
-        let numbers: Vec<i64> = text.split(' ').filter_map(|number| number.parse().ok()).collect();
-        let [next, increment, count, set_at] = numbers[..] else { return None };
-        let left = u32::try_from(count).ok()?;
-        (set_at == self.set_at).then_some(Grant { sequence: self.sequence, set_at, next, increment, left })
-    }
+/// Where a statement left a counter, even if it then failed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Drawn {
+    /// The statement's index in its run.
+    pub statement: usize,
+    /// Names the counter. Its sequence's id would not: a replay may create it under another.
+    pub life: i64,
+    last: i64,
+    called: bool,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Grants(Vec<Grant>);
+impl Drawn {
+    pub fn at(self, statement: usize) -> Self {
+        Self { statement, ..self }
+    }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Grant {
-    sequence: Id,
-    set_at: i64,
-    next: i64,
-    increment: i64,
-    left: u32,
-}
+    /// The last word on each counter.
+    pub fn latest<'a>(all: impl IntoIterator<Item = &'a Self>) -> impl Iterator<Item = Self> {
+        let mut latest = BTreeMap::new();
+        all.into_iter().for_each(|drawn| _ = latest.insert(drawn.life, *drawn));
+        latest.into_values()
+    }
 
-impl Grants {
-    pub fn add(&mut self, shortage: &Shortage, reserved: &Answer) -> Option<()> {
-        shortage.grant(reserved).map(|grant| self.0.push(grant))
+    /// A statement that puts the counter back here, unless that life is over.
+    pub fn restoration(&self) -> Statement {
+        let numbers = [self.life, self.last, self.called.into()];
+        call("SELECT WHERE bucketbound_set($1, $2, $3) IS NULL", &numbers)
+    }
+
+    /// What every restoration answers.
+    pub fn restored() -> Answer {
+        Answer { columns: Some([].into()), ..Answer::counted(Command::Select, 0) }
     }
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub struct Counter {
-    pub sequence: Id,
-    pub last: i64,
+struct Counter {
+    sequence: Id,
+    last: i64,
     /// Whether `last` has been given out.
-    pub called: bool,
-    /// The time of the transaction that made or set it, by which that transaction knows it as its own.
-    pub set_at: i64,
+    called: bool,
+    /// A random number, new with each life.
+    life: i64,
+    /// The interactive transaction in which this life began, if it did in one.
+    made_in: Option<i64>,
     ceiling: Option<Ceiling>,
 }
 
@@ -102,19 +93,27 @@ pub struct Counter {
 struct Ceiling {
     value: i64,
     era: u64,
+    /// A random number that stays while the counter only rises. A ceiling says nothing of another series.
+    series: i64,
 }
 
 impl Counter {
-    pub fn set(sequence: Id, last: i64, called: bool, set_at: i64) -> Self {
-        Self { sequence, last, called, set_at, ceiling: None }
+    /// Skips what may have been granted in an earlier era.
+    fn enter_era(&mut self, era: u64) {
+        if let Some(stale) = self.ceiling.take_if(|ceiling| ceiling.era != era) {
+            self.last = self.last.max(stale.value);
+        }
+    }
+
+    fn set(&mut self, last: i64, called: bool, era: u64) {
+        self.ceiling.take_if(|ceiling| ceiling.era != era || !called || last < self.last);
+        (self.last, self.called) = (last, called);
     }
 
     /// Takes up to `wanted` values in a row, and returns the first and how many.
     fn advance(&mut self, sequence: &Sequence, wanted: u32, era: u64) -> Result<(i64, u32)> {
         let Sequence { name, increment, min, max, .. } = sequence;
-        if let Some(stale) = self.ceiling.take_if(|ceiling| ceiling.era != era).filter(|_| *increment > 0) {
-            self.last = self.last.max(stale.value);
-        }
+        self.enter_era(era);
         let (from, to) = if *increment > 0 { (*min, *max) } else { (*max, *min) };
         let next = if self.called { self.last.checked_add(*increment) } else { Some(self.last) };
         let first = match next.filter(|next| (min..=max).contains(&next)) {
@@ -131,24 +130,27 @@ impl Counter {
     }
 
     /// Only for a plain, ascending sequence with so much room that it can afford to skip.
-    fn raise_ceiling(&mut self, sequence: &Sequence, era: u64) {
+    fn raise_ceiling(&mut self, sequence: &Sequence, era: u64, series: i64) {
         let room = sequence.max.abs_diff(self.last) / sequence.increment.unsigned_abs();
         if sequence.increment > 0 && !sequence.cycle && room > (HEADROOM * HEADROOM) as u64 {
             let value = self.last + sequence.increment * HEADROOM;
-            self.ceiling =
-                Some(Ceiling { value: self.ceiling.map_or(value, |old| old.value.max(value)), era });
+            let ceiling = self.ceiling.get_or_insert(Ceiling { value, era, series });
+            ceiling.value = ceiling.value.max(value);
         }
     }
 
     /// `before` is the counter as it is stored, if that is known.
-    pub fn store(&self, connection: &Connection, before: Option<&Self>) -> Result<()> {
+    fn store(&self, connection: &Connection, before: Option<&Self>) -> Result<()> {
         static SQL: LazyLock<String> =
-            LazyLock::new(|| format!("REPLACE INTO {SEQUENCES} VALUES (?, ?, ?, ?)"));
+            LazyLock::new(|| format!("REPLACE INTO {SEQUENCES} VALUES (?, ?, ?, ?, ?)"));
+        connection.context().counters.moved.push(*self);
         let negated = -i64::from(self.sequence);
-        connection.execute(&SQL, (self.sequence, self.last, self.called, self.set_at))?;
+        connection.execute(&SQL, (self.sequence, self.last, self.called, self.life, self.made_in))?;
         match self.ceiling {
             _ if before.is_some_and(|before| before.ceiling == self.ceiling) => Ok(()),
-            Some(Ceiling { value, era }) => connection.execute(&SQL, (negated, value, true, era as i64)),
+            Some(Ceiling { value, era, series }) => {
+                connection.execute(&SQL, (negated, value, true, series, era as i64))
+            }
             None => connection.execute(&format!("DELETE FROM {SEQUENCES} WHERE id = ?"), [negated]),
         }
     }
@@ -160,16 +162,58 @@ impl Counter {
 pub struct Counters {
     /// Each as it is now, and as it is stored.
     loaded: Vec<(Counter, Counter)>,
+    /// Those that the statement has written back.
+    moved: Vec<Counter>,
     pub era: u64,
+    /// The statement's own random number.
+    stamp: i64,
     grants: Option<Grants>,
-    pub shortage: Option<Shortage>,
+    lack: Lack,
 }
 
 impl Counters {
-    pub fn begin(&mut self, grants: Option<&Grants>) {
-        self.loaded.clear();
-        self.grants = grants.cloned();
-        self.shortage = None;
+    pub fn begin(&mut self, statement: &Statement) {
+        self.stamp = statement.seed as i64 ^ statement.now;
+        self.grants = statement.grants.as_deref().cloned();
+    }
+
+    /// Ends the statement at this index, whether or not it failed. Notes what it drew, or gives what it lacked.
+    pub fn end(&mut self, statement: usize, drawn: &mut Vec<Drawn>) -> Option<Shortage> {
+        let unstored = self.loaded.drain(..).filter(|(counter, stored)| counter != stored);
+        let moved = self.moved.drain(..).chain(unstored.map(|(counter, _)| counter));
+        drawn.extend(moved.map(|Counter { life, last, called, .. }| Drawn { statement, life, last, called }));
+        self.lack.take()
+    }
+
+    /// Begins a new life of a counter, in which `next` is the first value.
+    pub fn restart(connection: &Connection, sequence: Id, next: i64) -> Result<()> {
+        let (life, made_in) = {
+            let counters = &mut connection.context().counters;
+            counters.loaded.retain(|(counter, _)| counter.sequence != sequence);
+            (counters.new_life(), counters.transaction())
+        };
+        Counter { sequence, last: next, called: false, life, made_in, ceiling: None }.store(connection, None)
+    }
+
+    /// Begins a new life of a counter where the old one stands, because the sequence now counts another way.
+    pub fn redefine(connection: &Connection, sequence: Id) -> Result<()> {
+        Self::load(connection, Some(sequence))?;
+        connection.context().counters.renew(sequence);
+        Self::store(connection)
+    }
+
+    fn renew(&mut self, sequence: Id) {
+        let mut counter = *self.get(sequence);
+        counter.enter_era(self.era);
+        match self.grants_for(&counter).map(|grants| grants.position(&counter)) {
+            Some(Some(position)) => (counter.last, counter.called) = position,
+            Some(None) => _ = self.lack.note(&counter, Want::Position((counter.last, counter.called))),
+            None => {}
+        }
+        // A replay may find the counter further on. What was drawn from here must not be restored there.
+        (counter.life, counter.made_in, counter.ceiling) =
+            (self.new_life() ^ counter.last, self.transaction(), None);
+        *self.get(sequence) = counter;
     }
 
     /// Reads one sequence's counter, or all.
@@ -180,15 +224,20 @@ impl Counters {
         }
         static SQL: LazyLock<String> = LazyLock::new(|| {
             format!(
-                "SELECT own.*, ceiling.last, ceiling.set_at FROM {SEQUENCES} own
+                "SELECT own.*, ceiling.last, ceiling.life, ceiling.made_in FROM {SEQUENCES} own
                  LEFT JOIN {SEQUENCES} ceiling ON ceiling.id = -own.id WHERE own.id BETWEEN ? AND ?"
             )
         });
         let mut select = connection.prepare(&SQL)?;
         let read = |row: &rusqlite::Row| {
-            let ceiling = Option::zip(row.get(4)?, row.get::<_, Option<i64>>(5)?);
-            let ceiling = ceiling.map(|(value, era)| Ceiling { value, era: era as u64 });
-            Ok(Counter { ceiling, ..Counter::set(row.get(0)?, row.get(1)?, row.get(2)?, row.get(3)?) })
+            let ceiling = match row.get(5)? {
+                Some(value) => {
+                    Some(Ceiling { value, series: row.get(6)?, era: row.get::<_, i64>(7)? as u64 })
+                }
+                None => None,
+            };
+            let (sequence, last, called) = (row.get(0)?, row.get(1)?, row.get(2)?);
+            Ok(Counter { sequence, last, called, life: row.get(3)?, made_in: row.get(4)?, ceiling })
         };
         for counter in
             select.query_map((only.unwrap_or(0), only.unwrap_or(Id::MAX)), read).map_err(failure)?
@@ -212,29 +261,36 @@ impl Counters {
         let found = self.loaded.iter_mut().find(|(counter, _)| counter.sequence == id);
         &mut found.expect("counters are loaded before anything draws from them").0
     }
+
+    /// One statement may begin several.
+    fn new_life(&mut self) -> i64 {
+        self.stamp = self.stamp.wrapping_add(0x61c8_8646_80b5_83eb);
+        self.stamp
+    }
+
+    fn transaction(&self) -> Option<i64> {
+        self.grants.as_ref().map(|grants| grants.transaction as i64)
+    }
+
+    /// The statement's grants, if it may use this counter only through them.
+    fn grants_for(&mut self, counter: &Counter) -> Option<&mut Grants> {
+        let is_own = counter.made_in == self.transaction();
+        self.grants.as_mut().filter(|_| !is_own)
+    }
 }
 
 pub fn nextval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let sequence = context.catalog.sequence(arguments[0].int() as Id)?;
     let counters = &mut context.counters;
-    let (set_at, era) = (counters.get(sequence.id).set_at, counters.era);
-    let own = set_at == context.env.transaction_time;
-    if let Some(Grants(grants)) = counters.grants.as_mut().filter(|_| !own) {
-        grants.retain(|grant| grant.sequence != sequence.id || grant.set_at == set_at);
-        if let Some(grant) = grants.iter_mut().find(|grant| grant.sequence == sequence.id && grant.left > 0) {
-            let value = grant.next;
-            (grant.next, grant.left) = (value.wrapping_add(grant.increment), grant.left - 1);
+    let (counter, era) = (*counters.get(sequence.id), counters.era);
+    if let Some(grants) = counters.grants_for(&counter) {
+        if let Some(value) = grants.draw(&counter) {
             return Ok(value.into());
         }
-        // This run is lost. It goes on with values that nobody will see, to learn how many it needs.
-        let granted = grants.iter().rfind(|grant| grant.sequence == sequence.id);
-        let after_grants = granted.map(|grant| grant.next.wrapping_sub(grant.increment));
-        let shortage = counters.shortage.get_or_insert(Shortage { sequence: sequence.id, set_at, count: 0 });
-        if shortage.sequence == sequence.id {
-            shortage.count = shortage.count.saturating_add(1);
-            if let (1, Some(last)) = (shortage.count, after_grants) {
-                *counters.get(sequence.id) = Counter::set(sequence.id, last, true, set_at);
-            }
+        let granted = grants.last_value(&counter);
+        // The values that are made up from here on must not collide with those that were granted.
+        if let (true, Some(last)) = (counters.lack.note(&counter, Want::Values), granted) {
+            counters.get(sequence.id).set(last, true, era);
         }
     }
     Ok(counters.get(sequence.id).advance(sequence, 1, era)?.0.into())
@@ -246,24 +302,49 @@ pub fn setval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     if !(min..=max).contains(&&last) {
         fail!(OUT_OF_RANGE, "setval: value {last} is out of bounds for sequence \"{name}\" ({min}..{max})");
     }
-    let called = arguments.get(2).is_none_or(Value::bool);
-    *context.counters.get(*id) = Counter::set(*id, last, called, context.env.transaction_time);
+    let (called, counters) = (arguments.get(2).is_none_or(Value::bool), &mut context.counters);
+    let (counter, era) = (*counters.get(*id), counters.era);
+    if let Some(grants) = counters.grants_for(&counter) {
+        if grants.set(&counter) {
+            return Ok(last.into());
+        }
+        counters.lack.note(&counter, Want::Setting((last, called)));
+    }
+    counters.get(*id).set(last, called, era);
     Ok(last.into())
 }
 
-/// Takes values for [`Grants::add`].
+/// Takes values for a grant. Asked for none, it says where the counter stands.
 pub fn reserve(context: &mut Context, arguments: &[Value]) -> Result<Value> {
+    let (era, stamp) = (context.counters.era, context.counters.stamp);
     let sequence = context.catalog.sequence(arguments[0].int() as Id)?;
-    let wanted = u32::try_from(arguments[1].int()).unwrap_or(1);
-    let (era, counter) = (context.counters.era, context.counters.get(sequence.id));
-    let (first, count) = counter.advance(sequence, wanted, era)?;
-    counter.raise_ceiling(sequence, era);
-    Ok(format!("{first} {} {count} {}", sequence.increment, counter.set_at).into())
+    let counter = context.counters.get(sequence.id);
+    if counter.life != arguments[1].int() {
+        return Ok(Value::Null);
+    }
+    if arguments[2].int() == 0 {
+        counter.enter_era(era);
+        return Ok(format!("{} 0 {} 0", counter.last, u8::from(counter.called)).into());
+    }
+    let (first, count) = counter.advance(sequence, u32::try_from(arguments[2].int()).unwrap_or(1), era)?;
+    counter.raise_ceiling(sequence, era, stamp);
+    let series = counter.ceiling.map_or(stamp, |ceiling| ceiling.series);
+    Ok(format!("{first} {} {count} {series}", sequence.increment).into())
+}
+
+/// Sets a counter for a grant or a [restoration](Drawn::restoration), and says whether it was there.
+pub fn set(context: &mut Context, arguments: &[Value]) -> Result<Value> {
+    let (Counters { loaded, era, .. }, life) = (&mut context.counters, arguments[0].int());
+    let found = loaded.iter_mut().find(|(counter, _)| counter.life == life);
+    Ok(found
+        .map(|(counter, _)| counter.set(arguments[1].int(), arguments[2].int() != 0, *era))
+        .is_some()
+        .into())
 }
 
 /// For [`Shortage::cover`].
 pub fn covers(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let counter = context.counters.get(context.catalog.sequence(arguments[0].int() as Id)?.id);
-    let ceiling = counter.ceiling.filter(|_| counter.set_at == arguments[1].int());
+    let ceiling = counter.ceiling.filter(|ceiling| ceiling.series == arguments[1].int());
     Ok(ceiling.is_some_and(|ceiling| arguments[2].int() <= ceiling.value).into())
 }

@@ -160,7 +160,8 @@ static BUILTINS: &[Builtin] = &[
     define("pg_prefix_bound", &[Text, Bool], Text, bounds::prefix),
     define("nextval", &[Oid], Int8, sequence::nextval).draws(),
     define("setval", &[Oid, Int8, Bool], Int8, sequence::setval).optional(1).draws(),
-    define("bucketbound_reserve", &[Oid, Int8], Text, sequence::reserve).draws(),
+    define("bucketbound_reserve", &[Oid, Int8, Int8], Text, sequence::reserve).draws(),
+    Builtin { takes: None, ..define("bucketbound_set", &[Int8, Int8, Int8], Bool, sequence::set).draws() },
     define("bucketbound_covers", &[Oid, Int8, Int8], Bool, sequence::covers).draws(),
     define("version", &[], Text, |_, _| {
         Ok(concat!("PostgreSQL 15.0 (Bucketbound ", env!("CARGO_PKG_VERSION"), ")").into())

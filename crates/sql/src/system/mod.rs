@@ -117,6 +117,15 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
     if let Some((_, handles)) = context.shelf.system.iter().find(|(own, _)| *own == name) {
         return Ok(handles.clone());
     }
+    // The session supplies these, and only to a statement that names them itself.
+    if (name == "pg_database" && context.databases.is_none())
+        || (name == "pg_roles" && context.roles.is_none())
+    {
+        return Err(values::SqlError::unsupported(
+            format_args!("a view of {name}"),
+            "Name it in the query itself.",
+        ));
+    }
     let table = table(None, name)
         .or(table(Some("information_schema"), name))
         .expect("plans name only tables that exist");

@@ -135,7 +135,7 @@ pub const TABLES: &[Table] = &[
             datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=1663 datcollate:text=C datctype:text=C
             daticulocale:text datacl:text[]",
         rows: |context| {
-            let names = context.databases.as_deref().unwrap_or(std::slice::from_ref(&context.database));
+            let names = context.databases.as_deref().unwrap_or_default();
             names.iter().zip(FIRST_DATABASE..).map(|(name, oid)| row![oid: oid, datname: name]).collect()
         },
     },

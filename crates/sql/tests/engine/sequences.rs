@@ -8,7 +8,7 @@ use crate::{billing, run, support::*};
 /// A statement of an interactive transaction, and what it lacks.
 fn without_a_grant(engine: &Engine, image: &Image, text: &str) -> (Vec<Statement>, Shortage) {
     let mut step = statements(text, 2000).unwrap();
-    step[0].draw_only_grants();
+    step[0].draw_only_grants(1);
     match attempt(engine, image, &step, &options(false)) {
         Err(Stop::Short(0, shortage)) => (step, shortage),
         _ => panic!("it needed no grant"),
@@ -16,7 +16,7 @@ fn without_a_grant(engine: &Engine, image: &Image, text: &str) -> (Vec<Statement
 }
 
 fn reserve(engine: &Engine, image: &Image, shortage: &Shortage) -> Run {
-    attempt(engine, image, &[shortage.reservation()], &options(true)).unwrap()
+    attempt(engine, image, &[shortage.reservation(1)], &options(true)).unwrap()
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn a_sequence_has_no_gaps_within_an_era_and_skips_to_its_ceiling_after() {
 fn a_transaction_needs_no_grant_for_a_sequence_that_it_made() {
     let Database { engine, mut image, .. } = Database::new();
     for mut statement in statements("CREATE TABLE t (id serial); INSERT INTO t DEFAULT VALUES", 7).unwrap() {
-        statement.draw_only_grants();
+        statement.draw_only_grants(1);
         image = attempt(&engine, &image, &[statement], &options(false)).unwrap().result.unwrap();
     }
     assert_eq!(show(&run(&engine, &image, "TABLE t")), "id\n1");

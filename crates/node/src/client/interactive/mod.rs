@@ -8,11 +8,13 @@
 //! Even a transaction that ends in ROLLBACK must not read half a payment. Before its answers
 //! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
 
-use std::sync::Arc;
+mod listing;
+
+use std::{collections::BTreeSet, sync::Arc};
 
 use front::{Cancel, Outcome, Routed, Terms, Transaction};
 use protocol::ShardId;
-use sql::{Description, Reservation, Shortage, Statement};
+use sql::{Description, Drawn, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
 
 use super::{Client, Draft, digests, new_part, outcome};
@@ -27,6 +29,10 @@ struct Touched {
     reservation: Option<Reservation>,
     /// The indexes of the steps that have not been undone.
     standing: Vec<usize>,
+    /// What the standing steps did to sequences that this transaction made, by their places in `standing`.
+    drawn: Vec<Drawn>,
+    /// The depth of the last rollback, and how many steps there were after it.
+    rolled_back: Option<(usize, usize)>,
     pin: Token,
     footing: Footing,
     /// Whether the client has seen more of it than counts.
@@ -34,6 +40,31 @@ struct Touched {
     creates: bool,
     /// Those of its latest statement.
     terms: Terms,
+}
+
+impl Touched {
+    fn push(&mut self, statement: Statement, told: [u8; 16]) {
+        self.steps.push(Step { statement, depth: self.standing.len(), told });
+        self.standing.push(self.steps.len() - 1);
+    }
+
+    /// Undoes all but the first `depth` steps. What the others drew from sequences that these made stays
+    /// drawn, by steps that stand in their place.
+    fn roll_back(&mut self, depth: usize) {
+        if self.rolled_back == Some((depth, self.steps.len())) {
+            return;
+        }
+        self.standing.truncate(depth);
+        self.footing = Footing::Pinned;
+        let undone = self.drawn.split_off(self.drawn.partition_point(|drawn| drawn.statement < depth));
+        let remaining: BTreeSet<_> = self.drawn.iter().map(|drawn| drawn.life).collect();
+        for drawn in Drawn::latest(&undone).filter(|drawn| remaining.contains(&drawn.life)) {
+            self.drawn.push(drawn.at(self.standing.len()));
+            self.push(drawn.restoration(), Drawn::restored().digest());
+            self.step_bytes += size_of::<Step>();
+        }
+        self.rolled_back = Some((depth, self.steps.len()));
+    }
 }
 
 pub struct Interactive {
@@ -45,6 +76,10 @@ pub struct Interactive {
     /// The shards that the last attempt failed on. If we read one, we snapshot them all at once:
     /// otherwise an audit of busy shards would fail at its second shard every time.
     expected: Vec<ShardId>,
+    /// What it has been told of which databases exist, until steps stand for that.
+    listing: Option<listing::Listing>,
+    /// Its pins may be of a later moment than its listing.
+    is_outdated: bool,
 }
 
 impl Interactive {
@@ -56,6 +91,8 @@ impl Interactive {
             touched: Vec::new(),
             savepoints: Vec::new(),
             expected,
+            listing: None,
+            is_outdated: false,
         }
     }
 
@@ -67,6 +104,8 @@ impl Interactive {
                 step_bytes: 0,
                 reservation: None,
                 standing: Vec::new(),
+                drawn: Vec::new(),
+                rolled_back: None,
                 pin: self.client.node.life().token(),
                 footing: Footing::Tip,
                 revealed: false,
@@ -75,6 +114,10 @@ impl Interactive {
             });
             self.touched.len() - 1
         })
+    }
+
+    fn has_written(&self) -> bool {
+        self.touched.iter().flat_map(|touched| &touched.steps).any(|step| step.statement.may_write())
     }
 
     /// Runs statements on one shard, and keeps them with their answers.
@@ -87,11 +130,17 @@ impl Interactive {
     ) -> Result<Told, Refusal> {
         let index = self.touch(&shard);
         self.make_room(index, &statements)?;
-        statements.iter_mut().for_each(Statement::draw_only_grants);
+        statements.iter_mut().for_each(|statement| statement.draw_only_grants(self.token.0));
         self.touched[index].creates |= statements.iter().any(Statement::creates_database);
         let told = loop {
             match self.answer(index, &statements, early_counts, cancel).await {
                 Ok(told) => break told,
+                // A `setval` is never undone, so its argument must come from a version that is proven.
+                Err(Refusal::Short(_, shortage)) if shortage.sets() && !self.touched[index].revealed => {
+                    if let Err(refusal) = self.snapshot_jointly(index, &[], cancel).await {
+                        return Err(self.fail(index, refusal));
+                    }
+                }
                 Err(Refusal::Short(at, shortage)) if at < statements.len() => {
                     self.reserve(index, &shortage, &mut statements[at], cancel).await?;
                 }
@@ -109,9 +158,10 @@ impl Interactive {
         };
         let touched = &mut self.touched[index];
         touched.footing = if told.error.is_some() { Footing::Pinned } else { Footing::Overlay };
+        let depth = touched.standing.len();
+        touched.drawn.extend(told.drawn.iter().map(|drawn| drawn.at(depth.saturating_add(drawn.statement))));
         for (statement, told) in statements.into_iter().zip(digests(&told.answers, told.error.as_ref())) {
-            touched.steps.push(Step { statement, depth: touched.standing.len(), told });
-            touched.standing.push(touched.steps.len() - 1);
+            touched.push(statement, told);
         }
         Ok(told)
     }
@@ -219,19 +269,27 @@ impl Interactive {
         statements: &[Statement],
         cancel: &Cancel,
     ) -> Result<Told, Refusal> {
-        let mut indexes: Vec<usize> =
-            (0..self.touched.len()).filter(|&other| other == index || self.touched[other].revealed).collect();
+        let mut indexes = vec![index];
         if self.expected.contains(&self.touched[index].shard) {
             indexes.extend(std::mem::take(&mut self.expected).iter().map(|shard| self.touch(shard)));
-            indexes.sort_unstable();
-            indexes.dedup();
         }
-        let (mut draft, database) = (self.draft(indexes.iter().copied()), &self.touched[index].shard.0);
-        draft.add(statements.iter().map(|statement| Routed {
-            database: database.clone(),
-            statement: statement.clone(),
-            terms: self.touched[index].terms.clone(),
-        }));
+        let Touched { shard, terms, .. } = &self.touched[index];
+        let routed = |statement| Routed { database: shard.0.clone(), statement, terms: terms.clone() };
+        let statements = statements.iter().cloned().map(routed).collect();
+        self.pin_jointly(indexes, statements, cancel).await
+    }
+
+    async fn pin_jointly(
+        &mut self,
+        mut indexes: Vec<usize>,
+        statements: Vec<Routed>,
+        cancel: &Cancel,
+    ) -> Result<Told, Refusal> {
+        indexes.extend((0..self.touched.len()).filter(|&index| self.touched[index].revealed));
+        indexes.sort_unstable();
+        indexes.dedup();
+        let mut draft = self.draft(indexes.iter().copied());
+        draft.add(statements);
         match self.client.submit(&draft.plan(Goal::Pin), cancel).await? {
             Reply::Pinned(told, pins) if pins.len() == indexes.len() => {
                 for (index, pin) in indexes.into_iter().zip(pins) {
@@ -254,7 +312,8 @@ impl Interactive {
         statement: &mut Statement,
         cancel: &Cancel,
     ) -> Result<(), Refusal> {
-        let mut part = self.part(index, Vec::new(), &[shortage.reservation()]);
+        let mut part =
+            self.part(index, Vec::new(), &[shortage.reservation(self.client.node.life().token().0)]);
         // It writes a few bytes. The transaction waits for its write rate when it commits.
         part.terms.write_rate = None;
         let part = Arc::new(part);
@@ -291,8 +350,12 @@ impl Transaction for Interactive {
             let shard = ShardId(first.database);
             let index = self.touch(&shard);
             self.touched[index].terms = first.terms;
-            match self.run_on(shard, group, early_counts, cancel).await {
-                Ok(Told { answers, error }) => {
+            let told = match self.keep_listing(&shard, group.iter().any(Statement::may_write), cancel).await {
+                Ok(()) => self.run_on(shard, group, early_counts, cancel).await,
+                Err(refusal) => Err(refusal),
+            };
+            match told {
+                Ok(Told { answers, error, .. }) => {
                     all.answers.extend(answers);
                     all.error = error;
                 }
@@ -319,6 +382,15 @@ impl Transaction for Interactive {
         self.client.describe_on(routed, written.map(|index| self.touched[index].pin), true).await
     }
 
+    async fn databases(
+        &mut self,
+        among: Option<Vec<Arc<str>>>,
+        beside: &Arc<str>,
+        cancel: &Cancel,
+    ) -> Result<Vec<String>, SqlError> {
+        self.list(among, &ShardId(beside.clone()), cancel).await.map_err(Refusal::into_error)
+    }
+
     fn savepoint(&mut self) -> usize {
         self.savepoints.push(self.touched.iter().map(|touched| touched.standing.len()).collect());
         self.savepoints.len() - 1
@@ -328,18 +400,24 @@ impl Transaction for Interactive {
         for (index, touched) in self.touched.iter_mut().enumerate() {
             let depth = self.savepoints[savepoint].get(index).copied().unwrap_or(0);
             if depth < touched.standing.len() {
-                touched.standing.truncate(depth);
-                touched.footing = Footing::Pinned;
+                touched.roll_back(depth);
             }
         }
     }
 
-    async fn commit(self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
-        let wrote =
-            self.touched.iter().flat_map(|touched| &touched.steps).any(|step| step.statement.may_write());
-        // All its answers were true of one moment, so it commits there.
-        if !wrote && statements.is_empty() {
-            return Outcome::default();
+    async fn commit(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        match statements.iter().find(|routed| routed.statement.may_write()) {
+            // All its answers are true of one moment, so it commits there.
+            None if !self.has_written() && (statements.is_empty() || self.listing.is_some()) => {
+                return self.run(statements, false, cancel).await;
+            }
+            None => {}
+            Some(write) => {
+                if let Err(refusal) = self.keep_listing(&ShardId(write.database.clone()), true, cancel).await
+                {
+                    return outcome(Err(refusal));
+                }
+            }
         }
         let mut draft =
             self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.is_empty()));
