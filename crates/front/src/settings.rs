@@ -120,6 +120,13 @@ impl Settings {
         }
     }
 
+    /// The entries of the search path that name a database.
+    pub fn places(&self) -> impl Iterator<Item = &str> {
+        let given = self.search_path.iter().flat_map(|path| path.iter().map(String::as_str));
+        let default = self.search_path.is_none().then_some(sql::PUBLIC);
+        given.filter(|name| !matches!(*name, "" | "$user" | "pg_catalog" | "pg_temp")).chain(default)
+    }
+
     pub fn get(&self, name: &str) -> Result<String> {
         if let Some(path) = self.search_path.as_ref().filter(|_| name == "search_path") {
             return Ok(path.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", "));
@@ -154,10 +161,9 @@ impl Settings {
             fail!(LIMIT_EXCEEDED, "a setting may hold at most {MAX_VALUE_BYTES} bytes");
         }
         if name == "search_path" {
-            let is_place = |name: &&String| !matches!(name.as_str(), "" | "$user" | "pg_catalog" | "pg_temp");
-            let first = values.iter().find(is_place).filter(|name| *name != "public");
-            self.database = first.map(|name| name.as_str().into());
             self.search_path = Some(values.into());
+            let first = self.places().next().filter(|name| *name != sql::PUBLIC);
+            self.database = first.map(Arc::from);
             return Ok(());
         }
         let value = values.join(", ");

@@ -182,8 +182,9 @@ pub struct Sequence {
     pub min: i64,
     pub max: i64,
     pub cycle: bool,
-    /// Only shown.
+    /// These two are only shown.
     pub cache: i64,
+    pub unlogged: bool,
     /// The column with which it is dropped.
     pub owner: Option<Part>,
 }
@@ -329,6 +330,13 @@ impl Catalog {
             Some(other) => fail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", other.name()),
             None => fail!(UNDEFINED_TABLE, "relation with OID {id} does not exist"),
         }
+    }
+
+    /// Whether it belongs to an identity column, and not merely to a default.
+    pub fn is_identity(&self, sequence: &Sequence) -> bool {
+        let mut columns = self.tables.iter().flat_map(|table| &table.columns);
+        columns
+            .any(|column| matches!(column.fill, Fill::Identity { sequence: own, .. } if own == sequence.id))
     }
 
     /// Every foreign key, with the table that has it.

@@ -4,12 +4,12 @@ use std::{borrow::Cow, sync::LazyLock};
 
 use bytes::Bytes;
 use pages::{Image, OnMiss};
-use sqlparser::{keywords::Keyword, parser::ParserError, tokenizer::Token};
 use values::{Result, fail};
 
 use crate::{
-    Answer, Command, Object, Statement,
+    Answer, Command, Object, Reached, Statement,
     catalog::Catalog,
+    define::{self, tree::Managed},
     schema,
     sqlite::{
         Connection,
@@ -48,13 +48,18 @@ fn create(image: &mut Image) {
     image.apply(account::unstoppable(|| &**BLANK)).expect("the image is empty, as the delta expects");
 }
 
-/// The image to run on, if the database exists.
-pub fn existing<'a>(image: &'a Image, name: &str) -> Result<Cow<'a, Image>> {
+pub fn is_missing(image: &Image, name: &str) -> bool {
+    image.is_empty() && name != ALWAYS_THERE
+}
+
+/// The image to run on. If there is no such database, statements that take it for a schema get an empty
+/// stand-in, so that `DROP TABLE IF EXISTS` and the rest answer as they do for a missing schema.
+pub fn existing<'a>(image: &'a Image, name: &str, statements: &[&Statement]) -> Result<Cow<'a, Image>> {
+    if is_missing(image, name) && !statements.iter().all(|statement| statement.naming.means_schema()) {
+        fail!(UNKNOWN_DATABASE, "database \"{name}\" does not exist");
+    }
     let mut image = Cow::Borrowed(image);
     if image.is_empty() {
-        if name != ALWAYS_THERE {
-            fail!(UNKNOWN_DATABASE, "database \"{name}\" does not exist");
-        }
         create(image.to_mut());
     }
     Ok(image)
@@ -67,6 +72,7 @@ pub struct Management {
     lenient: bool,
     cascade: bool,
     read_only: bool,
+    may_create: bool,
 }
 
 impl Management {
@@ -87,45 +93,17 @@ impl Management {
     }
 
     pub fn parse(statement: &Statement) -> Result<Self> {
-        use Keyword::*;
-        if *statement.template == *PROBE {
-            return Ok(Self { command: Command::Select, lenient: false, cascade: false, read_only: false });
-        }
-        let (management, options) = syntax::parse(&statement.template, |parser| {
-            let creates = parser.expect_one_of_keywords(&[CREATE, DROP])? == CREATE;
-            let is_schema = parser.expect_one_of_keywords(&[DATABASE, SCHEMA])? == SCHEMA;
-            let object = if is_schema { Object::Schema } else { Object::Database };
-            let lenient = parser.parse_keywords(if creates { &[IF, NOT, EXISTS] } else { &[IF, EXISTS] });
-            parser.parse_identifier()?;
-            let cascade = parser.parse_one_of_keywords(&[CASCADE, RESTRICT]) == Some(CASCADE) || !is_schema;
-            let tokens = std::iter::repeat_with(|| parser.next_token().token);
-            let options: Vec<_> =
-                tokens.take_while(|token| *token != Token::EOF).map(|t| t.to_string()).collect();
-            let command = if creates { Command::Create(object) } else { Command::Drop(object) };
-            Ok::<_, ParserError>((
-                Self { command, lenient, cascade, read_only: statement.read_only },
-                options,
-            ))
-        })?;
-        // Options that ask for what every database is anyway.
-        let harmless = [
-            "with",
-            "=",
-            ";",
-            "(",
-            ")",
-            "force",
-            "encoding",
-            "utf8",
-            "utf-8",
-            "template",
-            "template0",
-            "template1",
-        ];
-        match options.iter().find(|word| !harmless.contains(&word.to_lowercase().trim_matches(['\'', '"']))) {
-            Some(option) => syntax::refuse(format_args!("{} with {option}", management.command.tag(0))),
-            None => Ok(management),
-        }
+        let Managed { command, lenient, cascade } = match &*statement.template {
+            PROBE => Managed { command: Command::Select, lenient: false, cascade: false },
+            template => syntax::read(template, define::read::database)?,
+        };
+        Ok(Self {
+            command,
+            lenient,
+            cascade,
+            read_only: statement.read_only,
+            may_create: statement.creates_database() || statement.naming.reached == Reached::Directly,
+        })
     }
 
     pub fn apply(&self, image: &mut Image, name: &str, holds_objects: bool) -> Result<Answer> {
@@ -133,7 +111,8 @@ impl Management {
         match (self.command, exists) {
             (Command::Select, _) => return Ok(Answer::counted(self.command, exists.into())),
             _ if self.read_only => return Err(crate::transaction::read_only(self.command)),
-            (Command::Create(_), false) => create(image),
+            (Command::Create(_), false) if self.may_create => create(image),
+            (Command::Create(_), false) => fail!(UNKNOWN_DATABASE, "database \"{name}\" does not exist"),
             (Command::Create(_), true) | (_, false) if self.lenient => {}
             (Command::Create(Object::Schema), true) => {
                 fail!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists")

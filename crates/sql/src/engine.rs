@@ -137,12 +137,13 @@ impl Engine {
                 Management::parse(statement).map(|_| Description { parameters: Vec::new(), columns: None })
             );
         }
-        let image = match database::existing(image, options.database) {
+        let is_missing = database::is_missing(image, options.database);
+        let image = match database::existing(image, options.database, &[statement]) {
             Ok(image) => image,
             Err(error) => return Ok(Err(error)),
         };
         let described = self.with_worker(options, |worker| {
-            worker.transact(&image, options, |open| open.describe(statement))
+            worker.transact(&image, options, |open| open.set_missing(is_missing).describe(statement))
         })?;
         Ok(described.map(|(description, _)| description))
     }
@@ -209,12 +210,16 @@ fn run(
         let management = rest.split_off_first().map(|statement| Management::parse(statement));
         let mut holds_objects = false;
         if !ordinary.is_empty() || (!image.is_empty() && (last || management.is_some())) {
-            let before = match database::existing(&image, options.database) {
+            let is_missing = database::is_missing(&image, options.database);
+            let before = match database::existing(&image, options.database, ordinary) {
                 Ok(before) => before,
                 Err(error) => return Ok(Err(error)),
             };
-            match worker.transact(&before, options, |open| open.run(ordinary, last, answers, drawn))? {
-                // The database `postgres` gets a file only when something is put in it.
+            match worker.transact(&before, options, |open| {
+                open.set_missing(is_missing).run(ordinary, last, answers, drawn)
+            })? {
+                // A stand-in is never kept, and `postgres` gets a file only when something is put in it.
+                Ok(_) if is_missing => {}
                 Ok((false, _)) if image.is_empty() => {}
                 Ok(after) => (holds_objects, image) = after,
                 Err(error) => return Ok(Err(error)),

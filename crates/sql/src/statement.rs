@@ -25,7 +25,7 @@ use bytes::{BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
 use values::{Env, Type, Value};
 
-use crate::{Answer, Shortage, database::PROBE, sequence::Grants};
+use crate::{Answer, Naming, Shortage, database::PROBE, sequence::Grants};
 
 /// What the wire protocol can carry.
 pub const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -45,6 +45,7 @@ pub struct Statement {
     pub seed: u64,
     /// `None` stands for the defaults.
     pub settings: Option<Arc<Settings>>,
+    pub naming: Naming,
     /// Inside a READ ONLY transaction, where a write is error 25006.
     pub read_only: bool,
     pub result_formats: Formats,
@@ -119,6 +120,7 @@ impl Statement {
             elapsed: 0,
             seed: 0,
             settings: None,
+            naming: Naming::default(),
             read_only: false,
             result_formats: Formats::All(Format::Text),
             expected_columns: None,

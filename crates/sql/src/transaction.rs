@@ -10,6 +10,7 @@ use crate::{
     Answer, Argument, Column, Command, Description, Format, Formats, Source, Statement, Stop,
     catalog::MAX_CATALOG_BYTES,
     define::Definer,
+    naming,
     plan::{Plan, Work},
     run::{self, Runner},
     schema::{self, Schema},
@@ -40,8 +41,19 @@ impl<'a> Transaction<'a> {
         self.caches.plan(&self.schema, statement)
     }
 
+    fn explain(&self, error: SqlError, statement: &Statement) -> SqlError {
+        let context = self.connection.context();
+        naming::explain(error, statement, context.is_missing.then_some(&context.database))
+    }
+
+    /// Says that the image is only a stand-in for a database that does not exist.
+    pub fn set_missing(&mut self, is_missing: bool) -> &mut Self {
+        self.connection.context().is_missing = is_missing;
+        self
+    }
+
     pub fn describe(&mut self, statement: &Statement) -> Result<Description> {
-        let plan = &self.plan(statement)?.plan;
+        let plan = &self.plan(statement).map_err(|error| self.explain(error, statement))?.plan;
         check_columns(plan, statement)?;
         let columns = plan.columns.clone().or_else(|| plan.copied.clone());
         Ok(Description { parameters: parameter_types(plan, statement).collect(), columns })
@@ -60,7 +72,7 @@ impl<'a> Transaction<'a> {
             self.connection.execute("BEGIN", ())?;
         }
         for statement in statements {
-            let answer = self.statement(statement);
+            let answer = self.statement(statement).map_err(|error| self.explain(error, statement));
             let mut context = self.connection.context();
             if let Some(shortage) = context.counters.end(answers.len(), drawn) {
                 context.stop = Some(Stop::Short(answers.len(), shortage));
@@ -135,9 +147,13 @@ impl<'a> Transaction<'a> {
         context.env = Env::new(statement.now, zone, seed);
         context.env.elapsed = statement.elapsed;
         context.settings.clone_from(&statement.settings);
+        context.naming.clone_from(&statement.naming);
         context.databases.clone_from(&statement.databases);
         context.roles.clone_from(&statement.roles);
         context.sessions.clone_from(&statement.sessions);
+        if context.is_missing {
+            statement.naming.check_absent()?;
+        }
         context.counters.begin(statement);
         if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {
             context.catalog = self.schema.catalog.clone();

@@ -4,8 +4,10 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod defined;
 mod generated;
 mod generator;
+mod names;
 mod pair;
 mod psql;
 mod scripts;

@@ -94,7 +94,6 @@ impl<B: Backend> Session<'_, B> {
         turn.take_if(|_| visible.len() < LONG_LIST);
         let sessions = Arc::new(Sessions {
             process: self.seat.process,
-            database: self.own.clone(),
             are_all: role.is_none(),
             visible,
             signals: Default::default(),

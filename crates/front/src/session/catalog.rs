@@ -10,7 +10,7 @@
 use std::{pin::pin, sync::Arc};
 
 use sql::{
-    Statement,
+    PUBLIC, Reached, Statement,
     scan::{Query, Subject},
 };
 use values::Result;
@@ -23,7 +23,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn aim_at_catalog(
         &mut self,
         query: &Query,
-        statement: &Statement,
+        statement: &mut Statement,
         current: Arc<str>,
     ) -> Result<Arc<str>> {
         let named = match &query.names.subject {
@@ -31,18 +31,23 @@ impl<B: Backend> Session<'_, B> {
             Subject::Schema(schema) => control::operand(schema, &statement.arguments).ok().map(Arc::from),
             Subject::SearchPath | Subject::Database(_) | Subject::OwnDatabase => None,
         };
-        self.catalog_in_use = match named.map(|name| if &*name == "public" { self.own.clone() } else { name })
-        {
-            Some(name) if name == current => Some(name),
-            // A database that the role may not read is passed over just like one that is not there.
-            Some(name)
-                if self.access.check_reading(&name).is_ok() && self.is_there(&name, &current).await? =>
-            {
-                Some(name)
-            }
-            _ => None,
+        let Some(name) = named else {
+            self.catalog_in_use = None;
+            return Ok(current);
         };
-        Ok(self.catalog_in_use.clone().unwrap_or(current))
+        let (database, reached) = match &*name {
+            PUBLIC => (self.own.clone(), Reached::ByConnection),
+            _ => (name.clone(), Reached::ByQualifier),
+        };
+        // A database that the role may not read is passed over just like one that is not there.
+        let is_visible = database == current
+            || (self.access.check_reading(&database).is_ok() && self.is_there(&database, &current).await?);
+        self.catalog_in_use = is_visible.then_some(name);
+        if !is_visible {
+            return Ok(current);
+        }
+        (statement.naming.reached, statement.naming.path_continues) = (reached, false);
+        Ok(database)
     }
 
     /// Gives a statement that will run on `database` the rows of `pg_database` and `pg_roles`, if it reads them.

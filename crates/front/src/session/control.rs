@@ -212,7 +212,8 @@ impl<B: Backend> Session<'_, B> {
             (SessionFunction::SetConfig | SessionFunction::CurrentSetting, _) => self.show(&name)?,
             (SessionFunction::CurrentDatabase, _) => self.own.to_string(),
             (SessionFunction::CurrentSchema, _) => {
-                self.settings.current.database.as_deref().unwrap_or("public").into()
+                let Some(first) = self.settings.current.places().next() else { return Ok(None) };
+                first.into()
             }
             (SessionFunction::BackendPid, _) if format == Format::Binary => {
                 return Ok(Some(self.seat.process.to_be_bytes().into()));

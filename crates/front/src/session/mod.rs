@@ -20,6 +20,7 @@ mod local;
 mod memory;
 mod modes;
 mod named;
+mod naming;
 mod pending;
 mod portal;
 mod prepared;
@@ -395,9 +396,7 @@ impl<'a, B: Backend> Session<'a, B> {
 
     /// The database that a statement goes to, if the role may use it so. `None` if it needs none.
     fn route(&self, query: &Query) -> Result<Option<Arc<str>>> {
-        let Some(database) = query.names.resolve(&self.own, self.current_database())? else {
-            return Ok(None);
-        };
+        let Some(database) = self.named_database(query)? else { return Ok(None) };
         self.check_access(|access| access.check(database, query))?;
         Ok(Some(database.clone()))
     }
@@ -407,7 +406,8 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     fn statement(&mut self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
-        let mut statement = Statement::new(query.template.clone(), arguments, query.effect);
+        let mut statement = Statement::new(query.template.clone(), arguments, self.effect(query));
+        statement.naming = self.naming(query);
         (statement.now, statement.elapsed) = self.block.start(&self.front.host);
         statement.seed = self.front.host.random();
         statement.settings = self.settings.current.for_statements.clone();
@@ -427,7 +427,7 @@ impl<'a, B: Backend> Session<'a, B> {
         match database {
             Some(mut database) => {
                 if query.reads_only_catalog() {
-                    database = Box::pin(self.aim_at_catalog(query, &statement, database)).await?;
+                    database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
                 }
                 if query.names.lists_databases || query.names.lists_roles {
                     Box::pin(self.supply_catalogs(query, &mut statement, &database)).await?;

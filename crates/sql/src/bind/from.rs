@@ -230,7 +230,11 @@ impl Binder<'_> {
                 .columns()
                 .map(|(name, ty, alias)| Field::new(name, Typed { alias, ..Typed::new(String::new(), ty) }))
                 .collect();
-            let source = self.shelved(&format!("{}({})", names::SYSTEM, string(table.name)), fields, false);
+            let mut source =
+                self.shelved(&format!("{}({})", names::SYSTEM, string(table.name)), fields, false);
+            if let Some(Field { value, .. }) = table.view_definition().map(|at| &mut source.fields[at]) {
+                *value = Typed { ty: value.ty, ..self.builtin("pg_get_viewdef", vec![value.clone()])? };
+            }
             return Ok(Source { kind: Kind::System, ..source });
         }
         let relation = match (schema, self.catalog.find(name)) {

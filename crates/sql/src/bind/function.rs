@@ -205,7 +205,8 @@ impl Binder<'_> {
             "user" | "session_user" | "current_role" | "current_user" => {
                 self.builtin("current_user", Vec::new())
             }
-            "current_catalog" | "current_schema" => self.builtin("current_database", Vec::new()),
+            "current_catalog" => self.builtin("current_database", Vec::new()),
+            "current_schema" => self.builtin(name, Vec::new()),
             _ => self.function(name, Vec::new()),
         }
     }

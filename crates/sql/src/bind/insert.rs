@@ -155,7 +155,9 @@ impl Binder<'_> {
             (Some(ConflictTarget::OnConstraint(constraint)), _) => {
                 let constraint = syntax::local(constraint)?;
                 arbiters.retain(|&at| uniques[at].name == constraint && uniques[at].is_constraint());
-                if arbiters.is_empty() {
+                if arbiters.is_empty() && table.has_constraint(&constraint) {
+                    fail!(WRONG_OBJECT_TYPE, "constraint in ON CONFLICT clause has no associated index");
+                } else if arbiters.is_empty() {
                     fail!(
                         UNDEFINED_OBJECT,
                         "constraint \"{constraint}\" for table \"{}\" does not exist",

@@ -31,8 +31,10 @@ use host::Map;
 use sqlparser::ast;
 use values::{Result, Type, Typmod, Value, fail};
 
+pub use clauses::plain_arguments;
 pub use collation::check_collation;
 pub use expression::column_name;
+pub use function::special_name;
 use scope::{Clause, Scope};
 pub use scope::{Field, Place, STORED};
 pub use writer::is_one_family;

@@ -1,7 +1,6 @@
 //! ALTER TABLE. Most forms touch only the catalog. Changing the primary key, or a type in a way that
 //! changes its cells, copies the table.
 
-use sqlparser::ast::Expr;
 use values::{Cell, Result, SqlError, SqlState, fail};
 
 use super::{
@@ -10,14 +9,13 @@ use super::{
     drop::may_go,
     index::duplicated,
     parameters::{self, Holder},
-    refuse_subquery,
     table::{check_column_type, collation},
     tree::{Alteration, ColumnChange, ColumnDefinition, Constraint, Operation, Rule},
 };
 use crate::{
     Object,
     bind::Place,
-    catalog::{Column, Fill, Id, Index, IndexKind, Part, Relation, Table},
+    catalog::{Column, Fill, Id, IndexKind, Part, Relation, Table},
     run::Inputs,
     sqlite::layout,
     syntax::{self, refuse},
@@ -169,6 +167,12 @@ impl Definer<'_> {
             }
             Operation::SetUnlogged(unlogged) => {
                 self.catalog.table_mut(id).unlogged = *unlogged;
+                let owned = self
+                    .catalog
+                    .sequences
+                    .iter_mut()
+                    .filter(|it| it.owner.is_some_and(|it| it.relation == id));
+                owned.for_each(|sequence| sequence.unlogged = *unlogged);
                 for (child, key) in self.catalog.foreign_keys() {
                     check_durability(child, self.catalog.table(key.parent))
                         .map_err(|error| error.with_constraint(&key.name))?;
@@ -278,7 +282,7 @@ impl Definer<'_> {
                     table.name
                 )
             }
-            (SetDefault(Some(value)), _) => column.fill = self.default(value)?,
+            (SetDefault(Some(value)), _) => column.fill = self.default(value, &column)?,
             (SetDefault(None), _) => column.fill = Fill::Null,
             (SetNotNull(true), _) => {
                 self.validate_not_null(table, position, &STORED.value(table, position).sql)?;
@@ -314,44 +318,6 @@ impl Definer<'_> {
         Ok(())
     }
 
-    fn retype(&mut self, id: Id, position: usize, column: Column, using: Option<&Expr>) -> Result<()> {
-        self.refuse_if_viewed(Part { relation: id, column: Some(position) })?;
-        let table = self.catalog.table(id);
-        if generated_from(table, position).is_some() {
-            return refuse("changing the type of a column that a generated column uses");
-        }
-        let (mut binder, old) = (self.binder(), STORED.value(table, position));
-        using.into_iter().try_for_each(|using| refuse_subquery(using, "USING"))?;
-        let value = using.map_or(Ok(old.clone()), |using| {
-            binder.over_row(using, table, STORED, "transform expressions")
-        })?;
-        let value = binder.assign(value, &column).map_err(|error| match error.state {
-            SqlState::DATATYPE_MISMATCH => SqlError::new(
-                error.state,
-                format!("column \"{}\" cannot be cast automatically to type {}", column.name, column.ty),
-            )
-            .with_hint("You might need to specify USING."),
-            _ => error,
-        })?;
-        let in_expression = |index: &Index| {
-            index.mentions(position) && (index.predicate.is_some() || index.columns().is_none())
-        };
-        let same_cells = value.sql == old.sql
-            && value.ty.collation() == old.ty.collation()
-            && !table.indexes.iter().any(in_expression);
-        if column.not_null && !same_cells {
-            self.validate_not_null(table, position, &value.sql)?;
-        }
-        if let Fill::Identity { sequence, always: _ } = column.fill {
-            self.retype_sequence(sequence, column.ty)?;
-        }
-        self.catalog.table_mut(id).columns[position] = column;
-        if !same_cells {
-            self.rebuild(id, Some((position, &value.sql)))?;
-        }
-        self.revalidate(id, position)
-    }
-
     /// Copies a table into the layout that the catalog now asks for, perhaps with a new value for one column.
     pub(super) fn rebuild(&self, id: Id, changed: Option<(usize, &str)>) -> Result<()> {
         let table = self.catalog.table(id);
@@ -372,7 +338,7 @@ impl Definer<'_> {
     }
 }
 
-fn generated_from(table: &Table, position: usize) -> Option<(usize, &Column)> {
+pub fn generated_from(table: &Table, position: usize) -> Option<(usize, &Column)> {
     table
         .live_columns()
         .find(|(_, column)| matches!(&column.fill, Fill::Generated(from) if from.columns.contains(&position)))

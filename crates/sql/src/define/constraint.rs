@@ -15,7 +15,8 @@ use crate::{
     catalog::{Action, Check, Fill, ForeignKey, Id, Index, IndexKind, Key, Table, Term},
     run::orphan,
     sqlite::layout,
-    syntax::{refuse, refuse_any},
+    syntax::refuse_any,
+    system::index_column_names,
 };
 
 /// The keys among constraints that were written together, the primary one first. As in PostgreSQL, those
@@ -72,16 +73,13 @@ impl Definer<'_> {
     }
 
     /// A key's constraint shares its name with its index, so no relation may have that name either.
-    fn constraint_name(&self, declared: &Declared, columns: &[usize], label: &str) -> Result<String> {
+    fn constraint_name(&self, declared: &Declared, columns: &[&str], label: &str) -> Result<String> {
         let (table, is_key) = (self.catalog.table(declared.table), matches!(label, "key" | "pkey"));
         let is_taken = |name: &str| {
             self.catalog.tables.iter().any(|table| table.has_constraint(name))
                 || (is_key && self.catalog.find(name).is_some())
         };
-        let name = declared
-            .name
-            .cloned()
-            .unwrap_or_else(|| invent(&table.name, &table.names(columns), label, is_taken));
+        let name = declared.name.cloned().unwrap_or_else(|| invent(&table.name, columns, label, is_taken));
         let name = if is_key { self.free(name)? } else { name };
         check_constraint_name(table, &name).map(|()| name)
     }
@@ -89,7 +87,8 @@ impl Definer<'_> {
     fn declare_check(&mut self, declared: &Declared, expr: &Expr, no_inherit: bool) -> Result<()> {
         let condition = self.row_expression(expr, declared.table, Purpose::Check)?;
         let named_after = if condition.columns.len() == 1 { &condition.columns[..] } else { &[] };
-        let name = self.constraint_name(declared, named_after, "check")?;
+        let name =
+            self.constraint_name(declared, &self.catalog.table(declared.table).names(named_after), "check")?;
         let check = Check { id: declared.id, name, condition, no_inherit, validated: declared.table_is_new };
         self.catalog.table_mut(declared.table).checks.push(check);
         Ok(())
@@ -110,25 +109,26 @@ impl Definer<'_> {
                 table.name
             );
         }
-        let name = match primary {
-            true => self.constraint_name(declared, &[], "pkey")?,
-            false => self.constraint_name(declared, &[&columns[..], &include].concat(), "key")?,
-        };
-        let keys = columns.iter().map(|&column| Key::ascending(Term::Column(column))).collect();
-        let parameters = parameters::checked(Holder::BTree, parameters)?;
-        let table = self.catalog.table_mut(declared.table);
-        columns.iter().for_each(|&column| table.columns[column].not_null |= primary);
-        let (id, kind) = (declared.id, *kind);
-        table.indexes.push(Index {
-            id,
-            name,
-            kind,
-            keys,
+        let mut index = Index {
+            id: declared.id,
+            name: String::new(),
+            kind: *kind,
+            keys: columns.iter().map(|&column| Key::ascending(Term::Column(column))).collect(),
             predicate: None,
             include,
             hashed: false,
-            parameters,
-        });
+            parameters: parameters::checked(Holder::BTree, parameters)?,
+        };
+        let names = index_column_names(table, &index);
+        index.name = match primary {
+            true => self.constraint_name(declared, &[], "pkey")?,
+            false => {
+                self.constraint_name(declared, &Vec::from_iter(names.iter().map(String::as_str)), "key")?
+            }
+        };
+        let table = self.catalog.table_mut(declared.table);
+        columns.iter().for_each(|&column| table.columns[column].not_null |= primary);
+        table.indexes.push(index);
         Ok(())
     }
 
@@ -162,7 +162,7 @@ impl Definer<'_> {
         }
         let key = ForeignKey {
             id: declared.id,
-            name: self.constraint_name(declared, &columns, "fkey")?,
+            name: self.constraint_name(declared, &table.names(&columns), "fkey")?,
             columns,
             parent: parent.id,
             parent_columns,
@@ -179,7 +179,7 @@ impl Definer<'_> {
         Ok(())
     }
 
-    fn check_key_types(&self, table: &Table, key: &ForeignKey) -> Result<()> {
+    pub(super) fn check_key_types(&self, table: &Table, key: &ForeignKey) -> Result<()> {
         let parent = self.catalog.table(key.parent);
         for (&own, &theirs) in key.columns.iter().zip(&key.parent_columns) {
             let (own, theirs) = (table.columns[own].ty, parent.columns[theirs].ty);
@@ -227,28 +227,6 @@ impl Definer<'_> {
         table.checks.iter_mut().for_each(|check| check.validated |= check.name == name);
         table.foreign_keys.iter_mut().for_each(|key| key.validated |= key.name == name);
         Ok(())
-    }
-
-    /// After a column has changed its type. A constraint that is NOT VALID need only still make sense.
-    pub(super) fn revalidate(&mut self, id: Id, position: usize) -> Result<()> {
-        let (table, mut due) = (self.catalog.table(id), Vec::new());
-        for check in table.checks.iter().filter(|check| check.condition.columns.contains(&position)) {
-            self.binder().stored_condition(&check.condition, table, STORED)?;
-            due.extend(check.validated.then(|| (id, check.name.clone())));
-        }
-        for (table, key) in self.catalog.foreign_keys() {
-            if (table.id == id && key.columns.contains(&position))
-                || (key.parent == id && key.parent_columns.contains(&position))
-            {
-                self.check_key_types(table, key)?;
-                // Notes of deferred rows hold values of the old type.
-                if self.run(&format!("SELECT 1 {}", deferred_rows(key)))? {
-                    return refuse("changing the type of a key that has deferred checks pending");
-                }
-                due.extend(key.validated.then(|| (table.id, key.name.clone())));
-            }
-        }
-        due.into_iter().try_for_each(|(table, name)| self.validate(table, &name))
     }
 
     /// `value` is what a column holds, or is about to.
@@ -306,11 +284,6 @@ pub fn check_constraint_name(table: &Table, name: &str) -> Result<()> {
         fail!(DUPLICATE_OBJECT, "constraint \"{name}\" for relation \"{}\" already exists", table.name);
     }
     Ok(())
-}
-
-/// The notes of a key's pending checks, from FROM on.
-fn deferred_rows(key: &ForeignKey) -> String {
-    format!("FROM {} WHERE foreign_key = {} AND value <> x''", layout::DEFERRED, key.id)
 }
 
 pub fn no_constraint(table: &Table, name: &str) -> SqlError {

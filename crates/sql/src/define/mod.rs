@@ -11,6 +11,7 @@ mod parameters;
 pub mod read;
 mod regclass;
 mod rename;
+mod retype;
 mod sequence;
 mod table;
 pub mod tree;
@@ -26,6 +27,7 @@ use crate::{
     Answer,
     bind::{Binder, STORED, finish},
     catalog::{Catalog, Expression, Id, Part, Relation, Table},
+    naming,
     run::{self, Inputs, Runner},
     sqlite::layout,
     syntax::{self, Tree, refuse},
@@ -109,7 +111,10 @@ impl<'a> Definer<'a> {
 
     /// For IF EXISTS, before it passes over a name that this database lacks.
     fn check_absent(&self, name: &str) -> Result<()> {
-        if name.starts_with("pg_") { Err(crate::catalog::no_relation(name)) } else { Ok(()) }
+        if name.starts_with("pg_") {
+            return Err(crate::catalog::no_relation(name));
+        }
+        self.runner.connection.context().naming.check_absent()
     }
 
     /// A deferred check speaks of a table as it was, so the table must stay so until the check is made.
@@ -127,6 +132,10 @@ impl<'a> Definer<'a> {
 
     /// Hands the name back, if a new relation can have it.
     fn free(&self, name: String) -> Result<String> {
+        let context = self.runner.connection.context();
+        if context.is_missing {
+            return naming::no_schema(&context.database);
+        }
         if self.catalog.find(&name).is_some() {
             fail!(DUPLICATE_TABLE, "relation \"{name}\" already exists");
         }
@@ -150,9 +159,11 @@ impl<'a> Definer<'a> {
         if matches!(purpose, Purpose::Check | Purpose::Predicate) {
             binder.require(value, Type::Bool, if purpose == Purpose::Check { "CHECK" } else { "WHERE" })?;
         }
-        let mut columns: Vec<_> = binder.used.iter().filter_map(|part| part.column).collect();
-        columns.sort_unstable();
-        columns.dedup();
+        // In the order of their first use, which is how `pg_constraint` lists them.
+        let mut columns = Vec::new();
+        for column in binder.used.iter().filter_map(|part| part.column) {
+            columns.extend((!columns.contains(&column)).then_some(column));
+        }
         Ok(Expression { text: syntax::stored(expr, syntax::expression)?, columns })
     }
 

@@ -126,7 +126,7 @@ impl Definer<'_> {
     }
 }
 
-fn expressions(table: &mut Table) -> Vec<&mut Expression> {
+pub fn expressions(table: &mut Table) -> Vec<&mut Expression> {
     let mut all: Vec<_> = table.checks.iter_mut().map(|check| &mut check.condition).collect();
     all.extend(
         table.columns.iter_mut().filter_map(|column| {

@@ -4,7 +4,7 @@ use values::{Result, Type, fail};
 
 use super::{Definer, tree::SequenceOptions};
 use crate::{
-    catalog::{Fill, Id, Part, Relation, Sequence},
+    catalog::{Id, Part, Relation, Sequence},
     sequence::Counters,
     sqlite::layout,
     syntax::refuse,
@@ -50,6 +50,7 @@ impl Definer<'_> {
             max: i64::MAX,
             cycle: false,
             cache: 1,
+            unlogged: owner.is_some_and(|owner| self.catalog.table(owner.relation).unlogged),
             owner,
         };
         retype(&mut sequence, ty)?;
@@ -92,11 +93,7 @@ impl Definer<'_> {
     }
 
     fn owner(&self, sequence: &Sequence, column: Option<&(String, String)>) -> Result<Option<Part>> {
-        let mut fills =
-            self.catalog.tables.iter().flat_map(|table| &table.columns).map(|column| &column.fill);
-        if fills
-            .any(|fill| matches!(fill, Fill::Identity { sequence: own, always: _ } if *own == sequence.id))
-        {
+        if self.catalog.is_identity(sequence) {
             return refuse("changing the owner of an identity column's sequence");
         }
         let Some((table, column)) = column else { return Ok(None) };

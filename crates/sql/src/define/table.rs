@@ -171,7 +171,9 @@ impl Definer<'_> {
     ) -> Result<()> {
         let fill = match &column.source {
             None => return Ok(()),
-            Some(Source::Default(expr)) => self.default(expr)?,
+            Some(Source::Default(expr)) => {
+                self.default(expr, &self.catalog.table(table).columns[position])?
+            }
             Some(Source::Generated(expr)) => {
                 Fill::Generated(self.row_expression(expr, table, Purpose::Generated)?)
             }
@@ -194,7 +196,7 @@ impl Definer<'_> {
         Ok(Fill::Identity { sequence: self.own_sequence(table, position, options)?, always: *always })
     }
 
-    pub(super) fn default(&self, expr: &Expr) -> Result<Fill> {
+    pub(super) fn default(&self, expr: &Expr, column: &Column) -> Result<Fill> {
         refuse_subquery(expr, "a DEFAULT expression")?;
         let text = syntax::stored(expr, syntax::expression)?;
         // The commonest default is held by oid, so that no insert has to look its name up.
@@ -207,7 +209,8 @@ impl Definer<'_> {
             .transpose()?
         {
             Some(Relation::Sequence(sequence)) => Ok(Fill::Serial(sequence.id)),
-            _ if text == "NULL" => Ok(Fill::Null),
+            // PostgreSQL forgets this default, unless it has wrapped it in a cast to the column's length.
+            _ if text == "NULL" && column.typmod == Typmod::NONE => Ok(Fill::Null),
             _ => Ok(Fill::Default(text)),
         }
     }

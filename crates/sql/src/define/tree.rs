@@ -31,12 +31,20 @@ impl Definition {
             Self::CreateIndex(_) => Command::Create(Object::Index),
             Self::CreateView(_) => Command::Create(Object::View),
             Self::CreateSequence { .. } => Command::Create(Object::Sequence),
-            Self::Alter { kind, .. } => Command::Alter(*kind),
-            Self::Drop { kind, .. } => Command::Drop(*kind),
+            Self::Alter { kind, name: _, if_exists: _, alteration: _ } => Command::Alter(*kind),
+            Self::Drop { kind, names: _, if_exists: _, cascade: _ } => Command::Drop(*kind),
             Self::Truncate { .. } => Command::Truncate,
             Self::Comment { .. } => Command::Comment,
         }
     }
+}
+
+/// CREATE or DROP, of a database or a schema.
+pub struct Managed {
+    pub command: Command,
+    /// IF EXISTS, or IF NOT EXISTS.
+    pub lenient: bool,
+    pub cascade: bool,
 }
 
 /// VACUUM, ANALYZE or LOCK. There is nothing to do but see that what they name exists.

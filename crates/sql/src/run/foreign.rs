@@ -189,8 +189,10 @@ impl Changer<'_> {
         }
         let Some(row) = runner.first(rows, Inputs::of(old), &child.types)? else { return Ok(()) };
         let link = child.link(key.id);
+        // Only NO ACTION can be deferred.
         if action != Action::Restrict
-            && (runner.exists(&link.parent_exists, &row)? || self.defer(key, &row)?)
+            && (runner.exists(&link.parent_exists, &row)?
+                || (action == Action::Nothing && self.defer(key, &row)?))
         {
             return Ok(());
         }

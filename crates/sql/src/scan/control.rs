@@ -241,7 +241,10 @@ pub fn session_calls(mut cursor: Cursor) -> Option<Vec<Call>> {
     loop {
         calls.push(call(&mut cursor)?);
         if !cursor.eat_kind(Kind::Comma) {
-            return (cursor.rest.is_empty() && calls.len() <= MAX_CALLS).then_some(calls);
+            // Only the database knows whether it exists, and so whether it is the current schema.
+            let needs_session =
+                calls.iter().any(|call: &Call| call.function != SessionFunction::CurrentSchema);
+            return (needs_session && cursor.rest.is_empty() && calls.len() <= MAX_CALLS).then_some(calls);
         }
     }
 }

@@ -23,6 +23,8 @@ pub struct Names {
     pub public: bool,
     /// It names a table without a qualifier, so the search path decides.
     pub unqualified: bool,
+    /// It creates or drops a database, and calls it a schema.
+    pub says_schema: bool,
     /// It reads the catalog, which every database has.
     pub catalog: bool,
     /// It reads `pg_database`.
@@ -65,6 +67,12 @@ impl Names {
             ("pg_catalog" | "information_schema", _) => {
                 self.catalog = true;
                 return Ok(false);
+            }
+            ("pg_temp" | "pg_toast", _) => {
+                return Err(SqlError::unsupported(
+                    format_args!("the schema {qualifier}"),
+                    "Use plain tables.",
+                ));
             }
             ("public", _) => self.public = true,
             (_, Some(earlier)) if **earlier != *qualifier => return Err(two_databases(earlier, qualifier)),
@@ -222,6 +230,10 @@ impl Walk {
                 if !self.names.note(&part(0))? {
                     fail!(INSUFFICIENT_PRIVILEGE, "\"{}\" belongs to the system", part(0));
                 }
+                if self.names.public && !self.names.says_schema {
+                    let hint = "That name stands for the database that you connected to.";
+                    return Err(SqlError::unsupported("a database called public", hint));
+                }
                 self.manages_database = true;
                 0
             }
@@ -303,7 +315,12 @@ impl Walk {
                 self.frame.lists_tables = tokens[0].kind == Kind::Word(Keyword::Drop);
                 self.wanted = if self.creating_index { Wanted::Nothing } else { Wanted::Table };
             }
-            Keyword::Database if index == 1 && leads_definition => self.wanted = Wanted::Database,
+            Keyword::Database if index == 1 && leads_definition => {
+                if let Kind::Word(Keyword::Create | Keyword::Drop) = tokens[0].kind {
+                    self.names.says_schema = tokens[index].text(text).eq_ignore_ascii_case("schema");
+                    self.wanted = Wanted::Database;
+                }
+            }
             // A label may be any word.
             _ if before == Some(Kind::Word(Keyword::As))
                 && !matches!(keyword, Keyword::With | Keyword::Table) => {}

@@ -212,6 +212,12 @@ fn grants(cursor: &mut Cursor, grant: bool, changes: &mut Vec<RoleChange>) -> Re
     } else {
         return Err(refused());
     };
+    let (mut ahead, to_all) = (*cursor, cursor.rest.last().map(|last| last.text(cursor.text)));
+    if ahead.eat_any(&["on schema public", "on all tables in schema public"])
+        || to_all.is_some_and(|role| role.eq_ignore_ascii_case("public"))
+    {
+        return Err(refused());
+    }
     let databases = if cursor.eat("on all databases") {
         vec![None]
     } else if cursor.eat_any(&["on database", "on schema", "on all tables in schema"]) {

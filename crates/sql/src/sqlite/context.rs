@@ -6,7 +6,7 @@ use account::Metered;
 use rusqlite::types::Value as Held;
 use values::{Cell, Env, Result, SqlError, Type, Value};
 
-use crate::{Settings, Stop, catalog::Catalog, sequence::Counters};
+use crate::{Naming, PUBLIC, Reached, Settings, Stop, catalog::Catalog, sequence::Counters};
 
 /// Handling a row ourselves takes about as long as this many of SQLite's steps.
 pub const STEPS_PER_ROW: usize = 10;
@@ -15,6 +15,9 @@ pub const STEPS_PER_ROW: usize = 10;
 pub struct Context {
     pub env: Env,
     pub database: String,
+    /// Whether there is no such database, and the statement runs on an empty stand-in.
+    pub is_missing: bool,
+    pub naming: Naming,
     pub settings: Option<Arc<Settings>>,
     pub databases: Option<Arc<[String]>>,
     pub roles: Option<Arc<[(String, bool)]>>,
@@ -28,6 +31,44 @@ pub struct Context {
 }
 
 impl Context {
+    /// What the client calls this database, as a schema.
+    pub fn schema(&self) -> &str {
+        if self.naming.reached == Reached::ByConnection { PUBLIC } else { &self.database }
+    }
+
+    /// The database that the client connected to.
+    pub fn connected_to(&self) -> &str {
+        self.naming.session.as_ref().map_or(&self.database, |session| &session.database)
+    }
+
+    /// Whether a schema of this name is this database.
+    pub fn is_own_schema(&self, name: &str) -> bool {
+        !self.is_missing
+            && (name == self.database || (name == PUBLIC && self.connected_to() == self.database))
+    }
+
+    /// The schemas of the search path, without this one if it is missing.
+    pub fn search_path(&self) -> Vec<&str> {
+        let Some(session) = &self.naming.session else { return vec![self.schema()] };
+        session
+            .path
+            .iter()
+            .map(String::as_str)
+            .filter(|name| !self.is_missing || *name != self.database)
+            .collect()
+    }
+
+    /// Whether its relations can be named without a qualifier.
+    pub fn is_on_path(&self) -> bool {
+        self.search_path().into_iter().any(|name| name == self.schema() || self.is_own_schema(name))
+    }
+
+    /// A relation's name as the client would have to write it.
+    pub fn visible_name(&self, name: &str) -> String {
+        let name = values::quote_identifier(name);
+        if self.is_on_path() { name } else { format!("{}.{name}", values::quote_identifier(self.schema())) }
+    }
+
     pub fn user(&self) -> &str {
         self.settings.as_ref().map_or("postgres", |settings| &settings.user)
     }

@@ -49,7 +49,6 @@ pub enum Signal {
 pub struct Sessions {
     /// The client's own.
     pub process: u32,
-    pub database: Arc<str>,
     /// Whether these are all there are, and not only one role's.
     pub are_all: bool,
     /// In the order of their processes.

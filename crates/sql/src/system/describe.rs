@@ -1,81 +1,180 @@
-//! Definitions written back as SQL, for `pg_get_indexdef` and its kin. Expressions come back as the
-//! client wrote them, not in PostgreSQL's spelling.
+//! Definitions written back as SQL, for `pg_get_indexdef` and its kin. An expression that `spell` cannot
+//! put in PostgreSQL's words comes back as the client wrote it.
 
 use values::quote_identifier as quote;
 
-use crate::catalog::{Action, Catalog, Column, Fill, ForeignKey, Id, Index, IndexKind, Key, Table, Term};
+use super::spell::{self, Style};
+use crate::{
+    catalog::{Action, Column, Expression, Fill, ForeignKey, Id, Index, IndexKind, Key, Table, Term},
+    sqlite::context::Context,
+};
+
+#[derive(Clone, Copy)]
+pub struct Describer<'a> {
+    pub context: &'a Context,
+    pub pretty: bool,
+}
 
 fn list(table: &Table, columns: &[usize]) -> String {
     table.names(columns).into_iter().map(quote).collect::<Vec<_>>().join(", ")
 }
 
-pub fn default(catalog: &Catalog, column: &Column) -> Option<String> {
-    match &column.fill {
-        Fill::Null | Fill::Identity { .. } => None,
-        Fill::Default(text) => Some(text.clone()),
-        Fill::Generated(expression) => Some(expression.text.clone()),
-        Fill::Serial(sequence) => {
-            Some(format!("nextval('{}'::regclass)", quote(catalog.find_id(*sequence)?.name())))
-        }
+/// What follows a sort key. NULLs sort as the largest values unless it says otherwise.
+pub fn direction(descending: bool, nulls_first: bool) -> &'static str {
+    match (descending, nulls_first) {
+        (false, false) => "",
+        (false, true) => " NULLS FIRST",
+        (true, false) => " DESC NULLS LAST",
+        (true, true) => " DESC",
     }
 }
 
-pub fn key(table: &Table, key: &Key) -> String {
-    match &key.term {
-        Term::Column(position) => quote(&table.columns[*position].name),
-        Term::Expression(call) if call.text.ends_with(')') => call.text.clone(),
-        Term::Expression(expression) => format!("({})", expression.text),
+/// What stands for PostgreSQL's `pg_node_tree`, which only `pg_get_expr` can read: the plain form's
+/// length, the plain form, and the pretty one.
+pub fn tree(context: &Context, spell: impl Fn(Describer) -> Option<String>) -> Option<String> {
+    let (plain, pretty) = (spell(Describer::plain(context))?, spell(Describer { context, pretty: true })?);
+    Some(format!("{}:{plain}{pretty}", plain.len()))
+}
+
+pub fn read_tree(tree: &str, pretty: bool) -> Option<&str> {
+    let (length, forms) = tree.split_once(':')?;
+    forms.split_at_checked(length.parse().ok()?).map(|forms| if pretty { forms.1 } else { forms.0 })
+}
+
+impl<'a> Describer<'a> {
+    pub fn plain(context: &'a Context) -> Self {
+        Self { context, pretty: false }
+    }
+
+    fn style(self) -> Style<'a> {
+        Style { pretty: self.pretty, env: &self.context.env }
+    }
+
+    pub fn default(self, table: &Table, column: &Column) -> Option<String> {
+        match &column.fill {
+            Fill::Null | Fill::Identity { .. } => None,
+            Fill::Default(text) | Fill::Generated(Expression { text, .. }) => {
+                Some(spell::fill(self.style(), table, column, text).unwrap_or_else(|| text.clone()))
+            }
+            Fill::Serial(sequence) => {
+                let name = self.context.visible_name(self.context.catalog.find_id(*sequence)?.name());
+                Some(format!("nextval('{}'::regclass)", name.replace('\'', "''")))
+            }
+        }
+    }
+
+    pub fn condition(self, table: &Table, condition: &Expression) -> String {
+        spell::condition(self.style(), table, &condition.text).unwrap_or_else(|| condition.text.clone())
+    }
+
+    /// A key's column or expression, and whether an index can list it without brackets.
+    pub fn term(self, table: &Table, term: &Term) -> (String, bool) {
+        match term {
+            Term::Column(position) => (quote(&table.columns[*position].name), true),
+            Term::Expression(Expression { text, .. }) => {
+                spell::key(self.style(), table, text).unwrap_or_else(|| (text.clone(), false))
+            }
+        }
+    }
+
+    /// The keys without their options, and then the columns of INCLUDE.
+    pub fn index_columns(self, table: &Table, index: &Index) -> Vec<String> {
+        let key = |key: &Key| match self.term(table, &key.term) {
+            (text, true) => text,
+            (text, false) => format!("({text})"),
+        };
+        index.keys.iter().map(key).chain(table.names(&index.include).into_iter().map(quote)).collect()
+    }
+
+    pub fn index(self, table: &Table, index: &Index) -> String {
+        let with_options = |(mut text, key): (String, &Key)| {
+            let inherited =
+                if let Term::Column(at) = key.term { table.columns[at].collation.as_ref() } else { None };
+            text.extend(
+                key.collation
+                    .iter()
+                    .filter(|own| Some(*own) != inherited)
+                    .map(|name| format!(" COLLATE {}", quote(name))),
+            );
+            text.extend(key.operator_class.iter().map(|name| format!(" {name}")));
+            text + direction(key.descending, key.nulls_first)
+        };
+        let keys: Vec<_> =
+            self.index_columns(table, index).into_iter().zip(&index.keys).map(with_options).collect();
+        let on = match self.pretty {
+            true => self.context.visible_name(&table.name),
+            false => format!("{}.{}", quote(self.context.schema()), quote(&table.name)),
+        };
+        let (unique, method) =
+            (if index.is_unique() { "UNIQUE " } else { "" }, if index.hashed { "hash" } else { "btree" });
+        let mut text = format!(
+            "CREATE {unique}INDEX {} ON {on} USING {method} ({})",
+            quote(&index.name),
+            keys.join(", ")
+        );
+        text += &included(table, index);
+        if !index.parameters.is_empty() {
+            let spell = |(name, value): (&str, &str)| match quote(value) == value {
+                true => format!("{name}={value}"),
+                false => format!("{name}='{value}'"),
+            };
+            let parameters: Vec<_> =
+                index.parameters.iter().filter_map(|both| both.split_once('=')).map(spell).collect();
+            text += &format!(" WITH ({})", parameters.join(", "));
+        }
+        text.extend(
+            index.predicate.iter().map(|predicate| format!(" WHERE {}", self.condition(table, predicate))),
+        );
+        text
+    }
+
+    fn foreign_key(self, table: &Table, key: &ForeignKey) -> String {
+        let parent = self.context.catalog.table(key.parent);
+        let (own, theirs) = (list(table, &key.columns), list(parent, &key.parent_columns));
+        let mut text =
+            format!("FOREIGN KEY ({own}) REFERENCES {}({theirs})", self.context.visible_name(&parent.name));
+        text += if key.match_full { " MATCH FULL" } else { "" };
+        for (event, does) in [("UPDATE", key.on_update), ("DELETE", key.on_delete)] {
+            if does != Action::Nothing {
+                text += &format!(" ON {event} {}", does.words());
+            }
+        }
+        text + &flags(&[
+            (key.deferrable, " DEFERRABLE"),
+            (key.deferred, " INITIALLY DEFERRED"),
+            (!key.validated, " NOT VALID"),
+        ])
+    }
+
+    pub fn constraint(self, id: Id) -> Option<String> {
+        self.context.catalog.tables.iter().find_map(|table| {
+            if let Some(index) = table.indexes.iter().find(|index| index.id == id && index.is_constraint()) {
+                let kind = if index.kind == IndexKind::PrimaryKey { "PRIMARY KEY" } else { "UNIQUE" };
+                return Some(format!(
+                    "{kind} ({}){}",
+                    list(table, &index.columns()?),
+                    included(table, index)
+                ));
+            }
+            if let Some(check) = table.checks.iter().find(|check| check.id == id) {
+                let flags = flags(&[(check.no_inherit, " NO INHERIT"), (!check.validated, " NOT VALID")]);
+                return Some(format!("CHECK ({}){flags}", self.condition(table, &check.condition)));
+            }
+            table.foreign_keys.iter().find(|key| key.id == id).map(|key| self.foreign_key(table, key))
+        })
     }
 }
 
-/// `schema` qualifies the table's name, as it does unless the client asks for the pretty form.
-pub fn index(schema: Option<&str>, table: &Table, index: &Index) -> String {
-    let keys: Vec<_> =
-        index.keys.iter().map(|own| key(table, own) + if own.descending { " DESC" } else { "" }).collect();
-    format!(
-        "CREATE {}INDEX {} ON {}{} USING btree ({}){}",
-        if index.is_unique() { "UNIQUE " } else { "" },
-        quote(&index.name),
-        schema.map(|schema| quote(schema) + ".").unwrap_or_default(),
-        quote(&table.name),
-        keys.join(", "),
-        index.predicate.as_ref().map(|predicate| format!(" WHERE {}", predicate.text)).unwrap_or_default(),
-    )
-}
-
-fn foreign_key(catalog: &Catalog, table: &Table, key: &ForeignKey) -> String {
-    let parent = catalog.table(key.parent);
-    let (own, theirs) = (list(table, &key.columns), list(parent, &key.parent_columns));
-    let mut text = format!("FOREIGN KEY ({own}) REFERENCES {}({theirs})", quote(&parent.name));
-    for (event, does) in [("UPDATE", key.on_update), ("DELETE", key.on_delete)] {
-        if does != Action::Nothing {
-            text += &format!(" ON {event} {}", does.words());
-        }
+fn included(table: &Table, index: &Index) -> String {
+    if index.include.is_empty() {
+        String::new()
+    } else {
+        format!(" INCLUDE ({})", list(table, &index.include))
     }
-    let flags = [
-        (key.deferrable, " DEFERRABLE"),
-        (key.deferred, " INITIALLY DEFERRED"),
-        (!key.validated, " NOT VALID"),
-    ];
-    text.extend(flags.into_iter().filter_map(|(set, words)| set.then_some(words)));
-    text
 }
 
-pub fn constraint(catalog: &Catalog, id: Id) -> Option<String> {
-    catalog.tables.iter().find_map(|table| {
-        if let Some(index) = table.indexes.iter().find(|index| index.id == id && index.is_constraint()) {
-            let kind = if index.kind == IndexKind::PrimaryKey { "PRIMARY KEY" } else { "UNIQUE" };
-            return Some(format!("{kind} ({})", list(table, &index.columns()?)));
-        }
-        if let Some(check) = table.checks.iter().find(|check| check.id == id) {
-            return Some(format!(
-                "CHECK ({}){}",
-                check.condition.text,
-                if check.validated { "" } else { " NOT VALID" }
-            ));
-        }
-        table.foreign_keys.iter().find(|key| key.id == id).map(|key| foreign_key(catalog, table, key))
-    })
+fn flags(flags: &[(bool, &str)]) -> String {
+    flags.iter().filter_map(|&(is_set, words)| is_set.then_some(words)).collect()
 }
 
 /// What the columns of an index are called, which also goes into the name that is made up for it.

@@ -7,7 +7,9 @@ use values::{
 };
 
 use super::{
-    ADMINISTRATOR, Datum, OWN_NAMESPACE, SYSTEM_NAMESPACE, Signal, activity, bounds, describe, pg_catalog,
+    ADMINISTRATOR, Datum, OWN_NAMESPACE, SYSTEM_NAMESPACE, Signal, activity, bounds,
+    describe::{self, Describer},
+    pg_catalog, spell,
 };
 use crate::{
     catalog::{Catalog, Id, Part, Relation, no_relation},
@@ -166,9 +168,6 @@ static BUILTINS: &[Builtin] = &[
     define("version", &[], Text, |_, _| {
         Ok(concat!("PostgreSQL 15.0 (Bucketbound ", env!("CARGO_PKG_VERSION"), ")").into())
     }),
-    define("current_database", &[], Name, |context, _| {
-        Ok(context.sessions.as_ref().map_or(&*context.database, |sessions| &sessions.database).into())
-    }),
     define("pg_backend_pid", &[], Int4, |context, _| Ok(activity::sessions(context)?.process.datum())),
     define("pg_cancel_backend", &[Int4], Bool, |context, it| {
         activity::signal(context, &it[0], Signal::Cancel)
@@ -178,9 +177,13 @@ static BUILTINS: &[Builtin] = &[
         activity::signal(context, &it[0], Signal::Terminate)
     })
     .has_effects(),
-    define("current_schema", &[], Name, |context, _| Ok(context.database.as_str().into())),
+    define("current_database", &[], Name, |context, _| Ok(of_session(context)?.connected_to().into())),
+    define("current_schema", &[], Name, |context, _| {
+        Ok(of_session(context)?.search_path().first().copied().datum())
+    }),
     define("current_schemas", &[Bool], Type::Array(&Name), |context, implicit| {
-        Ok(["pg_catalog", &context.database][usize::from(!implicit[0].bool())..].to_vec().datum())
+        let system = implicit[0].bool().then_some("pg_catalog");
+        Ok(system.into_iter().chain(of_session(context)?.search_path()).collect::<Vec<_>>().datum())
     }),
     define("current_user", &[], Name, |context, _| Ok(context.user().into())),
     define("pg_get_userbyid", &[Oid], Name, |_, role| {
@@ -198,12 +201,14 @@ static BUILTINS: &[Builtin] = &[
     })
     .gives(Alias::Class),
     define("to_regclass", &[Text], Oid, |context, name| {
-        Ok(class(&context.catalog, &context.database, name[0].text()).datum())
+        let found = class(&context.catalog, &context.database, name[0].text());
+        found.map_or_else(|| context.naming.check_absent().map(|()| Value::Null), |id| Ok(id.datum()))
     })
     .gives(Alias::Class),
     define("regclassout", &[Oid], Text, |context, oid| {
         let system = || pg_catalog::CLASSES.iter().find(|(_, own)| *own == id(oid)).map(|(name, _)| *name);
-        Ok(written(oid, context.catalog.find_id(id(oid)).map(Relation::name).or_else(system).map(quote)))
+        let own = context.catalog.find_id(id(oid)).map(|relation| context.visible_name(relation.name()));
+        Ok(written(oid, own.or_else(|| system().map(quote))))
     }),
     define("regtypein", &[Text], Oid, |_, name| read(name, |name| Ok(type_named(name)?.oid())))
         .gives(Alias::Type),
@@ -218,13 +223,13 @@ static BUILTINS: &[Builtin] = &[
     define("regnamespacein", &[Text], Oid, |context, name| {
         read(name, |name| match name.trim_matches('"') {
             "pg_catalog" => Ok(SYSTEM_NAMESPACE),
-            own if own == "public" || own == context.database => Ok(OWN_NAMESPACE),
+            own if own == "public" || context.is_own_schema(own) => Ok(OWN_NAMESPACE),
             _ => fail!(UNKNOWN_SCHEMA, "schema \"{name}\" does not exist"),
         })
     })
     .gives(Alias::Namespace),
     define("regnamespaceout", &[Oid], Text, |context, oid| {
-        let names = [(SYSTEM_NAMESPACE, "pg_catalog"), (OWN_NAMESPACE, &context.database)];
+        let names = [(SYSTEM_NAMESPACE, "pg_catalog"), (OWN_NAMESPACE, context.schema())];
         Ok(written(oid, names.into_iter().find(|(own, _)| *own == id(oid)).map(|(_, name)| quote(name))))
     }),
     define("int2vectorout", &[Type::Array(&Type::Int2)], Text, |_, vector| {
@@ -239,39 +244,43 @@ static BUILTINS: &[Builtin] = &[
     })
     .takes_nulls(),
     define("pg_table_is_visible", &[Oid], Bool, |context, oid| {
-        Ok(context.catalog.find_id(id(oid)).map(|_| true).into())
+        Ok(context.catalog.find_id(id(oid)).map(|_| context.is_on_path()).into())
     }),
     define("pg_type_is_visible", &[Oid], Bool, |_, oid| Ok(Type::from_oid(id(oid)).map(|_| true).into())),
     define("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
-    define("pg_get_expr", &[Text, Oid, Bool], Text, |_, expression| Ok(expression[0].clone())).optional(1),
-    define("pg_get_constraintdef", &[Oid, Bool], Text, |context, oid| {
-        Ok(describe::constraint(&context.catalog, id(oid)).into())
+    define("pg_get_expr", &[Text, Oid, Bool], Text, |_, arguments| {
+        Ok(describe::read_tree(arguments[0].text(), is_pretty(arguments, 2)).datum())
+    })
+    .optional(1),
+    define("pg_get_constraintdef", &[Oid, Bool], Text, |context, arguments| {
+        Ok(Describer { context, pretty: is_pretty(arguments, 1) }.constraint(id(arguments)).into())
     })
     .optional(1),
     define("pg_get_indexdef", &[Oid, Int4, Bool], Text, |context, arguments| {
         let Some(Relation::Index(table, index)) = context.catalog.find_id(id(arguments)) else {
             return Ok(Value::Null);
         };
-        let schema = (!arguments.get(2).is_some_and(Value::bool)).then_some(&*context.database);
+        let describer = Describer { context, pretty: is_pretty(arguments, 2) };
         Ok(match arguments.get(1).map_or(0, Value::int) {
-            0 => describe::index(schema, table, index).into(),
-            number => index
-                .keys
-                .get((number - 1) as usize)
-                .map(|key| describe::key(table, key))
-                .unwrap_or_default()
-                .into(),
-        })
+            0 => describer.index(table, index),
+            number => describer
+                .index_columns(table, index)
+                .into_iter()
+                .nth((number - 1) as usize)
+                .unwrap_or_default(),
+        }
+        .into())
     })
     .optional(2),
-    define("pg_get_viewdef", &[Oid, Bool], Text, |context, oid| {
-        Ok(context
-            .catalog
-            .views
-            .iter()
-            .find(|view| view.id == id(oid))
-            .map(|view| format!(" {};", view.query))
-            .into())
+    define("pg_get_viewdef", &[Oid, Bool], Text, |context, arguments| {
+        let Some(Relation::View(view)) = context.catalog.find_id(id(arguments)) else {
+            return Ok(Value::Null);
+        };
+        spell::view(context, is_pretty(arguments, 1), view).map(Value::from).ok_or_else(|| {
+            let what = format_args!("spelling view \"{}\" as PostgreSQL does", view.name);
+            SqlError::unsupported(what, "The detail has its query as it was written.")
+                .with_detail(&view.query)
+        })
     })
     .optional(1)
     .of_relation(),
@@ -281,11 +290,14 @@ static BUILTINS: &[Builtin] = &[
         };
         let owner = Some(Part { relation: table.id, column: Some(table.position(arguments[1].text())?) });
         let sequence = context.catalog.sequences.iter().find(|sequence| sequence.owner == owner);
-        Ok(sequence.map(|sequence| format!("{}.{}", quote(&context.database), quote(&sequence.name))).into())
+        Ok(sequence.map(|sequence| format!("{}.{}", quote(context.schema()), quote(&sequence.name))).into())
     })
     .of_relation(),
-    define("obj_description", &[Oid, Name], Text, |context, oid| Ok(comment(context, id(oid), None)))
-        .optional(1),
+    define("obj_description", &[Oid, Name], Text, |context, arguments| {
+        let is_relation = arguments.get(1).is_none_or(|catalog| catalog.text() == "pg_class");
+        Ok(if is_relation { comment(context, id(arguments), None) } else { Value::Null })
+    })
+    .optional(1),
     define("col_description", &[Oid, Int4], Text, |context, arguments| {
         Ok(comment(context, id(arguments), Some((arguments[1].int() - 1) as usize)))
     }),
@@ -296,6 +308,18 @@ static BUILTINS: &[Builtin] = &[
     define("pg_get_statisticsobjdef_columns", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_relation_is_publishable", &[Oid], Bool, |_, _| Ok(false.into())).of_relation(),
 ];
+
+/// The session's names travel only with a statement that shows that it wants them.
+fn of_session(context: &Context) -> Result<&Context> {
+    if context.naming.session.is_none() && context.naming.reached != crate::Reached::Directly {
+        return syntax::refuse("the session's database or schema in a default, a check or a view");
+    }
+    Ok(context)
+}
+
+fn is_pretty(arguments: &[Value], at: usize) -> bool {
+    arguments.get(at).is_some_and(Value::bool)
+}
 
 fn id(arguments: &[Value]) -> Id {
     arguments[0].int() as Id

@@ -1,6 +1,6 @@
 //! What PostgreSQL's clients ask about a database: `pg_catalog`, `information_schema`, and the
 //! functions that go with them. All of it is made from the catalog when it is read, and shows that
-//! one database only, as a schema of the same name.
+//! one database only, as a schema: `public` if the client connected to it, and otherwise by its own name.
 
 mod activity;
 mod bounds;
@@ -8,6 +8,7 @@ mod describe;
 mod functions;
 mod information_schema;
 mod pg_catalog;
+pub mod spell;
 
 use std::ops::Range;
 
@@ -88,11 +89,17 @@ impl Table {
             let (name, ty) = column.split_once(':').expect("a column has a type");
             (
                 name,
-                Type::from_name(&ty.replace("byte", "\"char\"").replace("vector", "[]"))
+                Type::from_name(&ty.replace("byte", "\"char\"").replace("vector", "[]").replace("view", ""))
                     .expect("a type that we know"),
                 default,
             )
         })
+    }
+
+    /// The column, if any, that holds a view's oid and stands for its definition. That is spelt only if it
+    /// is read, since it may be refused.
+    pub fn view_definition(&self) -> Option<usize> {
+        self.columns.split_whitespace().position(|column| column.contains(":view"))
     }
 
     pub fn columns(&self) -> impl Iterator<Item = (&'static str, Type, Option<Alias>)> {
@@ -100,6 +107,12 @@ impl Table {
             self.columns.split_whitespace().map(|column| column.ends_with("vector").then_some(Alias::Vector));
         self.definitions().zip(aliases).map(|((name, ty, _), alias)| (name, ty, alias))
     }
+}
+
+/// Each schema's oid and name.
+fn namespaces(context: &Context) -> impl Iterator<Item = (u32, &str)> {
+    let own = (!context.is_missing).then(|| (OWN_NAMESPACE, context.schema()));
+    [(SYSTEM_NAMESPACE, "pg_catalog")].into_iter().chain(own)
 }
 
 /// As in PostgreSQL, `pg_catalog` is searched before the database's own tables.

@@ -3,8 +3,13 @@
 
 use values::{Category, Type};
 
-use super::{ADMINISTRATOR, OWN_NAMESPACE, Row, SYSTEM_NAMESPACE, Table, describe, row};
+use super::{
+    ADMINISTRATOR, Row, Table,
+    describe::{self, Describer},
+    row,
+};
 use crate::{
+    bind::{Binder, STORED},
     catalog::{self, Action, Column, Fill, Id, IndexKind, Relation, Term},
     sqlite::context::Context,
 };
@@ -22,7 +27,8 @@ const FIRST_DATABASE: Id = 16_384;
 const FIRST_ROLE: Id = 16_384;
 const HEAP: Id = 2;
 const BTREE: Id = 403;
-const DEFAULT_COLLATION: Id = 100;
+const HASH: Id = 405;
+const COLLATIONS: [(&str, Id); 4] = [("default", 100), ("C", 950), ("POSIX", 951), ("ucs_basic", 12_340)];
 
 const fn empty(name: &'static str, columns: &'static str) -> Table {
     Table { name, columns, rows: |_| Vec::new() }
@@ -42,7 +48,7 @@ pub const TABLES: &[Table] = &[
     Table {
         name: "pg_namespace",
         columns: "oid:oid nspname:name nspowner:oid=10 nspacl:text[]",
-        rows: |context| vec![row![oid: SYSTEM_NAMESPACE, nspname: "pg_catalog"], row![oid: OWN_NAMESPACE, nspname: &context.database]],
+        rows: |context| super::namespaces(context).map(|(oid, name)| row![oid: oid, nspname: name]).collect(),
     },
     Table {
         name: "pg_attribute",
@@ -50,14 +56,14 @@ pub const TABLES: &[Table] = &[
             atttypmod:int4 attstorage:byte attcompression:byte= attnotnull:bool atthasdef:bool atthasmissing:bool=f
             attidentity:byte attgenerated:byte attisdropped:bool attislocal:bool=t attinhcount:int4=0 attcollation:oid
             attacl:text[] attoptions:text[] attfdwoptions:text[]",
-        rows: |context| context.catalog.relations().flat_map(attributes).collect(),
+        rows: |context| context.catalog.relations().flat_map(|relation| attributes(context, relation)).collect(),
     },
     Table {
         name: "pg_attrdef",
         columns: "oid:oid=0 adrelid:oid adnum:int2 adbin:text",
         rows: |context| {
             let of = |table: &catalog::Table, (at, column): (usize, &Column)| {
-                Some(row![adrelid: table.id, adnum: at + 1, adbin: describe::default(&context.catalog, column)?])
+                Some(row![adrelid: table.id, adnum: at + 1, adbin: describe::tree(context, |it| it.default(table, column))?])
             };
             context.catalog.tables.iter().flat_map(|table| table.live_columns().filter_map(move |column| of(table, column))).collect()
         },
@@ -76,23 +82,23 @@ pub const TABLES: &[Table] = &[
             indisprimary:bool indisexclusion:bool=f indimmediate:bool=t indisclustered:bool=f indisvalid:bool=t
             indcheckxmin:bool=f indisready:bool=t indislive:bool=t indisreplident:bool=f indkey:int2vector indcollation:oid[]
             indclass:oid[] indoption:int2vector indexprs:text indpred:text",
-        rows: |context| indexes(context).map(|(table, own)| index(table, own)).collect(),
+        rows: |context| indexes(context).map(|(table, own)| index(context, table, own)).collect(),
     },
     Table {
         name: "pg_constraint",
         columns: "oid:oid conname:name connamespace:oid=2200 contype:byte condeferrable:bool=f condeferred:bool=f
             convalidated:bool=t conrelid:oid contypid:oid=0 conindid:oid=0 conparentid:oid=0 confrelid:oid=0
-            confupdtype:byte= confdeltype:byte= confmatchtype:byte= conislocal:bool=t coninhcount:int4=0
+            confupdtype:byte confdeltype:byte confmatchtype:byte conislocal:bool=t coninhcount:int4=0
             connoinherit:bool=f conkey:int2[] confkey:int2[] conbin:text",
-        rows: |context| context.catalog.tables.iter().flat_map(constraints).collect(),
+        rows: |context| context.catalog.tables.iter().flat_map(|table| constraints(context, table)).collect(),
     },
     Table {
         name: "pg_sequence",
-        columns: "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 seqcache:int8=1 seqcycle:bool",
+        columns: "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 seqcache:int8 seqcycle:bool",
         rows: |context| {
             let of = |own: &catalog::Sequence| {
                 row![seqrelid: own.id, seqtypid: own.ty.oid(), seqstart: own.start, seqincrement: own.increment,
-                     seqmax: own.max, seqmin: own.min, seqcycle: own.cycle]
+                     seqmax: own.max, seqmin: own.min, seqcache: own.cache, seqcycle: own.cycle]
             };
             context.catalog.sequences.iter().map(of).collect()
         },
@@ -122,12 +128,12 @@ pub const TABLES: &[Table] = &[
     Table {
         name: "pg_am",
         columns: "oid:oid amname:name amtype:byte",
-        rows: |_| vec![row![oid: HEAP, amname: "heap", amtype: "t"], row![oid: BTREE, amname: "btree", amtype: "i"]],
+        rows: |_| [(HEAP, "heap", "t"), (BTREE, "btree", "i"), (HASH, "hash", "i")].map(|(oid, name, kind)| row![oid: oid, amname: name, amtype: kind]).into(),
     },
     Table {
         name: "pg_collation",
         columns: "oid:oid collname:name collnamespace:oid=11 collisdeterministic:bool=t",
-        rows: |_| vec![row![oid: DEFAULT_COLLATION, collname: "default"], row![oid: 950, collname: "C"]],
+        rows: |_| COLLATIONS.map(|(name, oid)| row![oid: oid, collname: name]).into(),
     },
     Table {
         name: "pg_database",
@@ -153,9 +159,10 @@ pub const TABLES: &[Table] = &[
     Table {
         name: "pg_tables",
         columns: "schemaname:name tablename:name tableowner:name=postgres tablespace:name hasindexes:bool hasrules:bool=f
-            hastriggers:bool=f rowsecurity:bool=f",
+            hastriggers:bool rowsecurity:bool=f",
         rows: |context| {
-            let of = |table: &catalog::Table| row![schemaname: &context.database, tablename: &table.name, hasindexes: !table.indexes.is_empty()];
+            let of = |table: &catalog::Table| row![schemaname: context.schema(), tablename: &table.name, hasindexes: !table.indexes.is_empty(),
+                hastriggers: is_linked(context, table)];
             context.catalog.tables.iter().map(of).collect()
         },
     },
@@ -164,17 +171,17 @@ pub const TABLES: &[Table] = &[
         columns: "schemaname:name tablename:name indexname:name tablespace:name indexdef:text",
         rows: |context| {
             let of = |(table, index): (&catalog::Table, &catalog::Index)| {
-                row![schemaname: &context.database, tablename: &table.name, indexname: &index.name,
-                     indexdef: describe::index(Some(&context.database), table, index)]
+                row![schemaname: context.schema(), tablename: &table.name, indexname: &index.name,
+                     indexdef: Describer::plain(context).index(table, index)]
             };
             indexes(context).map(of).collect()
         },
     },
     Table {
         name: "pg_views",
-        columns: "schemaname:name viewname:name viewowner:name=postgres definition:text",
+        columns: "schemaname:name viewname:name viewowner:name=postgres definition:viewtext",
         rows: |context| {
-            let of = |view: &catalog::View| row![schemaname: &context.database, viewname: &view.name, definition: &view.query];
+            let of = |view: &catalog::View| row![schemaname: context.schema(), viewname: &view.name, definition: view.id.to_string()];
             context.catalog.views.iter().map(of).collect()
         },
     },
@@ -200,24 +207,44 @@ fn indexes(context: &Context) -> impl Iterator<Item = (&catalog::Table, &catalog
     context.catalog.tables.iter().flat_map(|table| table.indexes.iter().map(move |index| (table, index)))
 }
 
-fn class(context: &Context, relation: Relation) -> Row {
-    let mut row = row![oid: relation.id(), relname: relation.name(), relfilenode: relation.id()];
-    row.extend(match relation {
-        Relation::Table(table) => {
-            // PostgreSQL keeps foreign keys with triggers, and psql looks for them only if there are any.
-            let linked = context.catalog.foreign_keys().any(|(child, key)| child.id == table.id || key.parent == table.id);
-            row![relkind: "r", relam: HEAP, relnatts: table.columns.len(), relhasindex: !table.indexes.is_empty(),
-                 relchecks: table.checks.len(), relhastriggers: linked, relreplident: "d"]
-        }
-        Relation::Index(_, index) => row![relkind: "i", relam: BTREE, relnatts: index.keys.len()],
-        Relation::View(view) => row![relkind: "v", relam: 0, relnatts: view.columns.len()],
-        Relation::Sequence(_) => row![relkind: "S", relam: 0, relnatts: 3],
-    });
-    row
+/// PostgreSQL keeps foreign keys with triggers, and psql looks for them only if there are any.
+fn is_linked(context: &Context, table: &catalog::Table) -> bool {
+    context.catalog.foreign_keys().any(|(child, key)| child.id == table.id || key.parent == table.id)
 }
 
-fn collation(ty: Type) -> Id {
-    if ty.element().unwrap_or(ty).category() == Category::String { DEFAULT_COLLATION } else { 0 }
+fn class(context: &Context, relation: Relation) -> Row {
+    let (unlogged, parameters, own) = match relation {
+        Relation::Table(table) => {
+            let own = row![relkind: "r", relam: HEAP, relnatts: table.columns.len(), relhasindex: !table.indexes.is_empty(),
+                relchecks: table.checks.len(), relhastriggers: is_linked(context, table), relreplident: "d"];
+            (table.unlogged, &table.parameters[..], own)
+        }
+        Relation::Index(table, index) => {
+            let own = row![relkind: "i", relam: if index.hashed { HASH } else { BTREE }, relnatts: index.keys.len() + index.include.len()];
+            (table.unlogged, &index.parameters[..], own)
+        }
+        Relation::View(view) => (
+            false,
+            &view.parameters[..],
+            row![relkind: "v", relam: 0, relfilenode: 0, relnatts: view.columns.len(), relhasrules: true],
+        ),
+        Relation::Sequence(sequence) => {
+            (sequence.unlogged, &[][..], row![relkind: "S", relam: 0, relnatts: 3])
+        }
+    };
+    let common = row![oid: relation.id(), relname: relation.name(), relfilenode: relation.id(),
+        relpersistence: if unlogged { "u" } else { "p" },
+        reloptions: (!parameters.is_empty()).then(|| parameters.to_vec())];
+    [common, own].concat()
+}
+
+fn collation(ty: Type, chosen: Option<&str>) -> Id {
+    let name = match ty.element().unwrap_or(ty) {
+        Type::Name => chosen.unwrap_or("C"),
+        ty if ty.category() == Category::String => chosen.unwrap_or("default"),
+        _ => return 0,
+    };
+    COLLATIONS.iter().find(|(own, _)| *own == name).map_or(0, |(_, oid)| *oid)
 }
 
 fn storage(ty: Type) -> &'static str {
@@ -228,9 +255,9 @@ fn storage(ty: Type) -> &'static str {
     }
 }
 
-fn attributes(relation: Relation) -> Vec<Row> {
+fn attributes(context: &Context, relation: Relation) -> Vec<Row> {
     let of = |(at, column): (usize, &Column)| {
-        let Column { name, ty, typmod, not_null, fill, dropped, .. } = column;
+        let Column { name, ty, typmod, not_null, fill, dropped, collation: chosen } = column;
         let identity = match fill {
             Fill::Identity { always, .. } => ["d", "a"][usize::from(*always)],
             _ => "",
@@ -238,18 +265,37 @@ fn attributes(relation: Relation) -> Vec<Row> {
         row![attrelid: relation.id(), attname: name, atttypid: if *dropped { 0 } else { ty.oid() }, attlen: i32::from(ty.length()),
              attnum: at + 1, attndims: i32::from(ty.is_array()), atttypmod: typmod.0, attstorage: storage(*ty), attnotnull: *not_null,
              atthasdef: !matches!(fill, Fill::Null | Fill::Identity { .. }), attidentity: identity,
-             attgenerated: if matches!(fill, Fill::Generated(_)) { "s" } else { "" }, attisdropped: *dropped, attcollation: collation(*ty)]
+             attgenerated: if matches!(fill, Fill::Generated(_)) { "s" } else { "" }, attisdropped: *dropped, attcollation: collation(*ty, chosen.as_deref())]
     };
-    let Relation::Index(table, index) = relation else {
-        return relation.columns().iter().enumerate().map(of).collect();
+    let counter = |(name, ty): (&str, Type)| Column {
+        not_null: true,
+        ..Column::new(name.into(), ty, Default::default())
     };
-    let key = |key: &catalog::Key| match key.term {
-        Term::Column(position) => {
-            Column { not_null: false, fill: Fill::Null, ..table.columns[position].clone() }
+    let columns = match relation {
+        Relation::Table(_) | Relation::View(_) => relation.columns().to_vec(),
+        Relation::Index(table, index) => index_columns(context, table, index),
+        Relation::Sequence(_) => {
+            [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)]
+                .map(counter)
+                .into()
         }
-        Term::Expression(_) => Column::new("expr".into(), Type::Text, Default::default()),
     };
-    index.keys.iter().map(key).collect::<Vec<_>>().iter().enumerate().map(of).collect()
+    columns.iter().enumerate().map(of).collect()
+}
+
+fn index_columns(context: &Context, table: &catalog::Table, index: &catalog::Index) -> Vec<Column> {
+    let bound =
+        Binder::for_definition(&context.catalog, true).index_keys(table, index, STORED).unwrap_or_default();
+    let keys = bound.into_iter().zip(&index.keys).map(|(value, key)| {
+        let inherited =
+            if let Term::Column(at) = key.term { table.columns[at].collation.clone() } else { None };
+        (value, key.collation.clone().or(inherited))
+    });
+    let columns = keys.chain(index.include.iter().map(|&at| (STORED.value(table, at), None)));
+    let named = columns.zip(describe::index_column_names(table, index));
+    named
+        .map(|((value, collation), name)| Column { collation, ..Column::new(name, value.ty, value.typmod) })
+        .collect()
 }
 
 fn data_type(ty: Type) -> Row {
@@ -258,27 +304,31 @@ fn data_type(ty: Type) -> Row {
     row![oid: ty.oid(), typname: name, typlen: i32::from(ty.length()), typbyval: (1..=8).contains(&ty.length()),
          typtype: if matches!(ty, Type::Unknown | Type::Void) { "p" } else { "b" }, typcategory: char::from(ty.category() as u8).to_string(),
          typispreferred: ty.is_preferred(), typelem: ty.element().map_or(0, Type::oid), typarray: ty.array().map_or(0, Type::oid),
-         typinput: format!("{routine}in"), typreceive: format!("{routine}recv"), typstorage: storage(ty), typcollation: collation(ty)]
+         typinput: format!("{routine}in"), typreceive: format!("{routine}recv"), typstorage: storage(ty), typcollation: collation(ty, None)]
 }
 
-fn index(table: &catalog::Table, index: &catalog::Index) -> Row {
-    const DESCENDING_NULLS_FIRST: i32 = 3;
-    let (mut numbers, mut expressions) = (Vec::new(), Vec::new());
-    for key in &index.keys {
-        numbers.push(if let Term::Column(position) = key.term { position + 1 } else { 0 });
-        expressions.extend(matches!(key.term, Term::Expression(_)).then(|| describe::key(table, key)));
-    }
+fn index(context: &Context, table: &catalog::Table, index: &catalog::Index) -> Row {
+    let number = |key: &catalog::Key| if let Term::Column(position) = key.term { position + 1 } else { 0 };
+    let numbers: Vec<_> =
+        index.keys.iter().map(number).chain(index.include.iter().map(|at| at + 1)).collect();
     let options: Vec<_> =
-        index.keys.iter().map(|key| if key.descending { DESCENDING_NULLS_FIRST } else { 0 }).collect();
-    let count = index.keys.len();
-    row![indexrelid: index.id, indrelid: table.id, indnatts: count, indnkeyatts: count, indisunique: index.is_unique(),
+        index.keys.iter().map(|key| i32::from(key.descending) + 2 * i32::from(key.nulls_first)).collect();
+    let expressions = |describer: Describer| {
+        let keys =
+            index.keys.iter().filter(|key| number(key) == 0).map(|key| describer.term(table, &key.term).0);
+        keys.reduce(|list, next| format!("{list}, {next}"))
+    };
+    let (count, columns) = (index.keys.len(), index_columns(context, table, index));
+    let collations: Vec<_> =
+        columns.iter().take(count).map(|own| collation(own.ty, own.collation.as_deref())).collect();
+    row![indexrelid: index.id, indrelid: table.id, indnatts: numbers.len(), indnkeyatts: count, indisunique: index.is_unique(),
          indisprimary: index.kind == IndexKind::PrimaryKey, indkey: numbers, indoption: options, indclass: vec![0; count],
-         indcollation: vec![0; count], indexprs: (!expressions.is_empty()).then(|| expressions.join(", ")),
-         indpred: index.predicate.as_ref().map(|predicate| &predicate.text)]
+         indcollation: collations, indexprs: describe::tree(context, expressions),
+         indpred: describe::tree(context, |it| Some(it.condition(table, index.predicate.as_ref()?)))]
 }
 
 /// A key's constraint shares its index's oid.
-fn constraints(table: &catalog::Table) -> Vec<Row> {
+fn constraints(context: &Context, table: &catalog::Table) -> Vec<Row> {
     let numbers = |columns: &[usize]| columns.iter().map(|at| at + 1).collect::<Vec<_>>();
     let letter = |action| match action {
         Action::Nothing => "a",
@@ -293,13 +343,15 @@ fn constraints(table: &catalog::Table) -> Vec<Row> {
     });
     let checks = table.checks.iter().map(|check| {
         row![oid: check.id, conname: &check.name, contype: "c", conrelid: table.id, convalidated: check.validated,
-             conkey: numbers(&check.condition.columns), conbin: &check.condition.text]
+             connoinherit: check.no_inherit, conkey: Some(numbers(&check.condition.columns)).filter(|all| !all.is_empty()),
+             conbin: describe::tree(context, |it| Some(it.condition(table, &check.condition)))]
     });
     let foreign = table.foreign_keys.iter().map(|key| {
         row![oid: key.id, conname: &key.name, contype: "f", conrelid: table.id, convalidated: key.validated, connoinherit: true,
              condeferrable: key.deferrable, condeferred: key.deferred, conindid: key.parent_index, confrelid: key.parent,
-             confupdtype: letter(key.on_update), confdeltype: letter(key.on_delete), confmatchtype: "s",
+             confupdtype: letter(key.on_update), confdeltype: letter(key.on_delete), confmatchtype: if key.match_full { "f" } else { "s" },
              conkey: numbers(&key.columns), confkey: numbers(&key.parent_columns)]
     });
-    keys.chain(checks).chain(foreign).collect()
+    let blanks = |own| [row![confupdtype: " ", confdeltype: " ", confmatchtype: " "], own].concat();
+    keys.chain(checks).map(blanks).chain(foreign).collect()
 }

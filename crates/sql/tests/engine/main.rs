@@ -6,6 +6,7 @@ mod limits;
 mod sequences;
 #[path = "../support/mod.rs"]
 mod support;
+mod tidy;
 
 use std::sync::Arc;
 

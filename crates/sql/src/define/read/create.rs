@@ -105,7 +105,8 @@ impl Reader<'_, '_> {
         };
         let collation = self.after("collate", Self::dotted_name)?.or(inner_collation);
         self.eat("pg_catalog .");
-        let has_class = self.sees_name() && !self.sees("nulls first") && !self.sees("nulls last");
+        let has_class =
+            ![",", ")", "asc", "desc", "nulls first", "nulls last"].iter().any(|next| self.sees(next));
         let operator_class = has_class.then(|| self.name()).transpose()?;
         if has_class && self.sees("(") {
             return refuse("a parameter of an operator class");

@@ -1,12 +1,13 @@
 //! PostgreSQL's grammar of definitions.
 //!
 //! The parsing library reads the expressions, types and queries inside them. Its own grammar for
-//! definitions is the union of a dozen dialects: it takes clauses that PostgreSQL does not have, lacks
-//! some that it has, and drops a few without a trace. So each clause is named here, to be kept or
-//! refused, and whatever is not named is a syntax error.
+//! definitions is the union of a dozen dialects: it lacks clauses that PostgreSQL has, and drops a few
+//! without a trace. So each clause is named here, to be kept or refused. A statement that comes here is
+//! known to be valid (see [`crate::grammar`]), so what is not named ends as a refusal too.
 
 mod alter;
 mod create;
+mod database;
 mod table;
 
 use sqlparser::{
@@ -16,22 +17,13 @@ use sqlparser::{
 };
 use values::{Result, SqlError, SqlState, Type, fail};
 
+pub use database::database;
+
 use super::tree::{Commented, Definition, Parameter, SequenceOptions, Upkeep};
 use crate::{
     Command, Object,
     syntax::{self, Tree, refuse, syntax_error},
 };
-
-/// Words that can name nothing unless they are quoted.
-const RESERVED: &str = "\
-    all analyse analyze and any array as asc asymmetric authorization binary both case cast check collate \
-    collation column concurrently constraint create cross current_catalog current_date current_role \
-    current_schema current_time current_timestamp current_user default deferrable desc distinct do else end \
-    except false fetch for foreign freeze from full grant group having ilike in initially inner intersect into \
-    is isnull join lateral leading left like limit localtime localtimestamp natural not notnull null offset on \
-    only or order outer overlaps placing primary references returning right select session_user similar some \
-    symmetric table tablesample then to trailing true union unique user using variadic verbose when where \
-    window with";
 
 /// PostgreSQL's statements that we lack.
 const OTHER_VERBS: &str = "call, cluster, declare, do, explain, fetch, import foreign schema, listen, load, \
@@ -71,6 +63,10 @@ pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
         return Err(reader.unexpected());
     };
     Ok(Some(Tree::Definition(Box::new(definition))))
+}
+
+fn integer(digits: &str) -> Result<i64> {
+    Ok(Type::Int8.parse_text(digits, &Default::default())?.int())
 }
 
 struct Reader<'p, 'd>(&'p mut Parser<'d>);
@@ -125,26 +121,13 @@ impl Reader<'_, '_> {
         matches!(self.0.peek_token_ref().token, Token::EOF | Token::SemiColon)
     }
 
-    fn sees_name(&self) -> bool {
-        matches!(&self.0.peek_token_ref().token, Token::Word(word)
-            if word.quote_style.is_some() || !RESERVED.split(' ').any(|it| it.eq_ignore_ascii_case(&word.value)))
-    }
-
     fn name(&mut self) -> Result<String> {
-        if self.sees_name() { self.label() } else { Err(self.unexpected()) }
-    }
-
-    /// A name where even a reserved word is one.
-    fn label(&mut self) -> Result<String> {
         let Token::Word(word) = self.0.peek_token().token else { return Err(self.unexpected()) };
         self.0.advance_token();
         Ok(syntax::name(&word.into_ident(Span::empty())))
     }
 
     fn dotted_name(&mut self) -> Result<ObjectName> {
-        if !self.sees_name() {
-            return Err(self.unexpected());
-        }
         self.0.parse_object_name(false).map_err(syntax_error)
     }
 
@@ -210,9 +193,6 @@ impl Reader<'_, '_> {
 
     fn data_type(&mut self) -> Result<DataType> {
         self.refuse_any("a column of", "setof")?;
-        if !self.sees_name() {
-            return Err(self.unexpected());
-        }
         self.0.parse_data_type().map_err(syntax_error)
     }
 
@@ -226,8 +206,7 @@ impl Reader<'_, '_> {
     }
 
     fn integer(&mut self) -> Result<i64> {
-        let digits = self.number().ok_or_else(|| self.unexpected())?;
-        Ok(Type::Int8.parse_text(&digits, &Default::default())?.int())
+        integer(&self.number().ok_or_else(|| self.unexpected())?)
     }
 
     fn string(&mut self) -> Option<String> {
@@ -240,6 +219,11 @@ impl Reader<'_, '_> {
         };
         self.0.advance_token();
         Some(text)
+    }
+
+    /// What an option is set to: a number, a string or any word.
+    fn value(&mut self) -> Result<String> {
+        self.number().or_else(|| self.string()).map_or_else(|| self.name(), Ok)
     }
 
     fn cascade(&mut self) -> bool {
@@ -256,15 +240,12 @@ impl Reader<'_, '_> {
     }
 
     fn parameters(&mut self) -> Result<Vec<Parameter>> {
-        let value = |reader: &mut Self| {
-            reader.number().or_else(|| reader.string()).map_or_else(|| reader.label(), Ok)
-        };
         let parameter = |reader: &mut Self| {
-            let name = reader.label()?;
+            let name = reader.name()?;
             if reader.sees(".") {
                 return refuse(format_args!("a storage parameter of \"{name}\""));
             }
-            Ok((name, reader.after("=", value)?))
+            Ok((name, reader.after("=", Self::value)?))
         };
         self.bracketed(|reader| reader.list(parameter))
     }
@@ -300,10 +281,10 @@ impl Reader<'_, '_> {
                 "no minvalue" => options.min.replace(None).is_some(),
                 "no maxvalue" => options.max.replace(None).is_some(),
                 "start with" | "start" => options.start.replace(self.integer()?).is_some(),
-                "restart" if self.sees_name() || self.sees("as") || self.sees(")") || self.at_end() => {
-                    options.restart.replace(None).is_some()
-                }
-                "restart with" | "restart" => options.restart.replace(Some(self.integer()?)).is_some(),
+                "restart with" | "restart" => options
+                    .restart
+                    .replace(self.number().map(|digits| integer(&digits)).transpose()?)
+                    .is_some(),
                 "cache" => options.cache.replace(self.integer()?).is_some(),
                 "cycle" | "no cycle" => options.cycle.replace(word == "cycle").is_some(),
                 "owned by none" => options.owner.replace(None).is_some(),

@@ -1,7 +1,7 @@
 //! Columns and constraints, in CREATE TABLE and ALTER TABLE alike.
 
 use sqlparser::{
-    ast::{BinaryOperator, Expr, UnaryOperator},
+    ast::Expr,
     dialect::{Dialect, PostgreSqlDialect, Precedence},
 };
 use values::{Result, fail};
@@ -85,37 +85,15 @@ impl Reader<'_, '_> {
         Ok(true)
     }
 
-    /// Beside a column, a default with words for operators needs brackets, so that `NOT NULL` can follow it.
+    /// Beside a column, a default ends before anything as loose as IS, so that `NOT NULL` can follow it.
     fn default(&mut self) -> Result<Expr> {
-        let value =
-            self.0.parse_subexpr(PostgreSqlDialect {}.prec_value(Precedence::Is)).map_err(syntax_error)?;
-        self.refuse_any("a DEFAULT without brackets around", "is distinct from, is not distinct from")?;
-        let has_words = matches!(
-            value,
-            Expr::In { .. }
-                | Expr::Between { .. }
-                | Expr::Like { .. }
-                | Expr::ILike { .. }
-                | Expr::SimilarTo { .. }
-                | Expr::AtTimeZone { .. }
-                | Expr::AnyOp { .. }
-                | Expr::AllOp { .. }
-                | Expr::UnaryOp { op: UnaryOperator::Not, .. }
-                | Expr::BinaryOp { op: BinaryOperator::Overlaps, .. }
-        );
-        if has_words {
-            fail!(SYNTAX_ERROR, "syntax error in DEFAULT: its expression needs brackets");
-        }
-        Ok(value)
+        self.0.parse_subexpr(PostgreSqlDialect {}.prec_value(Precedence::Is)).map_err(syntax_error)
     }
 
     /// What follows GENERATED.
     pub(super) fn identity(&mut self) -> Result<Box<Identity>> {
         let always = self.either("always", "by default")?;
         self.expect("as identity")?;
-        if self.sees("( )") {
-            return Err(self.unexpected());
-        }
         let options =
             if self.sees("(") { self.bracketed(Self::sequence_options)? } else { Default::default() };
         if options.data_type.is_some() {
@@ -217,7 +195,7 @@ impl Reader<'_, '_> {
                         match (self.eat_any("not valid, no inherit"), &mut rule) {
                             (None, _) => break,
                             (Some("not valid"), Rule::Check { .. } | Rule::Foreign(_)) => not_valid = true,
-                            (Some(_), Rule::Check { no_inherit, .. }) => *no_inherit = true,
+                            (Some(_), Rule::Check { no_inherit, condition: _ }) => *no_inherit = true,
                             (Some(words), _) => {
                                 return refuse(words.to_uppercase() + " on this kind of constraint");
                             }

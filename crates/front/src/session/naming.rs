@@ -1,0 +1,63 @@
+//! Which database a statement's names lead to, and what the owner must know of how they did.
+
+use std::sync::Arc;
+
+use sql::{ALWAYS_THERE, Effect, Naming, PUBLIC, Reached, SessionNames, scan::Query};
+use values::{Result, SqlError, fail};
+
+use super::Session;
+use crate::Backend;
+
+impl<B: Backend> Session<'_, B> {
+    /// The one database that a statement names. `None` if it needs none.
+    pub(super) fn named_database<'q>(&'q self, query: &'q Query) -> Result<Option<&'q Arc<str>>> {
+        let settings = &self.settings.current;
+        if query.names.unqualified && settings.database.is_none() && settings.places().next().is_none() {
+            return Err(SqlError::unsupported(
+                "an unqualified name while search_path is empty",
+                "Qualify the name.",
+            ));
+        }
+        let database = query.names.resolve(&self.own, self.current_database())?;
+        if query.manages_database && *self.own != *ALWAYS_THERE {
+            let is_own = database == Some(&self.own);
+            if query.names.says_schema && (query.drops_database || !is_own) {
+                // Here it would be a database, shared with every other merchant who chose the same name.
+                return Err(SqlError::unsupported(
+                    "a schema inside a merchant's database",
+                    "Keep its tables in public. To create or drop a database, say DATABASE, or connect to postgres.",
+                ));
+            } else if query.drops_database && is_own {
+                self.check_access(|access| access.check(&self.own, query))?;
+                fail!(OBJECT_IN_USE, "cannot drop the currently open database");
+            }
+        }
+        Ok(database)
+    }
+
+    /// `CREATE SCHEMA IF NOT EXISTS public` must not bring back a database that has been dropped.
+    pub(super) fn effect(&self, query: &Query) -> Effect {
+        if query.names.says_schema && *self.own != *ALWAYS_THERE { Effect::Write } else { query.effect }
+    }
+
+    pub(super) fn naming(&self, query: &Query) -> Naming {
+        let (settings, names) = (&self.settings.current, &query.names);
+        let reached = match &names.qualifier {
+            Some(_) => Reached::ByQualifier,
+            None if names.public || settings.database.is_none() => Reached::ByConnection,
+            None => Reached::BySearchPath,
+        };
+        let first = self.current_database();
+        let is_elsewhere = |place| **first != *if place == PUBLIC { &*self.own } else { place };
+        let searches = names.unqualified || (names.qualifier.is_none() && !names.public);
+        let session = || SessionNames {
+            database: self.own.clone(),
+            path: settings.places().map(String::from).collect(),
+        };
+        Naming {
+            reached,
+            path_continues: searches && settings.places().skip(1).any(is_elsewhere),
+            session: names.catalog.then(|| Box::new(session())),
+        }
+    }
+}

@@ -1,0 +1,395 @@
+//! Expressions in PostgreSQL's own spelling, which tools take apart with patterns: `'open'::text` is a
+//! constant default to them, and a bare `'open'` is not.
+//!
+//! PostgreSQL keeps a typed tree and prints that. We keep the text, so we type it again here, by the same
+//! rules as `bind`, and print each cast that typing adds. Anything that we do not know how PostgreSQL
+//! would print gives `None`. The text has been through `bind` already, so there are no errors to report.
+
+mod call;
+mod view;
+
+use sqlparser::ast::{self, BinaryOperator, Expr, Ident, InTarget, UnaryOperator};
+use values::{Category, Env, Type, Typmod, Value, quote_identifier as quote};
+
+pub use view::view;
+
+use crate::{
+    bind::is_one_family,
+    catalog::{Column, Table},
+    syntax,
+};
+
+/// This runs on top of SQLite's own stack, and BETWEEN doubles what is inside it.
+const MAX_DEPTH: usize = 64;
+const MAX_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Style<'a> {
+    /// Whether to leave out the brackets that are not needed.
+    pub pretty: bool,
+    pub env: &'a Env,
+}
+
+/// What stands at the top of an expression, which decides where the pretty form needs brackets.
+#[derive(Clone, Copy, PartialEq)]
+enum Shape {
+    Atom,
+    Call,
+    Sum,
+    Product,
+    /// Any other operator, or a test such as IS NULL.
+    Operator,
+    Not,
+    And,
+    Or,
+    /// Never goes without brackets.
+    Loose,
+}
+
+#[derive(Clone)]
+struct Spelt {
+    text: String,
+    ty: Type,
+    typmod: Typmod,
+    shape: Shape,
+    /// If it is a constant. A string's type may still be unknown.
+    constant: Option<Value>,
+}
+
+impl Spelt {
+    fn new(text: String, ty: Type, shape: Shape) -> Self {
+        Self { text, ty, typmod: Typmod::NONE, shape, constant: None }
+    }
+
+    fn column(text: String, column: &Column) -> Self {
+        Self { typmod: column.typmod, ..Self::new(text, column.ty, Shape::Atom) }
+    }
+}
+
+struct Speller<'a> {
+    style: Style<'a>,
+    columns: &'a dyn Fn(&[Ident]) -> Option<Spelt>,
+    depth: usize,
+}
+
+fn over_row<T>(style: Style, table: &Table, spell: impl FnOnce(&mut Speller) -> T) -> T {
+    let columns = |parts: &[Ident]| {
+        let column = &table.columns[table.position(&syntax::name(parts.last()?)).ok()?];
+        Some(Spelt::column(quote(&column.name), column))
+    };
+    spell(&mut Speller { style, columns: &columns, depth: 0 })
+}
+
+/// A check or a predicate.
+pub fn condition(style: Style, table: &Table, text: &str) -> Option<String> {
+    over_row(style, table, |speller| Some(speller.typed(&syntax::expression(text).ok()?, Type::Bool)?.text))
+}
+
+/// An index's key, and whether it looks like a call, and so needs no brackets of its own.
+pub fn key(style: Style, table: &Table, text: &str) -> Option<(String, bool)> {
+    let key = over_row(style, table, |speller| speller.resolved(&syntax::expression(text).ok()?))?;
+    Some((key.text, key.shape == Shape::Call))
+}
+
+/// A column's default or generated value. The cast to the column's type is not shown.
+pub fn fill(style: Style, table: &Table, column: &Column, text: &str) -> Option<String> {
+    over_row(style, table, |speller| match speller.expression(&syntax::expression(text).ok()?)? {
+        literal if literal.ty == Type::Unknown => Some(speller.coerce(literal, column.ty)?.text),
+        value if value.ty == column.ty && [value.typmod, Typmod::NONE].contains(&column.typmod) => {
+            Some(value.text)
+        }
+        value => {
+            // The hidden casts, to the type and then to its length, still get their brackets.
+            let text = speller.operand(&value, &[]);
+            let is_loose = value.ty != column.ty && speller.coerce(value, column.ty)?.shape == Shape::Loose;
+            Some(if style.pretty && is_loose && column.typmod != Typmod::NONE {
+                format!("({text})")
+            } else {
+                text
+            })
+        }
+    })
+}
+
+/// `character` alone would mean `character(1)`.
+fn type_name(ty: Type, typmod: Typmod) -> String {
+    match (ty.element().unwrap_or(ty), typmod) {
+        (Type::Bpchar, Typmod::NONE) => format!("bpchar{}", if ty.is_array() { "[]" } else { "" }),
+        _ => ty.format(typmod),
+    }
+}
+
+fn list(values: &[Spelt]) -> String {
+    values.iter().map(|value| &*value.text).collect::<Vec<_>>().join(", ")
+}
+
+impl Speller<'_> {
+    fn expression(&mut self, expr: &Expr) -> Option<Spelt> {
+        self.depth += 1;
+        let spelt = if self.depth > MAX_DEPTH { None } else { self.form(syntax::unparenthesized(expr)) };
+        self.depth -= 1;
+        spelt.filter(|spelt| spelt.text.len() <= MAX_BYTES)
+    }
+
+    fn expressions<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Option<Vec<Spelt>> {
+        exprs.into_iter().map(|expr| self.expression(expr)).collect()
+    }
+
+    fn typed(&mut self, expr: &Expr, ty: Type) -> Option<Spelt> {
+        self.expression(expr).and_then(|value| self.coerce(value, ty))
+    }
+
+    /// Where nothing asks for a type, an unknown one is text.
+    fn resolved(&mut self, expr: &Expr) -> Option<Spelt> {
+        let value = self.expression(expr)?;
+        if value.ty == Type::Unknown { self.coerce(value, Type::Text) } else { Some(value) }
+    }
+
+    fn form(&mut self, expr: &Expr) -> Option<Spelt> {
+        use BinaryOperator::{And, Or};
+        match expr {
+            Expr::Identifier(name) => {
+                (self.columns)(std::slice::from_ref(name)).or_else(|| call::keyword(&name.value))
+            }
+            Expr::CompoundIdentifier(parts) => (self.columns)(parts),
+            Expr::Value(value) => self.literal(&value.value, ""),
+            Expr::UnaryOp { op, expr } => self.prefix(op, expr),
+            Expr::BinaryOp { op: op @ (And | Or), .. } => self.connective(op, expr),
+            Expr::BinaryOp { left, op, right } => self.infix(left, &op.to_string(), right),
+            Expr::Like { negated, any: false, expr, pattern, escape_char: None } => {
+                self.infix(expr, if *negated { "!~~" } else { "~~" }, pattern)
+            }
+            Expr::ILike { negated, any: false, expr, pattern, escape_char: None } => {
+                self.infix(expr, if *negated { "!~~*" } else { "~~*" }, pattern)
+            }
+            Expr::IsNull(operand) => self.test(operand, "NULL"),
+            Expr::IsNotNull(operand) => self.test(operand, "NOT NULL"),
+            Expr::IsTrue(operand) => self.test(operand, "TRUE"),
+            Expr::IsNotTrue(operand) => self.test(operand, "NOT TRUE"),
+            Expr::IsFalse(operand) => self.test(operand, "FALSE"),
+            Expr::IsNotFalse(operand) => self.test(operand, "NOT FALSE"),
+            Expr::IsDistinctFrom(left, right) => self.distinct(left, right),
+            Expr::IsNotDistinctFrom(left, right) => self.distinct(left, right).map(|test| self.not(&test)),
+            Expr::Between { expr, negated, low, high } => {
+                let (above, below, shape) =
+                    if *negated { ("<", ">", Shape::Or) } else { (">=", "<=", Shape::And) };
+                let subject = self.expression(expr)?;
+                let (low, high) = (self.expression(low)?, self.expression(high)?);
+                let ends =
+                    [self.operator(subject.clone(), above, low)?, self.operator(subject, below, high)?];
+                Some(self.connect(shape, &ends))
+            }
+            Expr::In { expr, target: InTarget::List(members), negated, .. } => {
+                self.membership(expr, members, *negated)
+            }
+            Expr::AnyOp { left, compare_op, right, .. } => {
+                let (left, right) = (self.expression(left)?, self.expression(right)?);
+                self.quantified(left, &compare_op.to_string(), "ANY", right)
+            }
+            Expr::AllOp { left, compare_op, right } => {
+                let (left, right) = (self.expression(left)?, self.expression(right)?);
+                self.quantified(left, &compare_op.to_string(), "ALL", right)
+            }
+            other => self.call(other),
+        }
+    }
+
+    fn literal(&self, value: &ast::Value, sign: &str) -> Option<Spelt> {
+        Some(match value {
+            ast::Value::Number(digits, _) => {
+                let read =
+                    |ty: Type| Some((ty.parse_text(&format!("{sign}{digits}"), self.style.env).ok()?, ty));
+                let (value, ty) = [Type::Int4, Type::Int8, Type::Numeric].into_iter().find_map(read)?;
+                self.constant(value, ty)
+            }
+            ast::Value::Boolean(truth) => self.constant((*truth).into(), Type::Bool),
+            ast::Value::Null => self.constant(Value::Null, Type::Unknown),
+            string => self.constant(string.clone().into_string()?.into(), Type::Unknown),
+        })
+    }
+
+    /// With its type, unless it would be read as that type anyway.
+    fn constant(&self, value: Value, ty: Type) -> Spelt {
+        let (mut text, is_plain) = self.bare(&value, ty);
+        if !is_plain && ty != Type::Unknown {
+            text += &format!("::{}", type_name(ty, Typmod::NONE));
+        }
+        Spelt { constant: Some(value), ..Spelt::new(text, ty, Shape::Atom) }
+    }
+
+    /// A constant without its type, and whether it needs none.
+    fn bare(&self, value: &Value, ty: Type) -> (String, bool) {
+        if value.is_null() {
+            return ("NULL".into(), false);
+        }
+        let text = if ty == Type::Unknown { value.text().into() } else { ty.to_text(value, self.style.env) };
+        let is_unsigned = text.starts_with(|first: char| first.is_ascii_digit());
+        match ty {
+            Type::Bool => (value.bool().to_string(), true),
+            Type::Int4 if is_unsigned => (text, true),
+            Type::Numeric if is_unsigned && text.contains('.') => (text, true),
+            _ => (format!("'{}'", text.replace('\'', "''")), false),
+        }
+    }
+
+    fn coerce(&self, value: Spelt, ty: Type) -> Option<Spelt> {
+        if value.ty == ty { Some(value) } else { self.cast(value, ty, Typmod::NONE) }
+    }
+
+    fn cast(&self, mut value: Spelt, ty: Type, typmod: Typmod) -> Option<Spelt> {
+        if value.ty == Type::Unknown {
+            // A definition's strings are read in UTC, and shown in the session's zone.
+            value = match value.constant? {
+                Value::Null => self.constant(Value::Null, ty),
+                text => self.constant(ty.parse_text(text.text(), &Env::default()).ok()?, ty),
+            };
+        }
+        if (value.ty, value.typmod) == (ty, typmod) {
+            return Some(value);
+        }
+        let operand = match &value.constant {
+            Some(constant) if value.ty == ty => self.bare(constant, ty).0,
+            _ if self.style.pretty => self.operand(&value, &[]),
+            _ => format!("({})", value.text),
+        };
+        // PostgreSQL brackets a cast that goes through text as it would its operand.
+        let is_textual = [ty, value.ty].iter().any(|ty| ty.category() == Category::String);
+        let is_function =
+            typmod != Typmod::NONE || !is_textual || matches!(value.ty, Type::Bpchar | Type::Bool);
+        let shape = if is_function || matches!(value.shape, Shape::Atom | Shape::Call) {
+            Shape::Atom
+        } else {
+            Shape::Loose
+        };
+        Some(Spelt { typmod, ..Spelt::new(format!("{operand}::{}", type_name(ty, typmod)), ty, shape) })
+    }
+
+    /// Gives the branches of a CASE, the members of an array or the like one type.
+    fn unify(&self, values: Vec<Spelt>) -> Option<Vec<Spelt>> {
+        let ty = values::common_type("", &values.iter().map(|value| value.ty).collect::<Vec<_>>()).ok()?;
+        values.into_iter().map(|value| self.coerce(value, ty)).collect()
+    }
+
+    /// The plain form brackets each operator.
+    fn compound(&self, text: String, ty: Type, shape: Shape) -> Spelt {
+        Spelt::new(if self.style.pretty { text } else { format!("({text})") }, ty, shape)
+    }
+
+    /// The pretty form brackets an operand, unless it has one of the shapes that bind `tighter`.
+    fn operand(&self, value: &Spelt, tighter: &[Shape]) -> String {
+        let is_safe = matches!(value.shape, Shape::Atom | Shape::Call) || tighter.contains(&value.shape);
+        if self.style.pretty && !is_safe { format!("({})", value.text) } else { value.text.clone() }
+    }
+
+    fn prefix(&mut self, operator: &UnaryOperator, operand: &Expr) -> Option<Spelt> {
+        match (operator, syntax::unparenthesized(operand)) {
+            (UnaryOperator::Not, _) => self.typed(operand, Type::Bool).map(|operand| self.not(&operand)),
+            (UnaryOperator::Minus, Expr::Value(value)) if matches!(value.value, ast::Value::Number(..)) => {
+                self.literal(&value.value, "-")
+            }
+            // The parser ranks these otherwise than PostgreSQL does.
+            (_, Expr::UnaryOp { .. } | Expr::BinaryOp { op: BinaryOperator::PGExp, .. }) => None,
+            _ => {
+                let operand = self.expression(operand)?;
+                let function = values::operator(&operator.to_string(), None, operand.ty).ok()?;
+                let operand = self.operand(&self.coerce(operand, function.args[0])?, &[]);
+                Some(self.compound(format!("{operator} {operand}"), function.result, Shape::Operator))
+            }
+        }
+    }
+
+    fn not(&self, operand: &Spelt) -> Spelt {
+        self.compound(format!("NOT {}", self.operand(operand, &[Shape::Operator])), Type::Bool, Shape::Not)
+    }
+
+    fn connective(&mut self, operator: &BinaryOperator, mut expr: &Expr) -> Option<Spelt> {
+        let mut operands = Vec::new();
+        while let Expr::BinaryOp { left, op, right } = syntax::unparenthesized(expr)
+            && op == operator
+        {
+            operands.push(self.typed(right, Type::Bool)?);
+            expr = left;
+        }
+        operands.push(self.typed(expr, Type::Bool)?);
+        operands.reverse();
+        Some(self.connect(if *operator == BinaryOperator::And { Shape::And } else { Shape::Or }, &operands))
+    }
+
+    fn connect(&self, shape: Shape, operands: &[Spelt]) -> Spelt {
+        let tighter = [Shape::Operator, Shape::Not, Shape::And, shape];
+        let operands: Vec<_> = operands.iter().map(|operand| self.operand(operand, &tighter)).collect();
+        self.compound(operands.join(if shape == Shape::And { " AND " } else { " OR " }), Type::Bool, shape)
+    }
+
+    fn infix(&mut self, left: &Expr, name: &str, right: &Expr) -> Option<Spelt> {
+        let (left, right) = (self.expression(left)?, self.expression(right)?);
+        self.operator(left, name, right)
+    }
+
+    /// The types that an operator takes, and the one that it gives.
+    fn signature(left: Type, name: &str, right: Type) -> Option<[Type; 3]> {
+        let function = values::operator(name, Some(left), right).ok()?;
+        // PostgreSQL compares dates with timestamps as they are, where we cast one of them.
+        let as_they_are = function.result == Type::Bool
+            && left.category() == Category::DateTime
+            && is_one_family(left, right);
+        Some(if as_they_are {
+            [left, right, Type::Bool]
+        } else {
+            [function.args[0], function.args[1], function.result]
+        })
+    }
+
+    fn operator(&self, left: Spelt, name: &str, right: Spelt) -> Option<Spelt> {
+        let [left_type, right_type, result] = Self::signature(left.ty, name, right.ty)?;
+        let (shape, on_left, on_right): (_, &[_], &[_]) = match name {
+            "+" | "-" => (Shape::Sum, &[Shape::Sum, Shape::Product], &[Shape::Product]),
+            "*" | "/" | "%" => (Shape::Product, &[Shape::Product], &[]),
+            _ => (Shape::Operator, &[], &[]),
+        };
+        let left = self.operand(&self.coerce(left, left_type)?, on_left);
+        let right = self.operand(&self.coerce(right, right_type)?, on_right);
+        Some(self.compound(format!("{left} {name} {right}"), result, shape))
+    }
+
+    fn test(&mut self, operand: &Expr, what: &str) -> Option<Spelt> {
+        let operand =
+            if what.ends_with("NULL") { self.expression(operand)? } else { self.typed(operand, Type::Bool)? };
+        Some(self.compound(format!("{} IS {what}", self.operand(&operand, &[])), Type::Bool, Shape::Operator))
+    }
+
+    fn distinct(&mut self, left: &Expr, right: &Expr) -> Option<Spelt> {
+        let [left, right] = self.compared(left, right)?.map(|operand| self.operand(&operand, &[]));
+        // PostgreSQL makes IS NOT NULL of a comparison with NULL.
+        let is_plain = ![&left, &right].iter().any(|operand| operand.starts_with("NULL::"));
+        is_plain
+            .then(|| self.compound(format!("{left} IS DISTINCT FROM {right}"), Type::Bool, Shape::Operator))
+    }
+
+    fn compared(&mut self, left: &Expr, right: &Expr) -> Option<[Spelt; 2]> {
+        let (left, right) = (self.expression(left)?, self.expression(right)?);
+        let [left_type, right_type, _] = Self::signature(left.ty, "=", right.ty)?;
+        Some([self.coerce(left, left_type)?, self.coerce(right, right_type)?])
+    }
+
+    /// A list of constants becomes an array.
+    fn membership(&mut self, subject: &Expr, members: &[Expr], negated: bool) -> Option<Spelt> {
+        let (name, quantifier) = if negated { ("<>", "ALL") } else { ("=", "ANY") };
+        if let [only] = members {
+            return self.infix(subject, name, only);
+        }
+        let subject = self.expression(subject)?;
+        let members = Speller { columns: &|_| None, ..*self }.expressions(members)?;
+        let members = self.unify([vec![subject.clone()], members].concat())?;
+        let array =
+            Spelt::new(format!("ARRAY[{}]", list(&members[1..])), members[0].ty.array()?, Shape::Atom);
+        self.quantified(subject, name, quantifier, array)
+    }
+
+    fn quantified(&self, left: Spelt, name: &str, quantifier: &str, array: Spelt) -> Option<Spelt> {
+        let [left_type, element, _] = Self::signature(left.ty, name, array.ty.element().unwrap_or(array.ty))?;
+        let left = self.operand(&self.coerce(left, left_type)?, &[]);
+        let array = self.operand(&self.coerce(array, element.array()?)?, &[]);
+        Some(self.compound(format!("{left} {name} {quantifier} ({array})"), Type::Bool, Shape::Loose))
+    }
+}
