@@ -43,6 +43,18 @@ async fn signatures(oracle: &Oracle) -> Vec<Signature> {
 }
 
 impl Signature {
+    fn is_repeatable_function(&self) -> bool {
+        let reads_clock = self.name == "age" && self.oids.len() == 1;
+        !(reads_clock || UNREPEATABLE.split(' ').any(|name| name == self.name) || is_aggregate(&self.name))
+    }
+
+    /// An instance, unless we refuse it or would cast its arguments first.
+    fn known_instance(&self, random: &mut StdRng) -> Option<Vec<Type>> {
+        self.instance(random).filter(|types| match resolve(&self.name, types) {
+            Ok((wanted, _)) => wanted == *types,
+            Err(error) => error.state != SqlState::NOT_SUPPORTED,
+        })
+    }
     /// With random types for the polymorphic ones. None if it needs a type that we lack.
     fn instance(&self, random: &mut StdRng) -> Option<Vec<Type>> {
         let scalars: Vec<_> = types().into_iter().filter(|ty| !ty.is_array()).collect();
@@ -84,37 +96,58 @@ async fn every_overload_gives_postgres_answers() {
     let signatures = signatures(&oracle).await;
     for zone in ZONES {
         oracle.set_zone(zone).await;
-        for signature @ Signature { name, oids } in &signatures {
-            if UNREPEATABLE.split(' ').any(|other| other == name)
-                || name == "age" && oids.len() == 1
-                || is_aggregate(name)
-            {
+        for signature @ Signature { name, .. } in &signatures {
+            if !signature.is_repeatable_function() {
                 continue;
             }
             for _ in scaled(25) {
-                let Some(types) = signature.instance(&mut random) else { break };
-                match resolve(name, &types) {
-                    Err(error) if error.state == SqlState::NOT_SUPPORTED => break,
-                    Ok((wanted, _)) if wanted != types => break,
-                    _ => {}
+                let Some(types) = signature.known_instance(&mut random) else { break };
+                let argument = |(at, &ty)| Argument::for_call(&mut random, ty, &oracle.env, name, at);
+                let args = types.iter().enumerate().map(argument).collect();
+                claim_call(&mut oracle, signature, &types, args);
+            }
+        }
+    }
+    oracle.finish().await;
+}
+
+fn claim_call(
+    oracle: &mut Oracle,
+    Signature { name, oids }: &Signature,
+    types: &[Type],
+    args: Vec<Argument>,
+) {
+    let env = &oracle.env;
+    let (values, sql): (Vec<_>, Vec<_>) = args.into_iter().map(|arg| (arg.value, arg.sql)).unzip();
+    let ours = match is_set_function(name) {
+        true => set_function(name, types).and_then(|found| {
+            Ok((found.result, found.call(&values, env)?.take(MAX_ROWS).collect::<Result<_>>()?))
+        }),
+        false => function(name, types).and_then(|found| {
+            let found = Function::from_symbol(&found.symbol()).unwrap();
+            Ok((found.result, vec![found.call(&values, env)?]))
+        }),
+    };
+    let query = format!("SELECT {} x LIMIT {MAX_ROWS}", call_sql(name, &sql));
+    oracle.claim_rows(&format!("{name}{oids:?}"), &query, ours);
+}
+
+/// Chance leaves gaps. Here every argument of every overload is in turn NULL and each edge of its type.
+#[tokio::test]
+async fn every_overload_takes_every_odd_argument() {
+    let (mut oracle, mut random) = (Oracle::start().await, random());
+    let signatures = signatures(&oracle).await;
+    for round in scaled(1) {
+        oracle.set_zone(ZONES[round as usize % ZONES.len()]).await;
+        for signature @ Signature { name, .. } in signatures.iter().filter(|it| it.is_repeatable_function()) {
+            let Some(types) = signature.known_instance(&mut random) else { continue };
+            for (position, &ty) in types.iter().enumerate() {
+                for odd in Argument::odd(ty, &oracle.env, name, position) {
+                    let argument = |(at, &ty)| Argument::for_call(&mut random, ty, &oracle.env, name, at);
+                    let mut args: Vec<_> = types.iter().enumerate().map(argument).collect();
+                    args[position] = odd;
+                    claim_call(&mut oracle, signature, &types, args);
                 }
-                let env = &oracle.env;
-                let args = types
-                    .iter()
-                    .enumerate()
-                    .map(|(at, &ty)| Argument::for_call(&mut random, ty, env, name, at));
-                let (values, sql): (Vec<_>, Vec<_>) = args.map(|arg| (arg.value, arg.sql)).unzip();
-                let ours = match is_set_function(name) {
-                    true => set_function(name, &types).and_then(|found| {
-                        Ok((found.result, found.call(&values, env)?.take(MAX_ROWS).collect::<Result<_>>()?))
-                    }),
-                    false => function(name, &types).and_then(|found| {
-                        let found = Function::from_symbol(&found.symbol()).unwrap();
-                        Ok((found.result, vec![found.call(&values, env)?]))
-                    }),
-                };
-                let query = format!("SELECT {} x LIMIT {MAX_ROWS}", call_sql(name, &sql));
-                oracle.claim_rows(&format!("{name}{oids:?}"), &query, ours);
             }
         }
     }
