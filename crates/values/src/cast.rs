@@ -74,7 +74,8 @@ pub fn cast(from: Type, to: Type, typmod: Typmod, context: Coercion) -> Result<F
             [from, to].iter().any(|ty| matches!(ty, Date | Time | Timestamp | Timestamptz | Interval))
         }
     };
-    let explicit = context == Coercion::Explicit;
+    // The two differ only in how they apply a modifier, and one expression should have one name.
+    let explicit = context == Coercion::Explicit || typmod == Typmod::NONE;
     Ok(Function {
         name: if explicit { EXPLICIT } else { ASSIGNMENT },
         args: vec![from],
@@ -192,6 +193,9 @@ fn constrain(value: Value, ty: Type, typmod: Typmod, explicit: bool) -> Result<V
         }
         Value::Numeric(number) => number.constrain(typmod)?.into(),
         Value::Int(micros) => time::round_micros(micros, typmod.second_digits()).into(),
+        Value::Interval(interval) if interval.micros.unsigned_abs() > (i64::MAX - time::SECOND) as u64 => {
+            return Err(crate::error::wraps_around("rounding an interval"));
+        }
         Value::Interval(interval) => crate::Interval {
             micros: time::round_micros(interval.micros, typmod.second_digits()),
             ..interval

@@ -96,6 +96,16 @@ pub fn unquote(quoted: &str) -> Result<String> {
     check_text(serde_json::from_str(quoted).map_err(invalid)?)
 }
 
+/// PostgreSQL reports a zero byte as it meets it, and we only once all the text has been read.
+pub fn first_mistake(text: &str, error: SqlError) -> SqlError {
+    match error.state == crate::SqlState::INVALID_TEXT && text.contains("\\u0000") {
+        true => {
+            SqlError::unsupported("malformed jsonb with \\u0000 in it", "Correct it, and leave that out.")
+        }
+        false => error,
+    }
+}
+
 fn check_text(text: String) -> Result<String> {
     if text.contains('\0') {
         fail!(UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");

@@ -190,7 +190,7 @@ impl Binder<'_> {
                 let values = self.unify(name, values)?;
                 let sql =
                     format!("{name}({}, {}, {})", values[0].sql, self.offset(offset, 0)?, values[1].sql);
-                Typed::new(sql, values[0].ty)
+                Typed { typmod: Typmod::NONE, ..values[0].moved_to(sql) }
             }
             _ => fail!(UNDEFINED_FUNCTION, "function {name} does not take these arguments"),
         })

@@ -137,8 +137,8 @@ impl Binder<'_> {
     /// The operand and the candidates in their common type, if they have one with an equality.
     fn alike(&mut self, operand: &Typed, candidates: &[Typed]) -> Result<Option<Vec<Typed>>> {
         let all = [std::slice::from_ref(operand), candidates].concat();
-        let equality =
-            values::common_type("IN", &types(&all)).and_then(|ty| values::operator("=", Some(ty), ty));
+        let equality = values::common_type("IN", &types(&all))
+            .and_then(|ty| values::operator("=", Some(operand.ty), ty));
         match equality {
             Ok(equality) if equality.native == Some(Native::Comparison) && candidates.len() > 1 => {
                 // A parameter among the candidates gets the common type, and the operand the operator's.
@@ -146,7 +146,8 @@ impl Binder<'_> {
                 let mut all = self.like_aliases(all)?;
                 let candidates = self.coerce_all(all.split_off(1), &common)?;
                 all.extend_from_slice(&candidates);
-                self.coerce_all(all, &vec![equality.args[0]; candidates.len() + 1]).map(Some)
+                let wanted = [vec![equality.args[0]], vec![equality.args[1]; candidates.len()]].concat();
+                self.coerce_all(all, &wanted).map(Some)
             }
             _ => Ok(None),
         }

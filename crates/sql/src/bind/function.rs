@@ -87,7 +87,7 @@ impl Binder<'_> {
             ("nullif", [left, right]) => {
                 let (left, right) = self.comparable(vec![left.clone()], "=", vec![right.clone()])?;
                 let sql = format!("nullif({}, {})", left[0].collated(), right[0].collated());
-                Ok(Typed { nullable: true, ..left[0].moved_to(sql) })
+                Ok(Typed { nullable: true, alias: None, ..left[0].moved_to(sql) })
             }
             ("current_timestamp" | "localtimestamp" | "localtime", [digits])
                 if let Some(Direct::Constant(Value::Int(digits))) = digits.direct =>

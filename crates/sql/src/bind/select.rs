@@ -114,6 +114,16 @@ impl Binder<'_> {
 
         let scope = self.scope();
         let grouped = scope.aggregated || !group_by.is_empty() || having.is_some();
+        // Two copies of a subquery differ in their SQL, so we cannot tell that they are the same expression.
+        let has_subquery = |sql: &String| sql.contains("(SELECT ");
+        let mut unmatched = order.iter().filter(|key| distinct && key.output.is_none());
+        refuse_any(&[
+            (
+                !scope.ungrouped.is_empty() && scope.keys.iter().any(has_subquery),
+                "repeating a subquery of GROUP BY",
+            ),
+            (unmatched.any(|key| has_subquery(&key.value.sql)), "repeating a subquery of SELECT DISTINCT"),
+        ])?;
         if let Some(name) = scope.ungrouped.first().filter(|_| grouped).map(|field| &field.name) {
             fail!(
                 GROUPING_ERROR,

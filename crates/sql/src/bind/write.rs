@@ -270,7 +270,8 @@ impl<'a> Binder<'a> {
             let known = inputs.iter().position(|input| input.sql == field.value.sql);
             let (at, ty) = (known.unwrap_or(inputs.len()), field.value.ty);
             inputs.extend(known.is_none().then(|| field.value.clone()));
-            field.value = Typed { typmod: field.value.typmod, ..Typed::slot(Slot::Input(at, ty), ty) };
+            let slot = Typed::slot(Slot::Input(at, ty), ty);
+            field.value = Typed { direct: slot.direct, nullable: true, ..field.value.moved_to(slot.sql) };
         }
         inputs.splice(width..width, values);
 

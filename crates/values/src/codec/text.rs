@@ -34,7 +34,9 @@ impl Type {
             }
             Self::Interval => Interval::parse(text)?.into(),
             Self::Json => json::validate(text).map(|()| text)?.into(),
-            Self::Jsonb => json::Json::parse(text)?.into_value()?,
+            Self::Jsonb => {
+                json::Json::parse(text).map_err(|error| json::first_mistake(text, error))?.into_value()?
+            }
             Self::Array(element) => array::parse(*element, text, env)?,
         })
     }

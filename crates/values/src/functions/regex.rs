@@ -17,6 +17,8 @@ const MAX_PATTERN_BYTES: usize = 1 << 16;
 const MAX_COMPILING_STEPS: usize = 2_500_000;
 const BYTES_PER_COMPILING_STEP: usize = 8;
 const CACHED_PATTERNS: usize = 8;
+/// The C library, which PostgreSQL asks, leaves out the spaces that do not break a line.
+const SPACE: &str = "[\\s--[\\x{85}\\x{a0}\\x{2007}\\x{202f}]]";
 
 thread_local! {
     /// A statement matches the same few patterns against every row.
@@ -26,7 +28,7 @@ thread_local! {
 pub struct Pattern {
     source: String,
     ignore_case: bool,
-    /// Whether it has a quantifier such as `*?`, whose choice PostgreSQL makes in its own way.
+    /// Whether it has a quantifier such as `*?` or `(a*)+`, whose choice PostgreSQL makes in its own way.
     lazy: bool,
     nfa: NFA,
 }
@@ -58,6 +60,10 @@ impl Pattern {
         account::spend(steps)?;
         account::reserve(steps * BYTES_PER_COMPILING_STEP)?;
         let (translated, lazy) = translate(source).ok_or_else(|| refusal(source))?;
+        // PostgreSQL pairs a letter only with its own upper and lower case, which for these are not one letter's.
+        if ignore_case && source.contains(['İ', 'ı', 'ſ', 'ς']) {
+            return Err(refusal(source));
+        }
         // Without case, PostgreSQL takes both classes for all letters.
         let cased = ["Uppercase", "Lowercase"].into_iter().filter(|_| ignore_case);
         let translated = cased.fold(translated, |pattern, class| pattern.replace(class, "Alphabetic"));
@@ -120,7 +126,21 @@ fn translate(source: &str) -> Option<(String, bool)> {
     let mut out = String::new();
     let mut chars = source.chars();
     let (mut lazy, mut after_atom) = (false, false);
+    // Where each open group starts in `out`, and the group that has just been closed.
+    let (mut open, mut closed) = (Vec::new(), None);
     while let Some(c) = chars.next() {
+        // Of a group that repeats, the two keep different rounds if its rounds can differ in shape.
+        if let Some(start) = closed.take().filter(|_| "*+{".contains(c)) {
+            let group: &str = &out[start..];
+            let inside = group[1..].replace("(?:", "").replace("\\x{", "").replace("\\p{", "");
+            lazy |=
+                inside.contains('(') || (!group.starts_with("(?:") && inside.contains(['*', '+', '?', '{']));
+        }
+        match c {
+            '(' => open.push(out.len()),
+            ')' => closed = open.pop(),
+            _ => {}
+        }
         match c {
             '*' | '+' | '?' | '{' if !after_atom => return None,
             '{' => {
@@ -157,7 +177,11 @@ fn escape(c: char) -> Option<String> {
     Some(match c {
         'd' => "[0-9]".into(),
         'D' => "[^0-9]".into(),
-        's' | 'S' | 'w' | 'W' | 'n' | 'r' | 't' => format!("\\{c}"),
+        's' => SPACE.into(),
+        'S' => format!("[^{SPACE}]"),
+        'w' => "[\\p{Alphabetic}\\p{Nd}_]".into(),
+        'W' => "[^\\p{Alphabetic}\\p{Nd}_]".into(),
+        'n' | 'r' | 't' => format!("\\{c}"),
         _ if c.is_alphanumeric() => return None,
         _ => literal(c),
     })
@@ -167,11 +191,11 @@ fn escape(c: char) -> Option<String> {
 fn class(chars: &mut Chars) -> Option<String> {
     const NAMED: [(&str, &str); 6] = [
         (":digit:]", "0-9"),
-        (":alpha:]", "\\p{Alphabetic}"),
-        (":alnum:]", "\\p{Alphabetic}0-9"),
-        (":upper:]", "\\p{Uppercase}"),
-        (":lower:]", "\\p{Lowercase}"),
-        (":space:]", "\\s"),
+        (":alpha:]", "\\p{Alphabetic}[\\p{Nd}--0-9]"),
+        (":alnum:]", "\\p{Alphabetic}\\p{Nd}"),
+        (":upper:]", "\\p{Uppercase}\\p{Lt}"),
+        (":lower:]", "\\p{Lowercase}ǅǈǋǲ"),
+        (":space:]", SPACE),
     ];
     let mut out = String::from(if eat(chars, "^") { "[^" } else { "[" });
     let start = out.len();

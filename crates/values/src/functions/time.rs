@@ -76,7 +76,7 @@ fn arithmetic(table: &mut Scalars) {
             .stable_if(zoned);
         table
             .add(&format!("-({ty}, interval) -> {result}"), |call| {
-                shift(call, 0, call[1].interval().negate()?)
+                shift(call, 0, call[1].interval().negate().map_err(|_| wraps_around("an interval"))?)
             })
             .stable_if(zoned);
     }

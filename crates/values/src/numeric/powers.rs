@@ -53,7 +53,13 @@ impl Numeric {
     pub fn power(&self, exponent: &Self) -> Result<Self> {
         check_power(self.likeness(), exponent.likeness(), exponent.finite().is_none_or(Decimal::is_integer))?;
         let (Self::Finite(base), Self::Finite(exponent)) = (self, exponent) else {
-            let float = |x: &Self| x.finite().map_or(x.likeness(), Decimal::to_f64);
+            // A number too small for a float still has its sign.
+            let float = |x: &Self| {
+                x.finite().map(Decimal::to_f64).filter(|&x| x != 0.0).unwrap_or(match x.finite() {
+                    Some(_) => x.likeness() * f64::MIN_POSITIVE,
+                    None => x.likeness(),
+                })
+            };
             return Ok(Self::from_likeness(float(self).powf(float(exponent))));
         };
         let whole = exponent.to_i64().and_then(|n| i32::try_from(n).ok()).filter(|_| exponent.is_integer());

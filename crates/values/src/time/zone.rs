@@ -74,7 +74,9 @@ impl Zone {
         let abbreviated = abbreviation.map(|(_, hours)| Self::fixed(hours * HOUR));
         match abbreviated.or_else(|| Self::region(name)).or_else(|| Self::posix(name)) {
             Some(zone) => Ok(zone),
-            None if name.contains('/') => fail!(INVALID_PARAMETER, "time zone \"{name}\" not recognized"),
+            None if name.contains('/') && !name.starts_with("posix/") && !name.starts_with("right/") => {
+                fail!(INVALID_PARAMETER, "time zone \"{name}\" not recognized")
+            }
             None => Err(SqlError::unsupported(
                 format_args!("time zone \"{name}\""),
                 "Name a region, such as Europe/Paris.",

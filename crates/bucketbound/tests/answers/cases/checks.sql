@@ -560,3 +560,273 @@ SELECT interval '1 decade 2147483647 years'
 SELECT interval '200000000 years'
 SELECT interval '-2147483648 days ago'
 SELECT d < timestamp '2027-01-15', date '300000-01-01' > now(), date '300000-01-01' < timestamp 'infinity' FROM t
+
+## corners of grouping, subqueries, sets, windows and writes
+CREATE TABLE t (id int PRIMARY KEY, a int, b text, v varchar(5), c char(3), n numeric(6,2), f float8, d date, j json, jb jsonb, arr int[], ok bool)
+INSERT INTO t VALUES (1, 10, 'x', 'ab', 'a', 1.5, 1.5, '2027-01-01', '{"a":1}', '{"a":1}', '{1,2}', true), (2, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL), (3, 0, 'y', 'ab ', 'a ', -2, 'NaN', '2027-02-01', '[]', '[]', '{}', false), (4, 10, 'X', 'b', 'b', 1.50, '-0', 'infinity', '1', '1', '{NULL,3}', true)
+CREATE TABLE u (id bigint, a int, s smallint UNIQUE)
+INSERT INTO u VALUES (1, 10, 1), (1, 5, 2), (5, NULL, NULL)
+CREATE TABLE e (x int, y int)
+CREATE VIEW w AS SELECT id, a FROM t
+CREATE SEQUENCE q
+SELECT a + 1, sum(a + 1) OVER (ORDER BY a + 1) FROM t GROUP BY a + 1
+SELECT lower(v), count(*) FROM t GROUP BY v::text
+SELECT a + 1.5 FROM t GROUP BY a::numeric
+SELECT a::bigint + 1 FROM t GROUP BY a::bigint ORDER BY a::bigint
+SELECT v || 'x' FROM t GROUP BY v HAVING v > 'a'
+SELECT v = b FROM t GROUP BY v, b
+SELECT DISTINCT v FROM t ORDER BY v::text
+SELECT DISTINCT v::text FROM t ORDER BY v::text
+SELECT DISTINCT a::int8 FROM t ORDER BY a::int8
+SELECT DISTINCT ON (a % 2) a % 2, id FROM t ORDER BY a % 2, id
+SELECT (SELECT v::text) FROM t GROUP BY v
+SELECT (SELECT lower(v)) FROM t GROUP BY v
+SELECT coalesce(a, 0::int8) FROM t GROUP BY coalesce(a, 0::int8)
+SELECT a IN (1, 2) FROM t GROUP BY a IN (1, 2)
+SELECT a IN (SELECT 1) FROM t GROUP BY a IN (SELECT 1)
+? SELECT (SELECT max(s) FROM u WHERE u.a = t.a) FROM t GROUP BY (SELECT max(s) FROM u WHERE u.a = t.a)
+? SELECT DISTINCT (SELECT max(s) FROM u WHERE u.a = t.a) FROM t ORDER BY (SELECT max(s) FROM u WHERE u.a = t.a)
+SELECT a = ANY ('{1}') FROM t GROUP BY a = ANY ('{1}')
+SELECT a > 0 AND 10 / a > 0 FROM t GROUP BY a > 0 AND 10 / a > 0
+SELECT a > 0 AND 10 / a > 0 AND true FROM t GROUP BY a > 0 AND 10 / a > 0
+SELECT count(*) FROM t GROUP BY a > 0 AND 10 / a > 0 HAVING a > 0 AND 10 / a > 0
+SELECT DISTINCT ON (a + 1) id FROM t ORDER BY a + 1, id
+SELECT sum(a), sum(a) FROM t ORDER BY sum(a)
+SELECT DISTINCT sum(a + 1) FROM t GROUP BY b ORDER BY sum(a + 1)
+SELECT DISTINCT rank() OVER (ORDER BY a) FROM t ORDER BY rank() OVER (ORDER BY a)
+SELECT a, count(*) FROM t GROUP BY t.a ORDER BY count(*), 1
+SELECT * FROM t GROUP BY id
+SELECT t.*, count(*) FROM t LEFT JOIN u USING (a) GROUP BY t.id
+SELECT u.a FROM u GROUP BY s
+SELECT count(*) FROM (SELECT 1/a FROM t) z
+SELECT count(*) FROM (SELECT sum(a) FROM t) z
+SELECT 1 FROM (SELECT generate_series(1, 3)) z
+SELECT count(*) FROM (SELECT DISTINCT a, 1 FROM t) z
+SELECT EXISTS (SELECT count(*) FROM e), EXISTS (SELECT 1 FROM t LIMIT 0), EXISTS (SELECT DISTINCT a FROM t OFFSET 3), EXISTS (SELECT 1 FROM e HAVING true), EXISTS (SELECT a FROM t EXCEPT SELECT a FROM t)
+SELECT EXISTS (SELECT a FROM t UNION SELECT a FROM t OFFSET 3)
+SELECT (SELECT id FROM t ORDER BY id LIMIT 2)
+SELECT (SELECT id FROM t ORDER BY id LIMIT 1 OFFSET 9), (SELECT id FROM t ORDER BY id DESC OFFSET 3), (SELECT 1 LIMIT 0), (SELECT count(*) FROM t OFFSET 1)
+SELECT (SELECT DISTINCT a FROM t WHERE a = 10), (SELECT 1 UNION SELECT 1)
+SELECT (SELECT 1 UNION ALL SELECT 1)
+? SELECT (VALUES (1), (2))
+SELECT ARRAY(SELECT id FROM t ORDER BY id DESC), ARRAY(SELECT a FROM t UNION SELECT a FROM u ORDER BY 1 DESC), ARRAY(SELECT DISTINCT b FROM t ORDER BY b DESC)
+SELECT array_agg(id) FROM (SELECT id FROM t ORDER BY b DESC, id) z
+SELECT string_agg(b, ',') FROM (SELECT b FROM t ORDER BY b DESC) z
+SELECT a, array_agg(id) FROM (SELECT * FROM t ORDER BY a, id DESC) z GROUP BY a
+SELECT id FROM (SELECT id FROM t ORDER BY id DESC) z LIMIT 1
+SELECT id, row_number() OVER () FROM (SELECT id FROM t ORDER BY id DESC) z
+WITH z AS (SELECT id FROM t ORDER BY id DESC) SELECT json_agg(id) FROM z
+SELECT count(*) FROM (SELECT id FROM t ORDER BY 1/a) z
+SELECT id FROM t WHERE a NOT IN (SELECT a FROM u)
+SELECT id, (a, id) IN (SELECT a, id FROM u), (a, id) NOT IN ((10, NULL), (0, 3)), a <> ALL (SELECT x FROM e), a = ANY ('{}'), a > ALL (SELECT a FROM u) FROM t
+SELECT id FROM t WHERE n IN (SELECT 1.5) OR f IN (SELECT 0)
+SELECT n, count(*) FROM t GROUP BY n
+SELECT count(DISTINCT n), count(DISTINCT c), count(DISTINCT v), count(DISTINCT f), count(DISTINCT jb), count(DISTINCT arr) FROM t
+SELECT c = v, v = c, c = b, c::text = v, c LIKE 'a', c || '|', length(c), c < v, c IN (v, b), c = 'a ', v = 'ab ' FROM t
+SELECT CASE c WHEN 'a' THEN 1 WHEN 'b' THEN 2 END, CASE n WHEN 1.500 THEN 1 END, CASE f WHEN 'NaN' THEN 1 WHEN 0 THEN 0 END FROM t
+SELECT id FROM t WHERE f = 'NaN' OR f > 'Infinity'
+SELECT max(f), min(f), sum(f), max(d), max(arr), max(c), min(v), bool_or(ok), every(ok) FROM t
+SELECT max(ok) FROM t
+SELECT max(jb) FROM t
+SELECT 1::float4 = 1::numeric, 0.1::float4 = 0.1, 0.1::float4 = 0.1::float8, 9007199254740993 = 9007199254740992::float8, 9007199254740993 IN (9007199254740992::float8, 1), 16777217 = 16777216::float4, 16777217 IN (16777216::float4, 1)
+SELECT 0.1::float4 IN (0.1, 0.2), 0.1::float4 IN (0.1), 0.1::float4 = ANY ('{0.1}'), 0.1::float4 BETWEEN 0.1 AND 0.1
+SELECT id FROM t WHERE id = 1.0 OR id = '2' OR id = 3.5
+SELECT id FROM t WHERE id = '1.0'
+SELECT id FROM t WHERE id IN ('1', 2.5)
+SELECT id FROM t WHERE id = 99999999999 OR id > 2147483648
+SELECT s FROM u WHERE s = '99999'
+SELECT s + 32767, s * 32767::int2 FROM u
+SELECT sum(id), avg(id), sum(s), avg(s), sum(a) / count(*) FROM u
+SELECT generate_series(1, 2), generate_series(1, 3), unnest(ARRAY['a'])
+SELECT generate_series(1, 3) ORDER BY 1 DESC LIMIT 2
+SELECT id, unnest(arr) FROM t ORDER BY 1, 2
+SELECT generate_series(1, 2), generate_series(1, 2) + 1
+SELECT generate_series(1, 3) AS g WHERE false
+SELECT generate_series(1, 10 / a) FROM t WHERE a > 0
+SELECT generate_series(1, 10 / t.a) FROM t JOIN u ON t.a = u.a AND t.a > 0
+SELECT id, g FROM t, generate_series(1, 10 / a) g WHERE a > 0
+SELECT id, g FROM t LEFT JOIN unnest(arr) g ON true
+SELECT id, g FROM t LEFT JOIN generate_series(1, a) g ON g < 2
+SELECT id, z.* FROM t LEFT JOIN LATERAL (SELECT 1 k, t.a WHERE t.a > 0) z ON true
+SELECT id, z.* FROM t LEFT JOIN (SELECT 1 k, 'a' l, coalesce(NULL, 2) m) z ON id = 1
+SELECT id, o FROM t LEFT JOIN unnest(arr) WITH ORDINALITY g(x, o) ON true
+SELECT * FROM generate_series(1, NULL), generate_series(3, 1) g
+SELECT * FROM generate_series(2147483646, 2147483647)
+SELECT * FROM generate_series(1, 3) g WHERE g = 2.0 OR g = '3'
+SELECT * FROM generate_series(1, 3) g WHERE g > 1.5
+SELECT * FROM generate_series(1, 3) g ORDER BY g DESC LIMIT 1 OFFSET 1
+SELECT * FROM generate_series(1::int2, 2::int2)
+SELECT * FROM generate_series('1', '2')
+SELECT * FROM generate_series(date '2027-01-01', date '2027-01-02', '1 day')
+SELECT * FROM (VALUES (1, 'a'), (1.5, NULL)) z ORDER BY 1
+SELECT * FROM (VALUES (1)) z, LATERAL (VALUES (column1 + 1), (3)) y(k)
+? SELECT (SELECT k FROM (VALUES (t.a)) y(k)) FROM t
+SELECT (WITH y AS (SELECT t.a k) SELECT k FROM y) FROM t
+SELECT (WITH y AS MATERIALIZED (SELECT t.a k) SELECT k FROM y) FROM t
+SELECT (WITH y AS (SELECT t.a k) SELECT y.k + z.k FROM y, y z) FROM t
+SELECT (WITH y AS (SELECT t.a k) SELECT (SELECT k FROM y)) FROM t
+SELECT (WITH y AS (SELECT t.a k) SELECT max(k) FROM (SELECT * FROM y UNION ALL SELECT * FROM y) z) FROM t
+SELECT (WITH RECURSIVE y(k) AS (SELECT t.id UNION ALL SELECT k + 1 FROM y WHERE k < 4) SELECT sum(k) FROM y) FROM t
+SELECT (SELECT sum(g) FROM unnest(t.arr) g), (SELECT count(*) FROM generate_series(1, t.id)) FROM t
+SELECT (SELECT sum(k) FROM (SELECT DISTINCT t.id k FROM u) z) FROM t
+SELECT id, (SELECT count(*) FROM u FULL JOIN (SELECT t.id k) z ON k = u.id) FROM t
+? SELECT a, (SELECT count(*) FROM u WHERE u.a = t.a), (SELECT count(*) FROM u WHERE u.a < max(t.id)) FROM t GROUP BY a
+SELECT a FROM t GROUP BY a HAVING EXISTS (SELECT 1 FROM u WHERE u.a = t.a AND u.id = t.id)
+WITH t AS (SELECT 1 k) SELECT * FROM t, w
+WITH z AS (SELECT 1 k) SELECT * FROM (WITH z AS (SELECT k + 1 k FROM z) SELECT * FROM z) y, z
+WITH u AS (SELECT count(*) FROM u) SELECT * FROM u
+? WITH RECURSIVE z AS (SELECT 1 k) SELECT * FROM (WITH RECURSIVE y AS (SELECT * FROM z), z AS (SELECT 2 k) SELECT * FROM y) x
+WITH RECURSIVE z(k) AS (WITH z AS (SELECT 5) SELECT * FROM z) SELECT * FROM z
+WITH RECURSIVE z(k) AS (SELECT 1 UNION ALL (WITH z AS (SELECT 5) SELECT * FROM z)) SELECT * FROM z
+WITH RECURSIVE z(k) AS (SELECT 1 UNION ALL (SELECT k + 1 FROM z WHERE k < 3)) SELECT * FROM z
+WITH RECURSIVE z(k) AS (VALUES (1), (2) UNION ALL SELECT k + 2 FROM z WHERE k < 5) SELECT array_agg(k) FROM z
+WITH RECURSIVE z(k) AS (SELECT 1 UNION SELECT k % 3 + generate_series(0, 1) FROM z) SELECT * FROM z
+WITH RECURSIVE z(k, p) AS (SELECT 1, ARRAY[1] UNION ALL SELECT k + 1, p || k FROM z, LATERAL (SELECT k) y(m) WHERE m < 3) SELECT * FROM z
+WITH RECURSIVE z(k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM z WHERE k < 3 AND EXISTS (SELECT 1 FROM t WHERE id = k)) SELECT * FROM z
+WITH RECURSIVE z(k) AS (SELECT NULL UNION ALL SELECT k + 1 FROM z) SELECT * FROM z
+WITH RECURSIVE z(k) AS (SELECT 'a'::char(2) UNION SELECT (k || ' ')::char(2) FROM z) SELECT * FROM z
+WITH RECURSIVE z(k) AS (SELECT v FROM t UNION SELECT k FROM z) SELECT * FROM z
+? WITH RECURSIVE z(k) AS (SELECT 1 UNION ALL SELECT DISTINCT 2 + k / 2 * 9 FROM z, u WHERE k < 9) SELECT * FROM z
+? WITH RECURSIVE z(k) AS (VALUES (1), (1) UNION ALL SELECT DISTINCT k + 1 FROM z WHERE k < 2) SELECT * FROM z
+? WITH RECURSIVE z(k) AS (VALUES (1), (1) UNION ALL SELECT k + 1 FROM z WHERE k < 2 GROUP BY k) SELECT * FROM z
+? WITH RECURSIVE z(k) AS (VALUES (1), (1) UNION ALL (SELECT k + 1 FROM z WHERE k < 2 LIMIT 1)) SELECT * FROM z
+? WITH RECURSIVE z(k) AS (VALUES (1::int8), (1) UNION ALL SELECT k + row_number() OVER () FROM z WHERE k < 2) SELECT * FROM z
+? WITH RECURSIVE z(k) AS (VALUES (1), (1) UNION ALL SELECT k + 1 FROM z JOIN z y USING (k) WHERE k < 2) SELECT * FROM z
+WITH RECURSIVE z(k) AS (VALUES (1), (1) UNION ALL SELECT k + 1 FROM (z JOIN t ON id = k) WHERE k < 2) SELECT * FROM z
+SELECT id, first_value(a) OVER w, last_value(a) OVER w, nth_value(a, 2) OVER w, lag(a, 0) OVER w, lead(a, 9, -1) OVER w, ntile(3) OVER w, cume_dist() OVER w, percent_rank() OVER w FROM t WINDOW w AS (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING)
+SELECT id, sum(n) OVER w, avg(f) OVER w, string_agg(b, ',') OVER w, bool_and(ok) OVER w, min(n) OVER w, array_agg(a) OVER w, count(a) FILTER (WHERE ok) OVER w FROM t WINDOW w AS (ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING)
+SELECT id, lag(a, 1, id) OVER (ORDER BY id), lead(b, 1, b || 'x') OVER (ORDER BY id) FROM t
+SELECT id, rank() OVER (ORDER BY n), rank() OVER (ORDER BY c DESC), rank() OVER (ORDER BY f NULLS FIRST), count(*) OVER (PARTITION BY n), rank() OVER (ORDER BY NULL), rank() OVER (PARTITION BY 1 ORDER BY 2) FROM t
+SELECT id, count(*) OVER (ORDER BY a NULLS FIRST RANGE BETWEEN 10 PRECEDING AND 1 PRECEDING), count(*) OVER (ORDER BY a DESC NULLS LAST RANGE BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING), count(*) OVER (ORDER BY a RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) FROM t
+SELECT id, count(*) OVER w2 FROM t WINDOW w1 AS (PARTITION BY a), w2 AS (w1 ORDER BY id)
+SELECT id, count(*) OVER w1 FROM t WINDOW w1 AS (w2), w2 AS ()
+SELECT (SELECT count(*) OVER w) FROM t WINDOW w AS ()
+SELECT id FROM t ORDER BY rank() OVER (ORDER BY id DESC) LIMIT 1
+SELECT * FROM (SELECT id, a, count(*) OVER (PARTITION BY n) k FROM t) z WHERE id = 1
+SELECT count(*) OVER () FROM t HAVING true
+SELECT count(*) OVER (), count(*) FROM e
+SELECT 1 HAVING false
+SELECT 1 FROM e HAVING (SELECT true)
+SELECT count(*) WHERE false
+SELECT max(1), sum(NULL::int), count(*) OVER ()
+SELECT a FROM t INTERSECT ALL SELECT a FROM t EXCEPT ALL SELECT a FROM u
+SELECT n FROM t EXCEPT SELECT 1.500
+SELECT 1 UNION ALL SELECT 2 UNION SELECT 2 UNION ALL SELECT 2 INTERSECT SELECT 2
+SELECT 1::int2 UNION ALL SELECT 1::int8 UNION SELECT 1.0::float4
+(SELECT id FROM t ORDER BY id DESC LIMIT 1) UNION ALL (SELECT id FROM t ORDER BY id LIMIT 1) ORDER BY id LIMIT 5
+SELECT * FROM (SELECT 'a' x UNION ALL SELECT NULL) z ORDER BY x NULLS FIRST
+SELECT * FROM (SELECT id FROM t UNION ALL SELECT a FROM t) z ORDER BY id
+SELECT t.id FROM u LEFT JOIN t ON false ORDER BY t.id DESC
+SELECT * FROM t x FULL JOIN u USING (id) FULL JOIN u y USING (id) WHERE id = 5
+SELECT id, x.id, u.id FROM t x RIGHT JOIN u USING (id)
+SELECT * FROM e NATURAL FULL JOIN u
+SELECT * FROM (SELECT 1 a) x CROSS JOIN (SELECT 2 a) y JOIN u USING (a)
+SELECT count(*) FROM t x, t y RIGHT JOIN u ON false, e z FULL JOIN u k ON false
+INSERT INTO e SELECT 1.5, '2' RETURNING *
+INSERT INTO e VALUES (1.5::float8, 2.5), (3.5::float8, -2.5) RETURNING *
+INSERT INTO e VALUES ('1.5')
+INSERT INTO e VALUES (true)
+INSERT INTO e VALUES ('1'::text)
+INSERT INTO e (y) VALUES ((SELECT count(*) FROM e)), ((SELECT count(*) FROM e)) RETURNING *
+INSERT INTO e SELECT * FROM e RETURNING (SELECT count(*) FROM e), e.*, x AS z
+? INSERT INTO e (VALUES (1) UNION VALUES (2)) RETURNING x
+? INSERT INTO e WITH z AS (SELECT 4) VALUES ((TABLE z)) RETURNING x
+INSERT INTO e (x) (SELECT '7') RETURNING x
+INSERT INTO e VALUES ('8') ORDER BY 1
+INSERT INTO e DEFAULT VALUES RETURNING e.x
+INSERT INTO e (x) DEFAULT VALUES
+INSERT INTO e OVERRIDING USER VALUE VALUES (9) RETURNING *
+INSERT INTO t (id, v, c, n, b) VALUES (5, 'abcde   ', 'abc  ', 1.005, true) RETURNING v, c, n, b
+INSERT INTO t (id, v) VALUES (6, 123456)
+INSERT INTO t (id, v) SELECT 6, 'abcdef'::varchar(5) RETURNING v
+INSERT INTO t (id, b, v) SELECT 7, c, c FROM t WHERE id = 1 RETURNING b || '|', v || '|'
+INSERT INTO t (id, arr, d, j, jb) VALUES (8, ARRAY[1.5], now() - now() + timestamp '2027-01-01 23:59', '{"a": 1}'::jsonb, '{"a":1,"a":2}'::json) RETURNING arr, d, j, jb
+INSERT INTO t (id, arr) VALUES (9, ARRAY['1'])
+INSERT INTO t (id, arr) VALUES (9, ARRAY[])
+? INSERT INTO t (id, arr) VALUES (9, '[0:1]={1,2}')
+INSERT INTO t (id, b) VALUES (9, 't'::regclass) RETURNING b
+INSERT INTO t (id, b) SELECT 10, pg_typeof(1) RETURNING b
+INSERT INTO t (id, b) SELECT 11, x FROM (SELECT 't'::regclass x UNION SELECT 't'::regclass) z RETURNING b
+INSERT INTO t (id, b) SELECT 12, CASE WHEN true THEN 't'::regclass END RETURNING b
+SELECT max(x)::text = x::text, nullif(x, 0)::text = x::text, lag(x, 0, x) OVER ()::text FROM (SELECT 't'::regclass x) z GROUP BY x
+UPDATE t SET (a, b) = (DEFAULT, 1), n = n / 3 WHERE id = 1 RETURNING a, b, n
+UPDATE t SET a = id, id = id + 100 WHERE id = 1 RETURNING id, a
+UPDATE t x SET a = t.a FROM t WHERE t.id = 4 AND x.id = 2 RETURNING x.a, t.id
+UPDATE t SET a = (SELECT max(a) + 1 FROM t) WHERE id < 5 RETURNING a
+UPDATE t SET a = g FROM generate_series(2, 3) g WHERE id = g RETURNING t.id, g
+UPDATE t SET a = z.k FROM (SELECT 1 k) y LEFT JOIN (SELECT 2 k) z ON false WHERE id = 2 RETURNING a, z.k, y.*
+UPDATE t SET a = 1 FROM (SELECT 't'::regclass k) y WHERE id = 2 RETURNING k, k::text
+? UPDATE t SET a = generate_series(1, 2)
+UPDATE t SET a = sum(a)
+UPDATE t SET a = 1 WHERE rank() OVER () = 1
+UPDATE t SET a = 10 / u.a FROM (VALUES (1), (0)) u(a) WHERE t.id = 2 AND u.a > 0 RETURNING t.a
+DELETE FROM t USING u WHERE t.id = u.id + 2 AND u.s = 1 RETURNING t.id, u.*
+DELETE FROM t WHERE id = (SELECT max(id) FROM t) RETURNING (SELECT max(id) FROM t)
+? DELETE FROM t WHERE CURRENT OF z
+WITH d AS (DELETE FROM u WHERE s = 2 RETURNING *) SELECT (SELECT count(*) FROM u), * FROM d
+WITH d AS (INSERT INTO u VALUES (7, 7, 7)) SELECT count(*) FROM u
+WITH d AS (UPDATE u SET a = 8 WHERE s = 7 RETURNING a) INSERT INTO e SELECT a FROM d LIMIT 0
+SELECT * FROM u
+WITH z AS (SELECT 1/0), d AS (DELETE FROM e WHERE false) SELECT 1
+INSERT INTO u VALUES (1, 1, 1) ON CONFLICT (s) DO UPDATE SET (id, a) = (excluded.id + u.id, DEFAULT) WHERE u.a > 0 RETURNING *
+INSERT INTO u SELECT 1, 1, g FROM generate_series(1, 3) g ON CONFLICT DO NOTHING RETURNING s
+INSERT INTO u VALUES (1, 1, 1) ON CONFLICT (s) DO UPDATE SET s = 2
+INSERT INTO u VALUES (1, 1, 1) ON CONFLICT (s) DO UPDATE SET a = (SELECT excluded.a + count(*) FROM t) RETURNING a
+INSERT INTO u VALUES (1, 1, 1) ON CONFLICT ON CONSTRAINT u_s_key DO UPDATE SET a = sum(1)
+SELECT * FROM u
+SELECT 1 + 2 * 3 ^ 2 - -1, - 2 ^ 2, 2 ^ - 1, - - 1 :: int2, 1 - 1 - 1, 8 / 2 / 2, NOT true = false, NOT NULL IS NULL, true AND NOT false OR false, 1 < 2 IS TRUE, 1 IS NULL = false, 'a' || 'b' LIKE 'ab', 'a' || 1 IS NULL
+SELECT NOT 1 IN (2), NOT 1 BETWEEN 2 AND 3, NOT 'a' LIKE 'b', true = NOT false, true IS DISTINCT FROM NOT true, 1 = 1 IS NOT DISTINCT FROM true
+SELECT true = NOT false AND false, false = NOT true IS NULL, true IS DISTINCT FROM false = false
+SELECT 1 IS DISTINCT FROM 2 IS TRUE
+SELECT - a::text::int, - arr[1], -n::int, +f FROM t WHERE id = 4
+SELECT 'a' || 'b' COLLATE "C", ('a' COLLATE "C")::varchar, 'a'::text COLLATE "C" < 'b', lower('A') COLLATE "C", length('a' COLLATE "C") + length('a' COLLATE "POSIX")
+SELECT '1'::text::int COLLATE "C"
+SELECT 5 BETWEEN 1 + 1 AND 3 * 2 IS TRUE, 'b' BETWEEN 'a' || '' AND 'c' || '', 1 BETWEEN 0 AND 2 BETWEEN true AND true
+SELECT 1 IN (1) IN (true), 1 IN (1) IS NULL, 1 IN (1)::int, 1 = ANY ('{1}')::int
+SELECT 1 = ANY ('{1}') = true, 1 + 1 = ANY ('{2}'), 1 IS NULL::int, 1 IS NULL || 'a'
+SELECT 'a' LIKE 'a' ESCAPE 'x' || '', 'a' LIKE 'a' IS TRUE, 'a' NOT ILIKE 'A' AND true, 'a' SIMILAR TO 'a' || '|b'
+SELECT - interval '1 day' * 2, interval '1 day' ^ 2
+SELECT date '2027-01-01' + 1 AT TIME ZONE 'UTC'
+? SELECT '2027-01-01'::date::timestamp AT TIME ZONE 'UTC'::text, timestamp '2027-01-01' AT TIME ZONE interval '1 hour', (timestamp '2027-01-01' AT TIME ZONE 'Asia/Tokyo')::date
+? SELECT CAST(1 AS double precision), CAST('1' AS character varying(2)), CAST(1.5 AS decimal(3)), CAST('1:00' AS time(0) without time zone), CAST(1 AS numeric(3,-1)), CAST('t' AS boolean), CAST(1 AS int)::text, 1::"numeric"(3,1), 1::pg_catalog.numeric(3,1), '1'::timestamp(3)[] IS NULL
+? SELECT '2027-01-01 1:1:1.55'::timestamp(1) with time zone, '2027-01-01 1:1:1.55'::timestamptz(1), '1.55 s'::interval(1), '1:1:1.55'::pg_catalog.time(1), 1.55::numeric('3','1'), 'abc'::varchar(02)
+SELECT 'abc'::varchar(2 CHARACTERS)
+? SELECT 1::int UNSIGNED
+? SELECT 1::bigint unsigned, 1::int signed
+SELECT 1 AS a, 2 b, 3 "c", a isnull, a notnull, a is, a limit FROM u
+SELECT 1 value, 2 name, 3 type, 4 key, 5 top, 6 format, 7 settings, 8 exclude, 9 sort, 10 cluster, 11 view, 12 lateral, 13 returning FROM u
+? SELECT * FROM u final, u pivot, u sample, u qualify, u start, u connect, u global, u anti, u semi, u asof, u outer1 WHERE false
+? SELECT count(*) FROM u semi JOIN t ON true
+? SELECT count(*) FROM u anti JOIN t ON false
+? SELECT count(*) FROM u asof JOIN t ON true
+SELECT count(*) FROM u global JOIN t ON true
+SELECT count(*) FROM u straight_join JOIN t ON true
+? SELECT 1 minus, 2
+? SELECT a div, a xor, a regexp, a rlike, a glob, a match, a member, a prior FROM u
+SELECT id FROM u ORDER BY id interpolate
+SELECT date 'epoch', timestamp 'infinity', time 'allballs', date '2027-01-01' - date '2026-01-01', 'yesterday'::date < 'today', bool 't', text 'a', json '1', jsonb '1', uuid 'a0eebc999c0b4ef8bb6d6bb9bd380a11', double precision '1', character varying(2) 'abc', bytea '\x00', name 'a', oid '1'
+? SELECT 'a'::text IS NORMALIZED
+? SELECT convert('a', 'UTF8', 'LATIN1')
+SELECT try_cast(1), safe_cast(1)
+SELECT left('abc', 1), right('abc', -1), replace('a', 'a', 'b'), format('%s', 1), repeat('a', 2), md5('a'), char_length('a'), mod(5, 2), log(100), round(2.5), trunc(2.5::float8), sign(-1)
+SELECT struct(1), map(1)
+SELECT first(1)
+? SELECT json_object('{a,1}'), json_object('{a}', '{1}')
+SELECT json_array(1)
+SELECT to_json(d), to_jsonb(n), to_json(f), to_json(arr), to_json(c), json_build_object('a', v, 1, 2), jsonb_build_array(j, NULL, 'a') FROM t WHERE id = 4
+SELECT 'a' || 1, 1 || 'a', 'a' || true, 'a' || NULL, NULL || NULL, '{1}' || ARRAY[2], ARRAY[1] || NULL, ARRAY[1] || 2.5, '{}'::jsonb || '{"a":1}', 'a'::bytea || 'b'
+SELECT 1 || 2
+SELECT NULL + NULL
+SELECT NULL = NULL, NULL < 1, NULL AND false, NULL IN (NULL), NULL BETWEEN NULL AND NULL, NULL LIKE NULL, -NULL::int, NOT NULL
+SELECT 'a' = 'a', '1' < '02', '1' + 1, '1' IN (1, 2), '1' BETWEEN 0 AND '2', 'a' IS NULL, 't' AND 'f', 't' IS TRUE, '1' = ANY ('{1}')
+SELECT 1e400, 1e-400 = 0, 123456789012345678901234567890 % 7, 2147483647 + 1::int8, 0.1 + 0.2, 1 / 3.0, 5 / 2, -5 % 2, 1e2, 1.50e1
+SELECT id FROM t ORDER BY id LIMIT NULL OFFSET NULL
+SELECT id FROM t ORDER BY id LIMIT 9223372036854775807 OFFSET 9223372036854775807
+SELECT id FROM t ORDER BY id LIMIT 9223372036854775807 OFFSET 1
+SELECT id FROM t ORDER BY id OFFSET 1 LIMIT 1
+SELECT id FROM t ORDER BY id FETCH FIRST 0 ROWS ONLY
+SELECT id AS a FROM t ORDER BY a, t.a
+SELECT id AS a FROM t ORDER BY a + 0, id
+SELECT a AS id FROM t GROUP BY id ORDER BY id
+SELECT *, id FROM u ORDER BY id, s
+SELECT * FROM u x, u y ORDER BY id
