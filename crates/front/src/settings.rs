@@ -50,8 +50,9 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("bytea_output", "hex", Kind::Only(&["hex"])),
     ("check_function_bodies", "on", Kind::Free),
     ("client_min_messages", "notice", Kind::Free),
-    ("default_table_access_method", "heap", Kind::Free),
-    ("default_tablespace", "", Kind::Free),
+    ("default_table_access_method", "heap", Kind::Only(&["heap"])),
+    ("default_tablespace", "", Kind::Only(&["", "pg_default"])),
+    ("default_with_oids", "off", Kind::Only(OFF)),
     ("default_transaction_deferrable", "off", Kind::Special),
     ("default_transaction_isolation", "serializable", Kind::Special),
     ("escape_string_warning", "on", Kind::Free),
@@ -175,6 +176,9 @@ impl Settings {
             None if !name.contains('.') && !TUNING.iter().any(|family| name.starts_with(family)) => {
                 return Err(unrecognized(name));
             }
+            None if !name.split('.').all(is_word) => {
+                fail!(INVALID_NAME, "invalid configuration parameter name \"{name}\"")
+            }
             None | Some((_, _, Kind::Free)) => value,
             Some((_, _, Kind::Fixed)) => fail!(FIXED_SETTING, "parameter \"{name}\" cannot be changed"),
             Some((_, _, Kind::Only(spellings))) if is_one_of(&value, spellings) => return Ok(()),
@@ -289,6 +293,11 @@ impl Scoped {
             *self = Self::new(if committed { &self.after_commit } else { &self.after_rollback });
         }
     }
+}
+
+fn is_word(part: &str) -> bool {
+    let is_letter = |letter: char| letter.is_ascii_alphabetic() || letter == '_' || !letter.is_ascii();
+    part.starts_with(is_letter) && part.chars().all(|it| is_letter(it) || it.is_ascii_digit() || it == '$')
 }
 
 fn is_one_of(value: &str, spellings: &[&str]) -> bool {

@@ -62,6 +62,7 @@ impl SqlState {
     pub const UNKNOWN_SCHEMA: Self = Self(*b"3F000");
     pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");
     pub const SYNTAX_ERROR: Self = Self(*b"42601");
+    pub const INVALID_NAME: Self = Self(*b"42602");
     pub const INVALID_COLUMN_DEFINITION: Self = Self(*b"42611");
     pub const DUPLICATE_COLUMN: Self = Self(*b"42701");
     pub const AMBIGUOUS_COLUMN: Self = Self(*b"42702");

@@ -113,7 +113,9 @@ impl Binder<'_> {
                 Ok(field)
             };
             let (mut field, other) = (take(&mut left, "left")?, take(&mut right, "right")?);
-            let mut pair = self.unify("JOIN/USING", vec![field.value.clone(), other.value.clone()])?;
+            // It is an output of the join, which GROUP BY must tell from the columns that it is cast from.
+            let both = vec![field.value.clone(), other.value.clone()];
+            let mut pair = self.in_clause(Clause::Outputs, |binder| binder.unify("JOIN/USING", both))?;
             conditions.push(self.operator(field.value.clone(), "=", other.value.clone())?);
             let is_uncast = |own: &Typed| (own.ty, own.typmod) == (pair[0].ty, pair[0].typmod);
             // Equal values may be spelt differently. An inner join shows the one that needs no cast.

@@ -9,7 +9,7 @@ use super::{
     expression::is_default,
     finish,
     scope::{Clause, Namespace, Scope},
-    write::targets,
+    write::{copied_columns, targets},
     writer::assignment,
 };
 use crate::{
@@ -85,8 +85,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn copy(&mut self, table: &Table, columns: &[ast::Ident]) -> Result<NewRows> {
-        let mut targets = targets(table, &columns.iter().map(syntax::name).collect::<Vec<_>>())?;
-        targets.retain(|&at| !columns.is_empty() || !matches!(table.columns[at].fill, Fill::Generated(_)));
+        let targets = copied_columns(table, columns)?;
         self.parameters = targets.iter().map(|&at| table.columns[at].ty).collect();
         let described = |column: &catalog::Column| Column {
             name: column.name.as_str().into(),

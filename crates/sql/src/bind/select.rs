@@ -65,7 +65,12 @@ impl Binder<'_> {
         let is_distinct = select.distinct || !select.distinct_on.is_empty();
         let is_grouped = scope.aggregated || !select.group_by.is_empty() || select.having.is_some();
         let merges_rows = is_distinct || is_grouped || scope.windowed || scope.generators.is_some();
-        if merges_rows && !locks.is_empty() {
+        if scope.aggregated && scope.names.has(Kind::Recursion) {
+            fail!(
+                INVALID_RECURSION,
+                "aggregate functions are not allowed in a recursive query's recursive term"
+            );
+        } else if merges_rows && !locks.is_empty() {
             return Err(nothing_to_lock());
         }
         locks.iter().try_for_each(|&relation| check_lock(&scope.names, relation))?;

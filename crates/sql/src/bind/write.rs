@@ -178,16 +178,16 @@ impl<'a> Binder<'a> {
         Ok(Some(self.within(Scope::new(names, Clause::RETURNING), |binder| binder.outputs(list))?.0))
     }
 
-    /// The query behind COPY TO. It leaves generated columns out, so that COPY FROM can read its rows.
+    /// The query behind COPY TO.
     fn copied(&self, name: &ObjectName, columns: &[ast::Ident]) -> Result<Box<ast::Query>> {
-        let list = match syntax::local(name).and_then(|name| self.catalog.table_named(&name)) {
-            _ if !columns.is_empty() => join(columns.iter().map(ToString::to_string), ", "),
-            Ok(table) => {
-                let stored =
-                    table.live_columns().filter(|(_, column)| !matches!(column.fill, Fill::Generated(_)));
-                join(stored.map(|(_, column)| format!("\"{}\"", column.name.replace('"', "\"\""))), ", ")
+        let list = match syntax::local(name).ok().and_then(|name| self.catalog.find(&name)) {
+            Some(Relation::Table(table)) => {
+                let quoted = |at: usize| format!("\"{}\"", table.columns[at].name.replace('"', "\"\""));
+                join(copied_columns(table, columns)?.into_iter().map(quoted), ", ")
             }
-            Err(_) => "*".into(),
+            Some(_) => fail!(WRONG_OBJECT_TYPE, "cannot copy from {name}, which is not a table"),
+            None if columns.is_empty() => "*".into(),
+            None => join(columns.iter().map(ToString::to_string), ", "),
         };
         syntax::query(&format!("SELECT {list} FROM {name}"))
     }
@@ -313,4 +313,15 @@ pub fn targets(table: &Table, names: &[String]) -> Result<Vec<usize>> {
         false => table.position(name),
     };
     names.iter().enumerate().map(position).collect()
+}
+
+/// The same for COPY. It leaves generated columns out, so that COPY FROM can read the rows of COPY TO.
+pub fn copied_columns(table: &Table, names: &[ast::Ident]) -> Result<Vec<usize>> {
+    let mut positions = targets(table, &names.iter().map(syntax::name).collect::<Vec<_>>())?;
+    let is_generated = |&at: &usize| matches!(table.columns[at].fill, Fill::Generated(_));
+    if let Some(at) = positions.iter().copied().find(is_generated).filter(|_| !names.is_empty()) {
+        fail!(INVALID_COLUMN_REFERENCE, "column \"{}\" is a generated column", table.columns[at].name);
+    }
+    positions.retain(|at| !is_generated(at));
+    Ok(positions)
 }

@@ -93,8 +93,42 @@ impl Changer<'_> {
                 }
             }
         })?;
-        waiting.into_iter().try_for_each(|change| self.make(&mut progress, change))?;
+        let mut waiting = waiting.into_iter();
+        while let Some(change) = waiting.next() {
+            let is_followed = matches!(waiting.as_slice(), [Change::Update { .. }, ..]);
+            let row = is_followed.then(|| change.row().clone());
+            match (self.make(&mut progress, change), row) {
+                (Err(error), Some(row))
+                    if error.state == SqlState::UNIQUE_VIOLATION
+                        && self.is_vacated(&write.table, &row, waiting.as_slice())? =>
+                {
+                    return Err(SqlError::unsupported(
+                        "an UPDATE that gives one row the unique key that it takes from another",
+                        "In PostgreSQL that fails or not by the order of the rows on disk. Move the keys out of each other's way first.",
+                    ));
+                }
+                (made, _) => made?,
+            }
+        }
         Ok(progress.count)
+    }
+
+    /// Whether a key that `row` needs and finds taken would be given up by one of the changes to come.
+    fn is_vacated(&self, table: &Writer, row: &Row, to_come: &[Change]) -> Result<bool> {
+        for unique in &table.uniques {
+            let holder = |row| {
+                let found = self.runner.first(&unique.probe, Inputs::of(row), &table.types)?;
+                Ok::<_, SqlError>(found.map(|found| identity(table, &found)))
+            };
+            let Some(blocker) = holder(row)? else { continue };
+            let is_blocker = |change: &&Change| matches!(change, Change::Update { old, .. } if identity(table, old) == blocker);
+            if let Some(change) = to_come.iter().find(is_blocker)
+                && holder(change.row())?.is_none_or(|holder| holder != blocker)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn report(&self, progress: &mut Progress, change: &Change, others: &[Value]) -> Result<()> {

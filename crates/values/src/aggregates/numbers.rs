@@ -134,7 +134,7 @@ impl Fold for Spread {
             return self.float.step(row);
         }
         let (x, [sum, squares]) = (convert(&row[0], row.types[0], Type::Numeric, row.env)?, &self.exact);
-        self.exact = [sum.add(x.numeric())?, squares.add(&x.numeric().multiply(x.numeric())?)?];
+        self.exact = [wide_sum(sum, x.numeric()), wide_sum(squares, &wide_product(x.numeric(), x.numeric()))];
         Ok(())
     }
 
@@ -148,7 +148,7 @@ impl Fold for Spread {
             return Ok(if self.root { variance.sqrt() } else { variance }.into());
         }
         let ([sum, squares], count) = (&self.exact, Numeric::from(self.count));
-        let numerator = squares.multiply(&count)?.subtract(&sum.multiply(sum)?)?;
+        let numerator = wide_sum(&wide_product(squares, &count), &wide_product(sum, sum).negate());
         if numerator.likeness() <= 0.0 {
             return Ok(Numeric::from(0).into());
         }
@@ -156,4 +156,13 @@ impl Fold for Spread {
         Ok(if self.root { variance.map(|variance| variance.sqrt(variance.scale()))? } else { variance }
             .into())
     }
+}
+
+/// Squares may have more digits than a value may, and lose none. Beside NaN or infinity there is no spread.
+fn wide_product(left: &Numeric, right: &Numeric) -> Numeric {
+    left.finite().zip(right.finite()).map_or(Numeric::NaN, |(left, right)| Numeric::Finite(left * right))
+}
+
+fn wide_sum(left: &Numeric, right: &Numeric) -> Numeric {
+    left.finite().zip(right.finite()).map_or(Numeric::NaN, |(left, right)| Numeric::Finite(left + right))
 }

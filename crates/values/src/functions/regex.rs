@@ -126,19 +126,21 @@ fn translate(source: &str) -> Option<(String, bool)> {
     let mut out = String::new();
     let mut chars = source.chars();
     let (mut lazy, mut after_atom) = (false, false);
-    // Where each open group starts in `out`, and the group that has just been closed.
-    let (mut open, mut closed) = (Vec::new(), None);
+    // How many groups and quantifiers came before each open bracket, and whether it captures.
+    let (mut open, mut groups, mut quantifiers) = (Vec::new(), 0, 0);
     while let Some(c) = chars.next() {
-        // Of a group that repeats, the two keep different rounds if its rounds can differ in shape.
-        if let Some(start) = closed.take().filter(|_| "*+{".contains(c)) {
-            let group: &str = &out[start..];
-            let inside = group[1..].replace("(?:", "").replace("\\x{", "").replace("\\p{", "");
-            lazy |=
-                inside.contains('(') || (!group.starts_with("(?:") && inside.contains(['*', '+', '?', '{']));
-        }
         match c {
-            '(' => open.push(out.len()),
-            ')' => closed = open.pop(),
+            '(' => {
+                let captures = !chars.as_str().starts_with("?:");
+                groups += usize::from(captures);
+                open.push((groups, quantifiers, captures));
+            }
+            // Of a group that repeats, the two keep different rounds if its rounds can differ in shape.
+            ')' if let Some(before) = open.pop() => {
+                let varies = groups > before.0 || (before.2 && quantifiers > before.1);
+                lazy |= varies && chars.as_str().starts_with(['*', '+', '{']);
+            }
+            '*' | '+' | '?' | '{' => quantifiers += 1,
             _ => {}
         }
         match c {

@@ -64,6 +64,8 @@ impl Zone {
         }
         match Self::region(name).or_else(|| Self::posix(name)) {
             Some(zone) => Ok(zone),
+            // It may be one of POSIX's longer forms, which have rules for summer time.
+            None if name.contains(|c: char| c.is_ascii_digit()) || is_variant(name) => Err(refusal(name)),
             None => fail!(INVALID_PARAMETER, "invalid value for parameter \"TimeZone\": \"{name}\""),
         }
     }
@@ -74,13 +76,10 @@ impl Zone {
         let abbreviated = abbreviation.map(|(_, hours)| Self::fixed(hours * HOUR));
         match abbreviated.or_else(|| Self::region(name)).or_else(|| Self::posix(name)) {
             Some(zone) => Ok(zone),
-            None if name.contains('/') && !name.starts_with("posix/") && !name.starts_with("right/") => {
+            None if name.contains('/') && !is_variant(name) => {
                 fail!(INVALID_PARAMETER, "time zone \"{name}\" not recognized")
             }
-            None => Err(SqlError::unsupported(
-                format_args!("time zone \"{name}\""),
-                "Name a region, such as Europe/Paris.",
-            )),
+            None => Err(refusal(name)),
         }
     }
 
@@ -147,4 +146,13 @@ impl Zone {
             Ok(local)
         }
     }
+}
+
+/// Some systems have two more copies of every region, under these prefixes.
+fn is_variant(name: &str) -> bool {
+    name.starts_with("posix/") || name.starts_with("right/")
+}
+
+fn refusal(name: &str) -> SqlError {
+    SqlError::unsupported(format_args!("time zone \"{name}\""), "Name a region, such as Europe/Paris.")
 }

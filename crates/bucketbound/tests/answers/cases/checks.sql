@@ -830,3 +830,26 @@ SELECT id AS a FROM t ORDER BY a + 0, id
 SELECT a AS id FROM t GROUP BY id ORDER BY id
 SELECT *, id FROM u ORDER BY id, s
 SELECT * FROM u x, u y ORDER BY id
+
+## an update does not report a duplicate that only its order of rows made
+CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, twice int GENERATED ALWAYS AS (id * 2) STORED)
+INSERT INTO t VALUES (2, 20), (1, 10)
+UPDATE t SET code = 20
+UPDATE t SET code = 30
+? UPDATE t SET id = id + 1
+UPDATE t SET id = id + 5 RETURNING *
+
+## what COPY and settings must not take
+CREATE TABLE t (a int, twice int GENERATED ALWAYS AS (a * 2) STORED)
+CREATE VIEW v AS SELECT a FROM t
+COPY v TO STDOUT
+COPY t (a, twice) TO STDOUT
+COPY t (a, a) TO STDOUT
+COPY t (twice) FROM STDIN \data 1
+SET app."two words" = 1
+SET default_with_oids = false
+? SET default_tablespace = elsewhere
+? SET TIME ZONE 'AAA3BBB,M3.2.0,M11.1.0'
+SELECT variance(x), stddev(x) FROM (VALUES (5e131000), (5e131000 + 3)) v (x)
+SELECT t.a FROM t LEFT JOIN (SELECT 1::bigint a) u USING (a) GROUP BY a
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT count(*) FROM r) SELECT * FROM r
