@@ -54,3 +54,36 @@ async fn a_write_rate_slows_every_kind_of_writer_and_no_reader() -> Result<()> {
     assert_eq!(ask(&mut pool, "SELECT count(*) FROM m2.t").await, "3");
     Ok(())
 }
+
+#[tokio::test]
+async fn memory_scratch_and_size_are_held_to_what_is_stored() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut administrator) = platform(dir.path(), 2, &[]).await?;
+    let rows = "FROM generate_series(1, 30000) n";
+    let cases = [
+        ("bucketbound.statement_memory", format!("INSERT INTO DB.t SELECT left(string_agg(repeat('x', 1000), ''), 1) {rows}"), "53200"),
+        ("temp_file_limit", format!("INSERT INTO DB.t SELECT min(x) FROM (SELECT DISTINCT repeat('x', 1000) || n AS x {rows}) s"), "53400"),
+        ("bucketbound.max_size", insert("DB.t", 12_000), "53100"),
+    ];
+    for (limit, statement, code) in cases {
+        let (in_m1, in_m2) = (statement.replace("DB", "m1"), statement.replace("DB", "m2"));
+        let set = format!("ALTER DATABASE m1 RESET ALL; ALTER DATABASE m1 SET {limit} = '8MB'");
+        insist(&mut administrator, &set).await?;
+        for (node, user, database) in [(0, "m1", "m1"), (1, "m1", "postgres"), (1, "postgres", "m2")] {
+            let mut client = log_in(&cluster, node, user, database).await?;
+            assert_eq!(ask(&mut client, &in_m1).await, code, "{limit} for {user}");
+            client.query("BEGIN").await?;
+            assert_eq!(ask(&mut client, &in_m1).await, code, "{limit} for {user}, interactively");
+            client.query("COMMIT").await?;
+        }
+        let both = format!("INSERT INTO m2.t VALUES ('half'); {in_m1}");
+        assert_eq!(ask(&mut log_in(&cluster, 0, "postgres", "postgres").await?, &both).await, code);
+
+        let mut other = log_in(&cluster, 1, "m2", "m2").await?;
+        assert_eq!(ask(&mut other, &format!("SET LOCAL {limit} = '8MB'; {in_m2}")).await, code);
+        assert_eq!(ask(&mut other, &in_m2).await, "", "{limit}");
+    }
+    let kept = "SELECT count(*) FROM m1.t; SELECT count(*) FROM m2.t WHERE a = 'half'";
+    assert_eq!(ask(&mut administrator, kept).await, "0,0");
+    Ok(())
+}
