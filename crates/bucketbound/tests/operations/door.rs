@@ -79,6 +79,37 @@ async fn a_disabled_role_loses_its_connections_on_every_node() -> Result<()> {
     Ok(())
 }
 
+/// Each owner makes one change, so each change is the first of its epoch, as the last one was.
+#[tokio::test]
+async fn idle_sessions_are_ended_by_each_new_owner_of_the_roles() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, _) = platform(dir.path(), 5, &[]).await?;
+    let mut alive = Vec::from_iter(0..5);
+    for _ in 0..2 {
+        let mut administrator = log_in(&cluster, alive[0], "postgres", "postgres").await?;
+        let owner =
+            ask(&mut administrator, "SELECT node FROM pg_cluster.databases WHERE name = 'pg_access'").await;
+        for node in std::mem::take(&mut alive) {
+            let own = "SELECT node FROM pg_stat_activity WHERE pid = pg_backend_pid()";
+            match ask(&mut log_in(&cluster, node, "postgres", "postgres").await?, own).await == owner {
+                true => cluster.node(node).kill().await,
+                false => alive.push(node),
+            }
+        }
+        let mut idle = Vec::new();
+        for &node in alive.iter().chain(&alive) {
+            let connect =
+                async || Ok(log_in(&cluster, node, "m1", "postgres").await.map(|it| idle.push(it)).is_ok());
+            eventually("the roles have an owner", connect).await?;
+        }
+        let mut administrator = log_in(&cluster, alive[0], "postgres", "postgres").await?;
+        insist(&mut administrator, "ALTER ROLE m1 PASSWORD 'm1'").await?;
+        timeout(5 * SECOND, until_sessions(&mut administrator, "usename = 'm1'", 0)).await??;
+    }
+    assert_eq!(alive.len(), 3);
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_connection_limit_counts_the_whole_cluster() -> Result<()> {
     let dir = tempfile::tempdir()?;

@@ -61,8 +61,18 @@ async fn memory_scratch_and_size_are_held_to_what_is_stored() -> Result<()> {
     let (cluster, mut administrator) = platform(dir.path(), 2, &[]).await?;
     let rows = "FROM generate_series(1, 30000) n";
     let cases = [
-        ("bucketbound.statement_memory", format!("INSERT INTO DB.t SELECT left(string_agg(repeat('x', 1000), ''), 1) {rows}"), "53200"),
-        ("temp_file_limit", format!("INSERT INTO DB.t SELECT min(x) FROM (SELECT DISTINCT repeat('x', 1000) || n AS x {rows}) s"), "53400"),
+        (
+            "bucketbound.statement_memory",
+            format!("INSERT INTO DB.t SELECT left(string_agg(repeat('x', 1000), ''), 1) {rows}"),
+            "53200",
+        ),
+        (
+            "temp_file_limit",
+            format!(
+                "INSERT INTO DB.t SELECT min(x) FROM (SELECT DISTINCT repeat('x', 1000) || n AS x {rows}) s"
+            ),
+            "53400",
+        ),
         ("bucketbound.max_size", insert("DB.t", 12_000), "53100"),
     ];
     for (limit, statement, code) in cases {

@@ -33,6 +33,8 @@ const REFRESH_AFTER: Duration = Duration::from_secs(2);
 const STALE_AFTER: Duration = Duration::from_secs(4);
 /// A hint that is not watched could change and change back, as when an owner comes and goes.
 const HINT_LASTS: Duration = Duration::from_secs(5);
+/// Nothing vouches for a hint, so there is a real read this often whatever it says.
+const READ_EVERY: Duration = Duration::from_secs(300);
 /// Longer than the backend takes to refuse a read.
 const PATIENCE: Duration = Duration::from_secs(6);
 /// The administrator must be able to log in while the roles cannot be read.
@@ -133,8 +135,12 @@ impl Roles {
         self.databases.read()
     }
 
+    fn age(&self) -> Duration {
+        self.host.now() - Instant(Duration::from_nanos(self.confirmed.load(SeqCst)))
+    }
+
     pub(super) fn is_stale(&self) -> bool {
-        let age = self.host.now() - Instant(Duration::from_nanos(self.confirmed.load(SeqCst)));
+        let age = self.age();
         if age >= REFRESH_AFTER && !self.wants_read.load(SeqCst) {
             self.wants_read.store(true, SeqCst);
         }
@@ -223,7 +229,7 @@ impl Roles {
         // Asked first, so that a change which the read misses makes the next hint differ.
         let hint = backend.revision(ROLES_DATABASE).await?;
         let is_same = progress.hint.is_some_and(|(last, at)| Some(last) == hint && began - at < HINT_LASTS);
-        if must_read || !is_same || !wanted.is_empty() {
+        if must_read || !is_same || !wanted.is_empty() || self.age() >= READ_EVERY {
             progress.exists = progress.exists || backend.exists(ROLES_DATABASE).await?;
             if progress.exists {
                 self.read(backend, registry, progress, wanted).await?;

@@ -273,7 +273,7 @@ impl Backend for Client {
         match self.ask(&ShardId(database.into()), Task::Revision, false, &Cancel::default()).await {
             Ok(Reply::Revision(revision)) => Ok(Some(revision)),
             Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
-            Err(Refusal::NoSuchShard(_)) => Ok(Some(0)),
+            Err(Refusal::NoSuchShard(_)) => Ok(Some(u128::MAX)),
             Err(refusal) => Err(refusal.into_error()),
         }
     }

@@ -94,7 +94,7 @@ impl Life {
     ) -> Response {
         // Opening it would cost bucket requests, and whoever changes it will have done that.
         if matches!(task, Task::Revision) && !insist && self.is_home_of_closed(&shard) {
-            return Response { result: Ok(Reply::Revision(self.me.0.into())), heat: None };
+            return Response { result: Ok(Reply::Revision(1 << 127 | u128::from(self.me.0))), heat: None };
         }
         let cancel = &cancel;
         let may_wait = !matches!(task, Task::Lock(Bid { patience: Patience::Holding { .. }, .. }));

@@ -154,10 +154,10 @@ impl Shard {
         epoch.rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
     }
 
-    /// Differs for every version that has been the tip.
+    /// The tip's version as one number. Its epoch is an earlier owner's until we first write.
     pub fn revision(&self) -> u128 {
-        let state = self.state.lock();
-        u128::from(state.history.tip().version.counter) << 64 | u128::from(self.era())
+        let Version { epoch, counter } = self.state.lock().history.tip().version;
+        u128::from(epoch.0) << 64 | u128::from(counter)
     }
 
     pub fn heat(&self) -> Heat {
