@@ -29,6 +29,17 @@ match. Only one that waits is described: a Parse or Bind that no run follows, or
 and compares every reply with PostgreSQL's. It found that a Describe under a new search path could fix the types before the first run's
 answer did. With that mended, 49,000 rounds found no difference (`BUCKETBOUND_FUZZ_SECONDS=30 BUCKETBOUND_FUZZ_SEED=2 cargo test -p front prepared_statement`).
 
+## What it costs
+
+`cargo run -p front --example session_cost`, before and after this and [the other changes to sessions](a-model-of-a-session.md), in µs a payment.
+Measured in the development profile, as the better of two runs on a busy machine, where runs differed by up to 6 µs.
+
+| One query | Unnamed statements | Prepared | Prepared, a Sync after each |
+|---|---|---|---|
+| 6.1 to 6.4 | 9.1 to 10.3 | 4.8 to 5.1 | 5.2 to 5.4 |
+
+A Parse that is sent by itself now waits for its database's owner, where it was answered at once.
+
 ## What is still different
 
 - A statement that was never described, and whose first run failed, is typed at its next run.

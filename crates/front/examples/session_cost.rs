@@ -17,7 +17,7 @@ use host::Host;
 use postgres_protocol::{IsNull, message::frontend};
 use sql::{Answer, Command, Description, scan::Scanner};
 use sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
-use tokio::io::{AsyncRead, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use values::SqlError;
 
 const ROUNDS: u32 = 100_000;
@@ -33,11 +33,12 @@ const PAYMENT: [(&str, &[&str]); 6] = [
     ("COMMIT", &[]),
 ];
 
-/// Sends its greeting, and then the same request again and again.
+/// Sends its greeting, and then the same request again and again, each time once it is answered.
 struct Repeating {
     greeting: Option<BytesMut>,
     request: BytesMut,
     left: u32,
+    is_waiting: bool,
 }
 
 impl AsyncRead for Repeating {
@@ -49,10 +50,26 @@ impl AsyncRead for Repeating {
         if let Some(mut greeting) = self.greeting.take() {
             into.put_slice(&greeting.split_to(greeting.len().min(into.remaining())));
             self.greeting = Some(greeting).filter(|rest| !rest.is_empty());
+        } else if self.is_waiting {
+            // The task that reads is the one that writes, so it needs no waking.
+            return Poll::Pending;
         } else if self.left > 0 {
-            self.left -= 1;
+            (self.left, self.is_waiting) = (self.left - 1, true);
             into.put_slice(&self.request);
         }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Repeating {
+    fn poll_write(mut self: Pin<&mut Self>, _: &mut Context<'_>, replies: &[u8]) -> Poll<io::Result<usize>> {
+        self.is_waiting = false;
+        Poll::Ready(Ok(replies.len()))
+    }
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(Ok(()))
     }
 }
@@ -78,7 +95,7 @@ impl Backend for Agreeable {
         unreachable!()
     }
     async fn describe(&mut self, _: Routed) -> Result<Description, SqlError> {
-        unreachable!()
+        Ok(Description { parameters: Vec::new(), columns: None })
     }
     async fn exists(&mut self, _: &str) -> Result<bool, SqlError> {
         unreachable!()
@@ -162,9 +179,13 @@ async fn main() -> io::Result<()> {
     ];
     for (style, request) in styles {
         let cost = time(async || {
-            let client =
-                Repeating { greeting: Some(greeting.clone()), request: request.clone(), left: ROUNDS };
-            front.serve(tokio::io::join(client, tokio::io::sink()), Agreeable).await;
+            let client = Repeating {
+                greeting: Some(greeting.clone()),
+                request: request.clone(),
+                left: ROUNDS,
+                is_waiting: false,
+            };
+            front.serve(client, Agreeable).await;
         });
         println!("{style:20} {:6.2} µs a transaction", cost.await);
     }
