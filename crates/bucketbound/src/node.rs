@@ -21,6 +21,8 @@ use crate::{
 
 /// With this much, what the allocator leaves idle fits in the quarter that we allow it.
 const AMPLE_MEMORY: u64 = 4 << 30;
+/// For logins, monitors, peers and the bucket together.
+const OTHER_FILES: usize = 3072;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -56,7 +58,7 @@ pub struct Args {
     /// The certificate's private key, as PEM
     #[arg(long, env = "BUCKETBOUND_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
-    /// Clients beyond this many are refused [default: 20000]
+    /// Clients beyond this many are refused [default: 20000, if the limit on open files allows]
     #[arg(long, env = "BUCKETBOUND_MAX_CONNECTIONS", value_name = "N")]
     max_connections: Option<usize>,
     /// The shortest gap between log writes. Doubling it halves the bill, and adds about that much latency
@@ -136,7 +138,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         disk_cache: args.cache_dir.map(|dir| (dir, args.cache_size)),
         front: front::Config {
             password,
-            max_connections: args.max_connections,
+            max_connections: Some(seats(args.max_connections)),
             tls,
             secret: key.login_secret(),
             ..front::Config::default()
@@ -148,6 +150,17 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     let clients = socket.listen(4096).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!(address = %clients.local_addr()?, "accepting clients");
     Ok((node, clients))
+}
+
+/// Clients must not be able to take the files that peers, the bucket and the cache need.
+fn seats(asked: Option<usize>) -> usize {
+    let files = rlimit::Resource::NOFILE.get().map_or(usize::MAX, |(soft, _)| soft as usize);
+    let most = files - (files / 2).min(OTHER_FILES);
+    let seats = asked.unwrap_or(most.min(front::DEFAULT_MAX_CONNECTIONS));
+    if most < asked.unwrap_or(front::DEFAULT_MAX_CONNECTIONS) {
+        tracing::info!(files, seats, "the limit on open files is low for this many clients");
+    }
+    seats
 }
 
 impl Args {

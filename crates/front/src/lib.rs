@@ -66,7 +66,7 @@ pub struct Config {
     pub transit_bytes: Option<usize>,
 }
 
-const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
+pub const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
 const DEFAULT_LONG_RUNS: usize = 4;
 const DEFAULT_TRANSIT_BYTES: usize = 1 << 30;
 /// How long a draining node waits for a client that is thinking inside a transaction.

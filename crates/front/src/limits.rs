@@ -59,9 +59,9 @@ impl Limit {
                 Some(0) => Some(UNLIMITED),
                 amount => amount.filter(|&milliseconds| milliseconds <= i32::MAX as u64),
             },
+            Self::Connections => text.parse::<i32>().ok().and_then(|count| count.try_into().ok()),
             _ if text.trim() == "-1" => Some(UNLIMITED),
             Self::TempFiles => amount(&size(), &SIZE, 1 << 10),
-            Self::Connections => text.parse::<i32>().ok().and_then(|count| count.try_into().ok()),
             _ => amount(&size(), &SIZE, 1).map(|bytes| if bytes == 0 { UNLIMITED } else { bytes }),
         };
         amount.ok_or_else(|| {

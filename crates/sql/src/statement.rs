@@ -53,10 +53,10 @@ pub struct Statement {
     /// which it reads the result or has written the rows of a COPY. If the statement now has others, it
     /// fails before it runs.
     pub expected_columns: Option<u64>,
-    /// For a query of `pg_database`: the databases that the client may know of.
-    pub databases: Option<Arc<[String]>>,
-    /// For a query of `pg_roles`: those besides the administrator, and whether each may log in.
-    pub roles: Option<Arc<[(String, bool)]>>,
+    /// For a query of `pg_database`: the databases that the client may know of, with their connection limits.
+    pub databases: Option<Arc<[(String, i32)]>>,
+    /// For a query of `pg_roles`: those besides the administrator, whether each may log in, and its connection limit.
+    pub roles: Option<Arc<[(String, bool, i32)]>>,
     /// For a query of `pg_stat_activity`, which never leaves the client's node.
     #[serde(skip)]
     pub sessions: Option<Arc<crate::Sessions>>,

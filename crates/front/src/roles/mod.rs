@@ -155,9 +155,16 @@ impl<'a> Access<'a> {
         self.right(ALL).is_none().then(|| self.role.grants.keys().cloned().collect())
     }
 
-    /// For `pg_roles`, with whether it may log in. `None` if it may learn of all.
-    pub fn only_visible_role(&self) -> Option<(String, bool)> {
-        Some((self.only_role()?, self.role.may_log_in))
+    /// For `pg_roles`, with whether it may log in and its connection limit. `None` if it may learn of all.
+    pub fn only_visible_role(&self) -> Option<(String, bool, i32)> {
+        Some((self.only_role()?, self.role.may_log_in, in_catalog(self.connection_limits().of_role)))
+    }
+
+    /// For `pg_database`. It is the limit that this node enforces, and no part of a transaction.
+    pub fn with_connection_limit(&self, database: String) -> (String, i32) {
+        let databases = self.hold.roles.databases();
+        let limit = databases.get(&database).and_then(|stored| stored.ceilings[Limit::Connections]);
+        (database, in_catalog(limit))
     }
 
     pub fn check_reading(&self, database: &str) -> Result<()> {
@@ -302,6 +309,10 @@ impl<'a> Access<'a> {
             of_database: databases.get(&*self.own).and_then(|stored| stored.ceilings[Limit::Connections]),
         }
     }
+}
+
+fn in_catalog(connection_limit: Option<u64>) -> i32 {
+    connection_limit.and_then(|limit| limit.try_into().ok()).unwrap_or(-1)
 }
 
 /// For the whole cluster.

@@ -94,11 +94,20 @@ fn role(name: &Arc<str>, [row, grants, settings]: &[Answer; 3]) -> Role {
     role
 }
 
-/// For `pg_roles`, with whether each may log in.
-pub async fn list_roles(transaction: &mut impl Transaction, cancel: &Cancel) -> Result<Vec<(String, bool)>> {
-    let all = statement(Effect::Read, "SELECT name, may_log_in FROM roles ORDER BY name", &[]);
+/// For `pg_roles`, with whether each may log in and its connection limit.
+pub async fn list_roles(
+    transaction: &mut impl Transaction,
+    cancel: &Cancel,
+) -> Result<Vec<(String, bool, i32)>> {
+    const ROLES: &str = "SELECT r.name, may_log_in, (SELECT min(value::integer) FROM settings s \
+        WHERE s.role = r.name AND s.database = '' AND s.name = $1) FROM roles r ORDER BY 1";
+    let all = statement(Effect::Read, ROLES, &[Limit::Connections.name()]);
     let outcome = transaction.run(vec![all], false, cancel).await;
-    let roles = outcome.answers.iter().flat_map(rows).map(|[name, may_log_in]| (name, may_log_in == "t"));
+    let roles = outcome
+        .answers
+        .iter()
+        .flat_map(rows)
+        .map(|[name, may_log_in, limit]| (name, may_log_in == "t", limit.parse().unwrap_or(-1)));
     outcome.error.map_or_else(|| Ok(roles.collect()), Err)
 }
 

@@ -99,6 +99,7 @@ impl<B: Backend> Session<'_, B> {
     /// The transaction has committed, or may have.
     pub(super) fn report_changes(&mut self, outcome: &'static str) {
         for change in std::mem::take(&mut self.block.changes) {
+            self.has_changed_settings |= matches!(change.action, "set" | "reset");
             self.front.audit.change(&self.seat.line, &change, outcome);
         }
         if self.block.changes_roles {

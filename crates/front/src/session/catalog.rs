@@ -66,7 +66,9 @@ impl<B: Backend> Session<'_, B> {
                 Subject::OwnDatabase => Some(database.clone()),
                 _ => None,
             };
-            statement.databases = Some(self.visible_databases(only, database).await?.into());
+            let names = self.visible_databases(only, database).await?;
+            statement.databases =
+                Some(names.into_iter().map(|name| self.access.with_connection_limit(name)).collect());
         }
         Ok(())
     }
@@ -101,8 +103,8 @@ impl<B: Backend> Session<'_, B> {
         self.watch.limit(limit, &self.cancel, pin!(transaction.databases(among, beside, &self.cancel))).await
     }
 
-    /// With whether each may log in. A role learns of no other.
-    async fn visible_roles(&mut self, beside: &Arc<str>) -> Result<Vec<(String, bool)>> {
+    /// With whether each may log in, and its connection limit. A role learns of no other.
+    async fn visible_roles(&mut self, beside: &Arc<str>) -> Result<Vec<(String, bool, i32)>> {
         if let Some(own) = self.access.only_visible_role() {
             return Ok(vec![own]);
         } else if !self.is_there(&roles::ROLES_DATABASE.into(), beside).await? {

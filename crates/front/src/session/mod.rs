@@ -118,6 +118,8 @@ struct Session<'a, B: Backend> {
     waited: bool,
     /// Why the role's rights could not be checked for these messages.
     unchecked: Option<SqlError>,
+    /// Its last transaction stored settings, which its next request should find in force.
+    has_changed_settings: bool,
     /// Why the connection ends, once the replies so far are sent.
     closed: Option<Closed>,
     cancel: Cancel,
@@ -165,6 +167,7 @@ impl<'a, B: Backend> Session<'a, B> {
             replies: client.replies,
             waited: false,
             unchecked: None,
+            has_changed_settings: false,
             closed: None,
             cancel,
             watch: Watch::new(front.host.clone()),
@@ -241,6 +244,9 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     async fn check_role(&mut self) -> Result<(), Closed> {
+        if std::mem::take(&mut self.has_changed_settings) {
+            Box::pin(self.front.roles.catch_up()).await;
+        }
         self.unchecked =
             if self.access.is_stale() { Box::pin(self.access.confirm()).await.err() } else { None };
         if self.access.renew() {

@@ -38,6 +38,14 @@ async fn stored_settings_reach_new_sessions_in_order_of_precedence() {
     let fresh = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
     assert_eq!(ask(&fresh, "SELECT a FROM t; SHOW search_path").await, "7,theirs, \"A b\"");
 
+    let limits = "SELECT rolconnlimit FROM pg_roles ORDER BY rolname; SELECT datconnlimit FROM pg_database WHERE datname = 'mine'";
+    assert_eq!(
+        ask(&administrator, "ALTER ROLE merchant CONNECTION LIMIT 5; ALTER DATABASE mine CONNECTION LIMIT 7")
+            .await,
+        ""
+    );
+    assert_eq!(ask(&administrator, limits).await, "5,-1,7");
+
     // Nothing passes to the next role or database of the same name.
     let again = "DROP ROLE merchant; DROP DATABASE mine; CREATE DATABASE mine; \
                  CREATE USER merchant PASSWORD 'first'; GRANT ALL ON DATABASE mine TO merchant";

@@ -142,7 +142,7 @@ pub const TABLES: &[Table] = &[
             daticulocale:text datacl:text[]",
         rows: |context| {
             let names = context.databases.as_deref().unwrap_or_default();
-            names.iter().zip(FIRST_DATABASE..).map(|(name, oid)| row![oid: oid, datname: name]).collect()
+            names.iter().zip(FIRST_DATABASE..).map(|((name, limit), oid)| row![oid: oid, datname: name, datconnlimit: *limit]).collect()
         },
     },
     Table {
@@ -151,7 +151,9 @@ pub const TABLES: &[Table] = &[
             rolreplication:bool=f rolconnlimit:int4=-1 rolvaliduntil:timestamptz rolbypassrls:bool=f oid:oid",
         rows: |context| {
             let others = context.roles.as_deref().unwrap_or_default().iter().zip(FIRST_ROLE..);
-            let others = others.map(|((name, may_log_in), oid)| row![oid: oid, rolname: name, rolcanlogin: *may_log_in]);
+            let others = others.map(|((name, may_log_in, limit), oid)| {
+                row![oid: oid, rolname: name, rolcanlogin: *may_log_in, rolconnlimit: *limit]
+            });
             let administrator = row![oid: ADMINISTRATOR, rolname: "postgres", rolsuper: true, rolcreaterole: true, rolcreatedb: true];
             std::iter::once(administrator).chain(others).collect()
         },
