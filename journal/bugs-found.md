@@ -89,6 +89,16 @@ The first two were reported from outside. See [the model of a session](a-model-o
 | A cache disk that hung stopped every read of what it held | We had corrupted and wiped the cache, but never stalled it | After 300 ms a read goes to the bucket |
 | A long statement could wait for ever for a page, and a call for a peer that had lost it | The simulator blocks no thread, and its connections lose nothing without closing | [Every request is watched](overdue-requests.md) |
 
+## At the front door
+
+| Bug | Why our tests missed it | Fix |
+|---|---|---|
+| **The administrator's password could be guessed offline,** from the salt shown for an unknown role | They checked that the two refusals were alike, and not what the salt came from | [It comes from the cluster's key](the-front-door.md) |
+| **After NOLOGIN and a new password, an open session still wrote, and could set the password back** | They expected both to hold only for the next login, as our documents said | Its sessions end, and its own changes check its identity |
+| A role could store a verifier with a 40 MB salt, which every stranger could then have sent | Fuzzing never made a valid verifier | Bounds on all that a role stores |
+| Connections that never logged in took every seat, and idle ones blocked `/health` | The limit was tried only with clients that had logged in | A lobby apart from the seats. For HTTP, the oldest makes room |
+| Idle sessions outlived NOLOGIN if each of two owners of the roles had made one change. This was in the fix above | Its tests killed no node | The hint is the tip's own version. `idle_sessions_are_ended_by_each_new_owner_of_the_roles` |
+
 ## Tests that were wrong
 
 | Test | What happened | Replacement |
