@@ -14,7 +14,7 @@ What follows is from reading the code.
 | Wake-ups in the lock, the outbox and the link; half-open peers; dialing; admission; opening a database | Each is bounded, or cured by a ping within 3 s. No lost wake-up found |
 | TCP between a client and its node | Out of our sight. Those phases send the largest messages, and eight losses of one segment take 51 s |
 
-The first four now have limits.
+The first four now have limits. Our first limit for a page let the statement start again, and its test showed it waiting 20 s for each page in turn. It is refused now.
 
 ## Options for the rest
 
@@ -23,7 +23,7 @@ The first four now have limits.
 - **Look at it now and then.** Every 5 s a waiting request is polled once with a flag set, and each `timeout` or `offload` that it is inside notes its caller's file and line
   (`host/src/waits.rs`). That gives something like a stack, and costs a request that is prompt one timer on each node. It is logged at the second look and given up at the sixth.
 
-Running on a thread is excused. So is waiting for a peer, because the peer watches the call and says at each look that it still has it.
+Running on a thread is excused, and so is back-pressure, whose limits grow with the size of the write. So is waiting for a peer, because the peer watches the call and says at each look that it still has it.
 
 If the hang comes back and no node logs `a request is overdue`, it is not inside a node.
 

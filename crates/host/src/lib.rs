@@ -10,6 +10,7 @@ mod network;
 mod paused;
 mod real;
 mod time;
+mod waits;
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,6 +21,7 @@ pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind};
 pub use real::RealMachine;
 pub use time::Instant;
 use tokio::sync::{SetOnce, oneshot};
+pub use waits::{Trail, excused, waiting_here};
 
 pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
 pub type Set<K> = rustc_hash::FxHashSet<K>;
@@ -128,11 +130,20 @@ impl Host {
     }
 
     /// `None` if `limit` passes first. Work that is ready at once costs no timer.
-    pub async fn timeout<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
-        tokio::select! {
-            biased;
-            done = work => Some(done),
-            () = async { self.sleep(limit).await } => None,
+    #[track_caller]
+    pub fn timeout<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = T>,
+    ) -> impl Future<Output = Option<T>> {
+        let here = waiting_here();
+        async move {
+            tokio::select! {
+                biased;
+                done = work => Some(done),
+                () = async { self.sleep(limit).await } => None,
+                never = here => match never {},
+            }
         }
     }
 
@@ -155,29 +166,36 @@ impl Host {
 
     /// Runs blocking or long work on another thread. The work finishes even if the caller gives up.
     /// Work that a client can lengthen belongs on [`TenantThreads`] instead.
-    pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.hand_over(Machine::offload, work).await
+    #[track_caller]
+    pub fn offload<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Future<Output = T> {
+        self.hand_over(Machine::offload, work, waiting_here())
     }
 
     /// The same at a tenant's priority, for copying what it has already been allowed to hold in memory.
-    pub async fn offload_for_tenant<T: Send + 'static>(
+    #[track_caller]
+    pub fn offload_for_tenant<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        self.hand_over(Machine::offload_for_tenant, work).await
+    ) -> impl Future<Output = T> {
+        self.hand_over(Machine::offload_for_tenant, work, waiting_here())
     }
 
     async fn hand_over<T: Send + 'static>(
         &self,
         offload: impl FnOnce(&(dyn Machine + 'static), Box<dyn FnOnce() + Send>),
         work: impl FnOnce() -> T + Send + 'static,
+        here: impl Future<Output = std::convert::Infallible>,
     ) -> T {
         let (done, result) = oneshot::channel();
         offload(&*self.machine, Box::new(move || drop(done.send(work()))));
-        match result.await {
-            Ok(value) => value,
+        tokio::select! {
+            biased;
             // Only a machine that is shutting down drops work, and the caller goes with it.
-            Err(_) => std::future::pending().await,
+            Ok(value) = result => value,
+            never = here => match never {},
         }
     }
 }

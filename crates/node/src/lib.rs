@@ -18,6 +18,7 @@ mod message;
 mod metrics;
 mod news;
 mod outside;
+mod overdue;
 mod owner;
 mod peers;
 mod placement;

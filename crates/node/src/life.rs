@@ -203,12 +203,20 @@ impl Life {
     }
 
     /// Waits for the bucket's word, but not for ever and not beyond this life.
-    pub async fn within_deadline<T>(&self, wait: impl Future<Output = T>) -> Result<T, Cause> {
-        tokio::select! {
-            biased;
-            done = wait => Ok(done),
-            () = self.host.stopped() => Err(Cause::Fenced),
-            () = self.patience() => Err(Cause::BucketSlow),
+    #[track_caller]
+    pub fn within_deadline<T>(
+        &self,
+        wait: impl Future<Output = T>,
+    ) -> impl Future<Output = Result<T, Cause>> {
+        let here = host::waiting_here();
+        async move {
+            tokio::select! {
+                biased;
+                done = wait => Ok(done),
+                () = self.host.stopped() => Err(Cause::Fenced),
+                () = self.patience() => Err(Cause::BucketSlow),
+                never = here => match never {},
+            }
         }
     }
 

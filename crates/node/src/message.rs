@@ -402,6 +402,8 @@ pub enum Cause {
     PinLost,
     #[error("a node has more work than it can do")]
     Overloaded,
+    #[error("a request waited for too long")]
+    Overdue,
 }
 
 impl From<Cause> for Refusal {

@@ -43,6 +43,7 @@ pub enum Event {
     Fence,
     Takeover,
     ForcedVerdict,
+    Overdue,
 }
 
 #[derive(Default)]
@@ -63,6 +64,8 @@ pub struct Metrics {
     events: Mutex<BTreeMap<(Event, &'static str), u64>>,
     /// Not yet logged: how many, and the first of them.
     takeovers: Mutex<BTreeMap<Reason, (u64, ShardId)>>,
+    /// When we may next log a request that is overdue, and one that is given up.
+    pub next_overdue_line: Mutex<[host::Instant; 2]>,
 }
 
 impl Metrics {
@@ -214,6 +217,7 @@ impl Node {
             (Event::Fence, "fences_total", "Times that this node lost all its leases"),
             (Event::Takeover, "takeovers_total", "Databases that this node became the owner of"),
             (Event::ForcedVerdict, "forced_verdicts_total", "Verdicts that this node went to the bucket for"),
+            (Event::Overdue, "overdue_requests_total", "Requests that waited far longer than any should"),
         ] {
             let causes = events.iter().filter(|((it, _), _)| *it == event);
             out.family(name, help).by("cause", causes.map(|(&(_, cause), &count)| (cause, count)));

@@ -91,7 +91,7 @@ impl Life {
     pub async fn settle(&self, ticket: Ticket, appended: bool) -> Result<Proof, Refusal> {
         let settlement = async {
             if ticket.gate.is_deferred() {
-                Box::pin(self.await_staging(&ticket.gate)).await?;
+                host::excused(Box::pin(self.await_staging(&ticket.gate))).await?;
             }
             self.within_deadline(ticket.wait()).await
         };

@@ -5,7 +5,7 @@
 //! guesses share one allowance of memory, and a guess that fails is dropped: only the page that was
 //! needed can give an error.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -20,6 +20,8 @@ use crate::{
 
 /// Two of the longest read-aheads, and some.
 const MAX_HELD_PAGES: usize = (20 << 20) / PAGE_SIZE;
+/// How long a thread waits for one page. Its run is then lost, so this is for a bucket that is stuck.
+const THREAD_PATIENCE: Duration = Duration::from_secs(20);
 /// A transaction that has missed this often is not a few lookups.
 const PATIENT_MISSES: usize = 12;
 /// Read-ahead of up to this many pages is small enough to be served as if demanded.
@@ -69,10 +71,15 @@ impl Image {
         let (done, outcome) = std::sync::mpsc::sync_channel(1);
         let (image, page, mut taken) = (self.clone(), miss.page, std::mem::take(held));
         self.0.base().shelf.store.host.spawn(async move {
-            let fetched = image.fetch_page(miss, &mut taken).await;
-            let _ = done.send((fetched, taken));
+            let host = &image.0.base().shelf.store.host;
+            match host.timeout(THREAD_PATIENCE, image.fetch_page(miss, &mut taken)).await {
+                Some(fetched) => _ = done.send((fetched, taken)),
+                None => {
+                    tracing::warn!(page, "a request is overdue: a long statement is waiting for the bucket")
+                }
+            }
         });
-        // The task is dropped only when the machine shuts down.
+        // Without its page, the run stops as if it had not been allowed to wait.
         let (fetched, taken) =
             outcome.recv().map_err(|_| ReadFailure::Miss(Miss { page, ahead: Vec::new() }))?;
         *held = taken;

@@ -8,10 +8,11 @@ use std::{
     process::{Command, Stdio},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lab::{
+    bucket::{Faults, Outage},
     client::{Connection, Login},
-    cluster::{Cluster, Port},
+    cluster::{Cache, Cluster, Port},
 };
 use tokio::{net::TcpStream, time::timeout};
 
@@ -187,5 +188,22 @@ async fn the_cache_folder_cannot_be_made_or_cannot_grow() -> Result<()> {
         }
         guest.stops_in_good_order().await?;
     }
+    Ok(())
+}
+
+/// Such a statement waits for its pages on a thread of its own, where no deadline used to reach it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scan_whose_pages_never_come_is_refused_and_logged() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = stocked(dir.path()).await?;
+    cluster.node(0).restart(Cache::Empty).await?;
+    let mut connection = connect(&cluster, 0).await?;
+    insist(&mut connection, "SELECT FROM m1.notes WHERE id = 0").await?;
+    cluster.set_faults_on(0, "/db/m1/", Faults { outage: Some(Outage::Silent), ..Faults::default() }).await?;
+    let scan = format!("SET search_path = m1; SELECT count(*) FROM generate_series(1, 300000), pg_am; {SUM}");
+    let refused = timeout(45 * SECOND, connection.query(&scan)).await;
+    let refused = refused.with_context(|| cluster.node(0).log_tail())?.unwrap_err();
+    assert_eq!(refused.code(), Some("40001"), "{refused}");
+    assert!(log_of(&cluster, 0)?.contains("a long statement is waiting for the bucket"));
     Ok(())
 }

@@ -5,7 +5,7 @@ mod census;
 mod interactive;
 mod views;
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed};
 use host::Host;
@@ -21,6 +21,7 @@ use crate::{
     Node, Shared,
     admission::Door,
     message::{Cause, Footing, Goal, Part, Plan, Refusal, Reply, Request, Task, Token, Told},
+    overdue::Label,
     proof::Proven,
 };
 
@@ -80,6 +81,17 @@ impl Client {
         creates: bool,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
+        let label = Label::of_task(shard, &task);
+        self.node.shared.watch(label, pin!(self.insist(shard, task, creates, cancel)), || {}).await?
+    }
+
+    async fn insist(
+        &self,
+        shard: &ShardId,
+        task: Task,
+        creates: bool,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
         if views::concern(shard, &task) {
             let life = self.node.life();
             let consulted = Box::pin(life.unless_canceled(cancel, life.consult_views(task))).await;
@@ -122,7 +134,9 @@ impl Client {
                 Cause::Lost if losses > 1 => Duration::ZERO,
                 // Long enough to find that a process has died, and not to wait out one that is paused.
                 Cause::Unreachable | Cause::Lost | Cause::Fenced => Duration::from_millis(20),
-                Cause::Conflict | Cause::BucketSlow | Cause::PinLost | Cause::Overloaded => Duration::ZERO,
+                Cause::Conflict | Cause::BucketSlow | Cause::PinLost | Cause::Overloaded | Cause::Overdue => {
+                    Duration::ZERO
+                }
             };
             if host.now() - began >= limit {
                 return Err(cause.into());

@@ -115,7 +115,7 @@ impl Life {
         let route = if self.shared.pages.should_stage(bytes) { Route::Staged } else { Route::Log };
         match route {
             Route::Log if self.is_open(route) => Ok(Admitted::default()),
-            _ => Box::pin(self.queue_write(route, shard, bytes)).await,
+            _ => host::excused(Box::pin(self.queue_write(route, shard, bytes))).await,
         }
     }
 

@@ -276,7 +276,11 @@ impl Life {
         let readers = shard.join_readers(image);
         tokio::select! {
             biased;
-            done = self.shared.front.threads.run(tenant, run) => done.ok_or(Cause::Overloaded),
+            done = self.shared.front.threads.run(tenant, run) => match done {
+                // A thread that waits for its pages misses one only when it has waited far too long.
+                Some(Err(Stop::Miss(_))) if self.shared.config.tuning.threads_may_block => Err(Cause::BucketSlow),
+                done => done.ok_or(Cause::Overloaded),
+            },
             _ = readers.evicted.wait() => Err(Cause::PinLost),
         }
     }

@@ -77,7 +77,7 @@ impl Life {
                     return Err(Refusal::failed(SqlState::CONFIGURATION_LIMIT_EXCEEDED, message));
                 }
                 // Long enough to make room for many small writes, so that they do not all wake for each.
-                ahead => self.host.sleep(ahead - BURST * 3 / 4).await,
+                ahead => host::excused(self.host.sleep(ahead - BURST * 3 / 4)).await,
             }
         }
     }

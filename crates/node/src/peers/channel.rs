@@ -49,6 +49,8 @@ pub enum Frame {
     Call(u64, Request, Option<Duration>),
     /// The caller has given that call up, though it still waits for the reply.
     Cancel(u64),
+    /// The callee still has that call.
+    Working(u64),
     Return(u64, Response),
     Notice(Notice),
     /// Announces a [large](super::large) call or return, whose encoding follows in pieces.

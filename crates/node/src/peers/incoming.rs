@@ -2,6 +2,7 @@
 //! the peer itself is gone: otherwise a statement could hold its database's lock for ever.
 
 use std::{
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -21,6 +22,7 @@ use super::{
 use crate::{
     life::Life,
     message::{Cause, Refusal, Request, Response},
+    overdue::Label,
 };
 
 impl Life {
@@ -37,7 +39,9 @@ impl Life {
         cancel.allow(&self.host, time_left.map(grace));
         let haste = Haste::of_return(&request, || self.peers.haste_of_verdicts());
         let tenant = request.tenant().cloned();
-        let response = self.handle(request, Some(cancel)).await;
+        let (label, reassure) = (Label::of(&request), || outbox.send(&Frame::Working(id)));
+        let response = self.shared.watch(label, pin!(self.handle(request, Some(cancel))), reassure).await;
+        let response = response.unwrap_or_else(|refusal| Response { result: Err(refusal), heat: None });
         outbox.send_for(&self.host, id, tenant, haste, Frame::Return(id, response));
     }
 

@@ -8,7 +8,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use front::Cancel;
-use host::{ConnectError, Instant, Map, Stream};
+use host::{ConnectError, Instant, Map, Stream, excused};
 use parking_lot::Mutex;
 use protocol::Incarnation;
 use tokio::sync::{Notify, oneshot};
@@ -21,6 +21,7 @@ use super::{
 use crate::{
     life::Life,
     message::{Request, Response},
+    overdue::GIVEN_UP_AT,
 };
 
 const PING_AFTER: Duration = Duration::from_millis(150);
@@ -37,8 +38,15 @@ enum Returned {
 
 struct Connection {
     outbox: Arc<Outbox>,
-    calls: Map<u64, oneshot::Sender<Returned>>,
+    calls: Map<u64, Call>,
     path: Path,
+}
+
+struct Call {
+    /// `None` once it has been failed. It stays until its reply comes, which would otherwise look like an error.
+    respond: Option<oneshot::Sender<Returned>>,
+    /// How often we have looked since the peer last said that it has the call.
+    looks: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -122,7 +130,7 @@ impl Link {
                 state.last_call += 1;
                 let id = state.last_call;
                 if let Some(connection) = &mut state.connection {
-                    connection.calls.insert(id, respond);
+                    connection.calls.insert(id, Call { respond: Some(respond), looks: 0 });
                     break (connection.outbox.clone(), id);
                 }
                 SILENT_AFTER - silent_for
@@ -144,10 +152,10 @@ impl Link {
         };
         let returned = tokio::select! {
             biased;
-            returned = returned => returned,
+            returned = excused(returned) => returned,
             never = canceled => never,
         };
-        unwanted.0 = None;
+        unwanted.0.take_if(|_| returned.is_ok());
         match returned.map_err(|_| CallError::Lost)? {
             Returned::Whole(response) => Ok(response),
             Returned::InPieces(large) => match Box::pin(large.decode(&life.host)).await {
@@ -273,6 +281,7 @@ impl Link {
                             self.respond(large.heading.call, Returned::InPieces(Box::new(large)))?;
                         }
                     }
+                    Frame::Working(id) => self.reassure(id),
                     Frame::Here(_, load) => self.state.lock().load = load,
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 }
@@ -295,8 +304,28 @@ impl Link {
     fn respond(&self, id: u64, returned: Returned) -> io::Result<()> {
         let caller =
             self.state.lock().connection.as_mut().and_then(|connection| connection.calls.remove(&id));
-        let _ = caller.ok_or(io::ErrorKind::InvalidData)?.send(returned);
+        if let Some(respond) = caller.ok_or(io::ErrorKind::InvalidData)?.respond {
+            let _ = respond.send(returned);
+        }
         Ok(())
+    }
+
+    fn reassure(&self, id: u64) {
+        if let Some(call) =
+            self.state.lock().connection.as_mut().and_then(|connection| connection.calls.get_mut(&id))
+        {
+            call.looks = 0;
+        }
+    }
+
+    /// A peer that answers pings may still have lost a call. Returns whether there was one.
+    pub fn fail_forgotten_calls(&self) -> bool {
+        let (mut state, mut failed) = (self.state.lock(), false);
+        for call in state.connection.iter_mut().flat_map(|connection| connection.calls.values_mut()) {
+            call.looks = call.looks.saturating_add(1);
+            failed |= call.respond.take_if(|_| call.looks > GIVEN_UP_AT).is_some();
+        }
+        failed
     }
 }
 

@@ -22,9 +22,11 @@ use tokio::io::AsyncReadExt;
 use crate::{
     life::Life,
     message::{Notice, Request, Response},
+    overdue::{GIVEN_UP_AT, LOOK_EVERY},
 };
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+const ROUNDS_PER_LOOK: usize = (LOOK_EVERY.as_millis() / CHECK_EVERY.as_millis()) as usize;
 /// Every so many checks, one peer is pinged though we are not waiting for it.
 const IDLE_PING: usize = 4;
 
@@ -168,6 +170,10 @@ impl Life {
                 }
                 let its_turn = round % IDLE_PING == 0 && round / IDLE_PING % links.len() == index;
                 link.check(now, now - due, worried || its_turn);
+                if round % ROUNDS_PER_LOOK == 0 && link.fail_forgotten_calls() {
+                    let at = format_args!("node {peer}, which says nothing of it");
+                    self.shared.report_overdue("between nodes", None, GIVEN_UP_AT, &at);
+                }
             }
         }
     }
@@ -231,7 +237,9 @@ impl Life {
                         self.members.meet(card.node, card.address, card.aside)
                     }
                     Frame::Hello(..) => {}
-                    Frame::Here(..) | Frame::Return(..) => return Err(io::ErrorKind::InvalidData.into()),
+                    Frame::Here(..) | Frame::Working(_) | Frame::Return(..) => {
+                        return Err(io::ErrorKind::InvalidData.into());
+                    }
                 }
             }
         };

@@ -86,3 +86,31 @@ fn mutated_messages() {
         }
     });
 }
+
+/// The link stays up and pings are answered, so nothing but the watch on each call can notice.
+#[test]
+fn lost_messages_hang_no_request() {
+    for seed in 0..10 {
+        let story = async |world: &Arc<World>| {
+            let store = world.store();
+            let nodes =
+                join_all(["a", "b", "c"].map(|address| world.start(&store, address, Tuning::default())))
+                    .await;
+            for database in 0..DATABASES {
+                nodes[0].create(&format!("m{database}")).await?;
+            }
+            *world.tamper.lock() =
+                Some(Box::new(
+                    |body, random| if random.random_ratio(1, 20) { Vec::new() } else { framed(&body) },
+                ));
+            let mend = async {
+                sleep(SECOND / 5).await;
+                *world.tamper.lock() = None;
+            };
+            let (answers, ()) =
+                futures::join!(join_all((0..60).map(|number| nodes[number % 3].transact())), mend);
+            answers.into_iter().collect::<Option<()>>().ok_or("a request got no answer".to_owned())
+        };
+        assert_eq!(world::run(seed, story), Ok(()), "seed {seed}");
+    }
+}
