@@ -121,11 +121,16 @@ impl Settings {
         }
     }
 
-    /// The entries of the search path that name a database.
-    pub fn places(&self) -> impl Iterator<Item = &str> {
+    /// The entries of the search path that name a schema.
+    pub fn schemas(&self) -> impl Iterator<Item = &str> {
         let given = self.search_path.iter().flat_map(|path| path.iter().map(String::as_str));
         let default = self.search_path.is_none().then_some(sql::PUBLIC);
-        given.filter(|name| !matches!(*name, "" | "$user" | "pg_catalog" | "pg_temp")).chain(default)
+        given.filter(|name| !matches!(*name, "" | "$user" | "pg_temp")).chain(default)
+    }
+
+    /// Those that name a database.
+    pub fn places(&self) -> impl Iterator<Item = &str> {
+        self.schemas().filter(|name| *name != "pg_catalog")
     }
 
     pub fn get(&self, name: &str) -> Result<String> {

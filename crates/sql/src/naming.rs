@@ -37,7 +37,7 @@ pub enum Reached {
 pub struct SessionNames {
     /// The database that the client connected to.
     pub database: Arc<str>,
-    /// The search path, without the entries that never name a database.
+    /// The search path, without the entries that name no schema here.
     pub path: Vec<String>,
 }
 
@@ -73,11 +73,12 @@ pub fn explain(error: SqlError, statement: &Statement, missing: Option<&str>) ->
     if !is_of_name {
         return error;
     }
-    // A query or a write misses the table, and anything else the schema.
-    let verb =
-        statement.template.split(|letter: char| !letter.is_ascii_alphabetic()).next().unwrap_or_default();
+    // A query or a write misses the table, and so does a definition by a query. Anything else misses the schema.
+    let words = || statement.template.split(|letter: char| !letter.is_ascii_alphabetic());
+    let verb = words().next().unwrap_or_default();
     let verbs = ["", "select", "insert", "update", "delete", "with", "table", "values"];
-    let is_data = verbs.iter().any(|own| own.eq_ignore_ascii_case(verb));
+    let is_data = verbs.iter().any(|own| own.eq_ignore_ascii_case(verb))
+        || words().any(|word| word.eq_ignore_ascii_case("select"));
     let better = match missing {
         Some(name) if statement.naming.reached == Reached::ByQualifier && !is_data => no_schema(name),
         _ => statement.naming.check_absent(),

@@ -212,7 +212,7 @@ impl<B: Backend> Session<'_, B> {
             (SessionFunction::SetConfig | SessionFunction::CurrentSetting, _) => self.show(&name)?,
             (SessionFunction::CurrentDatabase, _) => self.own.to_string(),
             (SessionFunction::CurrentSchema, _) => {
-                let Some(first) = self.settings.current.places().next() else { return Ok(None) };
+                let Some(first) = self.settings.current.schemas().next() else { return Ok(None) };
                 first.into()
             }
             (SessionFunction::BackendPid, _) if format == Format::Binary => {

@@ -52,7 +52,7 @@ impl<B: Backend> Session<'_, B> {
         let searches = names.unqualified || (names.qualifier.is_none() && !names.public);
         let session = || SessionNames {
             database: self.own.clone(),
-            path: settings.places().map(String::from).collect(),
+            path: settings.schemas().map(String::from).collect(),
         };
         Naming {
             reached,

@@ -230,7 +230,9 @@ impl Binder<'_> {
         if let Some(table) = system::table(schema, name) {
             let fields = table
                 .columns()
-                .map(|(name, ty, alias)| Field::new(name, Typed { alias, ..Typed::new(String::new(), ty) }))
+                .map(|(name, ty, typmod, alias)| {
+                    Field::new(name, Typed { typmod, alias, ..Typed::new(String::new(), ty) })
+                })
                 .collect();
             let mut source =
                 self.shelved(&format!("{}({})", names::SYSTEM, string(table.name)), fields, false);

@@ -73,7 +73,11 @@ fn of(role: &str, actions: impl IntoIterator<Item = RoleAction>) -> impl Iterato
 
 /// The command tag and the changes. `None` if the statement is not about roles.
 pub fn parse(cursor: &mut Cursor) -> Result<Option<(&'static str, Vec<RoleChange>)>> {
-    let mut changes = Vec::new();
+    let (mut changes, mut ahead) = (Vec::new(), *cursor);
+    if ahead.eat_any(&["create", "alter", "drop"]) && ahead.eat_any(&["user mapping for", "user mapping if"])
+    {
+        return Ok(None);
+    }
     let is_user = cursor.eat("create user");
     let tag = if is_user || cursor.eat("create role") {
         let role = name(cursor)?;

@@ -208,7 +208,9 @@ fn note_relation(name: &str, names: &mut Names) -> Result<usize> {
     Lexer::new(name).next_statement(&mut tokens).ok();
     match &tokens[..] {
         [database, dot, relation] if database.is_name() && dot.kind == Kind::Dot => {
-            Ok(if names.note(&cursor::name(name, database))? { relation.start } else { 0 })
+            // Without its qualifier, such a name would mean a system table.
+            let is_systems = cursor::name(name, relation).starts_with("pg_");
+            Ok(if names.note(&cursor::name(name, database))? && !is_systems { relation.start } else { 0 })
         }
         [relation] if relation.is_name() && !cursor::name(name, relation).starts_with("pg_") => {
             names.unqualified = true;

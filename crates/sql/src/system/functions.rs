@@ -182,8 +182,9 @@ static BUILTINS: &[Builtin] = &[
         Ok(of_session(context)?.search_path().first().copied().datum())
     }),
     define("current_schemas", &[Bool], Type::Array(&Name), |context, implicit| {
-        let system = implicit[0].bool().then_some("pg_catalog");
-        Ok(system.into_iter().chain(of_session(context)?.search_path()).collect::<Vec<_>>().datum())
+        let path = of_session(context)?.search_path();
+        let system = (implicit[0].bool() && !path.contains(&"pg_catalog")).then_some("pg_catalog");
+        Ok(system.into_iter().chain(path).collect::<Vec<_>>().datum())
     }),
     define("current_user", &[], Name, |context, _| Ok(context.user().into())),
     define("pg_get_userbyid", &[Oid], Name, |_, role| {
@@ -239,7 +240,11 @@ static BUILTINS: &[Builtin] = &[
     define("format_type", &[Oid, Int4], Text, |_, arguments| {
         let typmod =
             if let Value::Int(typmod @ 0..) = arguments[1] { Typmod(typmod as i32) } else { Typmod::NONE };
-        let name = || Type::from_oid(id(arguments)).map_or("???".into(), |ty| ty.format(typmod));
+        let name = || {
+            Type::from_oid(id(arguments)).map_or("???".into(), |ty| {
+                if arguments[1].is_null() { ty.format(typmod) } else { spell::type_name(ty, typmod) }
+            })
+        };
         Ok((!arguments[0].is_null()).then(name).into())
     })
     .takes_nulls(),

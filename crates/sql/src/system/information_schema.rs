@@ -2,7 +2,7 @@
 
 use values::{Type, Typmod};
 
-use super::{Row, Table, describe::Describer, row};
+use super::{Row, Table, describe::Describer, row, updatable};
 use crate::{
     catalog::{self, Column, Fill, IndexKind, Relation},
     sqlite::context::Context,
@@ -19,38 +19,48 @@ pub const TABLES: &[Table] = &[
         name: "tables",
         columns: "table_catalog:name table_schema:name table_name:name table_type:varchar self_referencing_column_name:name
             reference_generation:varchar user_defined_type_catalog:name user_defined_type_schema:name user_defined_type_name:name
-            is_insertable_into:varchar is_typed:varchar=NO commit_action:varchar",
+            is_insertable_into:yesno is_typed:yesno=NO commit_action:varchar",
         rows: |context| {
-            let tables = context.catalog.tables.iter().map(|table| (&table.name, true));
-            let of = |(name, base): (&String, bool)| {
-                of_table(context, name, row![table_type: if base { "BASE TABLE" } else { "VIEW" }, is_insertable_into: yes(base)])
+            let of = |relation: Relation| {
+                let kind = if let Relation::Table(_) = relation { "BASE TABLE" } else { "VIEW" };
+                of_table(context, relation.name(), row![table_type: kind, is_insertable_into: yes(is_writable(context, relation))])
             };
-            tables.chain(context.catalog.views.iter().map(|view| (&view.name, false))).map(of).collect()
+            context.catalog.relations().filter(|it| matches!(it, Relation::Table(_) | Relation::View(_))).map(of).collect()
         },
     },
     Table {
         name: "views",
         columns: "table_catalog:name table_schema:name table_name:name view_definition:viewvarchar check_option:varchar=NONE
-            is_updatable:varchar=NO is_insertable_into:varchar=NO is_trigger_updatable:varchar=NO is_trigger_deletable:varchar=NO
-            is_trigger_insertable_into:varchar=NO",
-        rows: |context| context.catalog.views.iter().map(|view| of_table(context, &view.name, row![view_definition: view.id.to_string()])).collect(),
+            is_updatable:yesno is_insertable_into:yesno is_trigger_updatable:yesno=NO is_trigger_deletable:yesno=NO
+            is_trigger_insertable_into:yesno=NO",
+        rows: |context| {
+            let of = |view: &catalog::View| {
+                let writable = yes(is_writable(context, Relation::View(view)));
+                of_table(context, &view.name, row![view_definition: view.id.to_string(), is_updatable: writable, is_insertable_into: writable])
+            };
+            context.catalog.views.iter().map(of).collect()
+        },
     },
     Table {
         name: "columns",
         columns: "table_catalog:name table_schema:name table_name:name column_name:name ordinal_position:int4
-            column_default:varchar is_nullable:varchar data_type:varchar character_maximum_length:int4 character_octet_length:int4
+            column_default:varchar is_nullable:yesno data_type:varchar character_maximum_length:int4 character_octet_length:int4
             numeric_precision:int4 numeric_precision_radix:int4 numeric_scale:int4 datetime_precision:int4 interval_type:varchar
             interval_precision:int4 character_set_catalog:name character_set_schema:name character_set_name:name
             collation_catalog:name collation_schema:name collation_name:name domain_catalog:name domain_schema:name
             domain_name:name udt_catalog:name udt_schema:name=pg_catalog udt_name:name scope_catalog:name scope_schema:name
-            scope_name:name maximum_cardinality:int4 dtd_identifier:name is_self_referencing:varchar=NO is_identity:varchar=NO
+            scope_name:name maximum_cardinality:int4 dtd_identifier:name is_self_referencing:yesno=NO is_identity:yesno=NO
             identity_generation:varchar identity_start:varchar identity_increment:varchar identity_maximum:varchar
-            identity_minimum:varchar identity_cycle:varchar=NO is_generated:varchar=NEVER generation_expression:varchar
-            is_updatable:varchar",
+            identity_minimum:varchar identity_cycle:yesno=NO is_generated:varchar=NEVER generation_expression:varchar
+            is_updatable:yesno",
         rows: |context| {
             let of = |relation: Relation| {
                 let live = relation.columns().iter().enumerate().filter(|(_, own)| !own.dropped);
-                live.map(|(at, own)| of_table(context, relation.name(), column(context, relation, at, own))).collect::<Vec<_>>()
+                let updatable = updatable::columns(&context.catalog, relation);
+                let of_column = |(at, own): (usize, &Column)| {
+                    [column(context, relation, at, own), row![is_updatable: yes(updatable.contains(&&*own.name))]].concat()
+                };
+                live.map(|column| of_table(context, relation.name(), of_column(column))).collect::<Vec<_>>()
             };
             context.catalog.relations().flat_map(of).collect()
         },
@@ -59,7 +69,7 @@ pub const TABLES: &[Table] = &[
         name: "sequences",
         columns: "sequence_catalog:name sequence_schema:name sequence_name:name data_type:varchar numeric_precision:int4
             numeric_precision_radix:int4=2 numeric_scale:int4=0 start_value:varchar
-            minimum_value:varchar maximum_value:varchar increment:varchar cycle_option:varchar",
+            minimum_value:varchar maximum_value:varchar increment:varchar cycle_option:yesno",
         rows: |context| {
             let of = |own: &catalog::Sequence| {
                 row![sequence_catalog: context.connected_to(), sequence_schema: context.schema(), sequence_name: &own.name,
@@ -72,8 +82,8 @@ pub const TABLES: &[Table] = &[
     Table {
         name: "table_constraints",
         columns: "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name table_schema:name
-            table_name:name constraint_type:varchar is_deferrable:varchar initially_deferred:varchar enforced:varchar=YES
-            nulls_distinct:varchar",
+            table_name:name constraint_type:varchar is_deferrable:yesno initially_deferred:yesno enforced:yesno=YES
+            nulls_distinct:yesno",
         rows: |context| {
             let of = |own: Constraint| {
                 let (deferrable, deferred) = own.foreign.map_or((false, false), |key| (key.deferrable, key.deferred));
@@ -142,6 +152,10 @@ fn yes(truth: bool) -> &'static str {
     if truth { "YES" } else { "NO" }
 }
 
+fn is_writable(context: &Context, relation: Relation) -> bool {
+    matches!(relation, Relation::Table(_)) || !updatable::columns(&context.catalog, relation).is_empty()
+}
+
 fn of_table(context: &Context, name: &str, rest: Row) -> Row {
     [row![table_catalog: context.connected_to(), table_schema: context.schema(), table_name: name], rest]
         .concat()
@@ -155,7 +169,7 @@ fn column(context: &Context, relation: Relation, position: usize, column: &Colum
     let mut row = row![column_name: name, ordinal_position: position + 1, is_nullable: yes(!not_null),
         data_type: if ty.is_array() { "ARRAY".into() } else { ty.to_string() }, udt_catalog: context.connected_to(),
         udt_name: format!("{}{}", if ty.is_array() { "_" } else { "" }, ty.name()),
-        dtd_identifier: (position + 1).to_string(), is_updatable: yes(table.is_some())];
+        dtd_identifier: (position + 1).to_string()];
     if let Some(name) = collation.as_deref().or((*ty == Type::Name).then_some("C")) {
         row.extend(row![collation_catalog: context.connected_to(), collation_schema: "pg_catalog", collation_name: name]);
     }

@@ -9,10 +9,11 @@ mod functions;
 mod information_schema;
 mod pg_catalog;
 pub mod spell;
+mod updatable;
 
 use std::ops::Range;
 
-use values::{Result, Type, Value};
+use values::{Result, Type, Typmod, Value};
 
 pub use activity::{Activity, SessionState, Sessions, Signal};
 pub use describe::index_column_names;
@@ -89,8 +90,13 @@ impl Table {
             let (name, ty) = column.split_once(':').expect("a column has a type");
             (
                 name,
-                Type::from_name(&ty.replace("byte", "\"char\"").replace("vector", "[]").replace("view", ""))
-                    .expect("a type that we know"),
+                Type::from_name(
+                    &ty.replace("byte", "\"char\"")
+                        .replace("vector", "[]")
+                        .replace("view", "")
+                        .replace("yesno", "varchar"),
+                )
+                .expect("a type that we know"),
                 default,
             )
         })
@@ -102,10 +108,13 @@ impl Table {
         self.columns.split_whitespace().position(|column| column.contains(":view"))
     }
 
-    pub fn columns(&self) -> impl Iterator<Item = (&'static str, Type, Option<Alias>)> {
-        let aliases =
-            self.columns.split_whitespace().map(|column| column.ends_with("vector").then_some(Alias::Vector));
-        self.definitions().zip(aliases).map(|((name, ty, _), alias)| (name, ty, alias))
+    pub fn columns(&self) -> impl Iterator<Item = (&'static str, Type, Typmod, Option<Alias>)> {
+        let marks = self.columns.split_whitespace().map(|column| {
+            let typmod =
+                Type::Varchar.typmod(&[3]).ok().filter(|_| column.contains(":yesno")).unwrap_or(Typmod::NONE);
+            (typmod, column.ends_with("vector").then_some(Alias::Vector))
+        });
+        self.definitions().zip(marks).map(|((name, ty, _), (typmod, alias))| (name, ty, typmod, alias))
     }
 }
 
@@ -145,7 +154,7 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
     if table.name == activity::TABLE.name {
         activity::sessions(context)?;
     }
-    let types: Vec<_> = table.columns().map(|(_, ty, _)| ty).collect();
+    let types: Vec<_> = table.columns().map(|(_, ty, ..)| ty).collect();
     let default = |(_, ty, text): (_, Type, Option<&str>)| {
         text.map_or(Ok(Value::Null), |text| ty.parse_text(text, &context.env))
     };

@@ -252,7 +252,7 @@ fn collation(ty: Type, chosen: Option<&str>) -> Id {
 fn storage(ty: Type) -> &'static str {
     match ty {
         Type::Numeric => "m",
-        _ if ty.length() < 0 => "x",
+        _ if ty.length() == -1 => "x",
         _ => "p",
     }
 }

@@ -90,6 +90,7 @@ ATTACH DATABASE 'file' AS other
 CREATE TABLE t (status varchar(9) DEFAULT 'open' CHECK (status IN ('open', 'paid')), cents bigint DEFAULT -1, doc jsonb DEFAULT '{}',
   at timestamp DEFAULT (now() AT TIME ZONE 'utc'), day date DEFAULT CURRENT_DATE, tags text[] DEFAULT ARRAY[]::text[],
   id uuid DEFAULT gen_random_uuid(), span interval DEFAULT interval '1 day', code char(2) DEFAULT 'us',
+  stamp timestamp(3) DEFAULT CURRENT_TIMESTAMP(3), word text CHECK (word COLLATE "C" > 'a'),
   sign int GENERATED ALWAYS AS (CASE WHEN cents < 0 THEN -1 ELSE 1 END) STORED)
 CREATE INDEX ON t (cents DESC NULLS LAST, status varchar_pattern_ops NULLS FIRST, (doc ->> 'k')) INCLUDE (day) WHERE cents > 0
 SELECT column_name, column_default, generation_expression FROM information_schema.columns WHERE table_schema = current_schema()
@@ -100,6 +101,9 @@ SELECT * FROM pg_views WHERE schemaname = current_schema()
 CREATE VIEW compound AS SELECT 1 UNION SELECT 2
 SELECT viewname FROM pg_views WHERE schemaname = current_schema()
 ? SELECT pg_get_viewdef('compound')
+CREATE VIEW simple AS SELECT cents, cents + 1 AS more FROM t; CREATE VIEW above AS SELECT more FROM simple
+SELECT * FROM information_schema.tables WHERE table_schema = current_schema()
+SELECT table_name, column_name, is_updatable FROM information_schema.columns WHERE table_schema = current_schema()
 
 ## a database that is missing is a schema that is missing
 SELECT * FROM nosuch.t
@@ -109,6 +113,8 @@ DROP TABLE nosuch.t
 DROP TABLE IF EXISTS nosuch.t
 ALTER TABLE IF EXISTS nosuch.t ADD a int
 TRUNCATE nosuch.t
+CREATE VIEW nosuch.v AS SELECT * FROM nosuch.t
+SELECT to_regclass('nosuch.pg_class')
 SELECT to_regclass('nosuch.t') IS NULL
 SET search_path = nosuch
 SELECT current_schema()

@@ -362,7 +362,12 @@ impl Reader<'_, '_> {
         } else {
             known.iter().filter(|option| self.eat(option)).collect()
         };
-        let target = |reader: &mut Self| Ok((reader.relation()?, reader.names_if_any()?));
+        let target = |reader: &mut Self| {
+            if reader.sees("pg_catalog .") {
+                return refuse(format_args!("{} of a system table", command.tag(0)));
+            }
+            Ok((reader.relation()?, reader.names_if_any()?))
+        };
         let targets = if self.at_end() { Vec::new() } else { self.list(target)? };
         let analyzes =
             command == Command::Analyze || options.iter().any(|option| option.starts_with("analy"));

@@ -63,6 +63,11 @@ impl Speller<'_> {
             Expr::Case { operand: None, conditions, else_result, .. } => {
                 self.case(conditions, else_result.as_deref())
             }
+            Expr::Collate { expr: operand, collation } => {
+                let (operand, name) = (self.resolved(operand)?, syntax::qualified(collation).ok()?.1);
+                let text = format!("{} COLLATE {}", self.operand(&operand, &[]), quote(&name));
+                Some(self.compound(text, operand.ty, Shape::Loose))
+            }
             Expr::Function(function) => self.function(function),
             Expr::Ceil { expr: operand, .. } | Expr::Floor { expr: operand, .. } => {
                 self.plain_call(special_name(expr)?, &[operand])
@@ -142,6 +147,11 @@ impl Speller<'_> {
                 let [left, right] = self.compared(left, right)?;
                 let ty = left.ty;
                 (vec![left, right], ty)
+            }
+            ("current_timestamp" | "localtimestamp" | "localtime", [digits]) => {
+                let (now, digits) = (keyword(&name)?, digits.to_string().parse().ok()?);
+                let typmod = now.ty.typmod(&[digits]).ok()?;
+                return Some(Spelt { text: format!("{}({digits})", now.text), typmod, ..now });
             }
             ("nextval", [sequence]) => {
                 let sequence = match sequence {

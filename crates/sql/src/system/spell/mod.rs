@@ -112,7 +112,7 @@ pub fn fill(style: Style, table: &Table, column: &Column, text: &str) -> Option<
 }
 
 /// `character` alone would mean `character(1)`.
-fn type_name(ty: Type, typmod: Typmod) -> String {
+pub fn type_name(ty: Type, typmod: Typmod) -> String {
     match (ty.element().unwrap_or(ty), typmod) {
         (Type::Bpchar, Typmod::NONE) => format!("bpchar{}", if ty.is_array() { "[]" } else { "" }),
         _ => ty.format(typmod),

@@ -1,0 +1,106 @@
+//! Which columns of a view PostgreSQL could write through. We refuse such writes, but the catalogs still
+//! describe the view as PostgreSQL's do.
+
+use std::ops::ControlFlow;
+
+use sqlparser::ast::{self, Expr, GroupByExpr, SelectItem, SetExpr, TableFactor};
+
+use crate::{
+    catalog::{Catalog, Relation, View},
+    syntax,
+};
+
+/// The names of a relation's columns that can be assigned to.
+pub fn columns<'a>(catalog: &Catalog, relation: Relation<'a>) -> Vec<&'a str> {
+    // No query can read through more views than this, though replacing them can pile up any number.
+    const MAX_VIEWS: usize = 64;
+    columns_within(catalog, relation, MAX_VIEWS)
+}
+
+fn columns_within<'a>(catalog: &Catalog, relation: Relation<'a>, views: usize) -> Vec<&'a str> {
+    let names = relation.columns().iter().filter(|column| !column.dropped).map(|column| &*column.name);
+    match relation {
+        Relation::View(view) => {
+            let outputs =
+                views.checked_sub(1).and_then(|views| outputs(catalog, view, views)).unwrap_or_default();
+            names.zip(outputs).filter_map(|(name, is_updatable)| is_updatable.then_some(name)).collect()
+        }
+        _ => names.collect(),
+    }
+}
+
+/// For each output, whether it is an updatable column of what the view reads. `None` unless each of the view's
+/// rows is one row of one relation.
+fn outputs(catalog: &Catalog, view: &View, views: usize) -> Option<Vec<bool>> {
+    let query = syntax::query(&view.query).ok()?;
+    let SetExpr::Select(select) = &*query.body else { return None };
+    let [ast::TableWithJoins { relation: TableFactor::Table { name, alias, args: None, .. }, joins }] =
+        &select.from[..]
+    else {
+        return None;
+    };
+    let merges_rows = select.distinct.is_some()
+        || select.having.is_some()
+        || !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    let is_limited = query.limit_clause.is_some() || query.fetch.is_some();
+    if merges_rows
+        || is_limited
+        || query.with.is_some()
+        || !joins.is_empty()
+        || select.projection.iter().any(spans_rows)
+    {
+        return None;
+    }
+    let base = catalog.find(&syntax::local(name).ok()?)?;
+    let (updatable, width) =
+        (columns_within(catalog, base, views), view.widths.iter().find(|(id, _)| *id == base.id())?.1);
+    let mut aliases = alias.iter().flat_map(|alias| &alias.columns).map(|column| syntax::name(&column.name));
+    let visible = base.columns().iter().take(width).filter(|column| !column.dropped);
+    let visible: Vec<_> = visible
+        .map(|own| (aliases.next().unwrap_or(own.name.clone()), updatable.contains(&&*own.name)))
+        .collect();
+    let mut outputs = Vec::new();
+    for item in &select.projection {
+        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
+            outputs.extend(visible.iter().map(|(_, is_updatable)| is_updatable));
+            continue;
+        };
+        let name = match syntax::unparenthesized(expr) {
+            Expr::Identifier(name) => Some(name),
+            Expr::CompoundIdentifier(parts) => parts.last(),
+            _ => None,
+        };
+        outputs.push(name.is_some_and(|name| visible.contains(&(syntax::name(name), true))));
+    }
+    Some(outputs)
+}
+
+/// Whether an output calls an aggregate, a window function or one that returns a set, outside any subquery.
+fn spans_rows(item: &SelectItem) -> bool {
+    struct Finder {
+        subqueries: usize,
+    }
+    impl ast::Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            self.subqueries += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            self.subqueries -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            let (Expr::Function(call), 0) = (expr, self.subqueries) else { return ControlFlow::Continue(()) };
+            let name = syntax::qualified(&call.name).map(|(_, name)| name).unwrap_or_default();
+            match call.over.is_some() || values::is_aggregate(&name) || values::is_set_function(&name) {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
+        }
+    }
+    ast::Visit::visit(item, &mut Finder { subqueries: 0 }).is_break()
+}
