@@ -109,7 +109,7 @@ impl Front {
             roles: Roles::new(host.clone(), sql::Limits::default_bytes(engine.pool())),
             engine,
             threads: TenantThreads::new(&host, config.long_runs.unwrap_or(DEFAULT_LONG_RUNS)),
-            debts: Debts::default(),
+            debts: Debts::new(host.threads()),
             transit: Arc::new(sql::Pool::new(config.transit_bytes.unwrap_or(DEFAULT_TRANSIT_BYTES))),
             host,
         })

@@ -6,20 +6,25 @@
 //!
 //! One merchant's slow statement must not hold another's lock. So slow parts go first, slowest first,
 //! and a part may keep earlier locks waiting only a few times as long as their own parts ran. One that
-//! needs longer is stopped, every lock is released, and it goes first in the next attempt.
+//! needs longer is stopped, every lock is released, and it goes first in the next attempt. A transaction
+//! that only reads never runs at length under a lock at all.
 
 use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
-use futures::future::{join_all, try_join_all};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use host::broken;
 use protocol::{Incarnation, Outcome, ShardId, TxnId};
 
 use crate::{
     life::Life,
     message::{
-        Bid, Cause, Goal, Heat, Notice, Part, Patience, Plan, Refusal, Reply, Request, Task, Token, Told,
-        Vote,
+        Bid, Cause, Footing, Goal, Heat, Notice, Part, Patience, Plan, Refusal, Reply, Request, Reveal, Task,
+        Token, Told, Vote,
     },
     proof::{Proof, Proven},
 };
@@ -59,6 +64,14 @@ struct Locks<'a> {
     used: bool,
 }
 
+impl Locks<'_> {
+    /// In the order of the plan's parts, which the locks are then in too.
+    fn take_answers(&mut self) -> Vec<Told> {
+        self.held.sort_by_key(|locked| locked.part);
+        self.held.iter_mut().map(|locked| std::mem::take(&mut locked.told)).collect()
+    }
+}
+
 impl Drop for Locks<'_> {
     fn drop(&mut self) {
         if !self.used {
@@ -72,11 +85,55 @@ impl Life {
         if plan.order.iter().any(|&part| part >= plan.parts.len()) {
             return Err(Refusal::unexpected(Reply::Done));
         }
-        // From here on it is not canceled: once a prepare is appended, only a verdict can say what happened.
-        let mut locks = self.lock_all(plan, cancel).await?;
+        match self.lock_all(plan, plan.only_reads(), cancel).await {
+            Err(Refusal::Slow(_)) => Box::pin(self.run_on_snapshot(plan, cancel)).await,
+            locks => self.decide(plan, locks?).await,
+        }
+    }
+
+    /// For slow statements that only read, which have no business keeping any writer waiting. The locks
+    /// are held just long enough to pin one moment, and the statements then run on that.
+    async fn run_on_snapshot(self: &Arc<Self>, plan: &Plan, cancel: &Cancel) -> Result<Reply, Refusal> {
+        let bare = |part: &Arc<Part>| {
+            let (creates, terms, gateway) =
+                (part.creates, part.terms.clone(), part.gateway.or(Some(self.me)));
+            Arc::new(Part { creates, terms, gateway, ..Part::new(part.shard.clone()) })
+        };
+        let snapshot =
+            Plan { parts: plan.parts.iter().map(bare).collect(), order: Vec::new(), goal: Goal::Pin };
+        let pins = match self.decide(&snapshot, self.lock_all(&snapshot, false, cancel).await?).await? {
+            Reply::Pinned(_, pins) => pins,
+            reply => return Err(Refusal::unexpected(reply)),
+        };
+        let run = |index: usize| {
+            let (part, reveal) = (&plan.parts[index], Reveal { early_counts: false, when_settled: true });
+            let step = Task::Step { part: part.clone(), pin: pins[index], footing: Footing::Pinned, reveal };
+            async move {
+                match self.ask_owner(&part.shard, step, false, cancel).await? {
+                    (_, Reply::Told(told)) => Ok(told),
+                    (_, reply) => Err(Refusal::unexpected(reply)),
+                }
+            }
+        };
+        // Two at a time, which is as many threads as a tenant can count on.
+        let told: Result<Vec<_>, _> = stream::iter(0..pins.len()).map(run).buffered(2).try_collect().await;
+        let told = told.map(|parts| Proven::jointly(parts, |parts| merge(plan, parts)));
+        match (told, plan.goal) {
+            (Ok(told), Goal::Pin) => Ok(Reply::Pinned(told, pins)),
+            (told, _) => {
+                for (part, pin) in plan.parts.iter().zip(pins) {
+                    self.tell(self.route(&part.shard).node, Notice::Unpin(pin, None));
+                }
+                told.map(Reply::Told)
+            }
+        }
+    }
+
+    /// It cannot be canceled: once a prepare is appended, only a verdict can say what happened.
+    async fn decide(self: &Arc<Self>, plan: &Plan, mut locks: Locks<'_>) -> Result<Reply, Refusal> {
         let has_failed = locks.held.iter().any(|locked| locked.told.error.is_some());
         if has_failed
-            && let Some(told) = Proven::forged("error-does-not-wait", || merge(plan, &mut locks.held))
+            && let Some(told) = Proven::forged("error-does-not-wait", || merge(plan, locks.take_answers()))
         {
             return Ok(Reply::Told(told));
         }
@@ -100,18 +157,23 @@ impl Life {
             let may_commit = goal == Goal::Commit && plan.parts.iter().any(|part| part.may_write());
             if may_commit { Refusal::Unknown(cause) } else { Refusal::Retry(cause) }
         })?;
-        let told = merge(plan, &mut locks.held);
+        let told = merge(plan, locks.take_answers());
         match (proof, plan.goal) {
             (None, _) => Err(listed.err().unwrap_or(Cause::Rewound).into()),
             (Some(proof), Goal::Pin) => {
-                locks.held.sort_by_key(|locked| locked.part);
                 Ok(Reply::Pinned(proof.covers(told), locks.held.iter().map(|locked| locked.hold).collect()))
             }
             (Some(proof), _) => Ok(Reply::Told(proof.covers(told))),
         }
     }
 
-    async fn lock_all<'a>(self: &'a Arc<Self>, plan: &Plan, cancel: &Cancel) -> Result<Locks<'a>, Refusal> {
+    /// If the parts `must_be_brief` and one is not, it gives up with [`Refusal::Slow`].
+    async fn lock_all<'a>(
+        self: &'a Arc<Self>,
+        plan: &Plan,
+        must_be_brief: bool,
+        cancel: &Cancel,
+    ) -> Result<Locks<'a>, Refusal> {
         let (mut deadline, mut warmed, mut was_slow) = (self.host.now() + LOCKING_LIMIT, false, false);
         let mut slowness: Vec<_> = plan.parts.iter().map(|part| Slowness(part.is_large().into())).collect();
         for _ in 0..ATTEMPTS {
@@ -120,7 +182,7 @@ impl Life {
                 let shuffled = broken("no-lock-order").then(|| self.token().0);
                 (shuffled, Reverse(slowness), self.rank(&plan.parts[index].shard))
             });
-            match self.lock_in_order(plan, &order, warmed, cancel).await {
+            match self.lock_in_order(plan, &order, warmed, must_be_brief, cancel).await {
                 // Each reply has told us its shard's heat, so the next order is a better one.
                 Err(Refusal::Retry(Cause::LockBusy)) => {
                     let busiest = &self.busiest(plan).shard;
@@ -134,7 +196,7 @@ impl Life {
                         (deadline, warmed) = (self.host.now() + LOCKING_LIMIT, true);
                     }
                 }
-                Err(Refusal::Slow(shard)) => {
+                Err(Refusal::Slow(shard)) if !must_be_brief => {
                     // With a second there may be many, and finding them one by one would be quadratic.
                     if was_slow && !warmed {
                         self.warm_all(plan, &mut slowness, cancel).await?;
@@ -188,6 +250,7 @@ impl Life {
         plan: &Plan,
         order: &[(usize, Slowness)],
         warmed: bool,
+        must_be_brief: bool,
         cancel: &Cancel,
     ) -> Result<Locks<'a>, Refusal> {
         let unreachable = |index: usize| self.is_silent(self.route(&plan.parts[index].shard).node);
@@ -196,19 +259,28 @@ impl Life {
         }
         let mut locks = Locks { life: self, held: Vec::with_capacity(order.len()), used: false };
         let mut renew_at = self.host.now() + RENEW_EVERY;
-        let (mut highest, mut may_run): (Option<(Heat, &ShardId)>, _) = (None, Duration::MAX);
+        let mut highest: Option<(Heat, &ShardId)> = None;
+        let mut may_run = must_be_brief.then_some(Duration::ZERO);
         for &(index, slowness) in order {
             let (part, hold, is_slow) = (&plan.parts[index], self.token(), slowness > Slowness::default());
             let least = |(Heat(heat), name)| Heat(u8::saturating_add(heat, u8::from(&part.shard < name)));
             let patience = match locks.held.is_empty() {
                 true => Patience::First,
-                false => Patience::Holding { least: highest.map(least).unwrap_or_default(), warmed, may_run },
+                false => Patience::Holding { least: highest.map(least).unwrap_or_default(), warmed },
             };
             // A slow part is out of order on purpose, so it neither has nor sets a rank.
             let last = order.last().filter(|&&(last, _)| last != index && !is_slow);
             let last = last.map(|&(last, _)| self.routes.heat(&plan.parts[last].shard));
             let asked_at = self.host.now();
-            let bid = Bid { part: part.clone(), goal: plan.goal, hold, patience, coordinator: self.me, last };
+            let bid = Bid {
+                part: part.clone(),
+                goal: plan.goal,
+                hold,
+                patience,
+                may_run,
+                coordinator: self.me,
+                last,
+            };
             let mut asking = pin!(self.ask_owner(&part.shard, Task::Lock(bid), part.creates, cancel));
             let (node, reply) = loop {
                 if let Some(answered) = self.host.timeout(renew_at - self.host.now(), &mut asking).await {
@@ -222,9 +294,10 @@ impl Life {
             let Reply::Locked(told) = reply else { return Err(Refusal::unexpected(reply)) };
             locks.held.push(Locked { part: index, node, hold, told, reached: usize::MAX });
             if is_slow {
-                may_run = may_run.min((self.host.now() - asked_at) * 4 + SLOW_SLACK);
+                let allowed = (self.host.now() - asked_at) * 4 + SLOW_SLACK;
+                may_run = Some(may_run.map_or(allowed, |earlier| earlier.min(allowed)));
             } else {
-                (highest, may_run) = (highest.max(Some(self.rank(&part.shard))), Duration::ZERO);
+                (highest, may_run) = (highest.max(Some(self.rank(&part.shard))), Some(Duration::ZERO));
             }
         }
         Ok(locks)
@@ -284,15 +357,10 @@ fn count_reached(plan: &Plan, held: &mut [Locked]) {
 
 /// The answers up to the first error in the client's order. A retried payment must hear
 /// "duplicate key", whichever shard was locked first.
-fn merge(plan: &Plan, held: &mut [Locked]) -> Told {
-    let mut parts: Vec<_> = plan.parts.iter().map(|_| (Vec::new().into_iter(), None)).collect();
+fn merge(plan: &Plan, mut parts: Vec<Told>) -> Told {
     // In a joint snapshot, only one part runs new statements that may write.
-    let mut drawn = Vec::new();
-    for locked in held {
-        let Told { answers, error, drawn: of_part } = std::mem::take(&mut locked.told);
-        drawn.extend(of_part);
-        parts[locked.part] = (answers.into_iter(), error);
-    }
+    let drawn = parts.iter_mut().flat_map(|told| std::mem::take(&mut told.drawn)).collect();
+    let mut parts: Vec<_> = parts.into_iter().map(|told| (told.answers.into_iter(), told.error)).collect();
     let mut answers = Vec::with_capacity(plan.order.len());
     for &part in &plan.order {
         match parts[part].0.next() {

@@ -67,6 +67,8 @@ pub struct Tuning {
     /// With more peers than this, what records list goes to a teller. Telling all grows with the square
     /// of the cluster: at the default, it is 3,000 messages a second for each node.
     pub largest_audience: usize,
+    /// A run that needs more steps than this starts again on a thread of its own. The default is about 2 ms.
+    pub inline_steps: u64,
     /// Whether long statements may block their thread on a page miss. A simulation has one thread.
     pub threads_may_block: bool,
     /// For a simulation, whose one thread is never held up between two awaits as a real one can be.
@@ -81,6 +83,7 @@ impl Default for Tuning {
             snapshot_bytes: 8 << 20,
             collect_estates_after: Duration::from_secs(30),
             largest_audience: 31,
+            inline_steps: 100_000,
             threads_may_block: true,
             stall_after_reserving: None,
         }

@@ -45,13 +45,15 @@ pub struct Part {
     pub terms: Terms,
     /// The interactive transaction that it belongs to.
     pub interactive: Option<Token>,
+    /// The node that its client is connected to, if it leaves a pin that should go when that node does.
+    pub gateway: Option<Incarnation>,
 }
 
 impl Part {
     /// With nothing to do yet.
     pub fn new(shard: ShardId) -> Self {
         let (earlier, statements, terms) = Default::default();
-        Self { shard, earlier, depth: 0, statements, creates: false, terms, interactive: None }
+        Self { shard, earlier, depth: 0, statements, creates: false, terms, interactive: None, gateway: None }
     }
 
     pub fn tenant(&self) -> &Arc<str> {
@@ -95,6 +97,18 @@ pub struct Plan {
     pub goal: Goal,
 }
 
+impl Plan {
+    pub fn may_commit(&self) -> bool {
+        self.goal == Goal::Commit && self.parts.iter().any(|part| part.may_write())
+    }
+
+    /// Whether all that it needs of its locks is one moment to read. A write that is rolled back needs more,
+    /// since the values that it draws from sequences are kept.
+    pub fn only_reads(&self) -> bool {
+        self.goal == Goal::Pin || !self.parts.iter().any(|part| part.may_write())
+    }
+}
+
 /// How long a request for a lock may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Patience {
@@ -109,8 +123,6 @@ pub enum Patience {
         /// Its pages have been fetched once already. If that was not enough, no number of times would
         /// be, so this time it waits for them.
         warmed: bool,
-        /// For how long its statements may run on a thread of their own. With zero they must be brief.
-        may_run: Duration,
     },
 }
 
@@ -121,6 +133,8 @@ pub struct Bid {
     pub goal: Goal,
     pub hold: Token,
     pub patience: Patience,
+    /// For how long its statements may run on a thread of their own. With zero they must be brief.
+    pub may_run: Option<Duration>,
     pub coordinator: Incarnation,
     /// The heat of the shard that will be locked last, unless that is this one.
     pub last: Option<Heat>,
@@ -211,9 +225,7 @@ impl Task {
     pub fn may_commit(&self) -> bool {
         match self {
             Self::Run(part, Goal::Commit) => part.may_write(),
-            Self::Coordinate(plan) => {
-                plan.goal == Goal::Commit && plan.parts.iter().any(|part| part.may_write())
-            }
+            Self::Coordinate(plan) => plan.may_commit(),
             _ => false,
         }
     }

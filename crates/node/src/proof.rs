@@ -45,6 +45,11 @@ impl<T> Proven<T> {
         self.0
     }
 
+    /// One answer made of those that came from the pins of one joint snapshot.
+    pub fn jointly(parts: Vec<Self>, merge: impl FnOnce(Vec<T>) -> T) -> Self {
+        Self(merge(parts.into_iter().map(Self::into_inner).collect()))
+    }
+
     /// What the nodes say of themselves in `pg_cluster`. It comes from no database, and is in no order.
     pub fn observation(_: Observed, answer: T) -> Self {
         Self(answer)

@@ -1,7 +1,7 @@
 //! One client's slow or greedy work, and what the others see of it.
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use lab::{
     chaos::MEMORY_OVERHEAD,
     client::{Connection, Login},
@@ -10,7 +10,7 @@ use lab::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use crate::support::*;
@@ -100,5 +100,38 @@ async fn large_requests_and_unread_results_are_bounded_and_leave_room_for_others
         let peak = node.peak_resident_bytes()?;
         assert!(peak < MEMORY + MEMORY_OVERHEAD, "a node took {} MiB", peak >> 20);
     }
+    Ok(())
+}
+
+/// The endless statements outlast the test, so whatever waited for one of them would fail it.
+#[tokio::test]
+async fn a_crowd_of_endless_statements_keeps_neither_a_report_nor_a_revoke_waiting() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &["--memory", "512MiB"])).await?;
+    let mut honest = connect(&cluster, 0).await?;
+    insist(&mut honest, "CREATE USER greedy PASSWORD 'p'").await?;
+    for name in ["g0", "g1", "g2", "g3", "m"] {
+        let create = format!("CREATE DATABASE {name}; CREATE TABLE {name}.t AS SELECT 1::bigint AS n");
+        insist(&mut honest, &format!("{create}; GRANT ALL ON DATABASE {name} TO greedy")).await?;
+    }
+    let login = Login { user: "greedy".into(), password: Some("p".into()), ..Login::default() };
+    let address = cluster.node(0).sql.to_string();
+    let mut crowd = try_join_all((0..70).map(|_| Connection::connect(&address, &login))).await?;
+    let send = async |(number, connection): (usize, &mut Connection)| {
+        let sql = match number {
+            0 => format!("ALTER ROLE greedy PASSWORD 'p'; INSERT INTO g0.t {ENDLESS}"),
+            _ => format!("SELECT ({ENDLESS}) FROM g{}.t", number % 4),
+        };
+        connection.query(&sql).await
+    };
+    let others = async {
+        sleep(SECOND).await;
+        honest.query("SELECT count(*) FROM m.t, generate_series(1, 1000000)").await?;
+        honest.query("REVOKE ALL ON DATABASE m FROM greedy").await
+    };
+    tokio::select! {
+        _ = join_all(crowd.iter_mut().enumerate().map(send)) => anyhow::bail!("the endless statements ended"),
+        done = timeout(30 * SECOND, others) => done??,
+    };
     Ok(())
 }

@@ -180,7 +180,7 @@ impl Life {
         let mut expected_bytes = part.size_in_bytes();
         loop {
             let admitted = self.admit_write(shard, expected_bytes).await?;
-            let (_lock, tip, ran) = match self.run_locked(shard, part, goal, Patience::Free).await {
+            let (_lock, tip, ran) = match self.run_locked(shard, part, goal, Patience::Free, None).await {
                 Err(Refusal::Cold) => {
                     drop(admitted);
                     Box::pin(self.await_write_rate(shard, part)).await?;
@@ -285,8 +285,8 @@ impl Life {
                 self.log_events();
             }
             self.owner.turns.lapse(self.host.now());
-            if round % 100 == 0 {
-                self.owner.pins.lapse(self.host.now());
+            if round % 20 == 0 {
+                self.lapse_pins();
             }
         }
     }

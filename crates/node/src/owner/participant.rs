@@ -84,7 +84,7 @@ impl Life {
             return Err(Cause::BucketSlow.into());
         }
         let asked_at = self.host.now();
-        let (lock, tip, ran) = self.run_locked(shard, &bid.part, bid.goal, bid.patience).await?;
+        let (lock, tip, ran) = self.run_locked(shard, &bid.part, bid.goal, bid.patience, bid.may_run).await?;
         // A coordinator that has gone quiet may have left a queue of requests, each good for a whole term.
         if self.owner.holds.lapsed_at.lock().get(&bid.coordinator).is_some_and(|&at| at > asked_at) {
             return Err(Cause::LockBusy.into());
@@ -159,7 +159,7 @@ impl Life {
         let mut written = None;
         if goal == Goal::Pin {
             let images = [&tip.state, &tip.state, ran.image.as_ref().unwrap_or(&tip.state)];
-            written.insert(Written::default()).add(images, self.shared.engine.pool(), &shard.id.0)?;
+            written.insert(Written::default()).add(images, self.shared.engine.pool(), bid.part.tenant())?;
         }
         let change = match goal {
             Goal::Commit => ran.change(&tip.state),
@@ -187,6 +187,7 @@ impl Life {
                     basis: Basis::Verdict(outcome.clone()),
                     used_at,
                     readers,
+                    gateway: bid.part.gateway,
                 },
             );
         }

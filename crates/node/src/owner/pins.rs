@@ -10,7 +10,7 @@ use futures::FutureExt;
 use host::{Instant, Map};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::{Epoch, Outcome, Tip};
+use protocol::{Epoch, Incarnation, Outcome, Tip};
 use sql::{Engine, RunOptions, Statement, Stop, schema_fingerprint};
 
 use super::{
@@ -37,6 +37,7 @@ pub struct Pin {
     pub basis: Basis,
     pub used_at: Instant,
     pub readers: Arc<Readers>,
+    pub gateway: Option<Incarnation>,
 }
 
 /// What shows that a pinned version is settled and confirmed.
@@ -60,10 +61,6 @@ impl Pins {
         let _removed = self.0.lock().remove(&token);
     }
 
-    pub fn lapse(&self, now: Instant) {
-        self.0.lock().retain(|_, pin| now - pin.used_at < PIN_TERM && !pin.readers.evicted.initialized());
-    }
-
     /// If the shard has left us and come back, those who held it since have not spared the pin's pages.
     fn get(&self, token: Token, shard: &Shard) -> Result<Pin, Cause> {
         self.0.lock().get(&token).filter(|pin| pin.epoch == shard.epoch).cloned().ok_or(Cause::PinLost)
@@ -71,6 +68,17 @@ impl Pins {
 }
 
 impl Life {
+    /// Ends the pins that are forgotten, or evicted, or whose clients' nodes are gone.
+    pub(super) fn lapse_pins(&self) {
+        let (now, roster) = (self.host.now(), self.members.roster());
+        let has_lapsed = |pin: &Pin| {
+            now - pin.used_at >= PIN_TERM
+                || pin.readers.evicted.initialized()
+                || pin.gateway.is_some_and(|node| roster.gone.contains(&node))
+        };
+        let _lapsed: Vec<_> = self.owner.pins.0.lock().extract_if(|_, pin| has_lapsed(pin)).collect();
+    }
+
     pub(super) async fn step(
         &self,
         shard: &Shard,
@@ -92,6 +100,7 @@ impl Life {
                 overlay: base.state.clone(),
                 readers: shard.join_readers(&base.state),
                 base,
+                gateway: part.gateway,
                 written: Written::default(),
                 basis: Basis::Nothing,
                 used_at: now,
@@ -103,7 +112,7 @@ impl Life {
         let run = self.run_unlocked(shard, image, part, Goal::Pin, &mut effort);
         let ran = self.unless_canceled(cancel, run).await?;
         if let Some(after) = &ran.image {
-            pin.written.add([&pin.base.state, image, after], self.shared.engine.pool(), &shard.id.0)?;
+            pin.written.add([&pin.base.state, image, after], self.shared.engine.pool(), part.tenant())?;
         }
 
         let reply = match (self.proof_of(&pin).await?, Counts::of(ran.told)) {

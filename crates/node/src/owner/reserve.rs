@@ -49,8 +49,9 @@ impl Life {
         shortage: &Shortage,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
-        let (lock, tip, ran) =
-            self.unless_canceled(cancel, self.run_locked(shard, part, Goal::Commit, Patience::Free)).await?;
+        let (lock, tip, ran) = self
+            .unless_canceled(cancel, self.run_locked(shard, part, Goal::Commit, Patience::Free, None))
+            .await?;
         let ticket = match ran.change(&tip.state) {
             Some((image, delta)) => self.append(shard, part, &tip, image, delta, None)?,
             None => tip.read(&self.log),

@@ -24,10 +24,8 @@ use crate::{
     message::{Cause, Goal, Part, Patience, Refusal, Step, Told},
 };
 
-/// About two milliseconds of SQLite.
-const INLINE_STEPS: u64 = 100_000;
-/// Still several times what a billing transaction takes.
-const DEBTORS_STEPS: u64 = 10_000;
+/// Several times what a billing transaction takes.
+const BRIEF_STEPS: u64 = 10_000;
 /// After this many fetches it is a scan, and starting again each time would be quadratic.
 const INLINE_MISSES: u32 = 24;
 /// How long a transaction that holds nothing waits for a lock.
@@ -76,6 +74,7 @@ impl Life {
         part: &Arc<Part>,
         goal: Goal,
         patience: Patience,
+        may_run: Option<Duration>,
     ) -> Result<(Guard, Tip<Image>, Ran), Refusal> {
         let wait = match patience {
             _ if broken("no-lock-order") => Duration::from_secs(3600),
@@ -88,13 +87,12 @@ impl Life {
             Patience::First => Queue::Lengthy,
             Patience::Holding { .. } => Queue::Urgent,
         };
-        let may_run = if let Patience::Holding { may_run, .. } = patience { Some(may_run) } else { None };
         let mut effort = Effort { may_run, ..Effort::default() };
         let check_write_rate = || self.check_write_rate(shard, part, goal, patience);
         loop {
             check_write_rate()?;
             let lock = shard.lock(&self.host, wait, queue).await.map_err(|cause| {
-                let is_slow = may_run.is_some() && shard.is_slow(self.host.now());
+                let is_slow = matches!(queue, Queue::Urgent) && shard.is_slow(self.host.now());
                 if is_slow { Refusal::Slow(shard.id.clone()) } else { cause.into() }
             })?;
             // Those who were before us in the queue may have used up the burst.
@@ -230,7 +228,7 @@ impl Life {
         Ok(done.unwrap_or_else(|stop| Err(Halt::Stopped(stop))))
     }
 
-    /// Does work on this thread, within the budget of its `options`. A tenant that has often needed most
+    /// Does work on this thread, within a budget. A tenant that has often needed most
     /// of that gets a smaller one, or a stream of such statements would crowd everyone else out.
     pub(super) fn briefly<T>(
         &self,
@@ -239,9 +237,8 @@ impl Life {
         work: impl FnOnce(RunOptions) -> T,
     ) -> T {
         let (debts, began) = (&self.shared.front.debts, self.host.now());
-        if debts.owed(tenant, began).is_some() {
-            options.budget = Some(DEBTORS_STEPS);
-        }
+        let most_steps = debts.owed(tenant, began).map_or(u64::MAX, |_| BRIEF_STEPS);
+        options.budget = Some(self.shared.config.tuning.inline_steps.min(most_steps));
         let (done, now) = (work(options), self.host.now());
         if now - began > Debts::BRIEF {
             debts.charge(tenant, now - began, now);
@@ -290,7 +287,7 @@ pub(super) fn inline(shard: &Shard, goal: Goal) -> RunOptions<'_> {
     RunOptions {
         last: goal == Goal::Commit,
         era: shard.era(),
-        budget: Some(INLINE_STEPS),
+        budget: Some(BRIEF_STEPS),
         ..RunOptions::new(&shard.id.0)
     }
 }

@@ -187,7 +187,7 @@ impl Life {
             drop(state);
             let room = || self.owner.old_versions.reservation(&shard.id.0);
             if readers.upgrade().is_some_and(|readers| !readers.keep(freed, room())) {
-                self.owner.pins.lapse(self.host.now());
+                self.lapse_pins();
             }
         } else {
             // What holds the memory has yet to settle, so do not come straight back.

@@ -1,7 +1,7 @@
 //! The pages that an interactive transaction has written to its overlay.
 //!
 //! The engine bounds one run, and gives its memory back to the pool when it returns. An overlay outlives
-//! any number of runs, so here their sum is held to the same limit, and stays charged to the database.
+//! any number of runs, so here their sum is held to the same limit, and stays charged to its tenant.
 
 use std::sync::Arc;
 
@@ -26,7 +26,7 @@ impl Written {
         &mut self,
         [base, before, after]: [&Image; 3],
         pool: &Arc<Pool>,
-        database: &str,
+        tenant: &str,
     ) -> Result<(), Refusal> {
         self.most_bytes += after.bytes_written_since(before);
         if self.most_bytes <= self.covered_bytes {
@@ -37,7 +37,7 @@ impl Written {
             return Err(Refusal::Failed(Box::new(sql::writes_too_much())));
         }
         self.covered_bytes = MAX_WRITTEN_BYTES.min(self.most_bytes + self.most_bytes / 8);
-        let covered = pool.cover(&mut self.reservation.lock(), database, self.covered_bytes);
+        let covered = pool.cover(&mut self.reservation.lock(), tenant, self.covered_bytes);
         covered.map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))
     }
 }

@@ -122,6 +122,8 @@ pub const STORIES: &[Story] = &stories![
     tenants::a_writers_node_is_cut_off in watched_trio,
     tenants::a_deadline_outlives_its_node in watched_trio,
     tenants::a_clock_jumps_past_a_deadline in watched_trio,
+    tenants::storm_of_slow_statements in tenants::make_statements_slow,
+    tenants::a_slow_report_holds_no_lock in watched_trio,
     tenants::a_slow_part_holds_no_other_lock in watched_trio,
     tenants::two_slow_parts_commit in watched_trio,
     tenants::a_snapshot_passes_a_slow_write in |setup| {

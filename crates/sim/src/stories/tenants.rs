@@ -3,15 +3,27 @@
 use std::time::Duration;
 
 use futures::{future::join_all, join};
-use lab::history::database_name;
+use lab::{
+    client::{Statement, Style},
+    history::database_name,
+};
 
 use super::Step;
-use crate::{Cluster, Halt, millis, secs};
+use crate::{Cluster, Halt, Setup, millis, secs, storm};
 
 /// Longer than any story.
 const ENDLESS: Duration = secs(600);
 /// Too many steps to be run in place.
 const SLOW_ONE: &str = "(SELECT count(*) FROM generate_series(1, 200000))";
+
+/// With a budget this small, some or all of the workload's own statements need threads of their own.
+pub fn make_statements_slow(setup: &mut Setup) {
+    setup.node.inline_steps = setup.storm.as_micros() as u64 % 2000;
+}
+
+pub async fn storm_of_slow_statements(cluster: &Cluster) -> Step {
+    storm::storm(cluster).await
+}
 
 pub async fn a_writer_loses_its_client(cluster: &Cluster) -> Step {
     abandon_a_write(cluster, "", Hang::Up, millis(500), |_| {}).await
@@ -85,6 +97,27 @@ pub async fn a_slow_part_holds_no_other_lock(cluster: &Cluster) -> Step {
     };
     cluster.process(owner, |process| process.set_long_work(Duration::ZERO));
     probed
+}
+
+/// A report on two databases, sent whole or a statement at a time. Neither database's writers wait for it,
+/// and it still gives the right answer.
+pub async fn a_slow_report_holds_no_lock(cluster: &Cluster) -> Step {
+    let ([owner, ..], [ours, other]) = (cluster.cast()?, create_tables(cluster).await?);
+    let report =
+        [format!("SELECT count(*) FROM {other}"), format!("SELECT count(*) + {SLOW_ONE} FROM {ours}")];
+    let (report, style) = (report.map(Statement::new), cluster.dice.pick(&[Style::Text, Style::Stepwise]));
+    let mut client = cluster.log_in(1).await.map_err(|_| Halt::Astray)?;
+    let probe = async {
+        cluster.sleep(secs(1)).await;
+        cluster.until(millis(600), async || cluster.serves(0, 0).await && cluster.serves(0, 1).await).await
+    };
+    cluster.process(owner, |process| process.set_long_work(secs(5)));
+    let (answers, served) = join!(client.transaction(style, &report), probe);
+    cluster.process(owner, |process| process.set_long_work(Duration::ZERO));
+    match answers.as_deref() {
+        Ok([_, slow]) if served && slow.rows[0].integer(0) == Some(200_000) => Ok(()),
+        _ => Err(Halt::Wrong(format!("writers were served: {served}, and the report gave {answers:?}"))),
+    }
 }
 
 /// Both parts are slow, one far more than the other, and the transaction must still commit.

@@ -24,7 +24,7 @@ use crate::message::{Cause, Footing, Goal, Notice, Part, Refusal, Reply, Reveal,
 struct Touched {
     shard: ShardId,
     steps: Vec<Step>,
-    /// The steps stay here until the transaction ends, so their database is charged for them.
+    /// The steps stay here until the transaction ends, so their tenant is charged for them.
     step_bytes: usize,
     reservation: Option<Reservation>,
     /// The indexes of the steps that have not been undone.
@@ -167,10 +167,11 @@ impl Interactive {
     }
 
     fn make_room(&mut self, index: usize, statements: &[Statement]) -> Result<(), Refusal> {
-        let Touched { shard, step_bytes, reservation, .. } = &mut self.touched[index];
+        let Touched { shard, step_bytes, reservation, terms, .. } = &mut self.touched[index];
         let size = |it: &Statement| size_of::<Step>() + it.template.len() + it.arguments.size_in_bytes();
         let bytes = *step_bytes + statements.iter().map(size).sum::<usize>();
-        let covered = self.client.node.shared.engine.pool().cover(reservation, &shard.0, bytes);
+        let covered =
+            self.client.node.shared.engine.pool().cover(reservation, terms.tenant_or(&shard.0), bytes);
         covered.map(|()| *step_bytes = bytes).map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))
     }
 
@@ -244,6 +245,7 @@ impl Interactive {
             statements: statements.to_vec(),
             creates: part.creates || touched.creates,
             interactive: Some(self.token),
+            gateway: Some(self.client.node.life().me),
             terms: touched.terms.clone(),
             ..part
         }
@@ -258,6 +260,7 @@ impl Interactive {
             (part.earlier, part.depth) = (touched.steps.clone(), touched.standing.len());
             part.creates |= touched.creates;
             (part.interactive, part.terms) = (Some(self.token), touched.terms.clone());
+            part.gateway = Some(self.client.node.life().me);
         }
         draft
     }
