@@ -118,6 +118,16 @@ pub enum Direct {
     Builtin(&'static Builtin, Vec<Direct>),
 }
 
+impl Direct {
+    pub fn draws(&self) -> bool {
+        match self {
+            Self::Constant(_) | Self::Slot(_) => false,
+            Self::Call(_, arguments) => arguments.iter().any(Self::draws),
+            Self::Builtin(builtin, arguments) => builtin.draws || arguments.iter().any(Self::draws),
+        }
+    }
+}
+
 pub struct Write {
     pub table: Arc<Writer>,
     pub kind: WriteKind,

@@ -58,9 +58,14 @@ pub fn statement(text: &str) -> Result<Tree> {
     });
     // PostgreSQL's grammar has let it through, so the fault is the parser's.
     tree.map_err(|error| match error.message.starts_with("syntax error") {
-        true => refusal(format_args!("this form of {}", kind_of(text))).with_detail(error.message),
+        true => unreadable(text, error),
         false => error,
     })
+}
+
+/// Turns our own syntax error in a valid statement into a refusal.
+pub fn unreadable(text: &str, error: SqlError) -> SqlError {
+    refusal(format_args!("this form of {}", kind_of(text))).with_detail(error.message)
 }
 
 /// The words that say what kind of statement this is, such as `SELECT` or `CREATE TRIGGER`.

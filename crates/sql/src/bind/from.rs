@@ -350,6 +350,7 @@ impl Binder<'_> {
         };
         let column = match alias {
             _ if name.starts_with("json") && name.contains("elements") => "value".into(),
+            _ if name == "pg_partition_ancestors" => "relid".into(),
             Some(alias) if calls.len() == 1 => syntax::name(&alias.name),
             _ => name.to_owned(),
         };
@@ -368,8 +369,11 @@ impl Binder<'_> {
                 fields: vec![field],
             });
         }
-        let results =
-            calls.iter().map(|(function, _)| Field::new(&column, Typed::new(String::new(), function.result)));
+        let results = calls.iter().map(|(function, arguments)| {
+            let alias =
+                arguments.first().and_then(|first| first.alias).filter(|_| function.result == Type::Oid);
+            Field::new(&column, Typed { alias, ..Typed::new(String::new(), function.result) })
+        });
         let ordinality =
             with_ordinality.then(|| Field::new("ordinality", Typed::new(ORDINALITY.into(), Type::Int8)));
         let fields = results.chain(ordinality).collect();

@@ -239,8 +239,11 @@ impl Binder<'_> {
     pub(super) fn generator(
         &mut self,
         name: &str,
-        arguments: Vec<Typed>,
+        mut arguments: Vec<Typed>,
     ) -> Result<(SetFunction, Vec<Typed>)> {
+        if let ("pg_partition_ancestors", [relation]) = (name, &mut arguments[..]) {
+            *relation = self.cast_to_alias(relation.clone(), Alias::Class)?;
+        }
         let function = values::set_function(name, &types(&arguments))?;
         self.note(function.volatility);
         let arguments = self.coerce_all(arguments, &function.args)?;

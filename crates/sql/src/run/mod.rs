@@ -126,6 +126,26 @@ impl<'a> Runner<'a> {
         Ok(row)
     }
 
+    /// A row of INSERT's VALUES. PostgreSQL works out its constants before it draws from any sequence, so a
+    /// value that does not fit its column leaves no gap among the ids.
+    fn new_row(self, scalars: &[Scalar]) -> Result<Row> {
+        let draws = |scalar: &Scalar| matches!(scalar, Scalar::Direct(direct) if direct.draws());
+        let is_constant = |scalar: &Scalar| matches!(scalar, Scalar::Direct(direct) if !direct.draws());
+        if !scalars.iter().any(draws) {
+            return self.values(scalars, Inputs::default());
+        }
+        account::spend(STEPS_PER_ROW + scalars.len())?;
+        let mut row = Row::with_capacity(scalars.len() + 1);
+        row.resize(scalars.len(), Value::Null);
+        for constants in [true, false] {
+            for (value, scalar) in row.iter_mut().zip(scalars).filter(|(_, it)| is_constant(it) == constants)
+            {
+                *value = self.value(scalar, Inputs::default())?;
+            }
+        }
+        Ok(row)
+    }
+
     fn direct(self, direct: &Direct, inputs: Inputs<'a>) -> Result<Value> {
         let all = |arguments: &[Direct]| {
             arguments.iter().map(|argument| self.direct(argument, inputs)).collect::<Result<Row>>()

@@ -182,7 +182,7 @@ impl Changer<'_> {
         };
         match &write.kind {
             WriteKind::Insert(NewRows::Values(rows), _) => {
-                rows.iter().try_for_each(|row| insert(self, runner.values(row, none)?))
+                rows.iter().try_for_each(|row| insert(self, runner.new_row(row)?))
             }
             WriteKind::Insert(NewRows::Copy(row), _) => {
                 let mut values = Row::new();

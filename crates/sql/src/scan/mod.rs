@@ -38,7 +38,7 @@ use self::{
     keyword::Keyword,
     lexer::{Kind, Lexer, Token},
 };
-use crate::{Arguments, Effect};
+use crate::{Arguments, Effect, grammar, syntax};
 
 #[derive(Clone, Debug)]
 pub enum Scanned {
@@ -98,7 +98,9 @@ impl Scanner {
                     break Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message));
                 }
                 Ok(true) if let Err(refusal) = account::spend(self.tokens.len()) => break Err(refusal.into()),
-                Ok(true) => statements.push(self.statement(text, declared)),
+                Ok(true) => {
+                    statements.push(self.statement(text, declared).map_err(|error| self.blame(text, error)))
+                }
                 finished => break finished.map(drop),
             }
         };
@@ -106,6 +108,15 @@ impl Scanner {
             *self = Self::default();
         }
         outcome
+    }
+
+    /// What the scanner cannot read of the statements that it parses itself may be valid all the same.
+    fn blame(&self, text: &str, error: SqlError) -> SqlError {
+        let statement = &text[self.tokens[0].start..self.tokens[self.tokens.len() - 1].end];
+        match error.message.starts_with("syntax error") && grammar::check(statement).is_ok() {
+            true => syntax::unreadable(statement, error),
+            false => error,
+        }
     }
 
     fn statement(&mut self, text: &str, declared: usize) -> Result<Scanned> {

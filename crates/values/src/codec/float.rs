@@ -37,8 +37,13 @@ pub fn spell(ty: Type, value: f64) -> String {
         (format!("{value:e}"), f64::DIGITS)
     };
     let fewest = shortest.bytes().take_while(|&byte| byte != b'e').filter(u8::is_ascii_digit).count();
-    let mut candidates = (fewest - 1..17).map(|precision| format!("{value:.precision$e}"));
-    let scientific = candidates.find(|text| is_strictly_nearest(ty, value, text)).unwrap_or(shortest);
+    let rounded = |precision: usize| format!("{value:.precision$e}");
+    // Floats lie closer below a power of two than above it, so there the shortest digits may not be the nearest.
+    let mut candidates = std::iter::once(rounded(fewest - 1))
+        .chain(std::iter::once_with(|| shortest.clone()))
+        .chain((fewest..17).map(rounded));
+    let scientific =
+        candidates.find(|text| is_strictly_nearest(ty, value, text)).unwrap_or_else(|| shortest.clone());
     let (mantissa, exponent) = scientific.split_once('e').expect("it was written with an exponent");
     match exponent.parse::<i32>().expect("an exponent is a number") {
         _ if value == 0.0 => mantissa.into(),

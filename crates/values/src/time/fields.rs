@@ -153,6 +153,12 @@ pub fn extract(name: &str, ty: Type, moment: i64, zone: &Zone) -> Result<Option<
         (Type::Time, _) => clock_field(unit, moment),
         (Type::Date, Epoch) => Some((moment * 86_400 - UNIX_EPOCH / SECOND).into()),
         (Type::Date, _) => calendar_field(unit, moment).map(Decimal::from),
+        (_, Epoch) if moment >= i64::MAX + UNIX_EPOCH && moment % SECOND != 0 => {
+            return Err(SqlError::unsupported(
+                "the epoch of so late a fraction of a second",
+                "Round it first.",
+            ));
+        }
         (_, Epoch) => Some(Decimal::new(i128::from(moment) - i128::from(UNIX_EPOCH), 6)),
         (Type::Timestamptz, Offset) => Some(((local - moment) / SECOND).into()),
         (Type::Timestamptz, OffsetHour) => clock_field(Hour, local - moment),

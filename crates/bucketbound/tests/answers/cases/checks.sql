@@ -853,3 +853,11 @@ SET default_with_oids = false
 SELECT variance(x), stddev(x) FROM (VALUES (5e131000), (5e131000 + 3)) v (x)
 SELECT t.a FROM t LEFT JOIN (SELECT 1::bigint a) u USING (a) GROUP BY a
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT count(*) FROM r) SELECT * FROM r
+? SET XML OPTION CONTENT
+? DROP USER MAPPING IF EXISTS FOR nobody SERVER nowhere
+SELECT * FROM pg_partition_ancestors('t')
+
+## a constant that does not fit draws no id
+CREATE TABLE t (id serial, code varchar(2))
+INSERT INTO t (code) VALUES ('long')
+INSERT INTO t (code) VALUES ('ok') RETURNING id
