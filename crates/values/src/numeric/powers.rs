@@ -1,6 +1,9 @@
 //! Roots, powers and logarithms of NUMERIC: PostgreSQL's choice of scale, correctly rounded.
 
-use std::f64::consts::{LN_10, LOG10_E};
+use std::{
+    cmp::Ordering,
+    f64::consts::{LN_10, LOG10_E},
+};
 
 use super::{
     Decimal, MAX_INEXACT_SCALE, MAX_WHOLE_DIGITS, Numeric, SIGNIFICANT_DIGITS, decimal, inexact_scale,
@@ -53,14 +56,16 @@ impl Numeric {
     pub fn power(&self, exponent: &Self) -> Result<Self> {
         check_power(self.likeness(), exponent.likeness(), exponent.finite().is_none_or(Decimal::is_integer))?;
         let (Self::Finite(base), Self::Finite(exponent)) = (self, exponent) else {
-            // A number too small for a float still has its sign.
-            let float = |x: &Self| {
-                x.finite().map(Decimal::to_f64).filter(|&x| x != 0.0).unwrap_or(match x.finite() {
-                    Some(_) => x.likeness() * f64::MIN_POSITIVE,
-                    None => x.likeness(),
-                })
+            // Beside an infinity all that matters is how a base compares with one, and whether an exponent is odd.
+            let base = match self.finite().map(|base| Self::Finite(base.abs()).compare(&1.into())) {
+                Some(Ordering::Less) => 0.5,
+                Some(Ordering::Greater) => 2.0,
+                Some(Ordering::Equal) | None => 1.0,
             };
-            return Ok(Self::from_likeness(float(self).powf(float(exponent))));
+            let is_odd =
+                exponent.finite().is_some_and(|it| it.is_integer() && !it.remainder(&2.into()).is_zero());
+            let power = exponent.likeness() * if is_odd { 1.0 } else { 2.0 };
+            return Ok(Self::from_likeness((self.likeness() * base).powf(power)));
         };
         let whole = exponent.to_i64().and_then(|n| i32::try_from(n).ok()).filter(|_| exponent.is_integer());
         if let Some(whole) = whole {

@@ -49,7 +49,7 @@ impl Interval {
         let spilt_days = to_microsecond(months.fract() * 30.0);
         let seconds = to_microsecond((days.fract() + spilt_days - spilt_days.trunc()) * 86_400.0);
         let micros = (scale(self.micros as f64) + seconds % 86_400.0 * 1e6).round_ties_even();
-        let fits = |part: f64| (f64::from(i32::MIN)..=f64::from(i32::MAX)).contains(&part);
+        let fits = |part: f64| (f64::from(i32::MIN)..-f64::from(i32::MIN)).contains(&part);
         if micros.is_nan() || !fits(months) || !fits(days) {
             return Err(out_of_range("interval"));
         }
