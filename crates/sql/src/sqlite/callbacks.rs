@@ -143,7 +143,7 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     scalar!(names::SYSTEM, steady, |call, context| system::shelve(text(call, 0), context).map(context::list));
     scalar!(names::CELL, steady, |call, context| match (call.get_raw(0), call.get_raw(1)) {
         (ValueRef::Integer(row), ValueRef::Integer(at)) =>
-            Ok(context.shelf.rows[row as usize][at as usize].clone()),
+            Ok(context.shelf.cells[context.shelf.rows[row as usize] + at as usize].clone()),
         _ => Ok(Held::Null),
     });
 
@@ -292,7 +292,7 @@ impl functions::Aggregate<Vec<usize>, String> for Collect {
 
     fn step(&self, call: &mut Call, handles: &mut Vec<usize>) -> rusqlite::Result<()> {
         let columns = (0..call.len()).metered();
-        let row = columns.map(|at| held(call, at)).collect::<rusqlite::Result<_>>()?;
+        let row = columns.map(|at| held(call, at)).collect::<rusqlite::Result<Vec<_>>>()?;
         handles.push(self.0.with(|context| context.shelve(row))?);
         Ok(())
     }

@@ -74,9 +74,10 @@ impl Context {
     }
 
     /// Puts a row on the shelf, and returns its handle.
-    pub fn shelve(&mut self, row: Vec<Held>) -> Result<usize> {
-        account::spend(STEPS_PER_ROW + row.len())?;
-        self.shelf.rows.push(row);
+    pub fn shelve(&mut self, row: impl IntoIterator<Item = Held>) -> Result<usize> {
+        let first = *self.shelf.rows.push_mut(self.shelf.cells.len());
+        self.shelf.cells.extend(row);
+        account::spend(STEPS_PER_ROW + self.shelf.cells.len() - first)?;
         Ok(self.shelf.rows.len() - 1)
     }
 
@@ -89,7 +90,7 @@ impl Context {
             Cell::Text(text) => Held::Text(text.into()),
             Cell::Blob(bytes) => Held::Blob(bytes.into()),
         });
-        self.shelve(cells.collect())
+        self.shelve(cells)
     }
 }
 
@@ -98,7 +99,9 @@ impl Context {
 /// system catalogs and WITH members that write.
 #[derive(Default)]
 pub struct Shelf {
-    pub rows: Vec<Vec<Held>>,
+    /// Where each row begins among the cells. Millions of separate rows would take long to free.
+    pub rows: Vec<usize>,
+    pub cells: Vec<Held>,
     /// The handles of each WITH member's rows.
     pub members: Vec<String>,
     /// Likewise, of each system table that has been read.

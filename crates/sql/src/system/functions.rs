@@ -84,6 +84,8 @@ pub struct Builtin {
     body: Body,
 }
 
+const STEPS_PER_CALL: usize = 10;
+
 impl Builtin {
     const fn optional(self, optional: usize) -> Self {
         Self { optional, ..self }
@@ -110,6 +112,7 @@ impl Builtin {
     }
 
     pub fn call(&self, context: &mut Context, arguments: &[Value]) -> Result<Value> {
+        account::spend(STEPS_PER_CALL + arguments.iter().map(Value::size).sum::<usize>() / 16)?;
         if self.strict && arguments.iter().any(Value::is_null) {
             Ok(Value::Null)
         } else {

@@ -26,12 +26,18 @@ const SYSTEM_NAMESPACE: u32 = 11;
 const OWN_NAMESPACE: u32 = 2200;
 const ADMINISTRATOR: u32 = 10;
 
+const STEPS_PER_ROW: usize = 50;
+
 /// The values of some columns. The others have their defaults.
 type Row = Vec<(&'static str, Value)>;
 
 macro_rules! row {
     ($($column:ident: $value:expr),* $(,)?) => {
-        vec![$((stringify!($column), $crate::system::Datum::datum($value))),*]
+        // After a refusal the rest of a table's rows are left empty, which takes next to nothing.
+        match account::spend($crate::system::STEPS_PER_ROW) {
+            Ok(()) => vec![$((stringify!($column), $crate::system::Datum::datum($value))),*],
+            Err(_) => Vec::new(),
+        }
     };
 }
 use row;

@@ -89,6 +89,7 @@ const SHAPES: &[Shape] = &[
     ["ALTER TABLE t ADD x int", ", ADD CHECK (id > -#)", "", "", ""],
     ["DROP TABLE IF EXISTS t", ", t#", "", "", ""],
     ["TRUNCATE wide", ", wide", "", "", ""],
+    ["SELECT 1", "; CREATE VIEW v# AS TABLE wide", "; TABLE information_schema.columns", "", ""],
     ["SELECT 1", "; SELECT 1", "", "", ""],
     ["SELECT 1", "; DROP DATABASE shop; CREATE DATABASE shop", "", "", ""],
 ];
