@@ -27,7 +27,11 @@ unsafe impl GlobalAlloc for Measured {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         account::allocated(layout.size() as isize);
-        unsafe { MiMalloc.alloc(layout) }
+        // Asking for an alignment that every block has anyway takes a slower path.
+        match layout.align() <= align_of::<u64>() {
+            true => unsafe { libmimalloc_sys::mi_malloc(layout.size()).cast() },
+            false => unsafe { MiMalloc.alloc(layout) },
+        }
     }
 
     #[inline]
