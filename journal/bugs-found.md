@@ -99,6 +99,18 @@ The first two were reported from outside. See [the model of a session](a-model-o
 | Connections that never logged in took every seat, and idle ones blocked `/health` | The limit was tried only with clients that had logged in | A lobby apart from the seats. For HTTP, the oldest makes room |
 | Idle sessions outlived NOLOGIN if each of two owners of the roles had made one change. This was in the fix above | Its tests killed no node | The hint is the tip's own version. `idle_sessions_are_ended_by_each_new_owner_of_the_roles` |
 
+## In a hostile statement
+
+All but the last were reported from outside. See [an account for every statement](an-account-for-every-statement.md).
+
+| Bug | Why our tests missed it | Fix | Test |
+|---|---|---|---|
+| A thousand `JOIN`s overflowed the stack | The list of deep shapes had none, and the parser does not count them as nesting | They count towards the tree's height | `hostile`, `every_shape_at_every_size` |
+| A `LIKE`, a regular expression or a logarithm ran on beyond any cancel | Cancels were tested only on loops that SQLite runs | Every loop pays the account | `hostile`, `every_function` |
+| Short statements took gigabytes | Tests checked the limits that we had written, and never measured memory | The allocators report to the account | The same, and `operations`, `memory` |
+| An interactive transaction escaped the limit on writes | It was tested with one statement | The overlay's pages are counted | `an_interactive_transaction_may_write_no_more_than_any_other` |
+| Naming 1,500 constraints held a serving thread for 2 s | No test had a wide definition | It pays the account | `every_shape_at_every_size` |
+
 ## Tests that were wrong
 
 | Test | What happened | Replacement |

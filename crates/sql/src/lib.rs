@@ -12,6 +12,8 @@
 //! Beside that path, `database` creates and drops databases, `sequence` draws values that a replay can
 //! draw again, `system` makes up `pg_catalog`, and [`mod@file`] checks and exports a database on disk.
 //!
+//! All of it pays the thread's [`account`], which the engine opens for each run under its `limits`.
+//!
 //! This crate knows nothing of the bucket, of leases or of sockets.
 
 mod answer;
