@@ -317,7 +317,9 @@ impl Life {
             match response.map_err(|_| Cause::Unreachable)?.result {
                 // The error has moved, and the other parts were told what to keep by where it was.
                 Ok(Reply::Vote(Vote { retold: Some(told), .. }))
-                    if told.answers.len() != locked.told.answers.len() =>
+                    if told.error.is_some()
+                        && locked.told.error.is_some()
+                        && told.answers.len() != locked.told.answers.len() =>
                 {
                     Err(Cause::Rewound)
                 }
