@@ -37,7 +37,7 @@ main job takes no lock for any of this.
 - **The caches were guessing.** A plan was reckoned at 20 times its template, but twenty bytes can name a view that
   expands to 16 MiB. Plans and trees are now measured, and so is what SQLite keeps in each connection.
 - **The generated test found a cubic loop that nobody had reported**: `CREATE TABLE` with 1,500 `REFERENCES` spent 2 s inventing
-  names, on a serving thread. Freeing five million shelved rows took 0.4 s after a stop, so they are now one vector.
+  names, on a serving thread. Freeing millions of shelved rows took 0.4 s after a stop, so they are now one vector.
 - **Scratch files have no bound outside an account.** An older test of the page store sorted without end and without one,
   and ran until it was killed. Every run of the engine has an account, and that test now opens one.
 
@@ -74,9 +74,14 @@ Measured in a debug build on a busy machine, with values of up to 60 MiB, a limi
 
 So the aim of 100 ms holds for ordinary values, and not for the very largest.
 
+On a real node with `--memory 512MiB` and an empty cache, eight connections to four databases sent the reported statements
+together, one kind after another: the twenty columns, the cast, the regular expression, an endless sort, an endless insert and
+the `LIKE`. Each got 53200, 53400 or 57014, and resident memory peaked at 352 MiB (one run, of a debug build). An insert of
+105 MB then succeeded.
+
 ## What is still open
 
 - SQLite calls its progress handler only where its program jumps. A row of a thousand comparisons between two values of
-  60 MB allocates nothing and has no jump, and so runs for seconds. It holds one thread of its own tenant's.
+  60 MB allocates nothing and has no jump, and so would run for seconds (from reading SQLite). It holds one thread of its own tenant's.
 - A run that is waiting for a page from the bucket sees the stop only when the page comes.
 - Making a log entry from the pages that a run wrote comes after the run, and is not on its account.
