@@ -14,7 +14,7 @@ use host::{Host, Instant};
 use parking_lot::Mutex;
 
 use crate::{
-    Class, Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Report, Store,
+    Allowance, Class, Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Report, Store,
     flow::{self, Request, Scheduler, Verb},
 };
 
@@ -153,9 +153,8 @@ impl Bucket {
         self.scheduler.state().batch_gap(self.host.now())
     }
 
-    /// How many bytes we may be uploading at once, which is about what goes in a round trip or two.
-    pub fn upload_window(&self) -> usize {
-        self.scheduler.state().upload_window()
+    pub fn allowance(&self) -> Allowance {
+        self.scheduler.state().allowance()
     }
 
     /// The longest silence that the bucket's present speed would explain: half a second at 20-80 ms.

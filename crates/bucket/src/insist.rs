@@ -142,8 +142,7 @@ impl Bucket {
         loop {
             let (is_stuck, may_repeat) = {
                 let (now, mut state) = (self.host.now(), self.scheduler.state());
-                let is_overdue = now - last.at >= state.timing.overdue_after(&request);
-                let is_stuck = is_overdue && state.is_overtaken(&request, last) && !request.is_transfer();
+                let is_stuck = !request.is_transfer() && state.is_straggler(&request, last, now);
                 (is_stuck, state.may_repeat(&request, cause, last, pending, now))
             };
             // A few sick keys must not fill the window. And a transfer's repeat waits for room like a new one.

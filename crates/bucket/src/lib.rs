@@ -21,7 +21,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use client::Bucket;
-pub use flow::{Class, ClassReport, Limit, Report};
+pub use flow::{Allowance, Class, ClassReport, Limit, Report};
 pub use format::FORMAT_KEY;
 use futures::future::BoxFuture;
 pub use latency::Latency;

@@ -6,8 +6,8 @@ use host::Instant;
 
 /// A bound on requests or on bytes in flight.
 ///
-/// A prompt answer widens it and a late one narrows it by as much, so it settles where half of the
-/// answers are late, and a slow tail cannot close it. It doubles or halves in about a round trip.
+/// Each prompt answer widens it by a step and each late one narrows it, so it can double or halve in
+/// about a round trip, and a slow tail cannot close it.
 pub struct Window {
     pub size: usize,
     pub used: usize,
@@ -25,13 +25,17 @@ impl Window {
         self.used >= self.size
     }
 
-    pub fn adapt(&mut self, step: usize, was_late: bool) {
-        let ceiling = self.resting.max(4 * self.used);
-        if was_late {
-            self.size = self.size.saturating_sub(step).max(self.least);
-        } else if self.size < ceiling {
-            self.size = ceiling.min(self.size + step);
-        }
+    pub fn widen(&mut self, step: usize) {
+        self.size = (self.size + step).min(self.resting.max(4 * self.used)).max(self.size);
+    }
+
+    pub fn narrow(&mut self, step: usize) {
+        self.size = self.size.saturating_sub(step).max(self.least);
+    }
+
+    /// Takes back the room that is not being used, so that narrowing tells at once.
+    pub fn trim(&mut self) {
+        self.size = self.size.min(4 * self.used).max(self.least);
     }
 }
 

@@ -25,7 +25,7 @@ use std::{sync::Arc, time::Duration};
 use host::{Host, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use queue::Waiter;
-pub use report::{ClassReport, Limit, Report};
+pub use report::{Allowance, ClassReport, Limit, Report};
 pub use request::{Class, Request, SMALL_BYTES, Verb};
 pub use state::{Cause, Sent, State};
 pub use timing::{SLOWEST, backoff, time_limit};
@@ -48,7 +48,7 @@ pub struct Connection(Arc<Scheduler>, Class);
 
 /// A request's place in the windows. It is held across retries, until the request is answered or
 /// turns out to be stuck for a reason of its own.
-pub struct Room(Arc<Scheduler>, Request);
+pub struct Room(Arc<Scheduler>, Request, Sent);
 
 impl Drop for Connection {
     fn drop(&mut self) {
@@ -58,7 +58,7 @@ impl Drop for Connection {
 
 impl Drop for Room {
     fn drop(&mut self) {
-        self.0.change(|state| state.vacate(&self.1));
+        self.0.change(|state| state.vacate(&self.1, self.2));
     }
 }
 
@@ -86,7 +86,7 @@ impl Scheduler {
         drop(state);
 
         for (Waiter { request, needs_room, granted }, sent) in admitted {
-            let room = needs_room.then(|| Room(self.clone(), request));
+            let room = needs_room.then(|| Room(self.clone(), request, sent));
             drop(granted.send(Turn { sent, connection: Connection(self.clone(), request.class), room }));
         }
         if let Some(alarm) = alarm {

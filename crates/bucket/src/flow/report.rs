@@ -1,8 +1,21 @@
-//! What an operator sees of the scheduler.
+//! What writers and operators see of the scheduler.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::Class;
+
+/// How much a node's writers may have on its way to the bucket.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    /// Through the log.
+    pub commit_bytes: usize,
+    /// As objects of their own.
+    pub upload_bytes: usize,
+    /// With a write outstanding for longer than this, the windows have yet to hear that they are too wide.
+    pub longest_lag: Duration,
+}
 
 /// What keeps a request waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,21 +29,31 @@ pub enum Limit {
     DownloadBytes,
     /// Uploads are.
     UploadBytes,
+    /// The log has more to write than the link carries, so writers wait.
+    CommitBytes,
     /// The operator's own bound.
     Connections,
 }
 
 impl Limit {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::RequestRate,
         Self::RequestsInFlight,
         Self::DownloadBytes,
         Self::UploadBytes,
+        Self::CommitBytes,
         Self::Connections,
     ];
 
     pub fn name(self) -> &'static str {
-        ["request_rate", "requests_in_flight", "download_bytes", "upload_bytes", "connections"][self as usize]
+        [
+            "request_rate",
+            "requests_in_flight",
+            "download_bytes",
+            "upload_bytes",
+            "commit_bytes",
+            "connections",
+        ][self as usize]
     }
 }
 

@@ -1,11 +1,11 @@
 //! The scheduler's rules. They are handed the time, and neither wait nor send.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use host::Instant;
 
 use super::{
-    Class, ClassReport, Limit, Report, Request, SLOWEST, SMALL_BYTES, Verb,
+    Allowance, Class, ClassReport, Limit, Report, Request, SLOWEST, SMALL_BYTES, Verb,
     limits::{Budget, Rate, Window},
     queue::{Queue, Waiter},
     request::Direction,
@@ -16,6 +16,7 @@ use crate::{Counts, Fault};
 /// The least and the resting size of each window. The resting ones carry a busy node's log twice over.
 const REQUESTS: (usize, usize) = (8, 64);
 const BYTES: (usize, usize) = (256 << 10, 4 << 20);
+const COMMIT_BYTES: (usize, usize) = (4 << 10, 4 << 20);
 /// A log, or a stream of records, takes at most one in this many of the requests that we may send.
 const BATCH_SHARE: f64 = 8.0;
 /// Anything larger is repeated only once it is taken to be lost.
@@ -38,8 +39,9 @@ pub enum Cause {
 /// What has been heard from the bucket in one direction.
 #[derive(Default)]
 struct Heard {
-    /// The latest-sent attempt that has been answered, and the latest-sent transfer.
+    /// The latest-sent attempt that has been answered: of all, of those that were not overdue, and of transfers.
     newest: u64,
+    newest_prompt: u64,
     newest_transfer: u64,
     answered_at: Instant,
     /// When the first request was sent after the last was answered.
@@ -61,11 +63,20 @@ struct Usage {
 struct Limits {
     requests: Window,
     bytes: [Window; 2],
+    /// Apart from the uploads, so that a load which crowds itself does not narrow it. Writers keep to it.
+    commit_bytes: Window,
     connections: usize,
     classes: [Usage; Class::ALL.len()],
 }
 
 impl Limits {
+    fn bytes_of(&mut self, request: &Request) -> &mut Window {
+        match (request.class, request.direction()) {
+            (Class::Commit, Direction::Write) => &mut self.commit_bytes,
+            (_, direction) => &mut self.bytes[direction as usize],
+        }
+    }
+
     /// The limit that has no room for a waiter, leaving the rate aside.
     fn blocking(&self, Waiter { request, needs_room, .. }: &Waiter) -> Option<Limit> {
         let (usage, direction) = (&self.classes[request.class as usize], request.direction() as usize);
@@ -95,6 +106,8 @@ pub struct State {
     pub timing: Timing,
     heard: [Heard; 2],
     serials: u64,
+    /// When each commit that has room in the windows was first sent, by serial number.
+    commits: BTreeMap<u64, Instant>,
     pub hedges: bool,
     pub counts: Counts,
 }
@@ -103,9 +116,15 @@ impl Default for State {
     fn default() -> Self {
         let window = |(least, resting)| Window::new(least, resting);
         let (requests, bytes) = (window(REQUESTS), [BYTES, BYTES].map(window));
-        let limits = Limits { requests, bytes, connections: usize::MAX, classes: Default::default() };
-        let (queue, rate, alarm, budget, timing, heard, serials, counts) = Default::default();
-        Self { queue, limits, rate, alarm, budget, timing, heard, serials, hedges: true, counts }
+        let limits = Limits {
+            requests,
+            bytes,
+            commit_bytes: window(COMMIT_BYTES),
+            connections: usize::MAX,
+            classes: Default::default(),
+        };
+        let (queue, rate, alarm, budget, timing, heard, serials, commits, counts) = Default::default();
+        Self { queue, limits, rate, alarm, budget, timing, heard, serials, commits, hedges: true, counts }
     }
 }
 
@@ -128,7 +147,7 @@ impl State {
             usage.requests += 1;
             usage.transfers[direction] += usize::from(request.is_transfer());
             self.limits.requests.used += 1;
-            self.limits.bytes[direction].used += request.bytes;
+            self.limits.bytes_of(&request).used += request.bytes;
         }
         let Counts { get, list, put, delete, .. } = &mut self.counts;
         *match request.verb {
@@ -140,6 +159,9 @@ impl State {
         self.rate.send(now);
         self.heard[direction].awaited_since.get_or_insert(now);
         self.serials += 1;
+        if waiter.needs_room && request.class == Class::Commit {
+            self.commits.insert(self.serials, now);
+        }
         Some((waiter, Sent { at: now, serial: self.serials }))
     }
 
@@ -147,13 +169,14 @@ impl State {
         self.limits.classes[class as usize].report.in_flight -= 1;
     }
 
-    pub(super) fn vacate(&mut self, request: &Request) {
+    pub(super) fn vacate(&mut self, request: &Request, sent: Sent) {
+        self.commits.remove(&sent.serial);
         let (usage, direction) =
             (&mut self.limits.classes[request.class as usize], request.direction() as usize);
         usage.requests -= 1;
         usage.transfers[direction] -= usize::from(request.is_transfer());
         self.limits.requests.used -= 1;
-        self.limits.bytes[direction].used -= request.bytes;
+        self.limits.bytes_of(request).used -= request.bytes;
     }
 
     /// When to look at the queue again, unless an alarm is set for then or sooner.
@@ -173,21 +196,48 @@ impl State {
         let (took, direction) = (now - sent.at, request.direction() as usize);
         let heard = &mut self.heard[direction];
         (heard.newest, heard.answered_at, heard.awaited_since) = (heard.newest.max(sent.serial), now, None);
+        if took <= self.timing.overdue_after(request) {
+            heard.newest_prompt = heard.newest_prompt.max(sent.serial);
+        }
         if request.is_transfer() {
             heard.newest_transfer = heard.newest_transfer.max(sent.serial);
             (heard.transferred_at, heard.transfer_probes) = (now, 0);
         }
         self.budget.earn();
         self.rate.note(false, now);
-        // Only transfers narrow the bytes, and only small requests the other window. Either kind widens both.
-        let is_crowded = self.timing.shows_crowding(request, took);
-        if request.is_transfer() || !is_crowded {
-            self.limits.bytes[direction].adapt(request.bytes / 2, is_crowded);
-        }
-        if !request.is_transfer() || !is_crowded {
-            self.limits.requests.adapt(1, !request.is_transfer() && self.timing.shows_queue(took));
-        }
         self.timing.note(request, took, now);
+        self.adapt(request, sent, took);
+    }
+
+    /// A slow transfer shows a crowded link. A slow small request shows a queue, of requests or of bytes:
+    /// we cannot tell which, so both narrow. But the bytes widen twice as fast, so they give way only
+    /// if fewer requests have not helped.
+    fn adapt(&mut self, request: &Request, sent: Sent, took: Duration) {
+        let Self { limits, timing, .. } = self;
+        let is_late = match request.is_transfer() {
+            true => timing.shows_crowding(request, took),
+            false => took > timing.longest_latency(),
+        };
+        if !is_late {
+            // What we hear is a round trip old, so doubling is safe only while there is time to spare for it.
+            let is_close = !request.is_transfer() && took > timing.longest_latency() / 2;
+            limits.requests.widen(usize::from(!is_close || sent.serial.is_multiple_of(8)));
+            let step = request.bytes
+                / if is_close {
+                    8
+                } else if request.is_transfer() {
+                    2
+                } else {
+                    1
+                };
+            return limits.bytes_of(request).widen(step);
+        } else if !request.is_transfer() {
+            limits.requests.narrow(1);
+        }
+        if timing.is_queueing() {
+            limits.bytes_of(request).trim();
+        }
+        limits.bytes_of(request).narrow(request.bytes / 2);
     }
 
     /// Only a request's first failure moves a limit, or one sick key would close it for all the others.
@@ -200,14 +250,15 @@ impl State {
         }
         match fault {
             Fault::Throttled if is_first => self.rate.note(true, now),
-            _ if is_first => self.limits.requests.adapt(1, true),
+            _ if is_first => self.limits.requests.narrow(1),
             _ => {}
         }
     }
 
-    /// Whether a request that was sent later has been answered, which shows that this one is not just queueing.
-    pub fn is_overtaken(&self, request: &Request, sent: Sent) -> bool {
-        self.heard[request.direction() as usize].newest > sent.serial
+    /// Whether it is overdue although one that was sent later was not. Then it is slow, and the bucket is not.
+    pub fn is_straggler(&self, request: &Request, sent: Sent, now: Instant) -> bool {
+        self.heard[request.direction() as usize].newest_prompt > sent.serial
+            && now - sent.at >= self.timing.overdue_after(request)
     }
 
     /// Whether a request may be sent again now, its `last` attempt having failed or being overdue.
@@ -220,14 +271,15 @@ impl State {
         pending: usize,
         now: Instant,
     ) -> bool {
-        let (is_overtaken, is_urgent) = (self.is_overtaken(request, last), request.class.is_urgent());
+        let is_overtaken = self.heard[request.direction() as usize].newest > last.serial;
+        let is_straggler = self.is_straggler(request, last, now);
         let is_lost = now - last.at >= self.timing.lost_after(request);
         let is_worth_hedging = self.is_worth_hedging(request, now);
         let may = match cause {
             // The node stands still until an urgent one is through, and a retry adds nothing in flight.
-            Cause::Failure if is_overtaken => self.buy(request) || is_urgent || is_lost,
+            Cause::Failure if is_overtaken => self.buy(request) || request.class.is_urgent() || is_lost,
             Cause::Failure => self.buy(request) || self.may_probe(request, now),
-            Cause::Silence if is_overtaken && is_worth_hedging && self.buy(request) => true,
+            Cause::Silence if is_straggler && is_worth_hedging && self.buy(request) => true,
             Cause::Silence if request.is_transfer() => self.is_transfer_lost(request, last, pending, now),
             Cause::Silence if is_overtaken => is_lost,
             Cause::Silence => (is_lost || is_worth_hedging) && self.may_probe(request, now),
@@ -253,10 +305,10 @@ impl State {
         self.budget.buy(requests, request.class.is_urgent())
     }
 
-    fn is_worth_hedging(&self, request: &Request, now: Instant) -> bool {
-        let is_link_free = self.limits.bytes[request.direction() as usize].size >= BYTES.1 / 2;
+    fn is_worth_hedging(&mut self, request: &Request, now: Instant) -> bool {
+        let is_link_free = self.limits.bytes_of(request).size >= BYTES.1 / 2;
         let largest = if request.class < Class::Bulk && is_link_free { LARGEST_HEDGE } else { SMALL_BYTES };
-        let is_congested = self.rate.limit(now).is_some() || self.timing.shows_queue(self.timing.latency());
+        let is_congested = self.rate.limit(now).is_some() || self.timing.is_queueing();
         self.hedges && request.bytes <= largest && !is_congested
     }
 
@@ -296,11 +348,16 @@ impl State {
         let each = self.rate.limit(now).map_or(0.0, f64::recip).max(each_by_window);
         // Votes cannot wait for ever, so the share has a cap. Joining our own queue would only lengthen it.
         let share = Duration::from_secs_f64(each * BATCH_SHARE).min(SLOWEST / 4);
-        share + Duration::from_secs_f64(each * 2.0 * self.queue.len(Class::Commit) as f64)
+        let queued = Duration::from_secs_f64(each * 2.0 * self.queue.len(Class::Commit) as f64);
+        // When the bucket slows suddenly, the age of what is in flight says so long before any answer does.
+        let age = self.commits.first_key_value().map_or(Duration::ZERO, |(_, &sent_at)| now - sent_at);
+        (share + queued).max(age.saturating_sub(2 * self.timing.round_trip()).min(SLOWEST) / 2)
     }
 
-    pub fn upload_window(&self) -> usize {
-        self.limits.bytes[Direction::Write as usize].size
+    pub fn allowance(&self) -> Allowance {
+        let (commit_bytes, upload_bytes) =
+            (self.limits.commit_bytes.size, self.limits.bytes[Direction::Write as usize].size);
+        Allowance { commit_bytes, upload_bytes, longest_lag: self.timing.longest_latency() }
     }
 
     /// How long we have gone without an answer in either direction, since asking for one.
@@ -316,8 +373,12 @@ impl State {
         let [download, upload] = limits.bytes.each_ref().map(|window| Some(window.size));
         let connections = Some(limits.connections).filter(|&most| most < usize::MAX);
         let rate = rate.limit(now).map(|it| it as usize);
-        let values = [rate, Some(limits.requests.size), download, upload, connections];
+        let values =
+            [rate, Some(limits.requests.size), download, upload, Some(limits.commit_bytes.size), connections];
         let binding = queue.heads().find_map(|it| limits.blocking(it)).or(rate.and(Some(Limit::RequestRate)));
+        // Writers wait for this one outside the queue, so it binds as soon as it has had to narrow.
+        let is_narrow = limits.commit_bytes.size < COMMIT_BYTES.1.min(4 * limits.commit_bytes.used);
+        let binding = is_narrow.then_some(Limit::CommitBytes).or(binding);
         Report { classes, limits: Limit::ALL.into_iter().zip(values).collect(), binding }
     }
 }

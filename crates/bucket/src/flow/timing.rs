@@ -28,7 +28,7 @@ pub struct Timing {
     round_trip: Duration,
     /// The mean of the last eight or so small requests.
     latency: Duration,
-    /// The same, when nothing is queueing. It falls at once, and takes some twenty seconds to rise.
+    /// The same, when nothing is queueing. It falls at once, and takes some five seconds to rise.
     baseline: Duration,
     sampled_at: Instant,
     /// Decaying sums over recent transfers: their bytes, and the seconds that those added.
@@ -67,7 +67,7 @@ impl Timing {
 
     fn note_latency(&mut self, took: Duration, now: Instant) {
         self.latency = (self.latency * 7 + took) / 8;
-        let drift = (now - self.sampled_at).div_duration_f64(20 * SLOWEST).min(0.1);
+        let drift = (now - self.sampled_at).div_duration_f64(5 * SLOWEST).min(0.1);
         let risen = self.baseline + self.latency.saturating_sub(self.baseline).mul_f64(drift);
         (self.baseline, self.sampled_at) = (risen.min(self.latency), now);
 
@@ -105,7 +105,10 @@ impl Timing {
     /// The silence after which a request is taken to be lost.
     pub fn lost_after(&self, request: &Request) -> Duration {
         let at_last_pace = if request.is_transfer() { request.bytes as f64 * self.last_pace } else { 0.0 };
-        SLOWEST.max(3 * self.overdue_after(request).max(Duration::from_secs_f64(at_last_pace)))
+        // The round trip is slow to follow a queue that is growing, and the mean latency is not.
+        SLOWEST
+            .max(6 * self.latency)
+            .max(3 * self.overdue_after(request).max(Duration::from_secs_f64(at_last_pace)))
     }
 
     /// The silence that a queue would not explain. The round trip lags behind one that is growing.
@@ -114,10 +117,15 @@ impl Timing {
         (SLOWEST / 2).max(4 * self.round_trip).max(2 * last)
     }
 
-    /// Whether a small request that took this long must have stood in a queue. 20-80 ms is jitter,
-    /// and so is a busy node's own lateness, so the bar is high.
-    pub fn shows_queue(&self, took: Duration) -> bool {
-        took > (4 * self.baseline).clamp(4 * USUAL_ROUND_TRIP, SLOWEST)
+    /// A small request that takes longer must have stood in a queue. 20-80 ms is jitter, and so is a
+    /// busy node's own lateness, so the bar is high.
+    pub fn longest_latency(&self) -> Duration {
+        (4 * self.baseline).clamp(4 * USUAL_ROUND_TRIP, SLOWEST)
+    }
+
+    /// Whether that goes for most requests of late, and not just for one.
+    pub fn is_queueing(&self) -> bool {
+        self.latency > self.longest_latency()
     }
 
     /// Whether a transfer that took this long had too small a share of the link.

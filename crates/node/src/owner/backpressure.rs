@@ -1,6 +1,6 @@
 //! Writers wait here, before they run, while the bucket is behind.
 //!
-//! What has been written and is not yet stored may fill the node's upload window, and less as memory
+//! What has been written and is not yet stored may fill the scheduler's window, and less as memory
 //! fills with changes that await a snapshot or a roll-up. So a slow bucket slows the writers down,
 //! and nothing piles up behind it.
 //!
@@ -18,6 +18,7 @@ use std::{
     time::Duration,
 };
 
+use bucket::Allowance;
 use host::{Instant, Map};
 use parking_lot::Mutex;
 use protocol::ShardId;
@@ -98,8 +99,8 @@ pub struct Backpressure {
     waiting: [AtomicUsize; 2],
     /// The deltas that are being staged.
     pub staging_bytes: AtomicUsize,
-    /// A copy of the scheduler's, which writers can read without taking its lock.
-    upload_window: AtomicUsize,
+    /// What the scheduler allows each route, copied here so that writers need not take its lock.
+    windows: [AtomicUsize; 2],
     joined: Notify,
 }
 
@@ -146,7 +147,7 @@ impl Life {
     fn room(&self, route: Route) -> usize {
         let (pressure, budget, backlog) =
             (&self.owner.backpressure, &self.shared.budget, &self.owner.backlog);
-        let window = pressure.upload_window.load(Relaxed) as f64;
+        let window = pressure.windows[route as usize].load(Relaxed) as f64;
         // From 0 where snapshots or roll-ups are hurried, to 1 where nothing more may be written.
         let fullness = |bytes: usize, hurried, most: usize| {
             bytes.saturating_sub(hurried) as f64 / (most - hurried) as f64
@@ -161,9 +162,8 @@ impl Life {
                 (window * (1.0 - dirty.max(unrolled)), self.log.pending_bytes())
             }
             Route::Staged => {
-                // Twice the window, so that the next upload is ready when one ends.
                 let dirty = fullness(backlog.dirty_bytes(), budget.dirty, budget.most_dirty);
-                (2.0 * window * (1.0 - 1.5 * dirty), pressure.staging_bytes.load(Relaxed))
+                (window * (1.0 - 1.5 * dirty), pressure.staging_bytes.load(Relaxed))
             }
         };
         (limit as usize).saturating_sub(used)
@@ -179,10 +179,17 @@ impl Life {
     pub async fn serve_writers(self: Arc<Self>) {
         let pressure = &self.owner.backpressure;
         loop {
-            pressure.upload_window.store(self.bucket.upload_window(), Relaxed);
+            let Allowance { commit_bytes, upload_bytes, longest_lag } = self.bucket.allowance();
+            let logged = if self.log.lag() > longest_lag { 0 } else { commit_bytes };
+            // Twice the window, so that the next upload is ready when one ends.
+            pressure
+                .windows
+                .iter()
+                .zip([logged, 2 * upload_bytes])
+                .for_each(|(it, bytes)| it.store(bytes, Relaxed));
             [Route::Log, Route::Staged].into_iter().for_each(|route| self.serve_queue(route));
             match pressure.waiting() {
-                0 => drop(self.host.timeout(PROMISE_TERM, pressure.joined.notified()).await),
+                0 => drop(self.host.timeout(PROMISE_TERM / 2, pressure.joined.notified()).await),
                 _ => self.host.sleep(SERVE_EVERY).await,
             }
         }

@@ -111,7 +111,7 @@ impl Life {
             let state = shard.state.lock();
             (state.staging_bytes, state.history.held_up_by())
         };
-        let is_late = is_late || (staging_bytes > 0 && staging_bytes > self.bucket.upload_window());
+        let is_late = is_late || (staging_bytes > 0 && staging_bytes > self.bucket.allowance().upload_bytes);
         // Each payment that joined the chain would stall another shard, and be one more to walk back through.
         let is_stalled = |outcome| self.verdicts.is_stalled(&outcome) || !self.bucket.is_answering();
         is_late || (held_up_by.is_some_and(is_stalled) && !broken("endless-chains"))
