@@ -49,6 +49,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [Round trips that savepoints and sequences did not need](needless-round-trips.md)
 - [`nextval` and `setval` are never rolled back](sequences-outside-transactions.md)
 - [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md)
+- [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md)
 
 ## Speed and scale
 

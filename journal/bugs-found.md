@@ -111,6 +111,26 @@ All but the last were reported from outside. See [an account for every statement
 | An interactive transaction escaped the limit on writes | It was tested with one statement | The overlay's pages are counted | `an_interactive_transaction_may_write_no_more_than_any_other` |
 | Naming 1,500 constraints held a serving thread for 2 s | No test had a wide definition | It pays the account | `every_shape_at_every_size` |
 
+## In definitions, catalogs and names
+
+Our generator made one schema and then only queried it, and our written cases held the checks that we had thought of. So none of
+these could show. [definitions-and-names.md](definitions-and-names.md) has what now looks for them.
+
+| Bug | Why else the tests missed it | Fix |
+|---|---|---|
+| ON UPDATE CASCADE missed a key that went from 1.0 to 1.00, or from 0 to -0 | Every generated key was an integer | A parent's key has changed if its bytes have |
+| A foreign key between `text`, `char` and `varchar`, or from `numeric` to `real`, compared in the wrong type | The same | The value is cast to the key's type |
+| An action on a generated column left an orphan, and one on an identity column overwrote it | No test had both on one column | 42601 and 428C9 |
+| A deferred key could be dropped, or its table truncated, with a violation pending | No test defined anything in mid-transaction | 55006, whenever a check is pending |
+| The check after SET DEFAULT was deferred | The generator had no SET DEFAULT | Only NO ACTION is deferred |
+| SET CONSTRAINTS ALL missed other databases, and keys that were made after it | Each case had one database | The session carries it |
+| A primary key that a view's GROUP BY relied on could be dropped. Renaming or dropping another column could change what a view read | Views were never altered under | The key is among the view's uses, and views are bound again after such a change |
+| After ALTER TYPE, `DEFAULT '2027-1-1'` was read as the new type | Defaults were compared before a change of type, never after | Casts are written out first |
+| NULLS FIRST, INCLUDE, NO INHERIT, MATCH FULL, UNLOGGED, TABLESPACE, operator classes and storage parameters were parsed and ignored | Nothing read them back | A grammar and a tree of our own |
+| Defaults came back without their casts, so ActiveRecord stored NULL | The one recorded default was `0` | `system/spell` |
+| Later entries of `search_path` were ignored, `current_schema()` had two answers, and a missing database was 3D000 | Every case set a path of one entry that existed | `Naming` |
+| CREATE SCHEMA on a merchant's connection made a database, and DROP SCHEMA public dropped the merchant's | Every case connected to `postgres` | Refused |
+
 ## Tests that were wrong
 
 | Test | What happened | Replacement |

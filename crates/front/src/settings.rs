@@ -200,6 +200,12 @@ impl Settings {
         Ok(())
     }
 
+    /// For SET CONSTRAINTS ALL, which lasts as SET LOCAL does.
+    pub fn defer_all(&mut self, deferred: bool) -> Result<()> {
+        Arc::make_mut(self.for_statements.get_or_insert_default()).all_deferred = Some(deferred);
+        Ok(())
+    }
+
     /// Returns the value as SHOW gives it.
     fn set_special(&mut self, name: &str, value: &str) -> Result<String> {
         Ok(match name {

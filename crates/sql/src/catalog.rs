@@ -334,9 +334,8 @@ impl Catalog {
 
     /// Whether it belongs to an identity column, and not merely to a default.
     pub fn is_identity(&self, sequence: &Sequence) -> bool {
-        let mut columns = self.tables.iter().flat_map(|table| &table.columns);
-        columns
-            .any(|column| matches!(column.fill, Fill::Identity { sequence: own, .. } if own == sequence.id))
+        let Some(Part { relation, column: Some(position) }) = sequence.owner else { return false };
+        matches!(self.table(relation).columns[position].fill, Fill::Identity { sequence: own, .. } if own == sequence.id)
     }
 
     /// Every foreign key, with the table that has it.

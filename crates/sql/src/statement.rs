@@ -78,11 +78,14 @@ pub enum Effect {
 pub struct Settings {
     pub user: String,
     pub time_zone: String,
+    /// What SET CONSTRAINTS ALL last said in this transaction. It ran on one database, but it holds for the
+    /// keys of the others too, and for keys that are made later.
+    pub all_deferred: Option<bool>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { user: "postgres".into(), time_zone: "UTC".into() }
+        Self { user: "postgres".into(), time_zone: "UTC".into(), all_deferred: None }
     }
 }
 

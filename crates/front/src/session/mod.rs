@@ -441,6 +441,9 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.manages_database && !statement.read_only {
                     Box::pin(self.manage_database(&database, query)).await?;
                 }
+                if let Some(deferred) = query.defers_all() {
+                    self.settings.change(true, |settings| settings.defer_all(deferred))?;
+                }
                 self.pending.changes_schema |= query.may_change_schema;
                 self.make_room(statement.template.len() + statement.arguments.size_in_bytes()).await?;
                 self.defer(self.routed(database, statement), reply)

@@ -73,11 +73,11 @@ impl Definer<'_> {
             {
                 self.check_key_types(child, key)?;
                 // Notes of deferred rows hold values of the old type.
-                if self.run(&format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = {}", key.id))? {
-                    return refuse(
-                        "changing the type of a key with checks pending, or after SET CONSTRAINTS,",
-                    );
+                let notes = format!("FROM {DEFERRED} WHERE foreign_key = {}", key.id);
+                if self.run(&format!("SELECT 1 {notes} AND length(value) > 1"))? {
+                    return refuse("changing the type of a key that is broken for now");
                 }
+                self.sqlite(&format!("DELETE {notes}"))?;
                 due.extend(key.validated.then(|| (child.id, key.name.clone())));
                 remade.push((key.id, child.id));
             }

@@ -2,9 +2,7 @@
 //!
 //! A deferred key that is broken for now is noted in a table of the database itself. So the note
 //! travels with the transaction's private image from one run to the next, and is rolled back with it.
-//! A note with an empty value says that SET CONSTRAINTS has given the key the mode it was not declared with.
-//! Two more say that a key's child or parent table has a check pending, though nothing may be broken:
-//! PostgreSQL lets nobody alter a table in that state.
+//! Notes of one byte are [`Mark`]s.
 
 use std::{ops::ControlFlow, sync::Arc};
 
@@ -28,11 +26,27 @@ pub enum Unsettled {
     Parent(Arc<Writer>, Row, Option<Row>),
 }
 
-/// Which of a key's two tables has changed. It is also the one byte of the note that says so.
+/// What else a transaction notes of a deferrable key.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Side {
+pub enum Mark {
+    /// A change to the child or the parent table has a check to come, though nothing may be broken.
+    /// PostgreSQL lets nobody alter a table in that state.
     Child,
     Parent,
+    /// SET CONSTRAINTS has given it this mode.
+    Deferred,
+    Immediate,
+}
+
+impl Mark {
+    fn is_on(self, connection: &Connection, key: Id) -> Result<bool> {
+        let note = format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = ? AND value = ?");
+        connection.prepare(&note)?.exists((key, [self as u8])).map_err(failure)
+    }
+
+    fn put_on(self, connection: &Connection, key: Id) -> Result<()> {
+        connection.execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)"), (key, [self as u8]))
+    }
 }
 
 fn is_whole(row: &[Value], columns: &[usize]) -> bool {
@@ -71,7 +85,7 @@ impl Changer<'_> {
         for (index, link) in table.parents.iter().enumerate() {
             let moved = new.as_ref().filter(|new| differs(table, &link.key.columns, new, old.as_ref()));
             if old.is_none() || moved.is_some() {
-                self.note_pending(&link.key, Side::Child)?;
+                self.note_pending(&link.key, Mark::Child)?;
             }
             if let Some(new) = moved
                 && !self.runner.exists(&link.parent_exists, new)?
@@ -119,16 +133,19 @@ impl Changer<'_> {
         if !key.deferrable {
             return Ok(false);
         }
-        let reversed = format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = ? AND value = x''");
-        Ok(key.deferred != self.runner.connection.prepare(&reversed)?.exists([key.id]).map_err(failure)?)
+        let connection = self.runner.connection;
+        let by_session = connection.context().settings.as_ref().and_then(|settings| settings.all_deferred);
+        Ok(match by_session.unwrap_or(key.deferred) {
+            true => !Mark::Immediate.is_on(connection, key.id)?,
+            false => Mark::Deferred.is_on(connection, key.id)?,
+        })
     }
 
-    fn note_pending(&mut self, key: &ForeignKey, side: Side) -> Result<()> {
+    fn note_pending(&mut self, key: &ForeignKey, side: Mark) -> Result<()> {
         if key.deferrable && !self.noted.contains(&(key.id, side)) {
             self.noted.push((key.id, side));
             if self.is_deferred(key)? {
-                let note = format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)");
-                self.runner.connection.execute(&note, (key.id, [side as u8]))?;
+                side.put_on(self.runner.connection, key.id)?;
             }
         }
         Ok(())
@@ -156,7 +173,7 @@ impl Changer<'_> {
             (key.on_delete, &referrer.on_delete)
         };
         if action == Action::Nothing {
-            self.note_pending(key, Side::Parent)?;
+            self.note_pending(key, Mark::Parent)?;
         }
         if action == Action::SetNull || (action == Action::Cascade && new.is_some()) {
             let mut columns = key.columns.iter().map(|&at| &self.schema.catalog.table(child.id).columns[at]);
@@ -255,10 +272,9 @@ pub fn check_deferred(connection: &Connection, schema: &Schema, only: Option<Id>
 
 /// Whether a change to this table has a deferred check still to come.
 pub fn has_pending_checks(connection: &Connection, catalog: &Catalog, table: Id) -> Result<bool> {
-    let note = format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = ? AND value = ?");
     for (child, key) in catalog.foreign_keys().filter(|(_, key)| key.deferrable) {
-        for (own, side) in [(child.id, Side::Child), (key.parent, Side::Parent)] {
-            if own == table && connection.prepare(&note)?.exists((key.id, [side as u8])).map_err(failure)? {
+        for (own, side) in [(child.id, Mark::Child), (key.parent, Mark::Parent)] {
+            if own == table && side.is_on(connection, key.id)? {
                 return Ok(true);
             }
         }
@@ -270,13 +286,11 @@ pub fn has_pending_checks(connection: &Connection, catalog: &Catalog, table: Id)
 pub fn set_deferred(connection: &Connection, schema: &Schema, id: Id, deferred: bool) -> Result<()> {
     if !deferred {
         check_deferred(connection, schema, Some(id))?;
+        return Mark::Immediate.put_on(connection, id);
     }
-    match schema.catalog.foreign_keys().any(|(_, key)| key.id == id && key.deferred == deferred) {
-        true => {
-            connection.execute(&format!("DELETE FROM {DEFERRED} WHERE foreign_key = ? AND value = x''"), [id])
-        }
-        false => connection.execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, x'')"), [id]),
-    }
+    let unmark = format!("DELETE FROM {DEFERRED} WHERE foreign_key = ? AND value = ?");
+    connection.execute(&unmark, (id, [Mark::Immediate as u8]))?;
+    Mark::Deferred.put_on(connection, id)
 }
 
 impl Writer {

@@ -9,7 +9,7 @@ use values::{Result, SqlError, SqlState, Type, Value};
 
 use super::{
     Inputs, Row, Runner,
-    foreign::{Side, Unsettled},
+    foreign::{Mark, Unsettled},
 };
 use crate::{
     Arguments,
@@ -43,7 +43,7 @@ pub struct Changer<'a> {
     /// What foreign keys still ask for.
     pub unsettled: VecDeque<Unsettled>,
     /// The deferrable keys whose pending checks it has noted already.
-    pub noted: Vec<(Id, Side)>,
+    pub noted: Vec<(Id, Mark)>,
 }
 
 /// Equal for two versions of a row only if they are the same row.

@@ -65,6 +65,13 @@ pub struct Query {
 }
 
 impl Query {
+    /// If it is SET CONSTRAINTS ALL, whether it defers them.
+    pub fn defers_all(&self) -> Option<bool> {
+        let mut words = self.may_change_schema.then(|| self.template.split_whitespace())?;
+        let mut is_next = |wanted: &str| words.next().is_some_and(|word| word.eq_ignore_ascii_case(wanted));
+        ["set", "constraints", "all"].into_iter().all(&mut is_next).then(|| is_next("deferred"))
+    }
+
     pub fn reads_only_catalog(&self) -> bool {
         let Names { catalog, qualifier, public, unqualified, .. } = &self.names;
         *catalog && self.effect == Effect::Read && qualifier.is_none() && !public && !unqualified

@@ -104,7 +104,11 @@ fn a_statement_brings_its_own_formats_and_settings() {
     let mut statement = Statement::new(template.into(), arguments, Effect::Read);
     statement.result_formats = Formats::Each([Format::Binary, Format::Text, Format::Text].into());
     for (time_zone, hour) in [("Europe/Oslo", 11), ("UTC", 12)] {
-        statement.settings = Some(Arc::new(Settings { user: "ann".into(), time_zone: time_zone.into() }));
+        statement.settings = Some(Arc::new(Settings {
+            user: "ann".into(),
+            time_zone: time_zone.into(),
+            ..Settings::default()
+        }));
         let answer =
             show(&attempt(&engine, &image, std::slice::from_ref(&statement), &options(true)).unwrap());
         assert_eq!(

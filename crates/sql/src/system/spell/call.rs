@@ -79,9 +79,23 @@ impl Speller<'_> {
                     false => self.with_keywords("substring", &operands, &["SUBSTRING(", " FROM ", " FOR "]),
                 }
             }
-            Expr::Trim { expr: text, trim_where, trim_what: None, trim_characters: None } => {
+            Expr::Trim { expr: text, trim_where, trim_what, trim_characters: None } => {
                 let side = trim_where.as_ref().unwrap_or(&TrimWhereField::Both);
-                self.with_keywords(special_name(expr)?, &[text], &[&format!("TRIM({side} FROM ")])
+                match trim_what {
+                    None => {
+                        self.with_keywords(special_name(expr)?, &[text], &[&format!("TRIM({side} FROM ")])
+                    }
+                    Some(what) => self.with_keywords(
+                        special_name(expr)?,
+                        &[what, text],
+                        &[&format!("TRIM({side} "), " FROM "],
+                    ),
+                }
+            }
+            Expr::SimilarTo { negated, expr: text, pattern, escape_char: None } => {
+                let (text, pattern) =
+                    (self.expression(text)?, self.plain_call("similar_to_escape", &[pattern])?);
+                self.operator(text, if *negated { "!~" } else { "~" }, pattern)
             }
             Expr::Extract { field, expr: moment, .. } => {
                 let moment = self.expression(moment)?;
