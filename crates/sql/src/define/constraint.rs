@@ -34,6 +34,7 @@ pub fn without_repeats(constraints: &[Constraint]) -> Result<Vec<Constraint>> {
     }
     let mut kept: Vec<(Option<String>, &UniqueKey)> = Vec::new();
     for (name, key) in written {
+        account::spend(kept.len())?;
         match kept.iter_mut().find(|(_, own)| (&own.columns, &own.include) == (&key.columns, &key.include)) {
             Some((first_name @ None, _)) => *first_name = name,
             Some(_) => {}
