@@ -47,7 +47,24 @@ Refusing a `search_path` of several entries would break the usual `tenant, publi
 All measured, on a busy machine. The generator draws from a grammar of definitions and writes, and after each step compares every table,
 view and catalog. Run it with `SEED=1000 ROUNDS=300 cargo test -p bucketbound --test answers generated_definitions -- --nocapture`.
 
-RESULTS
+| Seeds | Requests | Same answer or error | Refused | Only PostgreSQL folded a constant | Both fail, differently | Different |
+|---|---|---|---|---|---|---|
+| 100 to 299, which we then fixed against | 17,154 | 16,871 | 200 | 25 | 51 | 7 |
+| 1000 to 1299, new | 26,133 | 25,683 | 337 | 38 | 74 | 1 |
+
+That one is not fixed: after ALTER TYPE, a partial index whose predicate has `IN` is spelt with other casts. No table's contents differed.
+The generator first ran after the reported bugs were fixed. Its first 60 rounds found the deferred check after SET DEFAULT, and names and spellings.
+
+We also ran PostgreSQL 15's 207 regression scripts (`answers/scripts.rs` says how). These counts include the work on queries at the same time, and
+**we fixed against these scripts**, so another suite will show more.
+
+| | Statements | Another answer | Only PostgreSQL fails | Only we fail, and not with 0A000 | Another SQLSTATE |
+|---|---|---|---|---|---|
+| `c31a4db` | 38,342 | 265 | 252 | 157 | 446 |
+| With this work | 39,244 | 43 | 8 | 19 | 42 |
+
+Of the 43, four are values that a failed INSERT drew from a sequence, which has been fixed since, and four leave the order of rows open.
+The rest ask the catalogs or a setting, mostly for oids, TOAST tables or the system's own relations.
 
 ## Differences that remain
 
