@@ -25,6 +25,8 @@ One entry for each decision: the problem, what we tried and measured, and what w
 
 ## The bucket
 
+- [One scheduler for the bucket, and writers who wait for it](flow-control.md). It replaces the rules for resending below, and the throttles of "Taking over"
+- [Large transactions go round the log](round-the-log.md)
 - [When to send a request again](resending-overdue-requests.md)
 - [The batch window, log depth and resends, against the bill](window-depth-and-resends.md)
 - [Why deletes go a hundred keys at a time](deleting-in-small-batches.md)
