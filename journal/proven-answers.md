@@ -37,9 +37,16 @@ run something. `bench` does neither while it is timed. This is counted from the 
 What it cannot do is vouch for the whole list at the moment of a write, since that would take a census under locks. Listing again just before COMMIT is not
 enough: another transaction can read our row and create a database in between. So that is refused, and a question about given names becomes a step on each.
 
+## Tests
+
+The stories in `listings.rs`, as `cargo run -p sim -- --story NAME --seeds 0..40`. On the old code, three fail under all 40 seeds and the one with a storm under 33.
+That one also found a mistake in the new code, under 1 of 400 seeds: a transaction that had seen no roles was told by a fresh look that there were some, and then got 3D000
+from its own snapshot. Such a look now counts only before a transaction has seen anything.
+
 ## What it costs
 
-A query of `pg_database` takes about four round trips, and the whole list lists the bucket twice. It gets 40001 if databases of new names are created without a pause
+A query of `pg_database` takes about four round trips, and the whole list lists the bucket twice. Measured once each, on a busy machine at 20-80 ms with a debug build:
+0.2 s for one name, and 0.8 s for all of 600. It gets 40001 if databases of new names are created without a pause
 of a few hundred milliseconds. A transaction that asks about an absent name and then writes leaves a lease for that name.
 
 ## Left as it is
