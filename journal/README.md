@@ -52,6 +52,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [`nextval` and `setval` are never rolled back](sequences-outside-transactions.md)
 - [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md)
 - [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md)
+- [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md)
 
 ## Speed and scale
 

@@ -131,6 +131,24 @@ these could show. [definitions-and-names.md](definitions-and-names.md) has what 
 | Later entries of `search_path` were ignored, `current_schema()` had two answers, and a missing database was 3D000 | Every case set a path of one entry that existed | `Naming` |
 | CREATE SCHEMA on a merchant's connection made a database, and DROP SCHEMA public dropped the merchant's | Every case connected to `postgres` | Refused |
 
+## In queries and values
+
+[The entry](checks-that-postgres-makes.md) says how these were found. The cases are in `answers/cases/checks.sql` and the values suite.
+
+| Bug | Why our tests missed it | Fix |
+|---|---|---|
+| **In WITH RECURSIVE, a member that had a table's name read the table,** if it was used before it was defined. `FETCH FIRST` on a member was ignored | The generator never hides a table, and nothing checked that each field of a node was read | Members hide tables from the start. Nodes are taken apart field by field |
+| **`GROUP BY ()`, `pg_typeof(sum(a))` and an aggregate in an unused window gave a row for each row,** or none | In every generated query that groups, SQLite could see that it does | The binder says so itself |
+| **`NOT EXISTS (...) IS NULL` was read as `(NOT EXISTS ...) IS NULL`** | Pairs of operators were tried on plain operands only | Refused |
+| A join's USING column showed `1` for `1.0`; `16777217 IN (x::real, 1)` was compared as reals | Generated joins and lists have one type | PostgreSQL's choice of side, and of operator |
+| `upper(x COLLATE "C")` changed letters beyond ASCII | COLLATE was tested for order only | Refused |
+| `concat` and `to_json` gave a `regclass` as its oid. `U&'\0000'` made text with a zero byte | Drivers cast them first; no case had the escape | The name; 42601 |
+| `SET id = id + 1` gave 23505 where PostgreSQL, with the rows in another order, succeeds | Our cases inserted rows in their keys' order | Refused |
+| An INSERT whose constant did not fit its column drew an id first | Until lately a failure gave its ids back | Constants first |
+| Taken though PostgreSQL refuses: a set-returning function in CASE, COALESCE or a condition; FOR UPDATE of what cannot be locked; LATERAL across a RIGHT JOIN or to an UPDATE's target; recursion under an outer join; a cast as a key for its column; our own helper functions; reserved words as names; COPY of a view | The generator writes only valid queries | Each check, and PostgreSQL's own grammar |
+| Comparing a timestamp with a date beyond the year 294276 failed; so did `variance` of huge numbers | The suite cast the operands itself, and had no such numbers | Neither overflows |
+| Some powers of two were printed with a digit too many; `-Infinity ^ n` lost its sign for a large odd `n`; `\w`, `\s` and repeated groups matched otherwise; overflowing intervals had another code | Arguments were drawn at random from short lists | Fixed or refused. Every argument now takes every odd value |
+
 ## Tests that were wrong
 
 | Test | What happened | Replacement |

@@ -183,7 +183,9 @@ impl Binder<'_> {
         // PostgreSQL gives one type to the members that name no column, and compares the others one by one.
         let (mut rows, mut fixed, mut varying) = (Vec::new(), Vec::new(), Vec::new());
         for member in list {
-            let (references, row) = (self.scope().references, self.row(member)?);
+            let references = self.scope().references;
+            // A name that stands for a `regclass` is looked up at once.
+            let row = self.inlining(operand[0].alias.is_some(), |binder| binder.row(member))?;
             match &row[..] {
                 [value] if self.scope().references == references => fixed.push(value.clone()),
                 _ => varying.push(row.clone()),

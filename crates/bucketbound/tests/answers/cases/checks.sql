@@ -861,3 +861,4 @@ SELECT * FROM pg_partition_ancestors('t')
 CREATE TABLE t (id serial, code varchar(2))
 INSERT INTO t (code) VALUES ('long')
 INSERT INTO t (code) VALUES ('ok') RETURNING id
+SELECT 1 FROM t WHERE false AND id::regclass IN ('t', 'missing')
