@@ -10,6 +10,7 @@ use values::{SqlError, SqlState};
 
 use crate::{
     room::Room,
+    watch::give_way,
     wire::{Frame, Replies, Severity},
 };
 
@@ -179,15 +180,35 @@ impl<'a> Link<'a> {
     }
 
     pub async fn send(&mut self, replies: &mut Replies) -> Result<(), Closed> {
-        if !replies.0.is_empty() {
-            self.stream.write_all(&replies.0).await?;
+        if !replies.bytes.is_empty() {
+            let sent = if replies.later.is_empty() { 0 } else { Box::pin(self.send_rows(replies)).await? };
+            self.stream.write_all(&replies.bytes[sent..]).await?;
             self.stream.flush().await?;
-            replies.0.clear();
-            if replies.0.capacity() > KEPT_BYTES {
+            replies.bytes.clear();
+            if replies.bytes.capacity() > KEPT_BYTES {
                 *replies = Replies::default();
             }
         }
         Ok(())
+    }
+
+    /// Sends all up to the last rows that were left for later, in short turns. Returns where those belong.
+    async fn send_rows(&mut self, replies: &mut Replies) -> Result<usize, Closed> {
+        let (mut sent, mut piece) = (0, Replies::default());
+        for later in std::mem::take(&mut replies.later) {
+            self.stream.write_all(&replies.bytes[sent..later.at]).await?;
+            sent = later.at;
+            let mut rows = later.answer.rows().peekable();
+            while let Some(row) = rows.next() {
+                (later.write)(&mut piece, row);
+                if piece.bytes.len() >= KEPT_BYTES || rows.peek().is_none() {
+                    self.stream.write_all(&piece.bytes).await?;
+                    piece.bytes.clear();
+                    give_way().await;
+                }
+            }
+        }
+        Ok(sent)
     }
 
     pub async fn close(&mut self, why: Closed) {

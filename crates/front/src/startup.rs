@@ -68,11 +68,11 @@ async fn negotiate<'l>(
         let code = message.as_ref().ok().and_then(|message| Fields(message).integer().ok());
         match (code, &front.tls) {
             (Some(TLS_REQUEST), Some(tls)) if !encrypted => {
-                link.send(&mut Replies(b"S".into())).await.ok()?;
+                link.send(&mut Replies::raw(b"S")).await.ok()?;
                 link = Link::new(Box::new(tls.acceptor.accept(link.into_stream()).await.ok()?));
                 encrypted = true;
             }
-            (Some(TLS_REQUEST | GSS_REQUEST), _) => link.send(&mut Replies(b"N".into())).await.ok()?,
+            (Some(TLS_REQUEST | GSS_REQUEST), _) => link.send(&mut Replies::raw(b"N")).await.ok()?,
             _ => return Some((link, encrypted, message)),
         }
     }

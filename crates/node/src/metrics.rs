@@ -255,8 +255,19 @@ impl Node {
         .by("from", [("disk", cache.disk_reads), ("bucket", cache.bucket_reads)]);
         out.family("snapshots_total", "Snapshots published").value(cache.snapshots);
         out.family("disk_cache_bytes", "What the cache folder holds").value(cache.disk_bytes);
-        out.family("memory_bytes", "Cached pages, and changes that await a snapshot")
-            .by("use", [("cache", cache.memory_bytes), ("changes", status.dirty_bytes as u64)]);
+        out.family(
+            "memory_bytes",
+            "Cached pages, changes that await a snapshot, and what tenants' work holds",
+        )
+        .by(
+            "use",
+            [
+                ("cache", cache.memory_bytes),
+                ("changes", status.dirty_bytes as u64),
+                ("statements", self.shared.engine.pool().bytes_held() as u64),
+                ("transit", self.shared.front.transit.bytes_held() as u64),
+            ],
+        );
         out.family("memory_budget_bytes", "The --memory setting").value(self.shared.config.memory_bytes);
         out.text
     }

@@ -95,6 +95,13 @@ async fn large_requests_and_unread_results_are_bounded_and_leave_room_for_others
     for connection in &mut honest {
         let sql = format!("INSERT INTO m.t VALUES ('{note}') RETURNING note");
         assert_eq!(insist(connection, &sql).await?[0].rows[0].text(0), Some(&*note));
+        // Large rows that the session makes itself keep their place among those that it waits for.
+        let [here, there] = ["", " FROM m.t LIMIT 1"].map(|from| format!("SELECT repeat('x', 100000){from}"));
+        let answers = insist(connection, &format!("{here}; {there}; SELECT 1; {here}; {there}")).await?;
+        let lengths =
+            Vec::from_iter(answers.iter().flat_map(|it| &it.rows).map(|row| row.text(0).map(str::len)));
+        assert_eq!(lengths, [100_000, 100_000, 1, 100_000, 100_000].map(Some));
+        assert!(answers.iter().all(|answer| answer.rows.len() == 1));
     }
     for node in cluster.nodes() {
         let peak = node.peak_resident_bytes()?;

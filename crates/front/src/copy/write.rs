@@ -2,7 +2,7 @@
 
 use bytes::BufMut;
 use sql::{
-    Answer,
+    Answer, Row,
     scan::{CopyFormat, CopyOptions},
 };
 
@@ -15,13 +15,18 @@ pub fn write(replies: &mut Replies, answer: &Answer, options: &CopyOptions) {
     if options.format == CopyFormat::Binary {
         // Drivers expect the header in one message with what follows it.
         let mut header = [BINARY_SIGNATURE, &[0; 8]].concat();
-        for row in answer.rows() {
+        let (width, mut rest) = (columns.len() as u16, answer.clone());
+        let put_row = move |data: &mut Vec<u8>, row: Row| {
+            data.put_u16(width);
+            data.put_slice(row.0);
+        };
+        for first in rest.split_off_rows(1).rows() {
             replies.copy_data(|data| {
                 data.append(&mut header);
-                data.put_u16(columns.len() as u16);
-                data.put_slice(row.0);
+                put_row(data, first);
             });
         }
+        replies.rows_later(&rest, move |replies, row| replies.copy_data(|data| put_row(data, row)));
         replies.copy_data(|data| {
             data.append(&mut header);
             data.put_i16(-1);
@@ -31,9 +36,10 @@ pub fn write(replies: &mut Replies, answer: &Answer, options: &CopyOptions) {
             let names = columns.iter().map(|column| Some(column.name.as_bytes()));
             replies.copy_data(|data| line(data, names, options));
         }
-        for row in answer.rows() {
-            replies.copy_data(|data| line(data, row.fields(), options));
-        }
+        let options = options.clone();
+        replies.rows_later(answer, move |replies, row| {
+            replies.copy_data(|data| line(data, row.fields(), &options))
+        });
     }
     replies.copy_done();
     replies.command_complete(format_args!("COPY {}", answer.count));

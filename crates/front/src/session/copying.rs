@@ -18,6 +18,9 @@ use crate::{
     wire::Frame,
 };
 
+/// It is written for every null, so a long one would make a huge message of a small row.
+const MAX_NULL_BYTES: usize = 1024;
+
 pub struct CopyIn {
     database: Arc<str>,
     query: Query,
@@ -38,6 +41,9 @@ impl<B: Backend> Session<'_, B> {
         let Copy { direction, query, options } = copy;
         let (database, format) = (self.route(query)?, field_format(options));
         if *direction == Direction::Out {
+            if options.null.len() > MAX_NULL_BYTES {
+                fail!(LIMIT_EXCEEDED, "COPY's null string may hold at most {MAX_NULL_BYTES} bytes");
+            }
             let statement = self.statement(query, query.literals.clone(), Formats::All(format));
             return self.submit(database, statement, query, Reply::Copy(Box::new(options.clone()))).await;
         }

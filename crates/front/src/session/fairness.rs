@@ -1,9 +1,7 @@
 //! A session shares its thread and its node's memory with other merchants' sessions. However much
 //! a client sends at once, the session works in short turns, and its replies stay bounded.
 
-use std::{
-    cell::RefCell, collections::BTreeSet, future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration,
-};
+use std::{cell::RefCell, collections::BTreeSet, future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
 use host::Debts;
 use sql::{
@@ -13,7 +11,7 @@ use sql::{
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{Session, local::stopped};
-use crate::{Backend, Front, Routed, Terms, link::Link};
+use crate::{Backend, Front, Routed, Terms, link::Link, watch::give_way};
 
 /// Statements, of about a microsecond each, that a session handles before others get their turn.
 pub const TURN: u32 = 256;
@@ -143,7 +141,7 @@ impl<B: Backend> Session<'_, B> {
 
     /// Accounts for work that is about to be done, after giving way if the turn is over.
     pub(super) async fn spend(&mut self, work: u32) -> Result<()> {
-        if self.replies.0.len() > MAX_REPLY_BYTES {
+        if self.replies.size_in_bytes() > MAX_REPLY_BYTES {
             fail!(
                 LIMIT_EXCEEDED,
                 "the replies to one request may hold at most {} MiB",
@@ -211,17 +209,4 @@ impl<B: Backend> Session<'_, B> {
             self.scanned = scanned;
         }
     }
-}
-
-/// Unlike tokio's `yield_now`, it needs no runtime.
-async fn give_way() {
-    let mut given = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut given, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }

@@ -27,7 +27,7 @@ impl Memory {
 
 impl<B: Backend> Session<'_, B> {
     fn bytes_held(&self) -> usize {
-        self.replies.0.len()
+        self.replies.uncounted_bytes()
             + self.memory.scanned_bytes
             + self.pending.size_in_bytes()
             + self.portals.uncounted_bytes()

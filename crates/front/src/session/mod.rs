@@ -275,8 +275,8 @@ impl<'a, B: Backend> Session<'a, B> {
                 Box::pin(self.fail(error)).await;
             }
             // An answer should not wait for the next transaction in the pipeline.
-            let worth_sending =
-                self.waited && self.position.origin != Origin::Extended || self.replies.0.len() > SEND_BYTES;
+            let worth_sending = self.waited && self.position.origin != Origin::Extended
+                || self.replies.size_in_bytes() > SEND_BYTES;
             if self.closed.is_some() || worth_sending && self.pending.is_empty() {
                 return self.position.next;
             }

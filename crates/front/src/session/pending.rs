@@ -154,7 +154,7 @@ impl<B: Backend> Session<'_, B> {
         }
         pending.batch.time_limit = pending.batch.time_limit.into_iter().chain(time_limit).min();
         pending.batch.statements.push(routed);
-        pending.gaps.push(Gap { at: self.replies.0.len(), reply, mark });
+        pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, mark });
         Ok(())
     }
 
@@ -162,11 +162,11 @@ impl<B: Backend> Session<'_, B> {
     /// as the outer one; an error after the last answer belongs to the commit, and is the inner one.
     pub(super) fn fill_gaps(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
         let Some(first) = self.pending.gaps.first().map(|gap| gap.at) else { return Ok(outcome.error) };
-        let ran_ahead = self.replies.0.split_off(first);
+        let ran_ahead = self.replies.split_off(first);
         let (mut gaps, mut answers) = (std::mem::take(&mut self.pending.gaps), outcome.answers.into_iter());
         let mut copied = 0;
         for gap in gaps.drain(..) {
-            self.replies.0.extend_from_slice(&ran_ahead[copied..gap.at - first]);
+            self.replies.extend_from(&ran_ahead, copied..gap.at - first);
             copied = gap.at - first;
             let Some(answer) = answers.next() else {
                 let error = outcome.error.unwrap_or_else(|| {
@@ -181,7 +181,7 @@ impl<B: Backend> Session<'_, B> {
             };
             self.answer(gap.reply, answer);
         }
-        self.replies.0.extend_from_slice(&ran_ahead[copied..]);
+        self.replies.extend_from(&ran_ahead, copied..ran_ahead.bytes.len());
         self.statements.stop_noting_changes();
         if gaps.capacity() <= 16 {
             self.pending.gaps = gaps;

@@ -1,12 +1,13 @@
 //! What we send.
 
-use std::{fmt::Display, io::Write};
+use std::{fmt::Display, io::Write, ops::Range, sync::Arc};
 
 use bytes::BufMut;
-use sql::{Answer, Column, Format, Formats};
+use sql::{Answer, Column, Format, Formats, Row};
 use values::{SqlError, Type};
 
 use super::Frame;
+use crate::UNCOUNTED_BYTES;
 
 #[derive(Clone, Copy)]
 pub enum Severity {
@@ -18,7 +19,25 @@ pub enum Severity {
 
 /// Messages that have not been sent yet.
 #[derive(Default)]
-pub struct Replies(pub Vec<u8>);
+pub struct Replies {
+    pub bytes: Vec<u8>,
+    /// In order. Some message follows each, so no two are at the same place.
+    pub later: Vec<Later>,
+}
+
+/// Rows that become messages only as they are sent. Copying a large result at once would hold its thread
+/// up for a long time, and double its memory.
+#[derive(Clone)]
+pub struct Later {
+    /// Where in the bytes they belong.
+    pub at: usize,
+    pub answer: Answer,
+    /// The size of this answer and all before it, and the part of that which has no reservation of its own.
+    total_bytes: [usize; 2],
+    pub write: Arc<WriteRow>,
+}
+
+type WriteRow = dyn Fn(&mut Replies, Row) + Send + Sync;
 
 fn put_text(body: &mut Vec<u8>, text: &str) {
     // An error may quote a client's bytes, and a zero among them would end the field.
@@ -27,16 +46,55 @@ fn put_text(body: &mut Vec<u8>, text: &str) {
 }
 
 impl Replies {
+    pub fn raw(bytes: &[u8]) -> Self {
+        Self { bytes: bytes.into(), later: Vec::new() }
+    }
+
+    pub fn size_in_bytes(&self) -> usize {
+        self.bytes.len() + self.later.last().map_or(0, |last| last.total_bytes[0])
+    }
+
+    /// Large results carry their own reservations.
+    pub fn uncounted_bytes(&self) -> usize {
+        self.bytes.len() + self.later.last().map_or(0, |last| last.total_bytes[1])
+    }
+
+    fn put_off(&mut self, at: usize, answer: &Answer, write: Arc<WriteRow>) {
+        let [all, uncounted] = self.later.last().map_or([0; 2], |last| last.total_bytes);
+        let bytes = size_of::<Later>() + answer.size_in_bytes();
+        let total_bytes = [all + bytes, uncounted + bytes.min(UNCOUNTED_BYTES)];
+        self.later.push(Later { at, answer: answer.clone(), total_bytes, write });
+    }
+
+    pub fn split_off(&mut self, at: usize) -> Self {
+        let mut later = self.later.split_off(self.later.partition_point(|later| later.at < at));
+        later.iter_mut().for_each(|later| later.at -= at);
+        Self { bytes: self.bytes.split_off(at), later }
+    }
+
+    pub fn extend_from(&mut self, other: &Self, range: Range<usize>) {
+        let [first, end] =
+            [range.start, range.end].map(|at| other.later.partition_point(|later| later.at < at));
+        for later in &other.later[first..end] {
+            self.put_off(later.at - range.start + self.bytes.len(), &later.answer, later.write.clone());
+        }
+        self.bytes.extend_from_slice(&other.bytes[range]);
+    }
+
+    pub fn rows_later(&mut self, answer: &Answer, write: impl Fn(&mut Self, Row) + Send + Sync + 'static) {
+        self.put_off(self.bytes.len(), answer, Arc::new(write));
+    }
+
     fn message(&mut self, tag: u8, write: impl FnOnce(&mut Vec<u8>)) {
-        self.0.extend_from_slice(&[tag, 0, 0, 0, 0]);
-        let start = self.0.len() - 4;
-        write(&mut self.0);
-        let length = (self.0.len() - start) as u32;
-        self.0[start..start + 4].copy_from_slice(&length.to_be_bytes());
+        self.bytes.extend_from_slice(&[tag, 0, 0, 0, 0]);
+        let start = self.bytes.len() - 4;
+        write(&mut self.bytes);
+        let length = (self.bytes.len() - start) as u32;
+        self.bytes[start..start + 4].copy_from_slice(&length.to_be_bytes());
     }
 
     fn empty(&mut self, tag: u8) {
-        self.0.extend_from_slice(&[tag, 0, 0, 0, 4]);
+        self.bytes.extend_from_slice(&[tag, 0, 0, 0, 4]);
     }
 
     pub fn parse_complete(&mut self) {
@@ -60,7 +118,7 @@ impl Replies {
     }
 
     pub fn ready(&mut self, status: u8) {
-        self.0.extend_from_slice(&[b'Z', 0, 0, 0, 5, status]);
+        self.bytes.extend_from_slice(&[b'Z', 0, 0, 0, 5, status]);
     }
 
     pub fn command_complete(&mut self, tag: impl Display) {
@@ -70,9 +128,9 @@ impl Replies {
     /// Takes back the last message, if it says that a statement is complete.
     pub fn retract_completion(&mut self) {
         let mut at = 0;
-        while let Some(message) = Frame::first(&self.0[at..]) {
-            if at + message.size() == self.0.len() && matches!(message.tag, b'C' | b'I') {
-                return self.0.truncate(at);
+        while let Some(message) = Frame::first(&self.bytes[at..]) {
+            if at + message.size() == self.bytes.len() && matches!(message.tag, b'C' | b'I') {
+                return self.bytes.truncate(at);
             }
             at += message.size();
         }
@@ -104,11 +162,15 @@ impl Replies {
 
     pub fn rows(&mut self, answer: &Answer) {
         let width = answer.columns.as_ref().map_or(0, |columns| columns.len() as u16);
-        for row in answer.rows() {
-            self.message(b'D', |body| {
+        let write = move |replies: &mut Self, row: Row| {
+            replies.message(b'D', |body| {
                 body.put_u16(width);
                 body.put_slice(row.0);
             });
+        };
+        match answer.size_in_bytes() > UNCOUNTED_BYTES {
+            true => self.rows_later(answer, write),
+            false => answer.rows().for_each(|row| write(self, row)),
         }
     }
 

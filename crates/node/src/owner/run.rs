@@ -39,13 +39,15 @@ pub struct Ran {
     /// `None` after an error.
     pub image: Option<Image>,
     pub drawn: Vec<Drawn>,
+    /// From the image that it ran on, if that was worked out on the run's own thread.
+    delta: Option<Bytes>,
 }
 
 impl Ran {
     /// The new image and its delta, unless nothing changed.
     pub fn change(&self, base: &Image) -> Option<(Image, Bytes)> {
         let image = self.image.as_ref()?;
-        let delta = image.delta_from(base);
+        let delta = self.delta.clone().unwrap_or_else(|| image.delta_from(base));
         (!delta.is_empty()).then(|| (image.clone(), delta))
     }
 }
@@ -222,6 +224,10 @@ impl Life {
         let (base, whole) = (image.clone(), part.clone());
         let work = move |engine: &Engine, options: RunOptions| match perform(engine, &base, &whole, options) {
             Err(Halt::Stopped(stop)) => Err(stop),
+            // Comparing a hundred megabytes of pages would hold a serving thread up too.
+            Ok(ran) if goal == Goal::Commit => {
+                Ok(Ok(Ran { delta: ran.image.as_ref().map(|image| image.delta_from(&base)), ..ran }))
+            }
             performed => Ok(performed),
         };
         let done = self.at_length(shard, part.tenant(), image, goal, work).await?;
@@ -310,7 +316,7 @@ fn perform(engine: &Engine, image: &Image, part: &Part, options: RunOptions) -> 
     drawn.iter_mut().for_each(|drawn| drawn.statement -= standing.len());
     let own = if part.interactive.is_some() && !last { drawn.clone() } else { Vec::new() };
     let (image, error) = result.map_or_else(|error| (None, Some(error)), |image| (Some(image), None));
-    Ok(Ran { told: Told { answers, error, drawn: own }, image, drawn })
+    Ok(Ran { told: Told { answers, error, drawn: own }, image, drawn, delta: None })
 }
 
 /// Steps that were rolled back to a savepoint still told the client something.

@@ -28,6 +28,8 @@ enum Trick {
     Overlay,
     /// An import that commits, and then a slow write to its database.
     Import,
+    /// Large results, read as fast as they come.
+    Download,
     /// Large results that are never read.
     Unread,
     /// Most of a large message, and never the rest.
@@ -43,11 +45,11 @@ enum Trick {
     Knock,
 }
 
-const TRICKS: [Trick; 16] = {
+const TRICKS: [Trick; 17] = {
     use Trick::*;
     [
-        Query, Query, Query, Query, Cancel, Stream, Stream, Overlay, Import, Unread, Unfinished, Copy, Hoard,
-        Password, Payment, Knock,
+        Query, Query, Query, Query, Cancel, Stream, Stream, Overlay, Import, Download, Unread, Unfinished,
+        Copy, Hoard, Password, Payment, Knock,
     ]
 };
 
@@ -158,6 +160,11 @@ impl Tenant {
                 self.ask(wire, &query(&import)).await?;
                 self.ask(wire, &query(&endless)).await?;
             }
+            Trick::Download => loop {
+                let result = generator.large_result(db);
+                let copy = format!("COPY ({result}) TO STDOUT (FORMAT csv)");
+                self.ask(wire, &query(generator.pick::<String>(&[result, copy]))).await?;
+            },
             Trick::Unread => wire.send(&query(&generator.large_result(db)).repeat(8)).await?,
             Trick::Unfinished => {
                 let whole = query(&" ".repeat(generator.large(60_000_000) as usize));
