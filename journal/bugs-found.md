@@ -149,6 +149,17 @@ these could show. [definitions-and-names.md](definitions-and-names.md) has what 
 | Comparing a timestamp with a date beyond the year 294276 failed; so did `variance` of huge numbers | The suite cast the operands itself, and had no such numbers | Neither overflows |
 | Some powers of two were printed with a digit too many; `-Infinity ^ n` lost its sign for a large odd `n`; `\w`, `\s` and repeated groups matched otherwise; overflowing intervals had another code | Arguments were drawn at random from short lists | Fixed or refused. Every argument now takes every odd value |
 
+## Between tenants
+
+| Bug | Why our tests missed it | Fix | Test |
+|---|---|---|---|
+| **A database stayed locked for ever** if the client's node died during a long write | A simulated statement took no time, and no real test combined a slow one with a fault | [The deadline travels](deadlines-travel.md) | `a_writer_loses_its_clients_node` and its siblings |
+| A jump of the clock gave a waiting transaction 57014. This was in the fix above | Seed 233 of `storm` found it | Time limits are counted in steps | `a_clock_jumps_past_a_deadline` |
+| **Endless statements took the threads that recovery needs** | We tried one runaway query, and counted only those that name a database | [Threads for tenants](sharing-a-node.md) | `chaos --hostile` |
+| Replies that were never read held gigabytes | Limits were for one session, and tried with one | One pool, shared by tenant | `large_requests_and_unread_results_are_bounded_and_leave_room_for_others` |
+| A slow write kept a snapshot from freeing memory, which stopped every writer | No test had both | A snapshot takes no lock | `a_snapshot_passes_a_slow_write` |
+| A slow part held the other parts' locks, those of a payee or of the roles. A slow report across databases held them all | Every part of every test was brief | Slow parts go first, and slow reads run on a snapshot | `a_slow_part_holds_no_other_lock`, `a_slow_report_holds_no_lock` |
+
 ## Tests that were wrong
 
 | Test | What happened | Replacement |
