@@ -57,6 +57,8 @@ Reads cost the link almost nothing, which is how the share can pass a tenth.
   are none for seconds. It is back, in the scheduler, and now serves records too.
 - **An object of unknown size was taken for small.** In `storm_on_a_finite_bucket`, seed 1, a manifest of 500 KB was fetched eleven times at once. Listings
   give sizes, so now we pass them on. The same seed showed that a small cache fetched that manifest again for each page that it missed.
+- **A write that kept missing paid a round trip for each page,** though each read brought a frame of seven. That starved the bulk writers in 3 seeds of 500 (104, 112, 311),
+  with a cache too small to read ahead. Such a transaction now keeps the whole frame, and 700 seeds pass.
 - **Every transfer in flight was called lost at the same moment,** after a cut (seeds 3 and 15). A node now repeats one, and waits twice as long for the next.
 - **Twin hedges collide with each other,** and the loser then read the object back. That had always been so, and put `resends_cut_a_slow_tail` at 186 ms
   against its bar of 180 once the random draws had shifted. The read now races the twin's answer, and the figure is 160 ms.

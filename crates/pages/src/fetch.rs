@@ -92,7 +92,7 @@ impl Image {
         store.count(|totals| totals.misses += 1);
         held.misses += 1;
 
-        let (mut wanted, mut urgency) = self.guess(miss, held.misses);
+        let (mut wanted, urgency) = self.guess(miss, held.misses);
         wanted.retain(|&number| number != page && self.is_stored(number));
         // Half, so that one scan never leaves another to go a page at a time.
         wanted.truncate(store.read_ahead.available_permits().div_ceil(2));
@@ -101,20 +101,32 @@ impl Image {
 
         let root = base.root().await?;
         let mut entries = vec![(Key::index(base.number), Cached::Root(root.clone()))];
+        let mut extent = root.recent.find(page).copied();
         if let Some(section) = root.section(page).filter(|_| root.place(page).is_none()) {
-            entries.push((Key::index(section.number), Cached::Section(base.section(section).await?)));
+            let index = base.section(section).await?;
+            extent = index.find(page).copied();
+            entries.push((Key::index(section.number), Cached::Section(index)));
         }
         held.add(base.shelf.hold(entries), None);
         if wanted.is_empty() {
             self.warm_around(page);
         }
-        // The manifest comes whole, so all its pages are held, or each might bring it once more.
-        if root.place(page) == Some(Place::Inline) {
-            wanted.retain(|_| urgency != Urgency::Guess);
-            wanted.extend(root.inline.iter().filter(|&&number| self.is_stored(number)));
-            urgency = Urgency::Demand;
-        }
-        let pages = load_with(base, &root, page, wanted, urgency).await?;
+        // What the same request brings anyway needs no allowance, or each page might fetch it all once more.
+        // A few lookups do without the rest of their frames, which would only crowd the cache.
+        let mut alongside = match (root.place(page), extent) {
+            (Some(Place::Inline), _) => root.inline.clone(),
+            (_, Some(extent)) if held.misses > PATIENT_MISSES => (extent.first..extent.end()).collect(),
+            _ => Vec::new(),
+        };
+        alongside.retain(|&number| self.is_stored(number));
+        let pages = if urgency == Urgency::Guess {
+            let needed = load_with(base, &root, page, alongside, Urgency::Demand);
+            wanted.sort_unstable();
+            let (needed, guessed) = futures::join!(needed, base.load(&root, &wanted, urgency));
+            [needed?, guessed.unwrap_or_default()].concat()
+        } else {
+            load_with(base, &root, page, [wanted, alongside].concat(), urgency).await?
+        };
         let stored = pages.iter().find(|(key, _)| key.1 == page).expect("it was demanded").1.clone();
         let entries = pages.into_iter().map(|(key, page)| (key, Cached::Page(page))).collect();
         held.add(base.shelf.hold(entries), permit);
@@ -128,7 +140,8 @@ impl Image {
         if base.page_count <= tuning.small_pages && base.shelf.is_first_miss() {
             ((1..=base.page_count).collect(), Urgency::Demand)
         } else if ahead.is_empty() && misses > PATIENT_MISSES {
-            (neighbourhood(base, page).collect(), Urgency::Guess)
+            let Range { start, end } = neighbourhood(base, page);
+            ((page..end).chain(start..page).collect(), Urgency::Guess)
         } else {
             ahead.truncate(tuning.read_ahead_pages);
             let urgency = if ahead.len() <= SHORT_READ_PAGES { Urgency::Demand } else { Urgency::Bulk };
@@ -185,18 +198,11 @@ async fn load_with(
     mut others: Vec<PageNumber>,
     urgency: Urgency,
 ) -> Result<Vec<(Key, Page)>, PageError> {
-    let alone = async || snapshot.load(root, &[page], Urgency::Demand).await;
-    // A guess might leave the page out. Otherwise it shares a request with its neighbours.
-    others.extend((urgency != Urgency::Guess).then_some(page));
+    others.push(page);
     others.sort_unstable();
     others.dedup();
-    let together = snapshot.load(root, &others, urgency);
-    if urgency == Urgency::Guess {
-        let (needed, guessed) = futures::join!(alone(), together);
-        return Ok([needed?, guessed.unwrap_or_default()].concat());
-    }
-    match together.await {
-        Err(_) if others.len() > 1 => alone().await,
+    match snapshot.load(root, &others, urgency).await {
+        Err(_) if others.len() > 1 => snapshot.load(root, &[page], Urgency::Demand).await,
         outcome => outcome,
     }
 }
