@@ -49,7 +49,7 @@ view and catalog. Run it with `SEED=1000 ROUNDS=300 cargo test -p bucketbound --
 
 | Seeds | Requests | Same answer or error | Refused | Only PostgreSQL folded a constant | Both fail, differently | Different |
 |---|---|---|---|---|---|---|
-| 100 to 299, which we then fixed against | 17,154 | 16,871 | 200 | 25 | 51 | 7 |
+| 100 to 299, which we then fixed against | 17,154 | 16,873 | 200 | 25 | 49 | 7 |
 | 1000 to 1299, new | 26,133 | 25,683 | 337 | 38 | 74 | 1 |
 
 That one is not fixed: after ALTER TYPE, a partial index whose predicate has `IN` is spelt with other casts. No table's contents differed.
