@@ -23,6 +23,7 @@ impl Model<'_> {
 
     pub(super) fn fault(&mut self) -> Option<&'static str> {
         let fault = FAULTS.into_iter().find(|&fault| self.trace.next_error() == Some(fault));
+        self.transaction.was_struck |= fault.is_some();
         fault.inspect(|fault| self.faults.push(fault))
     }
 

@@ -103,6 +103,8 @@ struct Transaction {
     savepoints: Vec<(Name, usize, Work)>,
     portals: BTreeMap<Name, Portal>,
     has_snapshot: bool,
+    /// Whether a fault has fallen in it.
+    was_struck: bool,
     chained_read_only: bool,
 }
 

@@ -107,7 +107,8 @@ impl Model<'_> {
             self.trace.expect("N(25P01)");
         }
         // A statement that a fault struck may or may not have taken it.
-        self.transaction.has_snapshot |= !self.faults.is_empty() && self.trace.next_error() == Some("25001");
+        self.transaction.has_snapshot |=
+            self.transaction.was_struck && self.trace.next_error() == Some("25001");
         let Transaction { work, savepoints, has_snapshot, .. } = &mut self.transaction;
         let find = |name| savepoints.iter().rposition(|(other, ..)| *other == name).ok_or("3B001");
         match sql {
