@@ -41,6 +41,14 @@ fn a_bulk_load_through_a_narrow_link_is_all_there() {
     }
 }
 
+/// The benchmarks above narrow the link only afterwards. Here nodes meet it with their windows wide open.
+#[test]
+fn merchants_are_loaded_through_a_narrow_link() {
+    common::bucketbound(
+        "bench --nodes 2 --merchants 20 --rate 50 --bandwidth 200KB --latency 2-8ms --warm-up 1s --duration 1s",
+    );
+}
+
 #[test]
 fn the_books_balance_after_an_overload() {
     assert_eq!(figures_of("overload --merchants 20 --peak 200 --duration 1s --bandwidth 200KB").len(), 2);

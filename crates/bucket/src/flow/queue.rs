@@ -66,21 +66,23 @@ impl Queue {
 
     /// Takes the next of the waiters that there is room for.
     pub fn pop(&mut self, has_room: impl Fn(&Waiter) -> bool) -> Option<Waiter> {
-        let mut next = None;
-        for (class, Lanes { lanes, clock }) in Class::ALL.into_iter().zip(&mut self.classes) {
+        let (mut next, mut is_ready) = (None, [false; Class::ALL.len()]);
+        for (class, Lanes { lanes, clock }) in Class::ALL.into_iter().zip(&self.classes) {
             let heads = lanes.iter().enumerate().filter_map(|(lane, it)| Some((lane, it.first_key_value()?)));
             let ready =
                 heads.filter(|(_, (_, waiter))| has_room(waiter)).map(|(lane, (&place, _))| (place, lane));
-            match ready.min() {
-                Some((_, lane)) => {
-                    let turn = (*clock + STRIDES / class.weight(), class, lane);
-                    next = Some(next.map_or(turn, |earlier| turn.min(earlier)));
-                }
-                // A class saves nothing up while it is idle, or has no room.
-                None => *clock = self.clock,
+            if let Some((_, lane)) = ready.min() {
+                let turn = (*clock + STRIDES / class.weight(), class, lane);
+                next = Some(next.map_or(turn, |earlier| turn.min(earlier)));
+                is_ready[class as usize] = true;
             }
         }
         let (ends, class, lane) = next?;
+        // A class saves nothing up while others go and it cannot. While none can, each keeps its place,
+        // or the most urgent would win every turn that a full window gives out.
+        for (lanes, _) in self.classes.iter_mut().zip(is_ready).filter(|(_, is_ready)| !is_ready) {
+            lanes.clock = self.clock;
+        }
         let lanes = &mut self.classes[class as usize];
         (self.clock, lanes.clock) = (self.clock.max(ends), ends);
         lanes.lanes[lane].pop_first().map(|(_, waiter)| waiter)

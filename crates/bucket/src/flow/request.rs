@@ -92,7 +92,10 @@ impl Request {
         }
     }
 
+    /// Uploads of pages come in crowds, so the bar is lower for them. On a narrow link, a crowd of
+    /// middling ones that each took itself for a straggler would multiply until none got through.
     pub fn is_transfer(&self) -> bool {
-        self.bytes > SMALL_BYTES
+        let is_upload = self.class >= Class::Bulk && self.verb == Verb::Put;
+        self.bytes > if is_upload { SMALL_BYTES / 8 } else { SMALL_BYTES }
     }
 }

@@ -135,9 +135,11 @@ impl Timing {
     }
 }
 
-/// When one attempt is given up. It is generous, since repeats do not wait for it.
+/// When one attempt is given up. It is generous, since repeats do not wait for it. A transfer may be sharing
+/// a narrow link with a whole window of others, and giving them all up would throw away all that it carried.
 pub fn time_limit(request: &Request) -> Duration {
-    30 * SLOWEST + Duration::from_secs_f64(100.0 * request.bytes as f64 / CROWDED_RATE)
+    let limit = 30 * SLOWEST + Duration::from_secs_f64(100.0 * request.bytes as f64 / CROWDED_RATE);
+    if request.is_transfer() { 20 * limit } else { limit }
 }
 
 /// The mean wait after a failure. The low cap is how long an outage outlasts its cause.

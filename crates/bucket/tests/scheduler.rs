@@ -1,0 +1,264 @@
+//! Who goes first and how much goes at once, against a finite store, on a clock that skips idle time.
+
+use std::{future::pending, ops::Range, sync::Arc, time::Duration};
+
+use bucket::{Bucket, Class, Fault, Listed, Store};
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use host::{Host, Instant};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use xxhash_rust::xxh3::xxh3_64;
+
+type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
+const LATENCY: Duration = Duration::from_millis(50);
+const SECOND: Duration = Duration::from_secs(1);
+const MEGABYTE: usize = 1 << 20;
+
+/// What the store can carry, and what it has seen.
+#[derive(Default)]
+struct Link {
+    bytes_a_second: Option<u32>,
+    /// Beyond this it says 503.
+    requests_a_second: Option<u32>,
+    /// The requests, by number, that take this long instead.
+    stragglers: Option<(Range<usize>, Duration)>,
+    carrying_until: Instant,
+    tokens_spent_until: Instant,
+    requests: usize,
+    refused: usize,
+    /// Attempts that were dropped before their answer, each of which costs a connection.
+    abandoned: usize,
+    /// Requests and bytes, now and at the most.
+    in_flight: [usize; 2],
+    most_in_flight: [usize; 2],
+}
+
+struct Attempt {
+    link: Arc<Mutex<Link>>,
+    bytes: usize,
+    is_answered: bool,
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        let mut link = self.link.lock();
+        link.in_flight = [link.in_flight[0] - 1, link.in_flight[1] - self.bytes];
+        link.abandoned += usize::from(!self.is_answered);
+    }
+}
+
+/// It stores nothing, and never answers about a key that begins with `sick`.
+struct Finite(Host, Arc<Mutex<Link>>);
+
+impl Finite {
+    fn carry<T: Default>(&self, key: &str, bytes: usize) -> Reply<T> {
+        let (host, now, is_sick, mut link) =
+            (self.0.clone(), self.0.now(), key.starts_with("sick"), self.1.lock());
+        link.in_flight = [link.in_flight[0] + 1, link.in_flight[1] + bytes];
+        link.most_in_flight = [0, 1].map(|it| link.most_in_flight[it].max(link.in_flight[it]));
+        let is_refused = link.tokens_spent_until > now + SECOND / 10;
+        if let Some(rate) = link.requests_a_second.filter(|_| !is_refused) {
+            link.tokens_spent_until = link.tokens_spent_until.max(now) + SECOND / rate;
+        }
+        if let Some(rate) = link.bytes_a_second {
+            link.carrying_until = link.carrying_until.max(now) + SECOND * bytes as u32 / rate;
+        }
+        let straggles = link.stragglers.as_ref().filter(|(which, _)| which.contains(&link.requests));
+        let takes = straggles.map_or(link.carrying_until.max(now) - now + LATENCY, |(_, takes)| *takes);
+        (link.requests, link.refused) = (link.requests + 1, link.refused + usize::from(is_refused));
+        let mut attempt = Attempt { link: self.1.clone(), bytes, is_answered: false };
+        Box::pin(async move {
+            if is_sick {
+                pending().await
+            } else {
+                host.sleep(takes).await
+            }
+            attempt.is_answered = true;
+            drop(attempt);
+            if is_refused { Err(Fault::Throttled) } else { Ok(T::default()) }
+        })
+    }
+}
+
+impl Store for Finite {
+    fn get(&self, key: &str, _: Option<Range<u64>>) -> Reply<Option<Bytes>> {
+        self.carry(key, 0)
+    }
+    fn put(&self, key: &str, body: Bytes) -> Reply<()> {
+        self.carry(key, body.len())
+    }
+    fn create(&self, _: &str, _: Bytes) -> Reply<bool> {
+        unreachable!("these tests only get and put")
+    }
+    fn delete(&self, _: Vec<String>) -> Reply<()> {
+        unreachable!("these tests only get and put")
+    }
+    fn list(&self, _: &str, _: Option<&str>, _: usize) -> Reply<Vec<Listed>> {
+        unreachable!("these tests only get and put")
+    }
+}
+
+fn finite(link: Link) -> (Host, Bucket, Arc<Mutex<Link>>) {
+    let mut draws = (0u64..).map(|draw| xxh3_64(&draw.to_le_bytes()));
+    let (host, link) = (Host::paused(move || draws.next().unwrap()), Arc::new(Mutex::new(link)));
+    (host.clone(), Bucket::new(host.clone(), Arc::new(Finite(host, link.clone()))), link)
+}
+
+/// Writers that never stop, until the set is dropped. Also gives the count of their answers.
+fn flood(
+    bucket: Bucket,
+    writers: usize,
+    key: &'static str,
+    bytes: usize,
+) -> (JoinSet<()>, Arc<Mutex<usize>>) {
+    let (mut tasks, answers, body) = (JoinSet::new(), Arc::new(Mutex::new(0)), Bytes::from(vec![0; bytes]));
+    for _ in 0..writers {
+        let (bucket, answers, body) = (bucket.clone(), answers.clone(), body.clone());
+        tasks.spawn(async move {
+            loop {
+                bucket.put(key, body.clone()).await;
+                *answers.lock() += 1;
+            }
+        });
+    }
+    (tasks, answers)
+}
+
+async fn timed(host: &Host, work: impl Future) -> Duration {
+    let began = host.now();
+    host.timeout(600 * SECOND, work).await.expect("it is stuck");
+    host.now() - began
+}
+
+#[tokio::test(start_paused = true)]
+async fn urgent_requests_pass_a_crowd() {
+    let (host, bucket, _) = finite(Link::default());
+    let bucket = bucket.with_connections(32);
+    let _crowd = flood(bucket.for_class(Class::Takeover), 5000, "key", 1);
+    host.sleep(SECOND).await;
+    // More than the class has in reserve, so that the order of the queue counts.
+    let commits = bucket.for_class(Class::Commit);
+    let took = timed(&host, join_all((0..100).map(|_| commits.put("key", Bytes::new())))).await;
+    assert!(took <= 6 * LATENCY, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_class_starves_and_the_more_urgent_get_more() {
+    let by_connections = (Link::default(), 64);
+    for (link, connections) in
+        [by_connections, (Link { requests_a_second: Some(400), ..Link::default() }, 5000)]
+    {
+        let (host, bucket, _) = finite(link);
+        let bucket = bucket.with_connections(connections);
+        let classes = [Class::Commit, Class::Read, Class::Bulk, Class::Background];
+        let floods = classes.map(|class| flood(bucket.for_class(class), 300, "key", 1));
+        let answers = || floods.each_ref().map(|(_, answers)| std::mem::take(&mut *answers.lock()));
+        host.sleep(10 * SECOND).await;
+        answers();
+        host.sleep(10 * SECOND).await;
+        let answers = answers();
+        assert!(answers.is_sorted_by(|more, fewer| more > fewer) && answers[3] >= 10, "{answers:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn older_tasks_end_first() {
+    let (host, bucket, _) = finite(Link::default());
+    let bucket = bucket.with_connections(10);
+    let task = async |bucket: Bucket| {
+        for _ in 0..5 {
+            bucket.get("key").await;
+        }
+    };
+    let took = join_all((0..200).map(|_| timed(&host, task(bucket.for_task(Class::Takeover))))).await;
+    assert!(took[20] < took[199] / 3, "{:?} and {:?}", took[20], took[199]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn attempts_that_have_lost_their_race_count_against_the_connections() {
+    let (host, bucket, link) = finite(Link { stragglers: Some((100..110, 2 * SECOND)), ..Link::default() });
+    let _writers = flood(bucket.clone().with_connections(20), 20, "key", 1);
+    host.sleep(5 * SECOND).await;
+    assert!(bucket.counts().resent >= 10, "the stragglers should have been hedged");
+    assert_eq!(link.lock().most_in_flight[0], 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loser_keeps_its_connection_for_a_moment_and_not_for_long() {
+    for (takes, abandoned) in [(SECOND, 0), (20 * SECOND, 1)] {
+        let (host, bucket, link) = finite(Link { stragglers: Some((0..1, takes)), ..Link::default() });
+        assert!(timed(&host, bucket.get("key")).await < SECOND / 2);
+        host.sleep(5 * SECOND).await;
+        assert_eq!(link.lock().in_flight[0], 0);
+        assert_eq!(link.lock().abandoned, abandoned);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn callers_that_give_up_send_nothing_and_leave_nothing_behind() {
+    let (host, bucket, link) = finite(Link::default());
+    let crowds = [1, MEGABYTE].map(|bytes| flood(bucket.clone(), 1000, "sick", bytes));
+    host.sleep(10 * SECOND).await;
+    let sent = link.lock().requests;
+    assert!(sent < 200, "{sent} requests went to a bucket that answers none");
+    drop(crowds);
+    host.sleep(5 * SECOND).await;
+    assert!(bucket.flow().classes.iter().all(|(_, class)| class.queued + class.in_flight == 0));
+    // The windows are empty too, so these all go at once.
+    let put = |_| bucket.put("key", vec![0; 100_000].into());
+    assert!(timed(&host, join_all((0..8).map(put))).await < 2 * LATENCY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_set_a_pace_which_ends_with_them() {
+    let (host, bucket, link) = finite(Link { requests_a_second: Some(150), ..Link::default() });
+    let (_writers, answers) = flood(bucket, 500, "key", 1);
+    let tally = || (std::mem::take(&mut *answers.lock()), std::mem::take(&mut link.lock().refused));
+    host.sleep(5 * SECOND).await;
+    tally();
+    host.sleep(10 * SECOND).await;
+    let (accepted, refused) = tally();
+    assert!(accepted > 1400 && refused < accepted / 3, "{accepted} accepted, {refused} refused");
+
+    link.lock().requests_a_second = None;
+    host.sleep(5 * SECOND).await;
+    tally();
+    host.sleep(SECOND).await;
+    assert!(tally().0 > 5000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_fill_a_link_of_any_width_without_queueing_in_it() {
+    for rate in [2_000_000, 20_000_000, 1_000_000_000] {
+        let (host, bucket, link) = finite(Link { bytes_a_second: Some(rate), ..Link::default() });
+        let (_loaders, stored) = flood(bucket.for_class(Class::Bulk), 400, "key", MEGABYTE / 4);
+        host.sleep(10 * SECOND).await;
+        (*stored.lock(), link.lock().most_in_flight) = (0, [0, 0]);
+        host.sleep(10 * SECOND).await;
+        let (stored, most) = (*stored.lock() * MEGABYTE / 4, link.lock().most_in_flight[1]);
+        assert!(
+            stored > 7 * rate as usize && most < rate as usize / 3,
+            "{rate}: {stored} stored, {most} at once"
+        );
+        assert_eq!(bucket.counts().resent, 0, "at {rate}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_sick_keys_do_not_stop_the_others() {
+    for (sick, bytes, least) in [(100, 1, 2000), (3, 8 * MEGABYTE, 50)] {
+        let (host, bucket, _) = finite(Link::default());
+        // A node always has one, and its answers show that the bucket is not sick as a whole.
+        let _heartbeat = flood(bucket.for_class(Class::Heartbeat), 1, "key", 1);
+        let bucket = bucket.for_class(Class::Bulk);
+        let (_healthy, answers) = flood(bucket.clone(), 10, "key", bytes);
+        host.sleep(SECOND).await;
+        let _sick = flood(bucket, sick, "sick", bytes);
+        for _ in 0..6 {
+            *answers.lock() = 0;
+            host.sleep(20 * SECOND).await;
+            assert!(*answers.lock() > least, "{} answers of {bytes} bytes", answers.lock());
+        }
+    }
+}
