@@ -160,6 +160,19 @@ these could show. [definitions-and-names.md](definitions-and-names.md) has what 
 | A slow write kept a snapshot from freeing memory, which stopped every writer | No test had both | A snapshot takes no lock | `a_snapshot_passes_a_slow_write` |
 | A slow part held the other parts' locks, those of a payee or of the roles. A slow report across databases held them all | Every part of every test was brief | Slow parts go first, and slow reads run on a snapshot | `a_slow_part_holds_no_other_lock`, `a_slow_report_holds_no_lock` |
 
+## In flow control
+
+None of these lost or changed an answer. The stories are in `sim/src/stories/staging.rs`.
+
+| Bug | Why our tests missed it | Fix |
+|---|---|---|
+| A large payment on a narrow link, or any payment to a database under load, was refused at every try | Loads and payments never shared a database, and a refusal is always a right answer | [Prepares wait under their lock](round-the-log.md#prepares-wait-under-their-lock) |
+| Loading 20 merchants through 200 KB/s stored 260 KB in a minute, and never ended. Uploads that compressed to under 64 KiB counted as small, so each was repeated as soon as a heartbeat overtook it | The benchmarks narrow the link only after loading, and the simulator's rows hardly compress | Uploads of pages are transfers from 8 KiB. The load takes 23 s on a busy machine: `merchants_are_loaded_through_a_narrow_link` |
+| A window of uploads that shared a narrow link were all given up after 31 s, nearly done, again and again | Simulated links were 1 MB/s or more | A transfer's attempt gets ten minutes. Repeats never waited for it anyway |
+| Loaders on a crowded link were told 40003, because their patience was fixed by an assumed rate and by what was queued when they began | The simulator's loaders accept any number of unknown outcomes | It follows the bucket's latency, and the uploads that join later |
+| A full window gave every turn to the most urgent class, and the others had only their reserves | The scheduler had no tests of its own | Classes keep their places while none can go. `bucket/tests/scheduler.rs` |
+| A successor never looked for the uploads of a database that fits in its manifest. Those of a rewound transaction stayed until a later write | No story counted what was left in the bucket | Replaying a staged entry starts a sweep, and a snapshot of a quiet shard retires every later upload |
+
 ## Tests that were wrong
 
 | Test | What happened | Replacement |

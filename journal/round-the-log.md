@@ -48,6 +48,18 @@ One run each at `1190d44`, on 32 idle cores, with 8 nodes, 400 connections, and 
   now keeps up to 4,096 staged objects as they are. Beyond that they are merged, so a very large load should use transactions of 2 MB or more.
 - **A successor fetches what was staged since the last snapshot,** and uploads it again in its own. That is about 8 MB for each database that was being loaded.
 
+## Prepares wait under their lock
+
+At first a prepare was deferred like any other entry, and a database with uploads queued refused new locks. But a vote is due in 600 ms. Behind 200 KB/s
+a payment of 200 KB was aborted at every try, and uploaded again each time. Of five small payments to a database under load, at most one committed
+(30 of 30 seeds each: `cargo run -p sim -- --story a_large_payment_crosses_a_narrow_link`, and `payments_reach_a_database_that_is_being_loaded`).
+
+A longer vote deadline would also lengthen the wait before forcing, which every busy shard pays for. So such a part is now a slow one: it is locked first,
+and keeps its lock until its own upload and those before it are done. This bends "no lock across a bucket request". The shard's other work would have waited for
+the same uploads, but it is now refused with 40001 if they take more than two seconds.
+
+We first did this only above a quarter of the upload window, and 23 of 30 seeds still failed: the window rests at 4 MB until an upload has been late. The bar is now 64 KiB.
+
 ## How it is tested
 
 `storm_of_large_transactions` stages every write, and the other storms stage those over 512 bytes in most seeds. The page store's oracle stages in half of its lives.

@@ -1,7 +1,7 @@
 //! One incarnation of a node: its log, its view of the cluster, and the shards it owns.
 
 use std::{
-    sync::{Arc, Weak, atomic::Ordering},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -9,7 +9,7 @@ use bucket::Bucket;
 use front::Cancel;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
-use protocol::{Estates, Gate, Incarnation, Keeper, Log, Members, Recorder, Ticket, Verdicts, Walker};
+use protocol::{Estates, Incarnation, Keeper, Log, Members, Recorder, Ticket, Verdicts, Walker};
 
 use crate::{
     Shared,
@@ -227,19 +227,6 @@ impl Life {
         while self.host.now() < deadline && self.log.lag() < LOG_STUCK {
             self.host.sleep(LOG_STUCK / 8).await;
         }
-    }
-
-    /// Waits for the uploads that an entry is deferred behind, as long as they could take on a weak link.
-    pub async fn await_staging(&self, gate: &Gate) -> Result<(), Cause> {
-        let bytes = self.owner.backpressure.staging_bytes.load(Ordering::Relaxed);
-        let deadline = self.host.now() + ANSWER_DEADLINE * (1 + (bytes >> 19) as u32);
-        while self.host.timeout(LOG_STUCK / 8, gate.logged()).await.is_none() {
-            self.check_health()?;
-            if self.host.now() > deadline {
-                return Err(Cause::BucketSlow);
-            }
-        }
-        Ok(())
     }
 
     /// Waits for a log write first sent after now, which shows that we reach the bucket and are not fenced.

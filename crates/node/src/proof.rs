@@ -96,7 +96,8 @@ impl Life {
     pub async fn settle(&self, ticket: Ticket, appended: bool) -> Result<Proof, Refusal> {
         let settlement = async {
             if ticket.gate.is_deferred() {
-                host::excused(Box::pin(self.await_staging(&ticket.gate))).await?;
+                // Until it is durable, since its entry shares the link with the uploads that came after.
+                Box::pin(self.await_uploads(async { _ = ticket.gate.wait().await })).await?;
             }
             self.within_deadline(ticket.wait()).await
         };

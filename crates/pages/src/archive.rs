@@ -156,6 +156,11 @@ impl Archive {
         self.staging.clone()
     }
 
+    /// Has the next collection look for orphans, however small the database. An earlier owner staged some.
+    pub fn expect_orphans(&mut self) {
+        self.next_sweep = 0;
+    }
+
     /// How many snapshots our epoch has.
     fn own_count(&self) -> u64 {
         self.newest().filter(|name| name.epoch == self.epoch).map_or(0, |name| name.count)
@@ -208,7 +213,7 @@ impl Archive {
         self.superseded.extend(previous.as_ref().map(Arc::downgrade));
         self.retire_abandoned_uploads(&manifest.root);
         self.retire_staged(&image, &manifest.root);
-        // A database that has never left its manifests can have no orphans worth a LIST.
+        // A database that has never left its manifests seldom has orphans worth a LIST.
         if image.is_empty() || (self.own_count() == 0 && !needed.is_empty()) {
             self.next_sweep = 0;
         }

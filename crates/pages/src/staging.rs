@@ -139,6 +139,13 @@ impl Staging {
         object
     }
 
+    /// No transaction that has run on `image` can commit any more, so the next snapshot is past them too.
+    pub fn abandon_after(&self, image: &Image) {
+        for staged in self.staged.lock().iter_mut().filter(|staged| staged.generation > image.0.generation) {
+            (staged.generation, staged.pages) = (Generation::default(), Arc::default());
+        }
+    }
+
     /// The objects of the transactions that a snapshot of `image` would be past.
     pub(crate) fn through(&self, image: &Image) -> Vec<Staged> {
         self.staged.lock().iter().filter(|staged| staged.generation <= image.0.generation).cloned().collect()

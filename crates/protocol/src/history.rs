@@ -27,6 +27,11 @@ pub struct Tip<S> {
 }
 
 impl<S> Tip<S> {
+    /// The gate of its entry, while that waits for an upload.
+    pub fn deferred(&self) -> Option<&Gate> {
+        self.deferred.as_ref().filter(|gate| gate.is_deferred())
+    }
+
     /// For an answer that changed nothing: it may be given once this version is settled, and we
     /// are confirmed to have been the owner when we noted it.
     pub fn read(&self, log: &Log) -> Ticket {

@@ -5,6 +5,7 @@ mod common;
 mod door;
 mod export;
 mod limits;
+mod loading;
 mod membership;
 mod memory;
 mod observing;

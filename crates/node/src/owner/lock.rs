@@ -56,6 +56,10 @@ impl Lock {
         (!self.held.swap(true, Ordering::SeqCst)).then(|| Guard(self.clone()))
     }
 
+    pub fn is_held(&self) -> bool {
+        self.held.load(Ordering::SeqCst)
+    }
+
     /// For how long its holder has been running a long statement.
     pub fn slow_for(&self, now: Instant) -> Duration {
         match self.slow_since.load(Ordering::Relaxed) {

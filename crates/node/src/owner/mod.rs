@@ -15,6 +15,7 @@ mod run;
 mod shard;
 mod snapshots;
 mod turns;
+mod uploads;
 mod write_rate;
 mod written;
 
@@ -26,14 +27,12 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use front::Cancel;
 use host::broken;
 pub use open::{Shards, Snapshotted};
 use pages::Image;
 use protocol::{Outcome, ShardId, Ticket, Tip};
-use run::Effort;
-use shard::State;
+use run::{Change, Effort};
 pub use shard::{Shard, Tenure};
 
 use crate::{
@@ -162,7 +161,11 @@ impl Life {
         drop(self.finish_turn(&part, goal));
         // Freed now, its memory is reused while still in the processor's cache.
         drop(part);
-        let proof = self.settle(ticket, appended).await?;
+        let proof = match !appended && ticket.gate.is_deferred() {
+            // Another's upload can take minutes, and a read has nothing to be in doubt about.
+            true => Box::pin(self.unless_canceled(cancel, self.settle(ticket, false))).await?,
+            false => self.settle(ticket, appended).await?,
+        };
         if appended {
             shard.advance();
         }
@@ -196,24 +199,23 @@ impl Life {
             match change {
                 // A transaction that changes nothing is a read.
                 None => return Ok((tip.read(&self.log), false, ran.told)),
-                Some((_, delta)) if self.must_queue_again(expected_bytes, delta.len()) => {
+                Some(Change { delta, .. }) if self.must_queue_again(expected_bytes, delta.len()) => {
                     expected_bytes = delta.len()
                 }
-                Some((image, delta)) => {
-                    return Ok((self.append(shard, part, &tip, image, delta, None)?, commits, ran.told));
+                Some(change) => {
+                    return Ok((self.append(shard, part, &tip, change, None)?, commits, ran.told));
                 }
             }
         }
     }
 
-    /// Makes `image` the shard's tip. The caller holds its lock.
+    /// Makes a change's image the shard's tip. The caller holds its lock.
     fn append(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
         part: &Part,
         base: &Tip<Image>,
-        image: Image,
-        delta: Bytes,
+        Change { image, delta, pointer }: Change,
         prepare: Option<Outcome>,
     ) -> Result<Ticket, Cause> {
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));
@@ -221,33 +223,21 @@ impl Life {
         let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
         state.changes_of_existence += u64::from(image.is_empty() != base.state.is_empty());
         let image = state.published.take().map(|snapshot| snapshot.rebase(&image)).unwrap_or(image);
-        let (logged, staged) = match self.shared.pages.should_stage(delta.len()) {
-            true => (None, Some((image.clone(), delta))),
-            false => (Some(delta), None),
+        let is_large = self.shared.pages.should_stage(delta.len());
+        let (logged, staged) = match pointer {
+            None if is_large => (None, Some((image.clone(), delta))),
+            _ => (pointer.or(Some(delta)), None),
         };
         let ticket =
             state.history.append(&self.log, base, image, logged, prepare).map_err(|_| Cause::Rewound)?;
+        if is_large {
+            state.staged = Some(state.history.newest());
+        }
         if let Some((image, delta)) = staged {
             self.stage(shard, &mut state, image, delta);
         }
         self.note_change(shard, &mut state, logged_bytes);
         Ok(ticket)
-    }
-
-    /// Uploads the change that was just appended, and then lets its entry go to the log.
-    fn stage(self: &Arc<Self>, shard: &Arc<Shard>, state: &mut State, image: Image, delta: Bytes) {
-        let (life, shard, version, bytes) =
-            (self.clone(), shard.clone(), state.history.newest(), delta.len());
-        state.staged = Some(version);
-        state.staging_bytes += bytes;
-        self.owner.backpressure.staging_bytes.fetch_add(bytes, Ordering::Relaxed);
-        self.host.duty(async move {
-            let logged = shard.staging.stage(&image, delta).await;
-            let mut state = shard.state.lock();
-            state.history.supply(&life.log, version, logged);
-            state.staging_bytes -= bytes;
-            life.owner.backpressure.staging_bytes.fetch_sub(bytes, Ordering::Relaxed);
-        });
     }
 
     async fn warm(self: &Arc<Self>, shard: &Arc<Shard>, part: &Arc<Part>) -> Result<Reply, Refusal> {

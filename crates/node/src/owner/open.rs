@@ -151,6 +151,9 @@ impl Life {
         if broken("inherited-snapshot") {
             self.collect(archive.garbage().await, None);
         }
+        if deltas.iter().any(|delta| self.shared.pages.should_stage(delta.len())) {
+            archive.expect_orphans();
+        }
         let replay = move || deltas.iter().try_for_each(|delta| image.apply(delta)).map(|()| image);
         let image = if logged_bytes > LONG_REPLAY_BYTES { self.host.offload(replay).await } else { replay() };
         let history = History::new(id.clone(), epoch, version, image.map_err(|error| unreadable(id, error))?);

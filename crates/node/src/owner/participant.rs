@@ -17,7 +17,7 @@ use super::{
     Shard,
     lock::Guard,
     pins::{Basis, Pin},
-    run::{Effort, QUEUE_PATIENCE, Ran},
+    run::{Change, Effort, QUEUE_PATIENCE, Ran},
     turns::Turn,
     written::Written,
 };
@@ -28,7 +28,7 @@ use crate::{
 
 /// A lock lapses when its coordinator has been quiet this long.
 const LOCK_TERM: Duration = Duration::from_millis(600);
-/// A larger one cannot be durable by the vote deadline, and its client would be told to retry for ever.
+/// Every database of the transaction may stay locked while this much is uploaded.
 const LARGEST_PREPARE: usize = 64 << 20;
 
 /// A lock held for a coordinator, and what its statements did.
@@ -38,6 +38,8 @@ pub struct Hold {
     bid: Bid,
     tip: Tip<Image>,
     ran: Ran,
+    /// What a commit would keep.
+    change: Option<Change>,
     turn: Option<Turn>,
     renewed_at: Instant,
 }
@@ -95,10 +97,14 @@ impl Life {
             return Err(Cause::LockBusy.into());
         }
         let mut ran = limit_size(ran, &tip.state, bid.goal);
+        let mut change = (bid.goal == Goal::Commit).then(|| ran.change(&tip.state)).flatten();
+        if self.would_vote_late(&tip, change.as_ref()) {
+            Box::pin(self.upload_ahead(shard, &lock, &tip, change.as_mut(), bid.may_run)).await?;
+        }
         let told = mem::take(&mut ran.told);
         let (shard, renewed_at) = (shard.clone(), self.host.now());
         let turn = self.finish_turn(&bid.part, bid.goal);
-        let held = Hold { lock: Some(lock), shard, bid, tip, ran, turn, renewed_at };
+        let held = Hold { lock: Some(lock), shard, bid, tip, ran, change, turn, renewed_at };
         self.owner.holds.held.lock().insert(held.bid.hold, held);
         Ok(Reply::Locked(told))
     }
@@ -106,12 +112,7 @@ impl Life {
     fn would_spread_trouble(&self, shard: &Shard) -> bool {
         // Our vote would come too late, and the abort would rewind healthy shards.
         let is_late = self.log.lag() > self.verdicts.vote_deadline() * 2 / 3;
-        // So it would behind more of this shard's own uploads than go in a round trip or two.
-        let (staging_bytes, held_up_by) = {
-            let state = shard.state.lock();
-            (state.staging_bytes, state.history.held_up_by())
-        };
-        let is_late = is_late || (staging_bytes > 0 && staging_bytes > self.bucket.allowance().upload_bytes);
+        let held_up_by = shard.state.lock().history.held_up_by();
         // Each payment that joined the chain would stall another shard, and be one more to walk back through.
         let is_stalled = |outcome| self.verdicts.is_stalled(&outcome) || !self.bucket.is_answering();
         is_late || (held_up_by.is_some_and(is_stalled) && !broken("endless-chains"))
@@ -136,7 +137,8 @@ impl Life {
             _ => {}
         }
         let retold = Box::new(mem::take(&mut ran.told));
-        (hold.tip, hold.ran) = (tip, ran);
+        let change = (bid.goal == Goal::Commit).then(|| ran.change(&tip.state)).flatten();
+        (hold.tip, hold.ran, hold.change) = (tip, ran, change);
         Ok(retold)
     }
 
@@ -155,22 +157,23 @@ impl Life {
             let told = Box::pin(self.run_again(&mut held, newest)).await?;
             retold = Some(told).filter(|_| !broken("first-answers-stand"));
         }
-        let Hold { lock, shard, bid, tip, ran, turn, .. } = held;
+        let Hold { lock, shard, bid, tip, ran, change, turn, .. } = held;
         let mut written = None;
         if goal == Goal::Pin {
             let images = [&tip.state, &tip.state, ran.image.as_ref().unwrap_or(&tip.state)];
             written.insert(Written::default()).add(images, self.shared.engine.pool(), bid.part.tenant())?;
         }
         let change = match goal {
-            Goal::Commit => ran.change(&tip.state),
+            Goal::Commit => change,
             Goal::Rollback => Box::pin(self.keep_drawn(&shard, &tip.state, &ran.drawn, reached)).await?,
             Goal::Pin => None,
         };
         let (outcome, _) = self.verdicts.watch(txn);
-        let (image, delta) = change.unwrap_or_else(|| (tip.state.clone(), Bytes::new()));
-        let ticket = match broken("no-empty-prepare") && delta.is_empty() {
+        let no_change = || Change { image: tip.state.clone(), delta: Bytes::new(), pointer: None };
+        let change = change.unwrap_or_else(no_change);
+        let ticket = match broken("no-empty-prepare") && change.delta.is_empty() {
             true => tip.read(&self.log),
-            false => self.append(&shard, &bid.part, &tip, image, delta, Some(outcome.clone()))?,
+            false => self.append(&shard, &bid.part, &tip, change, Some(outcome.clone()))?,
         };
         drop((lock, turn));
         let pin = (goal == Goal::Pin).then_some(hold);

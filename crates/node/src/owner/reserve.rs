@@ -7,7 +7,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use front::Cancel;
 use host::broken;
 use pages::Image;
@@ -15,7 +14,7 @@ use sql::{Drawn, Shortage};
 
 use super::{
     Shard,
-    run::{Effort, Ran, inline},
+    run::{Change, Effort, Ran, inline},
 };
 use crate::{
     life::Life,
@@ -31,7 +30,7 @@ impl Life {
         base: &Image,
         drawn: &[Drawn],
         reached: usize,
-    ) -> Result<Option<(Image, Bytes)>, Refusal> {
+    ) -> Result<Option<Change>, Refusal> {
         let kept = Drawn::latest(drawn.iter().filter(|drawn| drawn.statement < reached));
         let statements: Vec<_> = kept.map(|drawn| drawn.restoration()).collect();
         if statements.is_empty() {
@@ -53,7 +52,7 @@ impl Life {
             .unless_canceled(cancel, self.run_locked(shard, part, Goal::Commit, Patience::Free, None))
             .await?;
         let ticket = match ran.change(&tip.state) {
-            Some((image, delta)) => self.append(shard, part, &tip, image, delta, None)?,
+            Some(change) => self.append(shard, part, &tip, change, None)?,
             None => tip.read(&self.log),
         };
         // Under the lock. Later we might find a ceiling that was raised after ours was rewound.

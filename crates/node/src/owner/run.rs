@@ -43,12 +43,20 @@ pub struct Ran {
     delta: Option<Bytes>,
 }
 
+/// A new image, and the delta that gives it.
+pub struct Change {
+    pub image: Image,
+    pub delta: Bytes,
+    /// What to log in place of the delta, if that has been uploaded already.
+    pub pointer: Option<Bytes>,
+}
+
 impl Ran {
-    /// The new image and its delta, unless nothing changed.
-    pub fn change(&self, base: &Image) -> Option<(Image, Bytes)> {
+    /// `None` if nothing changed.
+    pub fn change(&self, base: &Image) -> Option<Change> {
         let image = self.image.as_ref()?;
         let delta = self.delta.clone().unwrap_or_else(|| image.delta_from(base));
-        (!delta.is_empty()).then(|| (image.clone(), delta))
+        (!delta.is_empty()).then(|| Change { image: image.clone(), delta, pointer: None })
     }
 }
 

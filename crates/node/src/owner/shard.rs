@@ -65,9 +65,8 @@ pub struct State {
     /// What this shard has added to the node's total, and whether it has counted that as a load's.
     pub dirty_bytes: usize,
     pub is_loaded: bool,
-    /// The newest version that went round the log, and the size of those that are still on their way.
+    /// The newest version that went round the log.
     pub staged: Option<Version>,
-    pub staging_bytes: usize,
     pub snapshot_due: Option<Instant>,
     /// Our newest snapshot, until the next append, whose writer may have begun before it was published.
     pub published: Option<Published>,
@@ -93,7 +92,6 @@ impl Shard {
             dirty_bytes: 0,
             is_loaded: false,
             staged: None,
-            staging_bytes: 0,
             snapshot_due: None,
             published: None,
             readers: Weak::new(),
@@ -192,6 +190,10 @@ impl Shard {
     /// Whether a long statement holds the lock.
     pub fn is_slow(&self, now: Instant) -> bool {
         self.lock.slow_for(now) >= SLOW
+    }
+
+    pub fn is_locked(&self) -> bool {
+        self.lock.is_held()
     }
 
     /// Whether anyone is waiting for the lock.

@@ -167,6 +167,10 @@ impl Life {
             }
             let through = state.history.settled_through();
             state.logged_bytes = 0;
+            // Nothing is unsettled or about to be appended, so any later upload was rewound or given up.
+            if through == state.history.newest() && !shard.is_locked() {
+                shard.staging.abandon_after(&state.history.settled().state);
+            }
             (state.history.settled().clone(), through, state.covered < Some(through))
         };
         if is_news {
