@@ -42,7 +42,7 @@ fn body() -> String {
 async fn load(
     cluster: &Cluster,
     loader: usize,
-    commits: &Cell<usize>,
+    commits: &[Cell<usize>],
     is_over: &Cell<bool>,
 ) -> Vec<(usize, Fate)> {
     let mut fates = Vec::new();
@@ -66,7 +66,7 @@ async fn load(
             Err(failure) if failure.code() == Some("40001") => Fate::Refused,
             Err(failure) => panic!("batch {batch} failed: {failure}"),
         };
-        commits.set(commits.get() + usize::from(fate == Fate::Committed));
+        commits[loader].update(|count| count + usize::from(fate == Fate::Committed));
         fates.push((batch, fate));
     }
     fates
@@ -85,12 +85,14 @@ async fn every_acknowledged_row_of_a_load_outlives_its_nodes_and_their_caches() 
         insist(&mut client, &format!("CREATE DATABASE m{m}; CREATE TABLE m{m}.t ({columns})")).await?;
     }
 
-    let (commits, is_over) = (Cell::new(0), Cell::new(false));
+    let (commits, is_over) = (vec![Cell::new(0); LOADERS], Cell::new(false));
     let loaders = join_all((0..LOADERS).map(|loader| load(&cluster, loader, &commits, &is_over)));
     let killer = async {
         for victims in [0..1, 0..NODES, 1..NODES] {
-            commits.set(0);
-            eventually("the load goes on", async || Ok(commits.get() >= 12)).await?;
+            commits.iter().for_each(|count| count.set(0));
+            let counts = || commits.iter().map(Cell::get);
+            let goes_on = async || Ok(counts().sum::<usize>() >= 12 && counts().min() > Some(0));
+            eventually("every loader commits", goes_on).await?;
             let victims = &cluster.nodes()[victims];
             join_all(victims.iter().map(|node| node.kill())).await;
             try_join_all(victims.iter().map(|node| node.restart(Cache::Empty))).await?;
@@ -120,7 +122,6 @@ async fn every_acknowledged_row_of_a_load_outlives_its_nodes_and_their_caches() 
         }
     }
     for (loader, fates) in fates.iter().enumerate() {
-        assert!(fates.iter().any(|(_, fate)| *fate == Fate::Committed), "loader {loader} never got through");
         for &(batch, fate) in fates {
             let found =
                 Vec::from_iter(databases_of(loader).into_iter().map(|m| stored.contains(&(m, batch))));
