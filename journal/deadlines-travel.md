@@ -16,6 +16,9 @@ long write, nobody was left to do that, and the database stayed locked for ever.
 Cancelling drops a future that has appended nothing, and the reply says whether it did. From the first prepare on, nothing listens for
 it. So no commit can be reported as a failure. A session notices a hang-up by reading ahead while it waits, and lets brief work finish.
 
+On two real nodes with a bucket that answers at once, a waiting write committed 53-61 ms after an endless one's client hung up, and a
+timeout of 500 ms was reported after 502-503 ms (measured, four times each, on a busy machine).
+
 A request whose connection is lost is sent once more at most, since it may be what killed the node.
 
 ## What went wrong

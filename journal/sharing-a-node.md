@@ -35,6 +35,10 @@ never wait, are charged to their tenant. One in debt gets the small budget, and 
 At first each tenant could take a fifth of a thread. Eight of them then took most of a node of two threads, so now the price rises
 while all together take more than a quarter of it. With the first command below, that took the slowdown from 2.48 to 1.29.
 
+Timing every poll under that load then showed that half of the time in long ones was in no statement at all, but in reading large
+messages, into a buffer that doubled. They are now read in short turns. That at first lost a cancel request that came
+between two turns, as if the session had been idle, which an existing test caught.
+
 ## Locks
 
 One rule: **a part may keep other databases' locks waiting only about as long as their own parts ran.** We first meant to run
@@ -75,6 +79,8 @@ bucketbound chaos --hostile 8 --nodes 3 --node-threads 2 --merchants 200 --rate 
 | The first command, with a fifth of a thread for each | 2.48 | 1.5 s | 762 MiB |
 | The first command | 1.29 | 1.0 s | 632 MiB |
 | The second, while large results were copied at once | 1.77 | 1.6 s | 2,811 MiB |
-| The second | 1.75 | 3.2 s | 2,385 MiB |
+| The second, while large messages were read at once; three runs | 1.75, 2.76, 2.00 | up to 3.2 s | up to 2,793 MiB |
+| The second | 1.35 | 2.3 s | 2,385 MiB |
 
-The last row misses the bar of 1.5. The machine then had 82 runnable threads for 32 cores, so it shows neither that nor its cause.
+The bar is 1.5. The machine had 40 to 85 runnable threads for its 32 cores, so single runs show little about it. Two of the three runs
+in one row were shorter, and timed every poll.

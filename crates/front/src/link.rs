@@ -2,22 +2,25 @@
 //! waiting on (Sync, Flush, Query), so that the session sees a pipeline whole however it was cut
 //! into packets.
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use futures::FutureExt;
 use host::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use values::{SqlError, SqlState};
 
 use crate::{
+    Interrupt,
     room::Room,
     watch::give_way,
     wire::{Frame, Replies, Severity},
 };
 
-/// Holds a usual transaction. Buffers grow as bytes arrive, never by what a header claims.
+/// Holds a usual transaction. Buffers grow by what a header claims only once its tenant has been given the room.
 const USUAL_BYTES: usize = 4 << 10;
 /// A buffer that grew beyond this is given back once it is empty.
 const KEPT_BYTES: usize = 64 << 10;
+/// The most that is read at once.
+const TURN_BYTES: usize = 256 << 10;
 /// The most that one message, or one pipeline up to its Sync, may hold.
 const MAX_PIPELINE_BYTES: usize = 64 << 20;
 /// The most that a message from a client that has not logged in may hold.
@@ -57,6 +60,8 @@ pub struct Link<'a> {
     grown: bool,
     /// Where the message that is arriving will end.
     awaited: usize,
+    /// A large request has begun to arrive, and no cancel request had come before it.
+    is_under_way: bool,
     /// For `input`, once the client has logged in.
     pub room: Option<Room>,
 }
@@ -71,6 +76,7 @@ impl<'a> Link<'a> {
             due: 0,
             grown: false,
             awaited: 0,
+            is_under_way: false,
             room: None,
         }
     }
@@ -129,16 +135,23 @@ impl<'a> Link<'a> {
     }
 
     /// Reads until something is due. Loses nothing if it is dropped.
-    pub async fn receive(&mut self) -> Result<(), Closed> {
+    ///
+    /// Returns whether the request counts as running since before `cancel` was set, if that was. A large
+    /// one takes turns to read, and its client may have sent all of it, and then cancelled it, meanwhile.
+    pub async fn receive(&mut self, cancel: &Interrupt) -> Result<bool, Closed> {
         self.frame()?;
         while self.due == 0 {
             // All of a message at once, or those of several connections could each wait for the others' room.
             if let Some(room) = self.room.as_mut().filter(|_| self.awaited > KEPT_BYTES) {
                 self.grown = true;
+                self.is_under_way |= !cancel.initialized();
                 room.grow(self.awaited).await?;
+                // Growing it step by step would copy it, and reading on would keep this thread from others.
+                self.input.reserve(self.awaited.saturating_sub(self.input.len()));
+                give_way().await;
             }
             self.input.reserve(USUAL_BYTES);
-            if self.stream.read_buf(&mut self.input).await? == 0 {
+            if self.stream.read_buf(&mut (&mut self.input).limit(TURN_BYTES)).await? == 0 {
                 return Err(Closed::Quietly);
             }
             // A full buffer may have cut a transaction that has a Sync after each statement.
@@ -149,7 +162,7 @@ impl<'a> Link<'a> {
             self.grown |= self.input.len() > KEPT_BYTES;
             self.frame()?;
         }
-        Ok(())
+        Ok(std::mem::take(&mut self.is_under_way))
     }
 
     fn frame(&mut self) -> Result<(), Closed> {

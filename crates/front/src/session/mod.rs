@@ -211,7 +211,7 @@ impl<'a, B: Backend> Session<'a, B> {
         let idle_timeout =
             in_transaction.then(|| self.timeout(Limit::IdleInTransaction, self.current_database())).flatten();
         let idle_deadline = idle_timeout.map(|timeout| self.front.host.now() + timeout);
-        loop {
+        let was_under_way = loop {
             let draining = self.front.registry.draining();
             if draining.is_some_and(|deadline| !in_transaction || self.front.host.now() >= deadline) {
                 let message =
@@ -220,7 +220,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             tokio::select! {
                 biased;
-                received = link.receive() => break received?,
+                received = link.receive(&self.cancel) => break received?,
                 error = self.seat.line.ended.wait() => return Err(error.clone().into()),
                 () = self.seat.line.drain.notified() => {}
                 () = self.watch.until(draining.or(idle_deadline)) => if draining.is_none() {
@@ -228,10 +228,12 @@ impl<'a, B: Backend> Session<'a, B> {
                     return Err(SqlError::new(SqlState::IDLE_IN_TRANSACTION, message).into());
                 }
             }
-        }
+        };
         self.block.received = None;
         // A cancel request that found the session idle is void.
-        self.renew_cancel();
+        if !was_under_way {
+            self.renew_cancel();
+        }
         Ok(())
     }
 
