@@ -88,6 +88,12 @@ impl Reservation {
         self.change(bytes, false)
     }
 
+    /// Whether its payer holds no more than it could have been granted.
+    pub fn is_within_share(&self) -> bool {
+        let held = self.pool.held.lock();
+        held.by_payer.get(&self.payer).is_none_or(|&own| self.pool.is_fair(own, held.total))
+    }
+
     /// For memory that is in use already. If that is too much, whatever is asked for next is refused.
     pub fn insist(&mut self, bytes: usize) {
         self.change(bytes, true).expect("nothing is refused to one who insists");

@@ -94,7 +94,7 @@ impl Backend for Agreeable {
     fn begin(&mut self) -> Self {
         unreachable!()
     }
-    async fn describe(&mut self, _: Routed) -> Result<Description, SqlError> {
+    async fn describe(&mut self, _: Routed, _: &Cancel) -> Result<Description, SqlError> {
         Ok(Description { parameters: Vec::new(), columns: None })
     }
     async fn exists(&mut self, _: &str) -> Result<bool, SqlError> {
@@ -106,7 +106,7 @@ impl Transaction for Agreeable {
     async fn run(&mut self, _: Vec<Routed>, _: bool, _: &Cancel) -> Outcome {
         unreachable!()
     }
-    async fn describe(&mut self, _: Routed) -> Result<Description, SqlError> {
+    async fn describe(&mut self, _: Routed, _: &Cancel) -> Result<Description, SqlError> {
         unreachable!()
     }
     async fn databases(

@@ -64,7 +64,11 @@ pub trait Backend: Send + 'static {
     /// Starts an interactive transaction. Costs nothing until it runs a statement.
     fn begin(&mut self) -> Self::Transaction;
 
-    fn describe(&mut self, statement: Routed) -> impl Future<Output = Result<Description, SqlError>> + Send;
+    fn describe(
+        &mut self,
+        statement: Routed,
+        cancel: &Cancel,
+    ) -> impl Future<Output = Result<Description, SqlError>> + Send;
 
     /// For a connection's `dbname`. It is true now, and no part of a transaction.
     fn exists(&mut self, database: &str) -> impl Future<Output = Result<bool, SqlError>> + Send;
@@ -94,7 +98,11 @@ pub trait Transaction: Send + 'static {
     ) -> impl Future<Output = Outcome> + Send;
 
     /// Sees the transaction's own DDL.
-    fn describe(&mut self, statement: Routed) -> impl Future<Output = Result<Description, SqlError>> + Send;
+    fn describe(
+        &mut self,
+        statement: Routed,
+        cancel: &Cancel,
+    ) -> impl Future<Output = Result<Description, SqlError>> + Send;
 
     /// Which of these databases exist, or with `None` which exist at all, which costs in proportion to their
     /// number. The statement that shows them will run on `beside`.

@@ -21,19 +21,30 @@ pub struct Room {
     host: Host,
     pool: Arc<Pool>,
     reservation: Reservation,
+    /// It has insisted on more than there was. Asking for the same again must not pass for asking for nothing,
+    /// or a session could grow without end, a reply at a time.
+    is_overdrawn: bool,
 }
 
 impl Room {
     pub fn new(host: &Host, pool: &Arc<Pool>, tenant: &str) -> Self {
-        Self { host: host.clone(), pool: pool.clone(), reservation: pool.reservation(tenant) }
+        Self {
+            host: host.clone(),
+            pool: pool.clone(),
+            reservation: pool.reservation(tenant),
+            is_overdrawn: false,
+        }
     }
 
     /// Makes it hold so much, which may be less than it does.
     pub async fn resize(&mut self, bytes: usize, cancel: Option<&Interrupt>) -> Result<()> {
-        match self.reservation.resize(counted(bytes)) {
-            Ok(()) => Ok(()),
-            Err(_) => Box::pin(self.wait_for(counted(bytes), cancel)).await,
-        }
+        if self.try_resize(bytes) { Ok(()) } else { Box::pin(self.wait_for(counted(bytes), cancel)).await }
+    }
+
+    pub fn try_resize(&mut self, bytes: usize) -> bool {
+        let shrinks = counted(bytes) < self.reservation.bytes();
+        self.is_overdrawn = self.is_overdrawn && !shrinks && !self.reservation.is_within_share();
+        !self.is_overdrawn && self.reservation.resize(counted(bytes)).is_ok()
     }
 
     /// For a buffer, which keeps its size when less is put in it.
@@ -43,7 +54,10 @@ impl Room {
 
     /// For memory that is in use already.
     pub fn insist(&mut self, bytes: usize) {
-        self.reservation.insist(counted(bytes));
+        if !self.try_resize(bytes) {
+            self.reservation.insist(counted(bytes));
+            self.is_overdrawn = true;
+        }
     }
 
     async fn wait_for(&mut self, bytes: usize, cancel: Option<&Interrupt>) -> Result<()> {
@@ -51,7 +65,7 @@ impl Room {
         while self.pool.could_hold(bytes) && self.host.now() < deadline {
             self.host.sleep(LOOK_EVERY).await;
             cancel.and_then(|cancel| cancel.get()).cloned().map_or(Ok(()), Err)?;
-            if self.reservation.resize(bytes).is_ok() {
+            if self.try_resize(bytes) {
                 return Ok(());
             }
         }

@@ -11,6 +11,7 @@ use values::{Result, SqlError, SqlState, Zone, fail, quote_identifier};
 use crate::{
     limits::{Amounts, Limit},
     roles::ADMINISTRATOR,
+    tally::{Tally, Weight},
     wire::Replies,
 };
 
@@ -90,14 +91,41 @@ pub fn spelling(name: &str) -> &str {
     known(name).map_or(name, |(spelling, ..)| spelling)
 }
 
+pub type Values = Arc<Changed>;
+
 /// Values that differ from the defaults, by their names in lower case.
-pub type Values = Arc<BTreeMap<String, String>>;
+#[derive(Clone)]
+pub struct Changed {
+    by_name: BTreeMap<String, String>,
+    weight: Weight,
+}
+
+impl Changed {
+    fn get(&self, name: &str) -> Option<&String> {
+        self.by_name.get(name)
+    }
+
+    fn insert(&mut self, name: &str, value: String) {
+        self.by_name.insert(name.into(), value);
+        let strings = self.by_name.iter().flat_map(|(name, value)| [name, value]);
+        self.weight = self.weight.tally().weigh(size_of_strings(strings));
+    }
+}
+
+struct SearchPath {
+    names: Box<[String]>,
+    _weight: Weight,
+}
+
+fn size_of_strings<'a>(strings: impl Iterator<Item = &'a String>) -> usize {
+    strings.map(|string| size_of::<String>() + string.capacity()).sum()
+}
 
 /// Cheap to clone, since a pooled connection may change its search path in every transaction.
 #[derive(Clone)]
 pub struct Settings {
     values: Values,
-    search_path: Option<Arc<[String]>>,
+    search_path: Option<Arc<SearchPath>>,
     /// Where unqualified names lead. `None` for the database that the client connected to.
     pub database: Option<Arc<str>>,
     /// What the session asks for. Its [`Access`](crate::roles::Access) says what it gets.
@@ -109,9 +137,11 @@ pub struct Settings {
 impl Settings {
     pub fn new(user: &str) -> Self {
         let is_administrator = user == ADMINISTRATOR;
-        let values = [("session_authorization", user), ("is_superuser", on_or_off(is_administrator))];
+        let mut values = Changed { by_name: BTreeMap::new(), weight: Tally::default().weigh(0) };
+        values.insert("session_authorization", user.into());
+        values.insert("is_superuser", on_or_off(is_administrator).into());
         Self {
-            values: Arc::new(values.into_iter().map(|(name, value)| (name.into(), value.into())).collect()),
+            values: Arc::new(values),
             search_path: None,
             database: None,
             limits: Amounts::default(),
@@ -121,9 +151,14 @@ impl Settings {
         }
     }
 
+    /// It counts these settings and all that are made from them.
+    pub fn tally(&self) -> &Tally {
+        self.values.weight.tally()
+    }
+
     /// The entries of the search path that name a schema.
     pub fn schemas(&self) -> impl Iterator<Item = &str> {
-        let given = self.search_path.iter().flat_map(|path| path.iter().map(String::as_str));
+        let given = self.search_path.iter().flat_map(|path| path.names.iter().map(String::as_str));
         let default = self.search_path.is_none().then_some(sql::PUBLIC);
         given.filter(|name| !matches!(*name, "" | "$user" | "pg_temp")).chain(default)
     }
@@ -135,7 +170,7 @@ impl Settings {
 
     pub fn get(&self, name: &str) -> Result<String> {
         if let Some(path) = self.search_path.as_ref().filter(|_| name == "search_path") {
-            return Ok(path.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", "));
+            return Ok(path.names.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", "));
         }
         let value = self.values.get(name).map(String::as_str).or(known(name).map(|(_, default, _)| *default));
         value.map(String::from).ok_or_else(|| unrecognized(name))
@@ -167,7 +202,8 @@ impl Settings {
             fail!(LIMIT_EXCEEDED, "a setting may hold at most {MAX_VALUE_BYTES} bytes");
         }
         if name == "search_path" {
-            self.search_path = Some(values.into());
+            let _weight = self.tally().weigh(size_of_strings(values.iter()));
+            self.search_path = Some(Arc::new(SearchPath { names: values.into(), _weight }));
             let first = self.places().next().filter(|name| *name != sql::PUBLIC);
             self.database = first.map(Arc::from);
             return Ok(());
@@ -193,10 +229,10 @@ impl Settings {
             }
             Some((_, _, Kind::Special)) => self.set_special(name, &value)?,
         };
-        if self.values.len() >= MAX_SETTINGS && !self.values.contains_key(name) {
+        if self.values.by_name.len() >= MAX_SETTINGS && self.values.get(name).is_none() {
             fail!(LIMIT_EXCEEDED, "a session may hold at most {MAX_SETTINGS} settings");
         }
-        Arc::make_mut(&mut self.values).insert(name.into(), value);
+        Arc::make_mut(&mut self.values).insert(name, value);
         Ok(())
     }
 
@@ -270,17 +306,6 @@ pub struct Scoped {
 impl Scoped {
     pub fn new(settings: &Arc<Settings>) -> Self {
         Self { current: settings.clone(), after_commit: settings.clone(), after_rollback: settings.clone() }
-    }
-
-    pub fn size_in_bytes(&self) -> usize {
-        let Self { current, after_commit, after_rollback } = self;
-        let others =
-            [after_commit, after_rollback].into_iter().filter(|it| !Arc::ptr_eq(&it.values, &current.values));
-        others
-            .chain([current])
-            .flat_map(|it| it.values.iter())
-            .map(|(name, value)| name.len() + value.len())
-            .sum()
     }
 
     /// As they were when the transaction began.

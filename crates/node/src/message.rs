@@ -66,7 +66,7 @@ impl Part {
 
     /// Of its text and arguments.
     pub fn size_in_bytes(&self) -> usize {
-        self.all_statements().map(|it| it.template.len() + it.arguments.size_in_bytes()).sum()
+        self.all_statements().map(|it| it.size_in_bytes()).sum()
     }
 
     /// Whether it would take about two milliseconds only to parse.

@@ -5,7 +5,7 @@
 //! guesses share one allowance of memory, and a guess that fails is dropped: only the page that was
 //! needed can give an error.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::mpsc::RecvTimeoutError, time::Duration};
 
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -22,6 +22,7 @@ use crate::{
 const MAX_HELD_PAGES: usize = (20 << 20) / PAGE_SIZE;
 /// How long a thread waits for one page. Its run is then lost, so this is for a bucket that is stuck.
 const THREAD_PATIENCE: Duration = Duration::from_secs(20);
+const LOOK_FOR_A_STOP_EVERY: Duration = Duration::from_millis(10);
 /// A transaction that has missed this often is not a few lookups.
 const PATIENT_MISSES: usize = 12;
 /// Read-ahead of up to this many pages is small enough to be served as if demanded.
@@ -79,9 +80,14 @@ impl Image {
                 }
             }
         });
-        // Without its page, the run stops as if it had not been allowed to wait.
-        let (fetched, taken) =
-            outcome.recv().map_err(|_| ReadFailure::Miss(Miss { page, ahead: Vec::new() }))?;
+        let (fetched, taken) = loop {
+            match outcome.recv_timeout(LOOK_FOR_A_STOP_EVERY) {
+                Ok(fetched) => break fetched,
+                Err(RecvTimeoutError::Timeout) if account::review().is_ok() => {}
+                // Without its page, the run stops as if it had not been allowed to wait.
+                Err(_) => return Err(ReadFailure::Miss(Miss { page, ahead: Vec::new() })),
+            }
+        };
         *held = taken;
         fetched.map_err(ReadFailure::Failed)
     }

@@ -134,6 +134,14 @@ impl Statement {
         }
     }
 
+    /// What it takes beyond its own struct. A few words of a catalog query bring a copy of the search path.
+    pub fn size_in_bytes(&self) -> usize {
+        let path = self.naming.session.iter().flat_map(|session| &session.path);
+        let databases = self.databases.iter().flat_map(|all| all.iter().map(|(name, _)| name));
+        let names: usize = path.chain(databases).map(|name| size_of::<String>() + name.len()).sum();
+        self.template.len() + self.arguments.size_in_bytes() + names
+    }
+
     /// Asks whether the database exists, and counts 1 if it does.
     pub fn probe() -> Self {
         Self::new(PROBE.into(), Arguments::default(), Effect::Read)

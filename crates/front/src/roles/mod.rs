@@ -216,6 +216,8 @@ impl<'a> Access<'a> {
     /// role, for the database, for all. The database that a statement is sent to comes before the one
     /// that the client connected to.
     fn ceiling(&self, limit: Limit, database: &str) -> Option<u64> {
+        // A search path may name any database. The role must neither learn nor gain the limits of another's.
+        let database = if self.right(database).is_some() { database } else { &self.own };
         // These two describe a database, and not the connection that happens to write it.
         let is_of_database = matches!(limit, Limit::MaxSize | Limit::WriteRate);
         let scopes = [database, if is_of_database { database } else { &self.own }, ALL];

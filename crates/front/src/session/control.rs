@@ -14,10 +14,13 @@ use super::{
     pending::Reply,
 };
 use crate::{
-    Backend, Ending,
+    Backend, Ending, UNCOUNTED_BYTES,
     limits::Limit,
     settings::{self, Settings},
 };
+
+/// A reply that the session makes itself is not counted first, so it must be small.
+const MAX_ROW_BYTES: usize = UNCOUNTED_BYTES;
 
 pub fn columns(control: &Control) -> Option<Arc<[Column]>> {
     let column = |name: &str, ty: Type| Column { name: name.into(), oid: ty.oid(), modifier: -1 };
@@ -112,7 +115,7 @@ impl<B: Backend> Session<'_, B> {
             Control::Nothing(tag) => tag,
             Control::Role { tag, changes } => self.change_roles(tag, changes).await.map(|()| *tag)?,
             Control::Show(_) | Control::Select(_) => {
-                return self.answer_from_session(control, arguments, reply);
+                return Box::pin(self.answer_from_session(control, arguments, reply)).await;
             }
         };
         self.replies.command_complete(tag);
@@ -177,13 +180,26 @@ impl<B: Backend> Session<'_, B> {
         self.commit_alone().await
     }
 
-    fn answer_from_session(&mut self, control: &Control, arguments: &Arguments, reply: Reply) -> Result<()> {
+    async fn answer_from_session(
+        &mut self,
+        control: &Control,
+        arguments: &Arguments,
+        reply: Reply,
+    ) -> Result<()> {
         let (command, fields) = match (control, &reply) {
             (Control::Show(name), _) => (Command::Show, vec![Some(self.show(name)?.into_bytes())]),
             (Control::Select(calls), Reply::Rows { formats, .. }) => {
-                let calls = calls.iter().enumerate();
-                let fields = calls.map(|(column, call)| self.call(call, arguments, formats.of(column)));
-                (Command::Select, fields.collect::<Result<_>>()?)
+                let (mut fields, mut bytes) = (Vec::with_capacity(calls.len()), 0);
+                for (column, call) in calls.iter().enumerate() {
+                    self.spend(0).await?;
+                    let field = self.call(call, arguments, formats.of(column))?;
+                    bytes += field.as_ref().map_or(0, Vec::len);
+                    if bytes > MAX_ROW_BYTES {
+                        fail!(LIMIT_EXCEEDED, "one query may show at most {MAX_ROW_BYTES} bytes of settings");
+                    }
+                    fields.push(field);
+                }
+                (Command::Select, fields)
             }
             _ => unreachable!("only SHOW and SELECT return rows"),
         };
@@ -194,6 +210,9 @@ impl<B: Backend> Session<'_, B> {
     fn call(&mut self, call: &Call, arguments: &Arguments, format: Format) -> Result<Option<Vec<u8>>> {
         let operands: Vec<_> =
             call.operands.iter().map(|it| operand(it, arguments)).collect::<Result<_>>()?;
+        if operands.iter().any(|operand| operand.len() > MAX_ROW_BYTES) {
+            fail!(LIMIT_EXCEEDED, "a setting's name or value is too long");
+        }
         let name = operands.first().map(|name| name.to_ascii_lowercase()).unwrap_or_default();
         let text = match (call.function, &operands[..]) {
             (SessionFunction::SetConfig, [_, value, local]) => {

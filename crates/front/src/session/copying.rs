@@ -11,7 +11,7 @@ use sql::{
 };
 use values::{Result, SqlError, fail};
 
-use super::{Origin, Session, TEXT, pending::Reply};
+use super::{Origin, Session, TEXT, fairness::TURN, pending::Reply};
 use crate::{
     Backend,
     copy::{Reader, field_format},
@@ -20,6 +20,9 @@ use crate::{
 
 /// It is written for every null, so a long one would make a huge message of a small row.
 const MAX_NULL_BYTES: usize = 1024;
+
+/// One message may hold seconds of work and become many times its size, so it is read a turn at a time.
+const PIECE_BYTES: usize = 64 << 10;
 
 pub struct CopyIn {
     database: Arc<str>,
@@ -67,16 +70,20 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) async fn continue_copy(&mut self, mut frame: Frame<'_>) -> Result<()> {
-        let mut copy = self.take_copy();
+        let copy = self.take_copy();
         match frame.tag {
             b'c' => return self.finish_copy(*copy).await,
             b'f' => fail!(CANCELED, "COPY from stdin failed: {}", frame.body.text()?),
-            b'd' => copy.reader.read(frame.body.0).map_err(|error| self.misfit(&copy, error))?,
             // Drivers send Sync with every Execute, before they know that it starts a COPY.
-            _ => {}
+            _ => self.copying = Some(copy),
         }
-        self.copying = Some(copy);
-        self.make_room(0).await
+        for piece in frame.body.0.chunks(PIECE_BYTES).filter(|_| frame.tag == b'd') {
+            let mut copy = self.take_copy();
+            copy.reader.read(piece).map_err(|error| self.misfit(&copy, error))?;
+            self.copying = Some(copy);
+            self.spend((piece.len() * TURN as usize / PIECE_BYTES) as u32).await?;
+        }
+        Ok(())
     }
 
     pub(super) fn interrupt_copy(&mut self, frame: Frame<'_>) -> Result<()> {

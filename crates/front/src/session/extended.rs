@@ -3,7 +3,7 @@
 //! A statement that is executed at once gets its types and columns with its answer, and a mistake in
 //! it is reported when it runs. The backend is asked for a description only if no Execute follows.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use sql::{
     Arguments, Description, Effect, Format,
@@ -20,7 +20,8 @@ use super::{
     prepared::Prepared,
 };
 use crate::{
-    Backend, Transaction,
+    Backend, Transaction, UNCOUNTED_BYTES,
+    limits::Limit,
     wire::{Bind, Fields, Frame, Object},
 };
 
@@ -42,7 +43,7 @@ impl<B: Backend> Session<'_, B> {
             self.statements.remove(name);
         }
         self.spend(1).await?;
-        let mut scanned = self.scan(text, types.len()).await?;
+        let (mut scanned, bytes) = self.scan(text, types.len()).await?;
         let statement = scanned.pop();
         if !scanned.is_empty() {
             fail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -59,7 +60,7 @@ impl<B: Backend> Session<'_, B> {
             _ => {}
         }
         types.iter_mut().filter(|oid| **oid == Type::Unknown.oid()).for_each(|oid| *oid = 0);
-        let prepared = Arc::new(Prepared::new(statement, types, text));
+        let prepared = self.new_prepared(name, text, (statement, bytes), types);
 
         // A client that hears of a mistake here takes it that the statement was not created.
         let describes = |next: &Frame| next.tag == b'D' && next.body.object() == Ok(Object::Statement(name));
@@ -81,6 +82,7 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) async fn bind(&mut self, body: Fields<'_>, next: Option<Frame<'_>>) -> Result<()> {
         let bind = body.bind()?;
+        self.spend(0).await?;
         let prepared = self.statements.get(bind.statement)?.clone();
         check_count(&bind, &prepared)?;
         self.check_not_failed(prepared.statement.as_ref())?;
@@ -91,6 +93,10 @@ impl<B: Backend> Session<'_, B> {
         let (database, arguments) = match &prepared.statement {
             Some(Scanned::Query(query)) => {
                 let database = self.route(query)?;
+                // A short Bind copies the literals of a statement that may be very long.
+                if query.literals.size_in_bytes() > UNCOUNTED_BYTES {
+                    self.make_room(query.literals.size_in_bytes()).await?;
+                }
                 if let Some(database) = database.as_ref().filter(|_| !prepared.is_typed()) {
                     let runs_now = next.is_some_and(|next| matches!(next.tag, b'D' | b'E'));
                     let is_first = prepared.first_database.set(database.clone()).is_ok();
@@ -250,11 +256,15 @@ impl<B: Backend> Session<'_, B> {
         let mut statement = self.statement(query, arguments, TEXT);
         statement.expected_columns = expected_columns;
         let Some(database) = database else { return Box::pin(self.describe_locally(statement)).await };
+        let time_limit = self.timeout(Limit::StatementTimeout, &database);
         let routed = self.routed(database, statement);
-        match &mut self.block.interactive {
-            Some(transaction) => transaction.describe(routed).await,
-            None => self.backend.describe(routed).await,
-        }
+        let describe = pin!(async {
+            match &mut self.block.interactive {
+                Some(transaction) => transaction.describe(routed, &self.cancel).await,
+                None => self.backend.describe(routed, &self.cancel).await,
+            }
+        });
+        self.watch.limit(time_limit, &self.cancel, describe).await
     }
 
     pub(super) async fn execute(&mut self, body: Fields<'_>) -> Result<()> {
@@ -324,6 +334,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) async fn close(&mut self, body: Fields<'_>) -> Result<()> {
+        self.spend(0).await?;
         match body.object()? {
             Object::Statement(name) => self.statements.remove(name),
             Object::Portal(name) => self.close_portal(name).await?,

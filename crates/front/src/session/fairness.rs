@@ -11,13 +11,18 @@ use sql::{
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{Session, local::stopped};
-use crate::{Backend, Front, Routed, Terms, link::Link, watch::give_way};
+use crate::{Backend, Front, Routed, Terms, UNCOUNTED_BYTES, link::Link, watch::give_way};
 
 /// Statements, of about a microsecond each, that a session handles before others get their turn.
 pub const TURN: u32 = 256;
+/// A short message can stand for much work, such as copying a prepared statement's literals or the
+/// session's settings. So a merchant's turn also ends after this long, whatever it has counted.
+const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// Scanning more than this would take milliseconds, so it is done on another thread.
 const LONG_TEXT_BYTES: usize = 256 << 10;
-/// The same for parsing, which is far slower.
+/// Ample for shorter text, unless it is full of mistakes or stands for far more than it says.
+const BRIEF_SCAN_STEPS: u64 = 200_000;
+/// Parsing is far slower than scanning.
 const LONG_TO_PARSE_BYTES: usize = 4 << 10;
 /// Ample for such text, unless it makes the parser go back again and again.
 const BRIEF_PARSE_STEPS: u64 = 100_000;
@@ -31,6 +36,19 @@ const LONGEST_NAP: Duration = Duration::from_millis(250);
 thread_local! {
     /// A session's own buffers would have left the processor's cache since its last request.
     static SCANNER: RefCell<Scanner> = RefCell::default();
+}
+
+/// Statements, and how many bytes they take.
+type Measured = (Vec<Result<Scanned>>, usize);
+
+fn scan_and_measure(
+    scanner: &mut Scanner,
+    text: &str,
+    declared: usize,
+    mut scanned: Vec<Result<Scanned>>,
+) -> Result<Measured> {
+    let (outcome, bytes) = account::measure(|| scanner.scan(text, declared, &mut scanned));
+    outcome.map(|()| (scanned, bytes))
 }
 
 impl<B: Backend> Session<'_, B> {
@@ -69,7 +87,9 @@ impl<B: Backend> Session<'_, B> {
     /// Charges a merchant for its long turns, and for all its time if it asks nothing of the backend:
     /// otherwise a bucket round trip spaces its turns out. One in debt rests before its next request.
     async fn feed_in_turns(&mut self, input: &[u8]) -> usize {
-        let Some(tenant) = self.access.tenant() else { return self.feed(input).await };
+        let tenant = self.access.tenant();
+        self.turn_began = tenant.is_some().then(|| self.front.host.now());
+        let Some(tenant) = tenant else { return self.feed(input).await };
         Box::pin(async {
             let (Front { host, debts, .. }, mut brief, mut was_long) = (self.front, Duration::ZERO, false);
             let used = {
@@ -95,6 +115,20 @@ impl<B: Backend> Session<'_, B> {
             used
         })
         .await
+    }
+
+    pub(super) fn begin_turn(&mut self) {
+        self.turn_began = self.turn_began.map(|_| self.front.host.now());
+    }
+
+    pub(super) fn has_overrun_its_turn(&self) -> bool {
+        self.turn_began.is_some_and(|began| self.front.host.now() - began > LONGEST_TURN)
+    }
+
+    pub(super) async fn end_turn(&mut self) {
+        give_way().await;
+        self.rest().await;
+        self.begin_turn();
     }
 
     /// Waits while the role is in debt. The waits differ, or all its sessions would come back together.
@@ -151,10 +185,9 @@ impl<B: Backend> Session<'_, B> {
         if self.seat.line.ended.initialized() {
             fail!(CANCELED, "canceling statement because its session is ending");
         }
-        if self.spent >= TURN {
+        if self.spent >= TURN || self.has_overrun_its_turn() {
             self.spent = 0;
-            give_way().await;
-            Box::pin(self.rest()).await;
+            Box::pin(self.end_turn()).await;
             self.cancel.get().cloned().map_or(Ok(()), Err)?;
         }
         self.make_room(0).await?;
@@ -162,24 +195,55 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    pub(super) async fn scan(&mut self, text: &str, declared: usize) -> Result<Vec<Result<Scanned>>> {
-        let mut scanned = std::mem::take(&mut self.scanned);
-        if text.len() < LONG_TEXT_BYTES {
-            SCANNER.with_borrow_mut(|scanner| scanner.scan(text, declared, &mut scanned))?;
-        } else {
-            // For our copy of the text, and then for the templates and literals that are made of it.
-            self.make_room(text.len()).await?;
-            let text = text.to_owned();
-            let scan = move |engine: &Engine, options: &RunOptions| {
-                let mut scanned = Vec::new();
-                engine.on_account(options, || {
-                    Scanner::default().scan(&text, declared, &mut scanned).map(|()| scanned)
-                })
+    /// Gives the statements, and the bytes that they take beyond their text and literals. A list of roles or of
+    /// values takes many times its text.
+    pub(super) async fn scan(&mut self, text: &str, declared: usize) -> Result<Measured> {
+        let mut expected_bytes = 0;
+        loop {
+            let (scanned, bytes) = match self.scan_briefly(text, declared) {
+                Some(brief) => brief?,
+                None => Box::pin(self.scan_at_length(text, declared, expected_bytes)).await?,
             };
-            scanned = Box::pin(self.at_length(scan)).await??;
+            // The text and literals are counted when they are submitted, and their buffers may be half empty.
+            let bytes = bytes.saturating_sub(2 * text.len());
+            if bytes < UNCOUNTED_BYTES || self.has_room(bytes) {
+                self.memory.scanned_bytes += bytes;
+                return Ok((scanned, bytes));
+            }
+            // A crowd of sessions that waited for room with these in hand would hold any amount.
+            drop(scanned);
+            expected_bytes = bytes;
+            self.make_room(bytes).await?;
+            self.cancel.get().cloned().map_or(Ok(()), Err)?;
         }
-        self.memory.scanned_bytes = scanned.len() * size_of::<Result<Scanned>>();
-        Ok(scanned)
+    }
+
+    /// `None` if it takes too long for this thread.
+    fn scan_briefly(&mut self, text: &str, declared: usize) -> Option<Result<Measured>> {
+        if text.len() >= LONG_TEXT_BYTES {
+            return None;
+        }
+        let scanned = std::mem::take(&mut self.scanned);
+        let briefly = RunOptions { budget: Some(BRIEF_SCAN_STEPS), ..RunOptions::new(ALWAYS_THERE) };
+        let scan = || SCANNER.with_borrow_mut(|scanner| scan_and_measure(scanner, text, declared, scanned));
+        self.front.engine.on_account(&briefly, scan).ok()
+    }
+
+    async fn scan_at_length(
+        &mut self,
+        text: &str,
+        declared: usize,
+        expected_bytes: usize,
+    ) -> Result<Measured> {
+        // For our copy of the text, and then for what is made of it.
+        self.make_room(text.len().max(expected_bytes)).await?;
+        let text = text.to_owned();
+        let scan = move |engine: &Engine, options: &RunOptions| {
+            engine.on_account(options, || {
+                scan_and_measure(&mut Scanner::default(), &text, declared, Vec::new())
+            })
+        };
+        self.at_length(scan).await?
     }
 
     /// Parses statements here, which otherwise only their owners do.

@@ -6,11 +6,11 @@
 use values::Result;
 
 use super::Session;
-use crate::{Backend, room::Room};
+use crate::{Backend, room::Room, tally::Weight};
 
 pub struct Memory {
     room: Room,
-    /// The statements that the current request was scanned into.
+    /// The statements that the current message was scanned into, beyond their text and literals.
     pub scanned_bytes: usize,
     /// What the session held when it last waited for its client.
     resting_bytes: usize,
@@ -31,16 +31,24 @@ impl<B: Backend> Session<'_, B> {
             + self.memory.scanned_bytes
             + self.pending.size_in_bytes()
             + self.portals.uncounted_bytes()
-            + self.settings.size_in_bytes()
             + self.copying.as_ref().map_or(0, |copy| copy.size_in_bytes())
-            + self.block.savepoint.as_ref().map_or(0, |savepoint| savepoint.size_in_bytes)
-            + if self.memory.counts_prepared { self.statements.size_in_bytes() } else { 0 }
+            + self.initial.tally().bytes()
+    }
+
+    pub(super) fn weigh_prepared(&self, bytes: usize) -> Option<Weight> {
+        self.memory.counts_prepared.then(|| self.initial.tally().weigh(bytes))
     }
 
     /// For all that it holds, and so much more.
     pub(super) async fn make_room(&mut self, bytes: usize) -> Result<()> {
         let bytes = self.bytes_held() + bytes;
         self.memory.room.resize(bytes, Some(&self.cancel)).await
+    }
+
+    /// The same, if that takes no waiting.
+    pub(super) fn has_room(&mut self, bytes: usize) -> bool {
+        let bytes = self.bytes_held() + bytes;
+        self.memory.room.try_resize(bytes)
     }
 
     /// They cannot be refused, since they may say that a transaction has committed. But the results in them

@@ -31,6 +31,7 @@ mod transaction;
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
+use host::Instant;
 use sql::{
     Arguments, Format, Formats, Statement,
     scan::{Control, Placement, Query, Scanned},
@@ -127,6 +128,8 @@ struct Session<'a, B: Backend> {
     memory: Memory,
     /// Work done since other connections last had their turn.
     spent: u32,
+    /// When that was, if this is a merchant's session. Its turns are timed as well as counted.
+    turn_began: Option<Instant>,
     /// Empty, and kept only for its memory.
     scanned: Vec<Result<Scanned>>,
 }
@@ -173,6 +176,7 @@ impl<'a, B: Backend> Session<'a, B> {
             watch: Watch::new(front.host.clone()),
             memory,
             spent: 0,
+            turn_began: None,
             scanned: Vec::new(),
         }
     }
@@ -208,8 +212,7 @@ impl<'a, B: Backend> Session<'a, B> {
     /// Waits for the client, for as long as its timeout and a draining node allow.
     async fn receive(&mut self, link: &mut Link<'_>) -> Result<(), Closed> {
         let in_transaction = self.block.is_begun() || self.copying.is_some();
-        let idle_timeout =
-            in_transaction.then(|| self.timeout(Limit::IdleInTransaction, self.current_database())).flatten();
+        let idle_timeout = in_transaction.then(|| self.idle_limit()).flatten();
         let idle_deadline = idle_timeout.map(|timeout| self.front.host.now() + timeout);
         let was_under_way = loop {
             let draining = self.front.registry.draining();
@@ -261,6 +264,10 @@ impl<'a, B: Backend> Session<'a, B> {
     async fn feed(&mut self, input: &[u8]) -> usize {
         (self.position.next, self.waited, self.spent) = (0, false, 0);
         loop {
+            self.memory.scanned_bytes = 0;
+            if self.has_overrun_its_turn() {
+                Box::pin(self.end_turn()).await;
+            }
             let handled = match Frame::first(&input[self.position.next..]) {
                 Some(frame) => {
                     self.position.next += frame.size();
@@ -327,7 +334,7 @@ impl<'a, B: Backend> Session<'a, B> {
 
     async fn query(&mut self, text: &str) -> Result<()> {
         self.statements.remove("");
-        let mut scanned = self.scan(text, 0).await?;
+        let (mut scanned, _) = self.scan(text, 0).await?;
         let is_control = scanned.iter().all(|it| matches!(it, Ok(Scanned::Control(_))));
         self.show_running(
             if scanned.iter().all(activity::may_be_shown) { text } else { activity::HIDDEN },
@@ -447,7 +454,7 @@ impl<'a, B: Backend> Session<'a, B> {
                     self.settings.change(true, |settings| settings.defer_all(deferred))?;
                 }
                 self.pending.changes_schema |= query.may_change_schema;
-                self.make_room(statement.template.len() + statement.arguments.size_in_bytes()).await?;
+                self.make_room(statement.size_in_bytes()).await?;
                 self.defer(self.routed(database, statement), reply)
             }
             None if query.names.concern_only_sessions() => {
@@ -470,6 +477,13 @@ impl<'a, B: Backend> Session<'a, B> {
 
     fn timeout(&self, limit: Limit, database: &str) -> Option<Duration> {
         self.access.timeout(limit, database, &self.settings.current.limits)
+    }
+
+    /// A database's limit binds every transaction that has used it, wherever the search path leads now.
+    fn idle_limit(&self) -> Option<Duration> {
+        let databases =
+            [Some(self.current_database()), self.block.least_patient.as_ref()].into_iter().flatten();
+        databases.filter_map(|database| self.timeout(Limit::IdleInTransaction, database)).min()
     }
 
     fn time_limit(&self) -> Option<Duration> {

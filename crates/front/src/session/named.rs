@@ -13,12 +13,11 @@ use crate::Backend;
 
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn prepare(&mut self, name: &str, types: &[u32], text: &str) -> Result<()> {
-        let Some(Scanned::Query(query)) = self.scan(text, types.len()).await?.pop().transpose()? else {
-            return Err(not_a_query());
-        };
+        let (mut scanned, bytes) = self.scan(text, types.len()).await?;
+        let Some(Scanned::Query(query)) = scanned.pop().transpose()? else { return Err(not_a_query()) };
         let mut types = types.to_vec();
         types.resize(query.parameters, 0);
-        let prepared = Arc::new(Prepared::new(Some(Scanned::Query(query)), types, text));
+        let prepared = self.new_prepared(name, text, (Some(Scanned::Query(query)), bytes), types);
         self.settle_types(&prepared).await?;
         self.statements.add(name, prepared)
     }

@@ -133,7 +133,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn defer(&mut self, routed: Routed, reply: Reply) -> Result<()> {
         let time_limit = self.timeout(Limit::StatementTimeout, &routed.database);
         let pending = &mut self.pending;
-        pending.bytes += routed.statement.template.len() + routed.statement.arguments.size_in_bytes();
+        pending.bytes += routed.statement.size_in_bytes();
         if pending.gaps.len() == MAX_STATEMENTS || pending.bytes > MAX_BYTES {
             fail!(
                 LIMIT_EXCEEDED,

@@ -107,7 +107,7 @@ impl Portals {
             State::Run | State::Failed => 0,
             State::Rest(rest) => rest.size_in_bytes().min(most_of_a_result),
         };
-        self.open.iter().map(size).sum()
+        self.open.iter().map(|portal| portal.name.len() + size(portal)).sum()
     }
 
     pub fn check_size(&self) -> Result<()> {

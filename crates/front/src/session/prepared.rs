@@ -15,8 +15,8 @@ use sql::{
 };
 use values::{Result, SqlError, SqlState, fail};
 
-use super::activity::HIDDEN;
-use crate::registry::shown;
+use super::{Session, activity::HIDDEN};
+use crate::{Backend, registry::shown, tally::Weight};
 
 /// Room for some 200,000 usual statements: a few for each of 40,000 databases.
 const MAX_STATEMENT_BYTES: usize = 96 << 20;
@@ -34,6 +34,7 @@ pub struct Prepared {
     /// For `pg_stat_activity`.
     pub shown: Box<str>,
     size: usize,
+    _weight: Option<Weight>,
 }
 
 struct Types {
@@ -43,14 +44,25 @@ struct Types {
     columns: Option<u64>,
 }
 
-impl Prepared {
-    pub fn new(statement: Option<Scanned>, declared: Vec<u32>, text: &str) -> Self {
+impl<B: Backend> Session<'_, B> {
+    /// `scanned_bytes` is what [`Session::scan`] gave with the statement.
+    pub(super) fn new_prepared(
+        &self,
+        name: &str,
+        text: &str,
+        (statement, scanned_bytes): (Option<Scanned>, usize),
+        declared: Vec<u32>,
+    ) -> Arc<Prepared> {
         let is_about_roles = matches!(statement, Some(Scanned::Control(Control::Role { .. })));
         let shown = Box::<str>::from(if is_about_roles { HIDDEN } else { shown(text) });
         let size = STATEMENT_OVERHEAD + text.len() + shown.len() + 8 * declared.len();
-        Self { statement, declared, types: OnceLock::new(), first_database: OnceLock::new(), shown, size }
+        let (types, first_database) = Default::default();
+        let _weight = self.weigh_prepared(size + name.len() + scanned_bytes);
+        Arc::new(Prepared { statement, declared, types, first_database, shown, size, _weight })
     }
+}
 
+impl Prepared {
     pub fn is_typed(&self) -> bool {
         self.types.get().is_some()
     }
@@ -86,10 +98,6 @@ pub struct Statements {
 type Change = (Box<str>, Option<Arc<Prepared>>);
 
 impl Statements {
-    pub fn size_in_bytes(&self) -> usize {
-        self.bytes + self.unnamed.as_ref().map_or(0, |unnamed| unnamed.size)
-    }
-
     pub fn get(&self, name: &str) -> Result<&Arc<Prepared>> {
         let found = if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) };
         found.ok_or_else(|| {

@@ -10,7 +10,11 @@ use sql::scan::Modes;
 use values::{Result, fail};
 
 use super::{Session, portal::PortalId, transaction::Status};
-use crate::{Backend, Transaction, settings::Scoped};
+use crate::{
+    Backend, Transaction,
+    settings::{Scoped, Settings},
+    tally::Weight,
+};
 
 const MAX_SAVEPOINTS: usize = 10_000;
 
@@ -26,8 +30,7 @@ pub struct Savepoint {
     /// The backend's, once a statement has run under it.
     mark: OnceLock<usize>,
     depth: usize,
-    /// At most, with those around it. Each may have settings of its own.
-    pub size_in_bytes: usize,
+    _weight: Weight,
     outer: Option<Arc<Savepoint>>,
 }
 
@@ -84,7 +87,6 @@ impl<B: Backend> Session<'_, B> {
         if depth == MAX_SAVEPOINTS {
             fail!(LIMIT_EXCEEDED, "a transaction may hold at most {MAX_SAVEPOINTS} savepoints");
         }
-        let outer_bytes = self.block.savepoint.as_ref().map_or(0, |outer| outer.size_in_bytes);
         self.block.savepoint = Some(Arc::new(Savepoint {
             name: name.into(),
             settings: self.settings.clone(),
@@ -93,7 +95,7 @@ impl<B: Backend> Session<'_, B> {
             changes: self.block.changes.len(),
             mark: OnceLock::new(),
             depth,
-            size_in_bytes: outer_bytes + size_of::<Savepoint>() + self.settings.size_in_bytes(),
+            _weight: self.initial.tally().weigh(size_of::<Savepoint>() + size_of::<Settings>() + name.len()),
             outer: self.block.savepoint.take(),
         }));
         Ok(())

@@ -6,7 +6,7 @@
 //! | ROLLBACK, or an error of ours     | `whole`, undone     | `run`, then dropped |
 //! | ROLLBACK TO, or no more input     | `begin` and `run`   | `run`               |
 
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use host::Host;
 use sql::scan::{Control, Modes, Scanned};
@@ -18,7 +18,9 @@ use super::{
     portal::State,
     savepoint::Savepoint,
 };
-use crate::{Backend, Cancel, Ending, Outcome, Routed, Transaction, audit::Change, wire::Severity};
+use crate::{
+    Backend, Cancel, Ending, Outcome, Routed, Transaction, audit::Change, limits::Limit, wire::Severity,
+};
 
 #[derive(Default)]
 pub enum Status {
@@ -50,6 +52,8 @@ pub struct Block<T> {
     pub changes: Vec<Change>,
     /// The innermost.
     pub savepoint: Option<Arc<Savepoint>>,
+    /// Of the databases that it has used, the one that lets it stay idle least long.
+    pub least_patient: Option<Arc<str>>,
     started: Option<i64>,
     /// When the client's latest messages came, once something has asked.
     pub received: Option<i64>,
@@ -68,6 +72,7 @@ impl<T> Default for Block<T> {
             changes_roles: false,
             changes: Vec::new(),
             savepoint: None,
+            least_patient: None,
             started: None,
             received: None,
         }
@@ -105,6 +110,10 @@ impl<B: Backend> Session<'_, B> {
             return Ok(());
         }
         let Batch { statements, time_limit } = self.pending.take();
+        let used = statements.iter().map(|routed| &routed.database).chain(&self.block.least_patient);
+        let patience =
+            |database: &&Arc<str>| self.timeout(Limit::IdleInTransaction, database).unwrap_or(Duration::MAX);
+        self.block.least_patient = used.min_by_key(patience).cloned();
         let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
         let mut run = Box::pin(run_between_savepoints(
             transaction,
@@ -176,6 +185,7 @@ impl<B: Backend> Session<'_, B> {
     /// Gives the errors of [`Session::fill_gaps`], as do its callers.
     fn take_outcome(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
         self.waited = true;
+        self.begin_turn();
         if outcome.error.as_ref().is_some_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
             self.report_changes("unknown");
         }

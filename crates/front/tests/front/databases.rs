@@ -29,6 +29,7 @@ struct Shared {
     engine: Engine,
     images: Mutex<Images>,
     calls: Mutex<Vec<String>>,
+    calls_of_duties: Mutex<usize>,
     /// With how many calls are to pass first.
     fault: Mutex<Option<(usize, Fault)>>,
 }
@@ -59,9 +60,19 @@ impl Databases {
         Self(self.0.clone(), caller)
     }
 
+    pub fn copy(&self) -> Self {
+        let images = Mutex::new(self.0.images.lock().clone());
+        Self(Arc::new(Shared { images, ..Shared::default() }), self.1)
+    }
+
     /// Such as `whole(m1,m2) describe(m1)`.
     pub fn take_calls(&self) -> String {
         std::mem::take(&mut *self.0.calls.lock()).join(" ")
+    }
+
+    /// Each would cost a bucket round trip. Hints are not among them.
+    pub fn calls_of_duties(&self) -> usize {
+        *self.0.calls_of_duties.lock()
     }
 
     pub fn fail_next(&self, fault: Fault) {
@@ -89,6 +100,8 @@ impl Databases {
     fn record<'a>(&self, call: &str, databases: impl IntoIterator<Item = &'a str>) {
         if self.1 == Caller::Session {
             self.0.calls.lock().push(format!("{call}({})", Vec::from_iter(databases).join(",")));
+        } else {
+            *self.0.calls_of_duties.lock() += 1;
         }
     }
 }
@@ -168,8 +181,8 @@ impl Backend for Databases {
         Overlay { databases: self.clone(), changed: Images::new(), savepoints: Vec::new() }
     }
 
-    async fn describe(&mut self, statement: Routed) -> Result<Description, SqlError> {
-        self.begin().describe(statement).await
+    async fn describe(&mut self, statement: Routed, cancel: &Cancel) -> Result<Description, SqlError> {
+        self.begin().describe(statement, cancel).await
     }
 
     async fn exists(&mut self, database: &str) -> Result<bool, SqlError> {
@@ -190,13 +203,16 @@ impl Transaction for Overlay {
     async fn describe(
         &mut self,
         Routed { database, statement, .. }: Routed,
+        cancel: &Cancel,
     ) -> Result<Description, SqlError> {
         self.databases.record("describe", [&*database]);
         // No description is in doubt, since it cannot commit.
-        if let Some(Fault::Refuse(state @ (SqlState::RETRY | SqlState::CANCELED))) =
-            self.databases.due_fault()
-        {
-            return Err(SqlError::new(state, "injected"));
+        match self.databases.due_fault() {
+            Some(Fault::Refuse(state @ (SqlState::RETRY | SqlState::CANCELED))) => {
+                return Err(SqlError::new(state, "injected"));
+            }
+            Some(Fault::Hang) => return Err(cancel.wait().await.clone()),
+            _ => {}
         }
         let engine = &self.databases.0.engine;
         engine.describe(&self.image(&database), &statement, &options(&database)).map_err(stopped)?

@@ -123,3 +123,25 @@ async fn startup_options_and_the_defaults_are_no_way_round() {
     merchant.check("Q SHOW statement_timeout", "T(statement_timeout:25) D(1min) C(SHOW) Z(I)").await;
     merchant.check("Q SET bucketbound.write_rate = -1", "E(42501) Z(I)").await;
 }
+
+#[tokio::test]
+async fn a_search_path_neither_shows_nor_lends_the_limits_of_anothers_database() {
+    let (server, administrator) = platform().await;
+    let set = "ALTER DATABASE theirs SET statement_timeout = '1h'; ALTER DATABASE mine SET statement_timeout = '5s'";
+    assert_eq!(ask(&administrator, set).await, "");
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    assert_eq!(ask(&merchant, "SET search_path = theirs; SHOW statement_timeout").await, "5s");
+}
+
+#[tokio::test]
+async fn a_databases_limit_on_idling_binds_whoever_has_used_it() {
+    let (server, administrator) = platform().await;
+    assert_eq!(
+        ask(&administrator, "ALTER DATABASE mine SET idle_in_transaction_session_timeout = 20").await,
+        ""
+    );
+    let merchant = log_in(&server, "merchant", "first", "postgres").await.unwrap();
+    assert_eq!(ask(&merchant, "BEGIN; INSERT INTO mine.t VALUES (1)").await, "");
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert!(["25P03", "closed"].contains(&&*ask(&merchant, "COMMIT").await));
+}

@@ -4,6 +4,7 @@ mod databases;
 mod door;
 mod faults;
 mod fuzz;
+mod greed;
 mod limits;
 mod model;
 mod roles;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use front::Config;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
-use crate::Server;
+use crate::{Server, databases::Caller};
 
 fn code(error: tokio_postgres::Error) -> String {
     error.code().map_or("closed", |code| code.code()).into()
@@ -178,4 +178,15 @@ async fn a_role_is_listed_to_itself_and_to_the_administrator() {
     let all = "SELECT rolname || ' ' || rolcanlogin FROM pg_roles ORDER BY 1";
     assert_eq!(ask(&administrator, all).await, "merchant true,postgres true,rival false");
     assert_eq!(ask(&merchant, all).await, "merchant true,postgres true");
+}
+
+/// A real read costs a bucket round trip, so none is made while the hints say that nothing has changed.
+#[tokio::test]
+async fn idle_roles_cost_nothing() {
+    let (first, _) = platform().await;
+    let server = Server::over(first.databases.copy(), Config::default(), Caller::MisledDuties);
+    let _merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let before = server.databases.calls_of_duties();
+    tokio::time::sleep(Duration::from_millis(4500)).await;
+    assert_eq!(server.databases.calls_of_duties(), before);
 }

@@ -240,10 +240,11 @@ impl Client {
         routed: Routed,
         pin: Option<Token>,
         early: bool,
+        cancel: &Cancel,
     ) -> Result<Description, SqlError> {
         let (shard, statement) = (ShardId(routed.database), Arc::new(routed.statement));
         let task = Task::Describe { statement: statement.clone(), terms: routed.terms, pin, early };
-        match self.ask(&shard, task, *shard.0 == *ALWAYS_THERE, &Cancel::default()).await {
+        match self.ask(&shard, task, *shard.0 == *ALWAYS_THERE, cancel).await {
             Ok(Reply::Described(described)) => described.into_inner(),
             Ok(Reply::Forecast(description)) if early => Ok(description),
             Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
@@ -271,8 +272,8 @@ impl Backend for Client {
         Interactive::new(self.clone())
     }
 
-    async fn describe(&mut self, statement: Routed) -> Result<Description, SqlError> {
-        self.describe_on(statement, None, false).await
+    async fn describe(&mut self, statement: Routed, cancel: &Cancel) -> Result<Description, SqlError> {
+        self.describe_on(statement, None, false, cancel).await
     }
 
     async fn exists(&mut self, database: &str) -> Result<bool, SqlError> {

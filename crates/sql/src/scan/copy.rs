@@ -11,6 +11,9 @@ use super::{
 };
 use crate::Effect;
 
+/// It is written for every NULL of a result, after the result has been counted.
+const MAX_NULL_BYTES: usize = 64;
+
 #[derive(Clone, Debug)]
 pub struct Copy {
     pub direction: Direction,
@@ -140,6 +143,9 @@ fn options(cursor: &mut Cursor) -> Result<CopyOptions> {
         fail!(INVALID_PARAMETER, "COPY delimiter cannot be \"{}\"", delimiter as char);
     }
     let null = null.unwrap_or_else(|| if is_csv { "" } else { "\\N" }.into());
+    if null.len() > MAX_NULL_BYTES {
+        fail!(LIMIT_EXCEEDED, "the COPY null representation may have at most {MAX_NULL_BYTES} bytes");
+    }
     Ok(CopyOptions { format, delimiter, null, header, quote, escape: escape.unwrap_or(quote) })
 }
 

@@ -88,6 +88,9 @@ pub struct Scanner {
 
 /// Each takes some 200 bytes, however short its text.
 const MAX_STATEMENTS: usize = 250_000;
+/// Asking PostgreSQL's grammar takes tens of microseconds, even of two words.
+const STEPS_TO_BLAME: usize = 2500;
+const STEPS_TO_BLAME_A_TOKEN: usize = 20;
 /// Buffers that a huge statement grew are given back.
 const KEPT_TOKENS: usize = 256;
 
@@ -120,7 +123,11 @@ impl Scanner {
     /// What the scanner cannot read of the statements that it parses itself may be valid all the same.
     fn blame(&self, text: &str, error: SqlError) -> SqlError {
         let statement = &text[self.tokens[0].start..self.tokens[self.tokens.len() - 1].end];
-        match error.message.starts_with("syntax error") && grammar::check(statement).is_ok() {
+        let steps = STEPS_TO_BLAME + STEPS_TO_BLAME_A_TOKEN * self.tokens.len();
+        match error.message.starts_with("syntax error")
+            && account::spend(steps).is_ok()
+            && grammar::check(statement).is_ok()
+        {
             true => syntax::unreadable(statement, error),
             false => error,
         }

@@ -173,6 +173,13 @@ fn known_attacks() {
             let many = |text: &str, separator: &str| vec![text; 200].join(separator);
             let pair = format!("(SELECT repeat('a', {bytes}) a, repeat('a', {bytes}) b OFFSET 0) pair");
             let rows = "generate_series(1, 1000000000000) n";
+            // Every key is compared with every item.
+            let search = |operator: &str, key: &str| {
+                let items = r#"('[' || repeat('"a",', 40000) || '"z"]')::jsonb"#;
+                format!(
+                    "SELECT {items} {operator} string_to_array(repeat('{key},', 40000) || '{key}', ',') FROM {rows}"
+                )
+            };
             for text in [
                 format!(
                     "SELECT repeat('a', {bytes} + n::int) LIKE '%' || repeat('a', 30000) || 'b' FROM {rows}"
@@ -206,9 +213,9 @@ fn known_attacks() {
                     .into(),
                 "WITH RECURSIVE r AS (SELECT 'a' t UNION SELECT t || t FROM r) SELECT count(*) FROM r".into(),
                 "SELECT max(n) FROM (SELECT generate_series(1, 2000000000) AS n) rows".into(),
-                format!(
-                    "SELECT ('[' || repeat('1,', 40000) || '1]')::jsonb ?| string_to_array(repeat('b,', 40000), ',') FROM {rows}"
-                ),
+                search("?|", "b"),
+                search("?&", "z"),
+                search("-", "b"),
                 format!(
                     "SELECT d @> d FROM (SELECT jsonb_agg(n) d FROM generate_series(1, {bytes} / 8) n) s"
                 ),

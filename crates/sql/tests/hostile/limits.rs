@@ -41,8 +41,9 @@ fn memory_is_limited_for_each_statement_of_a_run() {
 
 #[test]
 fn rows_that_are_held_count_as_memory() {
-    let (database, limits) =
-        (&mut Database::new(), Limits { statement_memory: Some(32 * MIB), ..Limits::default() });
+    // With nothing set, a statement may have half of the pool.
+    let (database, limits) = (&mut Database::new(), Limits::default());
+    database.engine = Engine::new(Arc::new(Pool::new(64 << 20)));
     database.run("CREATE TABLE t (id int NOT NULL, huge numeric DEFAULT 1e131071)");
     for text in [
         "SELECT repeat('x', 1000000) FROM generate_series(1, 1000000)",
@@ -51,8 +52,11 @@ fn rows_that_are_held_count_as_memory() {
         // This reads its own table, so its rows are all held before the first is found to have no id.
         "INSERT INTO t SELECT NULL FROM generate_series(1, 3000) WHERE NOT EXISTS (SELECT FROM t)",
     ] {
-        assert!(run(database, limits, text).starts_with("53200"), "{text}");
+        let refusal = "53200: out of memory: statement exceeds bucketbound.statement_memory (32768kB)";
+        assert_eq!(run(database, limits, text), refusal, "{text}");
     }
+    let gathered = "SELECT string_agg(repeat('x', 1000), '') IS NULL FROM generate_series(1, 2000000000)";
+    assert_eq!(Database::new().run(gathered), "ERROR 54000", "one value has a limit of its own");
 }
 
 #[test]

@@ -168,7 +168,7 @@ impl Interactive {
 
     fn make_room(&mut self, index: usize, statements: &[Statement]) -> Result<(), Refusal> {
         let Touched { shard, step_bytes, reservation, terms, .. } = &mut self.touched[index];
-        let size = |it: &Statement| size_of::<Step>() + it.template.len() + it.arguments.size_in_bytes();
+        let size = |it: &Statement| size_of::<Step>() + it.size_in_bytes();
         let bytes = *step_bytes + statements.iter().map(size).sum::<usize>();
         let covered =
             self.client.node.shared.engine.pool().cover(reservation, terms.tenant_or(&shard.0), bytes);
@@ -369,7 +369,7 @@ impl Transaction for Interactive {
         outcome(Ok(all))
     }
 
-    async fn describe(&mut self, routed: Routed) -> Result<Description, SqlError> {
+    async fn describe(&mut self, routed: Routed, cancel: &Cancel) -> Result<Description, SqlError> {
         let has_written = |touched: &Touched| {
             touched.standing.iter().any(|&step| touched.steps[step].statement.may_write())
         };
@@ -379,10 +379,11 @@ impl Transaction for Interactive {
             .position(|touched| touched.shard.0 == routed.database && has_written(touched));
         if let Some(index) = written.filter(|&index| self.touched[index].footing == Footing::Pinned) {
             let reveal = Reveal { early_counts: true, when_settled: false };
-            self.step(index, &[], reveal, &Cancel::default()).await.map_err(Refusal::into_error)?;
+            let stepped = self.step(index, &[], reveal, cancel).await;
+            stepped.map_err(|refusal| self.fail(index, refusal).into_error())?;
             self.touched[index].footing = Footing::Overlay;
         }
-        self.client.describe_on(routed, written.map(|index| self.touched[index].pin), true).await
+        self.client.describe_on(routed, written.map(|index| self.touched[index].pin), true, cancel).await
     }
 
     async fn databases(

@@ -1,0 +1,182 @@
+//! Short messages that stand for much memory or much work in the session itself, before any owner sees them.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use front::Config;
+use postgres_protocol::{IsNull, message::frontend};
+
+use crate::{
+    Server,
+    databases::Fault,
+    wire::{Wire, startup},
+};
+
+const MIB: usize = 1 << 20;
+
+/// A merchant's connection to a server that has 32 MiB for requests and results.
+async fn merchant() -> (Server, Wire) {
+    let server = Server::new(Config { transit_bytes: Some(32 * MIB), ..Config::default() });
+    let set_up = "Q CREATE DATABASE m; CREATE TABLE m.t (a int); CREATE USER m; GRANT ALL ON DATABASE m TO m";
+    let mut administrator = server.connect().await;
+    administrator.check(set_up, "C(CREATE DATABASE) C(CREATE TABLE) C(CREATE ROLE) C(GRANT) Z(I)").await;
+    let mut merchant = Wire::new(server.accept().0);
+    merchant.write(&startup(&["user", "m"])).await;
+    merchant.receive_until_ready(1).await;
+    (server, merchant)
+}
+
+#[derive(Default)]
+struct Messages(BytesMut);
+
+impl Messages {
+    fn query(mut self, text: &str) -> Self {
+        frontend::query(text, &mut self.0).unwrap();
+        self
+    }
+
+    fn parse(mut self, name: &str, text: &str) -> Self {
+        frontend::parse(name, text, [], &mut self.0).unwrap();
+        self
+    }
+
+    fn bind(mut self, portal: &str, name: &str) -> Self {
+        let no_values = |(): (), _: &mut BytesMut| Ok(IsNull::Yes);
+        assert!(frontend::bind(portal, name, [], [], no_values, [], &mut self.0).is_ok());
+        self
+    }
+
+    fn run(self, name: &str) -> Self {
+        let mut bound = self.bind("", name);
+        frontend::execute("", 0, &mut bound.0).unwrap();
+        bound
+    }
+
+    fn sync(mut self) -> Self {
+        frontend::sync(&mut self.0);
+        self
+    }
+
+    fn times(self, count: usize, add: impl Fn(Self, usize) -> Self) -> Self {
+        (0..count).fold(self, add)
+    }
+}
+
+/// The first error that these requests meet. Each is answered with one ReadyForQuery.
+async fn first_error(requests: impl IntoIterator<Item = Messages>) -> String {
+    let (_server, mut merchant) = merchant().await;
+    for Messages(request) in requests {
+        merchant.write(&request).await;
+        loop {
+            match merchant.receive().await {
+                reply if reply.starts_with(['E', 'c', 's']) && reply.len() > 1 => return reply,
+                reply if reply.starts_with('Z') => break,
+                _ => {}
+            }
+        }
+    }
+    "none".into()
+}
+
+/// Each would keep several times the 32 MiB, out of sight of any count of what the session can still name.
+#[tokio::test]
+async fn whatever_a_session_keeps_is_counted() {
+    let (new, long) = (Messages::default, "x".repeat(MIB));
+    let settings: String = (0..100).map(|at| format!("SET a.x{at} = '{}';", &long[..16_000])).collect();
+    let path = format!("SET search_path = m{}", ",m".repeat(5000));
+    let after_begin = |each: &dyn Fn(usize) -> Messages| {
+        Vec::from_iter([new().query("BEGIN")].into_iter().chain((0..100).map(each)))
+    };
+    let grants = format!("GRANT ALL ON DATABASE a{0} TO a{0};", ",a".repeat(99));
+    let under_savepoints =
+        |set: &str| format!("BEGIN;{}", format!("SAVEPOINT a;{set};TABLE t;RELEASE a;").repeat(500));
+    let prepare_again = |messages: Messages, _| messages.run("prepare").run("deallocate");
+    let cases = [
+        (
+            "a portal's statement",
+            after_begin(&|at| {
+                new().parse("", &format!("SET a.b = '{long}'")).bind(&format!("p{at}"), "").sync()
+            }),
+        ),
+        (
+            "a portal's name",
+            after_begin(&|at| new().parse("", "SHOW jit").bind(&format!("{long}{at}"), "").sync()),
+        ),
+        (
+            "a list of values",
+            after_begin(&|at| {
+                new().parse(&format!("s{at}"), &format!("SET a.b = 1{}", ",1".repeat(50_000))).sync()
+            }),
+        ),
+        ("small results", vec![new().query(&"SELECT repeat('x', 60000);".repeat(2000))]),
+        (
+            "small results that were committed",
+            vec![new().query(&"SELECT repeat('x', 60000), count(*) FROM t; COMMIT;".repeat(2000))],
+        ),
+        ("a list of grants", vec![new().query(&grants.repeat(100))]),
+        (
+            "a released savepoint's settings",
+            vec![new().query(&settings), new().query(&under_savepoints("SET a.y = 1"))],
+        ),
+        ("a released savepoint's path", vec![new().query(&under_savepoints(&path))]),
+        ("a catalog query's path", vec![new().query(&path), new().query(&"TABLE pg_class;".repeat(500))]),
+        (
+            "a deallocated statement",
+            vec![
+                new()
+                    .parse("prepare", &format!("PREPARE x AS SELECT '{long}'"))
+                    .parse("deallocate", "DEALLOCATE x")
+                    .sync(),
+                new().parse("", "TABLE t").run("").times(100, prepare_again).sync(),
+            ],
+        ),
+        (
+            "copies of a statement's literals",
+            vec![
+                new()
+                    .parse("", &format!("SELECT '{long}'"))
+                    .times(100, |all, at| all.bind(&format!("p{at}"), ""))
+                    .bind("", "absent")
+                    .sync(),
+            ],
+        ),
+    ];
+    // Each waits a few seconds for room.
+    let trials = cases.map(|(what, requests)| async move { (what, first_error(requests).await) });
+    let mut errors = futures::future::join_all(trials).await;
+    errors.retain(|(_, error)| error != "E(53200)");
+    assert_eq!(errors, []);
+}
+
+#[tokio::test]
+async fn replies_that_the_session_makes_are_not_much_longer_than_their_request() {
+    let (new, long) = (Messages::default, "x".repeat(16_000));
+    let copy = format!("COPY (SELECT NULL FROM generate_series(1, 10)) TO STDOUT (NULL '{long}')");
+    assert_eq!(first_error([new().query(&copy)]).await, "E(54000)");
+    let show = format!("SET a.b = '{long}'; SELECT {}", ["current_setting('a.b')"; 100].join(", "));
+    assert_eq!(first_error([new().query(&show)]).await, "E(54000)");
+}
+
+/// The test has one thread, so the second session is answered only if the first gives way.
+#[tokio::test]
+async fn a_long_pipeline_of_cheap_messages_gives_way_and_can_be_terminated() {
+    let (server, mut merchant) = merchant().await;
+    let mut administrator = server.connect().await;
+    let long = format!("SELECT '{}'", "x".repeat(4 * MIB));
+    merchant.write(&Messages::default().parse("", &long).sync().0).await;
+    merchant.expect("1 Z(I)").await;
+    merchant.write(&Messages::default().times(20_000, |all, _| all.bind("", "")).sync().0).await;
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    let terminate = "Q SELECT pg_terminate_backend(pid) AS sent FROM pg_stat_activity WHERE usename = 'm'";
+    administrator.check(terminate, "T(sent:16) D(t) C(SELECT 1) Z(I)").await;
+    let replies = merchant.receive_until_ready(1).await;
+    assert!(replies.ends_with("E(57P01) closed"), "{}", &replies[replies.len().saturating_sub(40)..]);
+}
+
+#[tokio::test]
+async fn a_description_is_timed_out_like_a_statement() {
+    let (server, mut merchant) = merchant().await;
+    merchant.check("Q SET statement_timeout = 20", "C(SET) Z(I)").await;
+    server.databases.fail_next(Fault::Hang);
+    merchant.check("Q PREPARE s AS TABLE t", "E(57014) Z(I)").await;
+}
