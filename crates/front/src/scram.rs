@@ -69,10 +69,13 @@ impl Verifier {
         }
         match Self::parse(password) {
             Some(verifier) => Ok(verifier.to_text()),
-            None => fail!(
-                INVALID_PARAMETER,
-                "a verifier needs a salt of {SALTS_ALLOWED:?} bytes and {ITERATIONS_ALLOWED:?} iterations"
-            ),
+            // PostgreSQL would take it, as a verifier or as a password.
+            None => Err(SqlError::unsupported(
+                format_args!("a password that begins with {PREFIX} and is not a verifier that we take"),
+                format!(
+                    "A verifier needs a salt of {SALTS_ALLOWED:?} bytes and {ITERATIONS_ALLOWED:?} iterations."
+                ),
+            )),
         }
     }
 

@@ -21,6 +21,9 @@ use crate::{scan::Outline, syntax::refuse};
 const MAX_CHECKED_TOKENS: usize = 4000;
 
 const STEPS_PER_TOKEN: usize = 5;
+/// Nothing can stop that grammar once it has begun, so it is paid for first. It takes up to 3.5 µs a token.
+const STEPS_PER_CHECK: usize = 1500;
+const STEPS_PER_CHECKED_TOKEN: usize = 150;
 
 /// Phrases, and what the parser is given in their place. Locks mean nothing here, so one is as good as another.
 const SYNONYMS: [(&str, &str); 6] = [
@@ -35,8 +38,10 @@ const SYNONYMS: [(&str, &str); 6] = [
 /// Fails if PostgreSQL would report a syntax error. A very long statement is given the benefit of the doubt.
 pub fn check(template: &str) -> Result<()> {
     let Some(outline) = Outline::of(template, MAX_CHECKED_TOKENS) else { return Ok(()) };
-    // A mistake of our own after the statement saves building a second tree that nobody would read.
-    match postgresql_cst_parser::parse(&format!("{} ; )", outline.text)) {
+    account::spend(STEPS_PER_CHECK + outline.token_count() * STEPS_PER_CHECKED_TOKEN)?;
+    // A mistake of our own after the statement saves building a second tree, by recursion, that nobody would
+    // read. It must be one that no statement can take in, as `CREATE RULE ... DO (` would a bracket.
+    match postgresql_cst_parser::parse(&format!("{} ; ,", outline.text)) {
         Err(ParserError::ParseError { start_byte_pos: at, message: _, end_byte_pos: _ })
             if at <= outline.text.len() + 1 =>
         {

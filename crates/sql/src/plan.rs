@@ -19,6 +19,8 @@ pub struct Plan {
     pub parameters: Vec<Type>,
     /// The arguments whose values shaped the plan, in their order.
     pub pinned: Vec<Pin>,
+    /// Worked out before anything else, only for their errors.
+    pub constants: Vec<Direct>,
     pub command: Command,
     pub columns: Option<Arc<[Column]>>,
     /// The types of the result's columns.
@@ -107,6 +109,15 @@ pub enum Slot {
 pub enum Scalar {
     Direct(Direct),
     Query(Box<Sql>, Type),
+}
+
+impl Scalar {
+    pub fn draws(&self) -> bool {
+        match self {
+            Self::Direct(direct) => direct.draws(),
+            Self::Query(sql, _) => sql.draws,
+        }
+    }
 }
 
 /// An expression that is simple enough to work out without SQLite.

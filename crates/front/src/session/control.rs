@@ -70,6 +70,7 @@ impl<B: Backend> Session<'_, B> {
             }
             Control::Commit { chain } => self.end_block(Ending::Commit, *chain).await?,
             Control::Rollback { chain } => self.end_block(Ending::Rollback, *chain).await?,
+            Control::PrepareTransaction => self.prepare_transaction().await?,
             Control::Savepoint(name) => self.savepoint(name).map(|()| "SAVEPOINT")?,
             Control::Release(name) => self.release(name).map(|()| "RELEASE")?,
             Control::RollbackTo(name) => self.roll_back_to(name).await.map(|()| "ROLLBACK")?,

@@ -265,6 +265,7 @@ impl<B: Backend> Session<'_, B> {
         match (&self.block.status, statement) {
             (Status::Idle | Status::Open, _) => Ok(()),
             (_, Some(Scanned::Control(Commit { .. } | Rollback { .. } | RollbackTo(_)))) => Ok(()),
+            (_, Some(Scanned::Control(Control::PrepareTransaction))) => Ok(()),
             (Status::Failed(Some(unknown)), _) => Err(unknown.clone()),
             (Status::Failed(None), _) => fail!(
                 FAILED_TRANSACTION,
@@ -290,6 +291,14 @@ impl<B: Backend> Session<'_, B> {
         self.block.status = Status::Open;
         self.block.start(&self.front.host);
         Ok(())
+    }
+
+    /// A block that has failed ends as it would with COMMIT. No other can be prepared.
+    pub(super) async fn prepare_transaction(&mut self) -> Result<&'static str> {
+        match self.block.status {
+            Status::Failed(_) => self.end_block(Ending::Commit, false).await,
+            Status::Idle | Status::Open => Err(sql::scan::no_two_phase_commit()),
+        }
     }
 
     /// COMMIT or ROLLBACK. Returns its tag.

@@ -62,10 +62,10 @@ async fn what_a_role_can_store_is_bounded() {
     let alter = async |change: &str| ask(&merchant, &format!("ALTER ROLE merchant {change}")).await;
     for (iterations, salt_bytes, told) in [
         (4096, 1 << 20, "54000"),
-        (4096, 65, "22023"),
-        (4096, 0, "22023"),
-        (1, 16, "22023"),
-        (1 << 30, 16, "22023"),
+        (4096, 65, "0A000"),
+        (4096, 0, "0A000"),
+        (1, 16, "0A000"),
+        (1 << 30, 16, "0A000"),
     ] {
         let (salt, key) = (BASE64.encode(vec![7; salt_bytes]), BASE64.encode([7; 32]));
         assert_eq!(alter(&format!("PASSWORD 'SCRAM-SHA-256${iterations}:{salt}${key}:{key}'")).await, told);

@@ -203,8 +203,8 @@ impl Binder<'_> {
                 self.untyped.get_or_insert(index);
             }
         }
-        collation::check_call(routine.name, &values)?;
-        self.coerce_all(values, &routine.args)
+        let values = self.coerce_all(values, &routine.args)?;
+        self.guard_letters(routine.name, values)
     }
 
     /// Gives the branches of a CASE, a UNION or the like one type, and one modifier if they share it.
@@ -318,8 +318,7 @@ impl Binder<'_> {
     /// Calls a function on arguments that have the types it wants.
     pub(super) fn apply(&mut self, function: Function, mut arguments: Vec<Typed>) -> Typed {
         let (ty, typmod) = (function.result, function.typmod);
-        let collation =
-            arguments.iter().find_map(|value| value.collation).filter(|_| collation::is_collatable(ty));
+        let collation = collation::strongest(&arguments).filter(|_| collation::is_collatable(ty));
         if function.native == Some(Native::Identity) {
             let mut value = arguments.swap_remove(0);
             // Outputs and keys are matched by their SQL, so there even a cast that does nothing must show.

@@ -1,15 +1,20 @@
 //! COLLATE. Every collation that we take sorts by bytes, so it changes no order. But "C" and its synonyms
-//! also know no letters beyond ASCII, which our functions cannot be told.
+//! also know no letters beyond ASCII. Under them `upper` and `lower` change only those, and whatever else
+//! asks what a letter is refuses any text that has others.
 
 use sqlparser::ast::{Expr, ObjectName};
 use values::{Category, Result, fail};
 
 use super::{Binder, Typed};
-use crate::syntax::{self, refuse};
+use crate::{
+    catalog::Column,
+    syntax::{self, refuse},
+};
 
 /// The functions and operators that ask what is a letter, or of which case.
-const KNOW_LETTERS: [&str; 10] =
-    ["upper", "lower", "initcap", "~~*", "!~~*", "~", "!~", "~*", "!~*", "substring"];
+const KNOW_LETTERS: [&str; 5] = ["initcap", "~~*", "!~~*", "~*", "!~*"];
+/// Those that ask only if their pattern does.
+const MAY_KNOW_LETTERS: [&str; 3] = ["~", "!~", "substring"];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Collation {
@@ -17,6 +22,12 @@ pub enum Collation {
     C,
     Posix,
     UcsBasic,
+    /// One of those three, from a column's definition. It gives way to a COLLATE.
+    OfColumn,
+}
+
+pub fn of_column(column: &Column) -> Option<Collation> {
+    column.collation.as_ref().map(|_| Collation::OfColumn)
 }
 
 fn named(collation: &ObjectName) -> Result<Collation> {
@@ -34,20 +45,35 @@ pub fn check_collation(collation: &ObjectName) -> Result<()> {
     named(collation).map(drop)
 }
 
-/// The collation that values which meet in one expression hand on to it.
-pub fn common(values: &[Typed]) -> Result<Option<Collation>> {
-    let mut collations = values.iter().filter_map(|value| value.collation);
-    let first = collations.next();
-    if collations.any(|other| Some(other) != first) { refuse("mixing two collations") } else { Ok(first) }
+fn written(values: &[Typed]) -> impl Iterator<Item = Collation> {
+    values.iter().filter_map(|value| value.collation).filter(|it| *it != Collation::OfColumn)
 }
 
-pub fn check_call(name: &str, arguments: &[Typed]) -> Result<()> {
-    let is_ascii = common(arguments)?.is_some_and(|collation| collation != Collation::Default);
-    let counts_characters = name == "substring" && arguments.iter().any(|value| value.ty.is_integer());
-    if is_ascii && !counts_characters && (KNOW_LETTERS.contains(&name) || name.starts_with("regexp_")) {
-        return refuse(format_args!("{name} under collation \"C\""));
+/// The collation that values which meet in one expression hand on to it.
+pub fn strongest(values: &[Typed]) -> Option<Collation> {
+    written(values).next().or_else(|| values.iter().find_map(|value| value.collation))
+}
+
+/// The same, having checked that they agree.
+pub fn common(values: &[Typed]) -> Result<Option<Collation>> {
+    let strongest = strongest(values);
+    if written(values).any(|other| Some(other) != strongest) {
+        return refuse("mixing two collations");
     }
-    Ok(())
+    Ok(strongest)
+}
+
+fn knows_only_ascii(values: &[Typed]) -> Result<bool> {
+    Ok(common(values)?.is_some_and(|collation| collation != Collation::Default))
+}
+
+/// The function that does a name's work under these arguments' collation.
+pub fn variant<'n>(name: &'n str, arguments: &[Typed]) -> Result<&'n str> {
+    Ok(match name {
+        "upper" if knows_only_ascii(arguments)? => "ascii_upper",
+        "lower" if knows_only_ascii(arguments)? => "ascii_lower",
+        _ => name,
+    })
 }
 
 pub fn is_collatable(ty: values::Type) -> bool {
@@ -55,6 +81,22 @@ pub fn is_collatable(ty: values::Type) -> bool {
 }
 
 impl Binder<'_> {
+    /// Makes a call fail on any text for which the collation could change its result.
+    pub(super) fn guard_letters(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Vec<Typed>> {
+        let is_text = |value: &Typed| value.ty.category() == Category::String;
+        if !knows_only_ascii(&arguments)? {
+            return Ok(arguments);
+        }
+        if MAY_KNOW_LETTERS.contains(&name) && arguments.iter().all(is_text) {
+            arguments[0] = self.function("only_ascii", arguments[..2].to_vec())?;
+        } else if KNOW_LETTERS.contains(&name) || name.starts_with("regexp_") {
+            for argument in arguments.iter_mut().take(2).filter(|value| is_text(value)) {
+                *argument = self.function("only_ascii", vec![argument.clone()])?;
+            }
+        }
+        Ok(arguments)
+    }
+
     pub(super) fn collate(&mut self, expr: &Expr, collation: &ObjectName) -> Result<Typed> {
         let value = self.expression(expr)?;
         if !is_collatable(value.ty) {

@@ -40,7 +40,10 @@ impl Binder<'_> {
     pub fn expression(&mut self, expr: &Expr) -> Result<Typed> {
         crate::grammar::check_precedence(expr)?;
         let ungrouped = self.scope().ungrouped.len();
-        let value = self.nested(1, |binder| binder.form(expr))?;
+        let earlier_constants = self.constants.found.len();
+        let is_alive = self.constants.is_alive && self.constants.keeps_operands(expr);
+        let value = self.nested(1, |binder| binder.alive_if(is_alive, |binder| binder.form(expr)))?;
+        self.constants.note(earlier_constants, &value);
         account::spend(value.sql.len() / SQL_BYTES_PER_STEP + self.scope().keys.len())?;
         if value.sql.len() > MAX_SQL_BYTES {
             return Err(syntax::too_deep());

@@ -176,6 +176,7 @@ impl Binder<'_> {
                     self.nested(QUERY_DEPTH, |binder| binder.joins(table_with_joins, before))?;
                 let Some(alias) = alias else { return Ok((format!("({sql})"), names)) };
                 let kind = [Kind::Recursion, Kind::Merged].into_iter().find(|&kind| names.has(kind));
+                let kind = kind.or(names.has(Kind::Outer).then_some(Kind::Merged));
                 let source = Source {
                     sql: format!("({sql})"),
                     kind: kind.unwrap_or(Kind::Stored),
@@ -395,8 +396,8 @@ fn make_nullable(side: &mut Namespace) -> Result<()> {
     for entry in &mut side.relations {
         match entry.kind {
             Kind::Recursion => return Err(misplaced_recursion(&entry.name, "within an outer join")),
-            Kind::Stored => entry.kind = Kind::Merged,
-            Kind::System | Kind::Merged | Kind::Computed => {}
+            Kind::Stored => entry.kind = Kind::Outer,
+            Kind::System | Kind::Merged | Kind::Outer | Kind::Computed => {}
         }
     }
     Ok(())

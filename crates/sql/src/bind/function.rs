@@ -11,7 +11,7 @@ use super::{
     aggregate::is_window_function,
     clauses::{Call, Form, plain_arguments},
     coerce::{call, call_arguments, directs, types},
-    join,
+    collation, join,
     scope::Clause,
 };
 use crate::{
@@ -185,6 +185,10 @@ impl Binder<'_> {
 
     pub(super) fn function(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         let mut function = values::function(name, &types(&arguments))?;
+        let variant = collation::variant(name, &arguments)?;
+        if variant != name {
+            return self.function(variant, arguments);
+        }
         if arguments.iter().any(|value| value.alias.is_some()) {
             arguments = self.spell_aliases(arguments, function.result)?;
             function = values::function(name, &types(&arguments))?;

@@ -27,7 +27,14 @@ impl Binder<'_> {
         name: String,
         insert: &Insert,
     ) -> Result<(WriteKind, Option<Vec<Field>>)> {
+        let earlier_constants = self.constants.found.len();
         let source = self.new_rows(table, insert)?;
+        // Each of these rows is worked out anyway, and only a draw for an earlier one could tell when.
+        if let NewRows::Values(rows) = &source
+            && !rows[..rows.len() - 1].iter().flatten().any(Scalar::draws)
+        {
+            self.constants.found.truncate(earlier_constants);
+        }
         let earlier_reads = self.reads.len();
         let on_conflict =
             insert.on_conflict.map(|clause| self.on_conflict(table, &name, clause)).transpose()?;
@@ -133,11 +140,12 @@ impl Binder<'_> {
                 _ => row[position] = Some(value),
             }
         }
-        Ok(row
-            .into_iter()
-            .zip(fills)
-            .map(|(value, fill)| value.unwrap_or_else(|| fill.clone()).into_scalar())
-            .collect())
+        let scalar = |(value, fill): (Option<Typed>, &Typed)| {
+            let value = value.unwrap_or_else(|| fill.clone());
+            self.constants.note(self.constants.found.len(), &value);
+            value.into_scalar()
+        };
+        Ok(row.into_iter().zip(fills).map(scalar).collect())
     }
 
     /// Which of the table's unique indexes an ON CONFLICT is about.

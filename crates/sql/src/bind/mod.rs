@@ -12,6 +12,7 @@ mod coerce;
 mod collation;
 mod compare;
 mod compound;
+mod constants;
 mod expression;
 mod from;
 mod function;
@@ -33,6 +34,7 @@ use values::{Result, Type, Typmod, Value, fail};
 
 pub use clauses::plain_arguments;
 pub use collation::check_collation;
+use constants::Constants;
 pub use expression::column_name;
 pub use function::special_name;
 use scope::{Clause, Scope};
@@ -166,6 +168,7 @@ pub struct Binder<'a> {
     /// A parameter that stood where any type would do, which PostgreSQL reports last.
     untyped: Option<usize>,
     pinned: Vec<Pin>,
+    constants: Constants,
     /// Whether lifted literals are taken as the constants they were, because expressions will be matched.
     inline_literals: bool,
     /// The constants in the indexes of the tables at hand. SQLite uses a partial index, or one on an
@@ -202,7 +205,8 @@ impl<'a> Binder<'a> {
             oid => Type::try_from(oid),
         };
         let parameters = arguments.iter().map(declared).collect::<Result<_>>()?;
-        Ok(Self { arguments, parameters, stored: None, ..Self::for_definition(catalog, true) })
+        let constants = Constants::of_statement();
+        Ok(Self { arguments, parameters, constants, stored: None, ..Self::for_definition(catalog, true) })
     }
 
     /// For expressions and queries that the catalog keeps.
@@ -213,6 +217,7 @@ impl<'a> Binder<'a> {
             parameters: Vec::new(),
             untyped: None,
             pinned: Vec::new(),
+            constants: Constants::default(),
             inline_literals: false,
             indexed: Arc::default(),
             stored: Some(zone_is_utc),
@@ -284,7 +289,7 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
         Tree::Parsed(statement) => binder.statement(schema, statement)?,
     };
 
-    let Binder { mut parameters, untyped, mut pinned, writes, locks_rows, copied, .. } = binder;
+    let Binder { mut parameters, untyped, mut pinned, constants, writes, locks_rows, copied, .. } = binder;
     pinned.sort_by_key(|pin| pin.argument);
     if let Some(index) = untyped {
         parameters[index] = Type::Unknown;
@@ -304,6 +309,7 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
     Ok(Plan {
         parameters,
         pinned,
+        constants: constants.found,
         command,
         fingerprint: Column::fingerprint(columns.as_deref().or(copied.as_deref()).unwrap_or_default()),
         columns,

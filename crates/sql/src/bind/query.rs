@@ -110,7 +110,7 @@ impl Binder<'_> {
 
     /// A query whose outputs all have types.
     pub fn subquery(&mut self, query: &ast::Query) -> Result<Query> {
-        let query = self.query(query)?;
+        let query = self.as_subquery(|binder| binder.query(query))?;
         self.resolve_outputs(query)
     }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use sqlparser::ast::{Ident, TableAlias};
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Binder, Typed, aggregate::Window, clauses};
+use super::{Binder, Typed, aggregate::Window, clauses, collation};
 use crate::{
     catalog::{Part, Table},
     plan::Slot,
@@ -72,7 +72,8 @@ impl Place<'_> {
             Self::Input(first) => Typed::slot(Slot::Input(first + position, ty), ty),
         };
         let typmod = column.map(|column| column.typmod).unwrap_or_default();
-        Typed { typmod, nullable: column.is_some_and(|column| !column.not_null), ..value }
+        let collation = column.and_then(collation::of_column);
+        Typed { typmod, collation, nullable: column.is_some_and(|column| !column.not_null), ..value }
     }
 }
 
@@ -83,8 +84,10 @@ pub enum Kind {
     Stored,
     /// A table of the catalogs, of which we lack some columns.
     System,
-    /// Rows that are not one table's each: they are grouped, say, or an outer join may have made them up.
+    /// Rows that are not one table's each: they are grouped, say.
     Merged,
+    /// What would be `Stored`, but for the rows of NULLs that an outer join may make up.
+    Outer,
     /// A function or a member of a WITH, which FOR UPDATE passes over unless it names it.
     Computed,
     /// The member of a WITH RECURSIVE that is being defined.
@@ -310,7 +313,7 @@ impl Binder<'_> {
         let common_tables = std::mem::take(&mut self.common_tables);
         let (stored, undefined) = (self.stored, std::mem::take(&mut self.undefined));
         self.stored.get_or_insert(true);
-        let bound = bind(self);
+        let bound = self.alive_if(false, bind);
         (self.scopes, self.common_tables) = (scopes, common_tables);
         (self.stored, self.undefined) = (stored, undefined);
         bound

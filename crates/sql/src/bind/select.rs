@@ -1,6 +1,6 @@
 //! One SELECT: its sources, outputs and grouping.
 
-use sqlparser::ast::{self, Expr, ObjectName, OrderByExpr, SelectItem};
+use sqlparser::ast::{self, BinaryOperator, Expr, ObjectName, OrderByExpr, SelectItem};
 use values::{Result, SqlError, fail};
 
 use super::{
@@ -34,9 +34,35 @@ fn check_lock(names: &Namespace, relation: Option<&ObjectName>) -> Result<()> {
     };
     match names.relation(&name)?.map(|entry| entry.kind) {
         Some(Kind::Stored | Kind::System) => Ok(()),
-        Some(Kind::Merged | Kind::Computed | Kind::Recursion) => Err(nothing_to_lock()),
+        Some(Kind::Merged | Kind::Outer | Kind::Computed | Kind::Recursion) => Err(nothing_to_lock()),
         None => fail!(UNDEFINED_TABLE, "relation \"{name}\" in FOR UPDATE clause not found in FROM clause"),
     }
+}
+
+/// Whether a WHERE clause plainly leaves out the rows of NULLs that an outer join makes up for a relation.
+/// PostgreSQL then plans an inner join, whose rows it can lock.
+fn rejects_nulls(filter: &Expr, relation: &str) -> bool {
+    use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let is_its = |operand: &Expr| matches!(operand, Expr::CompoundIdentifier(parts) if syntax::name(&parts[0]) == relation);
+    let mut pending = vec![filter];
+    while let Some(condition) = pending.pop() {
+        account::charge(1);
+        match syntax::unparenthesized(condition) {
+            Expr::BinaryOp { left, op: And, right } => pending.extend([&**left, right]),
+            Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+                if is_its(left) || is_its(right) =>
+            {
+                return true;
+            }
+            Expr::IsNotNull(operand) | Expr::In { expr: operand, negated: false, target: _, global: _ }
+                if is_its(operand) =>
+            {
+                return true;
+            }
+            _ => {}
+        }
+    }
+    false
 }
 
 /// An entry of a select list once stars are spelt out.
@@ -61,7 +87,11 @@ impl Binder<'_> {
         let (from, names) = self.sources(select.from, Namespace::default())?;
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
         let scope = Scope::new(names, Clause::WHERE);
-        let (query, scope) = self.within(scope, |binder| binder.select_from(from, &select, order))?;
+        let (query, mut scope) = self.within(scope, |binder| binder.select_from(from, &select, order))?;
+        for entry in scope.names.relations.iter_mut().filter(|entry| entry.kind == Kind::Outer) {
+            let is_inner = select.filter.is_some_and(|filter| rejects_nulls(filter, &entry.name));
+            entry.kind = if is_inner { Kind::Stored } else { Kind::Merged };
+        }
         let is_distinct = select.distinct || !select.distinct_on.is_empty();
         let is_grouped = scope.aggregated || !select.group_by.is_empty() || select.having.is_some();
         let merges_rows = is_distinct || is_grouped || scope.windowed || scope.generators.is_some();

@@ -106,6 +106,10 @@ impl Binder<'_> {
 
     /// Makes a member of a WITH known, and returns its definition. Its siblings start at `first`.
     pub(super) fn common_table(&mut self, member: &Written, recursive: bool, first: usize) -> Result<String> {
+        self.as_subquery(|binder| binder.define_member(member, recursive, first))
+    }
+
+    fn define_member(&mut self, member: &Written, recursive: bool, first: usize) -> Result<String> {
         let name = format!("\"with {}\"", self.new_source());
         let (volatile_calls, copied_bytes) = (self.volatile_calls, self.copied_bytes);
         let union = as_union(member.query.body).filter(|_| recursive && member.query.is_bare());

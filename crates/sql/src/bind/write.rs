@@ -224,13 +224,16 @@ impl<'a> Binder<'a> {
                 } else if positions.contains(&position) {
                     fail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name);
                 }
-                values.push(match (self.unless_default(value)?, &column.fill) {
+                let earlier_constants = self.constants.found.len();
+                let value = match (self.unless_default(value)?, &column.fill) {
                     (None, _) => self.fill(column)?,
                     (Some(_), Fill::Generated(_) | Fill::Identity { always: true, sequence: _ }) => {
                         fail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
                     }
                     (Some(value), _) => self.assign(value, column)?,
-                });
+                };
+                self.constants.note(earlier_constants, &value);
+                values.push(value);
                 positions.push(position);
             }
         }

@@ -19,7 +19,7 @@ use crate::{
     syntax::{self, refuse, refuse_any},
 };
 
-/// A collation's name for the catalog. All that we take sort alike, so it is only there to be shown.
+/// A collation's name for the catalog. All that we take sort alike.
 pub fn collation(written: Option<&ObjectName>, ty: Type) -> Result<Option<String>> {
     let Some(written) = written else { return Ok(None) };
     check_collation(written)?;

@@ -229,6 +229,13 @@ pub fn steps(
     last: &Step,
     statement: &Statement,
 ) -> Result<Answer> {
+    // A NULL may decide a test, and so make dead what the plan took for alive.
+    if !plan.constants.is_empty() && !runner.arguments.iter().any(Value::is_null) {
+        for constant in &plan.constants {
+            account::spend(STEPS_PER_ROW)?;
+            runner.direct(constant, Inputs::default())?;
+        }
+    }
     let mut changer = Changer { fields: Some(&statement.arguments), ..Changer::new(runner, schema) };
     let (mut changes, mut unread) = (Vec::new(), Vec::new());
     for Member { step, types, needed } in members {

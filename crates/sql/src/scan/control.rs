@@ -21,6 +21,8 @@ pub enum Control {
     Rollback {
         chain: bool,
     },
+    /// It is refused unless the transaction has failed, which it then rolls back.
+    PrepareTransaction,
     Savepoint(String),
     Release(String),
     RollbackTo(String),
@@ -157,9 +159,13 @@ fn all_or<'a>(cursor: &mut Cursor<'a>, one: fn(&mut Cursor<'a>) -> Result<String
     if cursor.eat("all") { Ok(None) } else { one(cursor).map(Some) }
 }
 
+pub fn no_two_phase_commit() -> SqlError {
+    SqlError::unsupported("two-phase commit", "One transaction may span databases.")
+}
+
 fn chain(cursor: &mut Cursor) -> Result<bool> {
     if cursor.eat("prepared") {
-        return Err(SqlError::unsupported("two-phase commit", "One transaction may span databases."));
+        return Err(no_two_phase_commit());
     }
     Ok(!cursor.eat("and no chain") && cursor.eat("and chain"))
 }

@@ -22,7 +22,7 @@ mod template;
 
 use std::sync::Arc;
 
-pub use control::{Call, Control, Modes, Operand, SessionFunction};
+pub use control::{Call, Control, Modes, Operand, SessionFunction, no_two_phase_commit};
 pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
 pub use cursor::identifier_list;
 pub use names::Names;

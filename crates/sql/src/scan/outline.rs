@@ -12,6 +12,10 @@ const LATER_KEYWORDS: &str = "\
     omit path plan quotes scalar source string system_user target unconditional";
 /// No keyword is longer.
 const MAX_KEYWORD_BYTES: usize = 32;
+/// A bracket makes up to ten levels of the grammar's tree. Our parser refuses fewer brackets than this.
+const MAX_BRACKETS: usize = 128;
+/// The grammar's lexer takes quadratic time over a run of signs. No operator is longer than this.
+const MAX_TOUCHING_SIGNS: usize = 63;
 
 /// Its strings, numbers and names are all alike, and its tokens stand apart. The grammar's lexer panics on
 /// some escapes, on `..`, on `U&'...'` and on stray characters, and an outline holds none of those.
@@ -22,18 +26,27 @@ pub struct Outline<'a> {
 }
 
 impl<'a> Outline<'a> {
-    /// None if the template has more tokens than this, has a `U&`, or cannot be split into tokens.
+    /// None if the template has more tokens than this, or has too many brackets or signs in a row, or a `U&`,
+    /// or cannot be split into tokens.
     pub fn of(template: &'a str, max_tokens: usize) -> Option<Self> {
         let mut tokens = Vec::new();
         Lexer::new(template).next_statement(&mut tokens).ok().filter(|_| tokens.len() <= max_tokens)?;
         let mut outline = Self { text: String::new(), tokens: Vec::with_capacity(tokens.len()) };
         let (mut previous, mut previous_end) = ("", 0);
+        let (mut brackets, mut signs) = (0usize, 0);
         for token in tokens {
             let written = token.text(template);
             // Operators and colons that touch are one token, and a new line joins two strings.
             let gap = &template[previous_end..token.start];
             let is_sign = token.kind == Kind::Operator || matches!(written, ":" | "&");
-            if gap.is_empty() && written == "&" && previous.eq_ignore_ascii_case("u") {
+            signs = if gap.is_empty() && is_sign { signs + 1 } else { 0 };
+            match token.kind {
+                Kind::Open | Kind::OpenBracket => brackets += 1,
+                Kind::Close | Kind::CloseBracket => brackets = brackets.saturating_sub(1),
+                _ => {}
+            }
+            let is_unicode = gap.is_empty() && written == "&" && previous.eq_ignore_ascii_case("u");
+            if is_unicode || brackets > MAX_BRACKETS || signs > MAX_TOUCHING_SIGNS {
                 return None;
             } else if !(gap.is_empty() && is_sign) {
                 outline.text.push(if gap.contains(['\n', '\r']) { '\n' } else { ' ' });
@@ -55,6 +68,10 @@ impl<'a> Outline<'a> {
             (previous, previous_end) = (written, token.end);
         }
         Some(outline)
+    }
+
+    pub fn token_count(&self) -> usize {
+        self.tokens.len()
     }
 
     /// The client's token at an offset into `text`, or None at its end.

@@ -44,7 +44,7 @@ fn not_plain() -> SqlError {
 pub fn prepare(cursor: &mut Cursor) -> Result<Control> {
     let name = cursor.name()?;
     if name == "transaction" && cursor.string().is_ok() {
-        return Err(SqlError::unsupported("two-phase commit", "One transaction may span databases."));
+        return Ok(Control::PrepareTransaction);
     }
     let (text, header) = (cursor.text, cursor.rest);
     while !cursor.eat("as") {

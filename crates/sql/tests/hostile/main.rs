@@ -8,6 +8,7 @@
 //!     HOSTILE_MIB=60 HOSTILE_ROUNDS=100 cargo test -p sql --test hostile -- --nocapture
 
 mod calls;
+mod grammar;
 mod limits;
 mod shapes;
 #[allow(dead_code, reason = "it is shared with other tests")]

@@ -25,6 +25,8 @@ pub enum Choice {
     First,
     /// The longest that begins where the search does. Its inner groups are not worked out.
     Longest,
+    /// The first that begins where the search does, and ends here.
+    EndingAt(usize),
 }
 
 /// The paths that are alive at one position, in order of preference.
@@ -59,9 +61,18 @@ impl<'a> Search<'a> {
         Ok(Self { nfa, text, reached, round: 0, tasks: Vec::new(), slots: Vec::new() })
     }
 
+    pub fn text(&self) -> &'a str {
+        self.text
+    }
+
     pub fn find(&mut self, choice: Choice, from: usize) -> Result<Option<Groups>> {
-        let width = if choice == Choice::First { self.nfa.group_info().slot_len() } else { 2 };
-        let is_anchored = choice == Choice::Longest || self.nfa.is_always_start_anchored();
+        let width = if matches!(choice, Choice::First | Choice::EndingAt(_)) {
+            self.nfa.group_info().slot_len()
+        } else {
+            2
+        };
+        let is_anchored =
+            matches!(choice, Choice::Longest | Choice::EndingAt(_)) || self.nfa.is_always_start_anchored();
         let (mut paths, mut next, mut best) = (Paths::default(), Paths::default(), None);
         self.round += 1;
         for at in from..=self.text.len() {
@@ -77,11 +88,12 @@ impl<'a> Search<'a> {
             let byte = self.text.as_bytes().get(at).copied();
             for (&state, slots) in paths.states.iter().zip(paths.slots.chunks(width)) {
                 let target = match (self.nfa.state(state), byte) {
+                    (State::Match { .. }, _) if matches!(choice, Choice::EndingAt(end) if end != at) => None,
                     (State::Match { .. }, _) => {
                         best = Some(slots.to_vec());
                         match choice {
                             Choice::Any => return Ok(Some(Groups::new())),
-                            Choice::First => break,
+                            Choice::First | Choice::EndingAt(_) => break,
                             Choice::Longest => continue,
                         }
                     }

@@ -2,9 +2,10 @@
 //!
 //! Only syntax that means the same in both is let through. The two also choose differently among
 //! matches, PostgreSQL the longest and the engine the first alternative, so where the place of a match
-//! matters we find both and refuse if they differ.
+//! matters we find both and refuse if they differ. Likewise we refuse a match whose groups would be
+//! longer if its alternatives were tried from last to first.
 
-use std::{cell::RefCell, collections::VecDeque, rc::Rc, str::Chars};
+use std::{cell::RefCell, cmp::Reverse, collections::VecDeque, mem::take, rc::Rc, str::Chars};
 
 use regex_automata::nfa::thompson::NFA;
 
@@ -31,6 +32,8 @@ pub struct Pattern {
     /// Whether it has a quantifier such as `*?` or `(a*)+`, whose choice PostgreSQL makes in its own way.
     lazy: bool,
     nfa: NFA,
+    /// The same with its alternatives in the opposite order, if it has both those and groups.
+    mirrored: Option<NFA>,
 }
 
 fn refusal(source: &str) -> SqlError {
@@ -67,13 +70,21 @@ impl Pattern {
         // Without case, PostgreSQL takes both classes for all letters.
         let cased = ["Uppercase", "Lowercase"].into_iter().filter(|_| ignore_case);
         let translated = cased.fold(translated, |pattern, class| pattern.replace(class, "Alphabetic"));
-        let translated = format!("(?s{}){translated}", if ignore_case { "i" } else { "" });
-        let config = NFA::config().nfa_size_limit(Some(MAX_COMPILED_BYTES));
-        let nfa = NFA::compiler().configure(config).build(&translated);
-        let nfa =
-            nfa.map_err(|error| error.size_limit().map_or_else(|| refusal(source), |_| too_complex()))?;
-        account::spend(nfa.memory_usage() / 4)?;
-        let pattern = Rc::new(Self { source: source.into(), ignore_case, lazy, nfa });
+        let build = |translated: &str| {
+            let translated = format!("(?s{}){translated}", if ignore_case { "i" } else { "" });
+            let config = NFA::config().nfa_size_limit(Some(MAX_COMPILED_BYTES));
+            let nfa = NFA::compiler().configure(config).build(&translated);
+            let nfa =
+                nfa.map_err(|error| error.size_limit().map_or_else(|| refusal(source), |_| too_complex()))?;
+            account::spend(nfa.memory_usage() / 4)?;
+            Ok::<_, SqlError>(nfa)
+        };
+        let (nfa, mut mirrored) = (build(&translated)?, None);
+        if nfa.group_info().all_group_len() > 1 && translated.contains('|') {
+            account::spend(steps)?;
+            mirrored = Some(build(&mirror(&translated))?);
+        }
+        let pattern = Rc::new(Self { source: source.into(), ignore_case, lazy, nfa, mirrored });
         RECENT.with_borrow_mut(|recent| {
             recent.push_front(pattern.clone());
             recent.truncate(CACHED_PATTERNS);
@@ -92,13 +103,52 @@ impl Pattern {
     /// Goes on with one of its own searches.
     pub fn find(&self, search: &mut Search, from: usize) -> Result<Option<Groups>> {
         let Some(groups) = search.find(Choice::First, from)? else { return Ok(None) };
-        let start = groups[0].as_ref().expect("group 0 is the match").start;
-        let longest = search.find(Choice::Longest, start)?;
+        let whole = groups[0].clone().expect("group 0 is the match");
+        let longest = search.find(Choice::Longest, whole.start)?;
         if self.lazy || longest.is_none_or(|longest| longest[0] != groups[0]) {
             return Err(refusal(&self.source));
         }
+        if let Some(mirrored) = &self.mirrored {
+            account::spend(mirrored.states().len() / 8)?;
+            let other =
+                Search::new(mirrored, search.text())?.find(Choice::EndingAt(whole.end), whole.start)?;
+            if other.is_none_or(|other| progress(&other) > progress(&groups)) {
+                return Err(refusal(&self.source));
+            }
+        }
         Ok(Some(groups))
     }
+}
+
+/// Where each group begins and ends, from left to right. Of two ways to the same match, PostgreSQL takes the
+/// one that gets further sooner, for which this is greater.
+fn progress(groups: &Groups) -> Vec<(usize, usize)> {
+    let mut spans: Vec<_> = groups.iter().flatten().map(|span| (span.start, span.end)).collect();
+    spans.sort_by_key(|&(start, end)| (start, Reverse(end)));
+    spans
+}
+
+/// Reverses each list of alternatives in a translated pattern, where brackets and bars are never literals.
+fn mirror(translated: &str) -> String {
+    let join = |alternatives: Vec<String>| Vec::from_iter(alternatives.into_iter().rev()).join("|");
+    let (mut earlier, mut last, mut open) = (Vec::new(), String::new(), Vec::new());
+    let mut chars = translated.chars();
+    while let Some(c) = chars.next() {
+        match c {
+            '|' => earlier.push(take(&mut last)),
+            '(' => {
+                last += if eat(&mut chars, "?:") { "(?:" } else { "(" };
+                open.push((take(&mut earlier), take(&mut last)));
+            }
+            ')' if let Some((outer, before)) = open.pop() => {
+                earlier.push(last);
+                (last, earlier) = (before + &join(earlier) + ")", outer);
+            }
+            _ => last.push(c),
+        }
+    }
+    earlier.push(last);
+    join(earlier)
 }
 
 fn too_complex() -> SqlError {

@@ -6,7 +6,7 @@ use account::Metered;
 
 use super::Scalars;
 use crate::{
-    Result, Type, Value,
+    Result, SqlError, Type, Value,
     cast::convert,
     error::{check_size, make_room, wraps_around},
     fail,
@@ -54,6 +54,11 @@ pub fn add(table: &mut Scalars) {
     table.add("upper(text) -> text", |call| {
         Ok(call[0].text().chars().metered().map(upper).collect::<String>().into())
     });
+    table.add("ascii_lower(text) -> text", |call| Ok(call[0].text().to_ascii_lowercase().into()));
+    table.add("ascii_upper(text) -> text", |call| Ok(call[0].text().to_ascii_uppercase().into()));
+    for ty in ["text", "bpchar", "name"] {
+        table.add(&format!("only_ascii({ty}[, text]) -> {ty}"), only_ascii);
+    }
     table.add("initcap(text) -> text", |call| {
         let mut in_word = false;
         let recase =
@@ -112,6 +117,17 @@ pub fn add(table: &mut Scalars) {
         };
         Ok(call[0].text().chars().metered().filter_map(translate).collect::<String>().into())
     });
+}
+
+/// Hands on text whose letters collation "C" knows. If a pattern is given and names no class of characters,
+/// any text will do.
+fn only_ascii(call: &Call) -> Result<Value> {
+    let asks_for_letters = call.len() == 1 || call[1].text().contains('\\') || call[1].text().contains("[:");
+    if asks_for_letters && !call[0].text().is_ascii() {
+        let what = "asking about letters beyond ASCII under collation \"C\"";
+        return Err(SqlError::unsupported(what, "Add COLLATE \"default\" to the operand."));
+    }
+    call[0].copy()
 }
 
 pub fn join(parts: impl IntoIterator<Item = impl AsRef<str>>, separator: &str) -> Result<Value> {

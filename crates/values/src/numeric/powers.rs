@@ -13,6 +13,9 @@ use crate::{Result, SqlError, error::division_by_zero, fail};
 
 /// Digits worked out beyond those kept, to absorb the rounding of every step.
 const GUARD: i32 = 20;
+/// If a power is halfway between two results to this many more digits, PostgreSQL's own rounding errors
+/// decide which it gives.
+const TIE_DIGITS: i32 = 12;
 /// PostgreSQL gives up on e to a power beyond this.
 const MAX_EXPONENT: f64 = 6000.0;
 
@@ -135,7 +138,12 @@ fn whole_power(base: &Decimal, exponent: i32) -> Result<Decimal> {
 /// The result has about `digits` before its point. A negative base has a whole exponent.
 fn real_power(base: &Decimal, exponent: &Decimal, digits: i32, scale: i32) -> Result<Decimal> {
     let working = scale + GUARD + digits.max(0) + exponent.exponent().clamp(0, 2 * MAX_INEXACT_SCALE);
-    let magnitude = exp(&(&ln(&base.abs(), working) * exponent), scale)?;
+    let close = exp(&(&ln(&base.abs(), working) * exponent), scale + TIE_DIGITS)?;
+    let magnitude = close.round(scale);
+    if (&close - &magnitude).abs().compare(&Decimal::new(5, scale + 1)).is_eq() {
+        let what = "a power that lies halfway between two values of its last digit";
+        return Err(SqlError::unsupported(what, "Give the base more decimal places, or use sqrt."));
+    }
     let odd = !exponent.remainder(&2.into()).is_zero();
     Ok(if base.is_negative() && odd { -&magnitude } else { magnitude })
 }

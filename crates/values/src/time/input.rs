@@ -33,8 +33,12 @@ pub fn parse(ty: Type, input: &str, env: &Env) -> Result<i64> {
         SqlError::new(SqlState::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{input}\""))
     };
 
-    let zone = written.zone.map(Zone::mentioned).transpose()?;
-    let time = time_of_day(written.clock.unwrap_or_default(), written.afternoon).ok_or_else(overflow)?;
+    let time = time_of_day(written.clock.unwrap_or_default(), written.afternoon);
+    let (zone, time) = match (written.zone.map(Zone::mentioned).transpose(), time) {
+        // Which of the two mistakes PostgreSQL reports depends on how it splits the text.
+        (Err(_), None) => return Err(unreadable(ty, input)),
+        (zone, time) => (zone?, time.ok_or_else(overflow)?),
+    };
     let offset = match written.offset {
         Some([sign, hours @ ..16, minutes @ ..60, seconds @ ..60]) => {
             Some(sign * (hours * HOUR + minutes * MINUTE + seconds * SECOND))

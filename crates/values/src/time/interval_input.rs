@@ -34,8 +34,9 @@ impl Interval {
                 && [months, days, years].iter().all(|&part| i32::try_from(part).is_ok())
         };
         let mut seen = Vec::new();
-        // From the right, since a bare number is seconds at the end, and days before hours.
-        let mut implied = Some(Unit::Second);
+        // From the right, since a bare number is seconds at the end, and days before hours. Before any other
+        // unit it repeats that unit, which is a mistake.
+        let mut implied = Unit::Second;
         for term in terms.into_iter().rev() {
             let units: &[Unit] = match term {
                 Term::Clock(sign, [hours, minutes @ ..60, seconds @ ..=60, micros]) => {
@@ -47,7 +48,7 @@ impl Interval {
                 Term::Clock(Some(_), _) => return Err(invalid(Type::Interval, input)),
                 Term::Clock(..) => return Err(overflow()),
                 Term::Counted(amount, unit) => {
-                    let unit = unit.or(implied).ok_or_else(|| invalid(Type::Interval, input))?;
+                    let unit = unit.unwrap_or(implied);
                     let mut alone = [0; 4];
                     add(&mut alone, amount, unit).ok_or_else(|| invalid(Type::Interval, input))?;
                     total = std::array::from_fn(|at| total[at] + alone[at]);
@@ -65,7 +66,7 @@ impl Interval {
                 return Err(invalid(Type::Interval, input));
             }
             seen.extend_from_slice(units);
-            implied = (units[0] == Unit::Hour).then_some(Unit::Day);
+            implied = if units[0] == Unit::Hour { Unit::Day } else { units[0] };
         }
         let total @ [months, days, micros, years] = total.map(|part| if ago { -part } else { part });
         if fits(total) { Self::checked([years * 12 + months, days, micros]) } else { Err(overflow()) }
