@@ -39,7 +39,7 @@ fn show(text: &str) -> String {
     let shown = scan(text).into_iter().map(|statement| match statement {
         Ok(Scanned::Query(query)) => show_query(&query),
         Ok(Scanned::Copy(copy)) => format!("{:?} {}", copy.options.format, show_query(&copy.query)),
-        Ok(Scanned::Control(Control::Role { tag, changes })) => {
+        Ok(Scanned::Control(Control::Role { tag, changes, .. })) => {
             format!("{tag} with {} changes", changes.len())
         }
         Ok(Scanned::Control(control)) => format!("{control:?}").replace('"', ""),

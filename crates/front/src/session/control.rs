@@ -114,7 +114,12 @@ impl<B: Backend> Session<'_, B> {
                 return Box::pin(self.execute_named(name, arguments, reply)).await;
             }
             Control::Nothing(tag) => tag,
-            Control::Role { tag, changes } => self.change_roles(tag, changes).await.map(|()| *tag)?,
+            Control::Role { tag, changes, says_schema } => {
+                if *says_schema {
+                    self.check_schemas_are_databases()?;
+                }
+                self.change_roles(tag, changes).await.map(|()| *tag)?
+            }
             Control::Show(_) | Control::Select(_) => {
                 return Box::pin(self.answer_from_session(control, arguments, reply)).await;
             }

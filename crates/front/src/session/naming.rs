@@ -35,6 +35,15 @@ impl<B: Backend> Session<'_, B> {
         Ok(database)
     }
 
+    /// On a connection to a merchant's database, a right on a schema would be one on another merchant's database.
+    pub(super) fn check_schemas_are_databases(&self) -> Result<()> {
+        if *self.own != *ALWAYS_THERE {
+            let hint = "Grant and revoke ON DATABASE.";
+            return Err(SqlError::unsupported("a privilege on a schema inside a merchant's database", hint));
+        }
+        Ok(())
+    }
+
     /// `CREATE SCHEMA IF NOT EXISTS public` must not bring back a database that has been dropped.
     pub(super) fn effect(&self, query: &Query) -> Effect {
         if query.names.says_schema && *self.own != *ALWAYS_THERE { Effect::Write } else { query.effect }

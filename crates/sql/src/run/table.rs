@@ -2,7 +2,10 @@
 //! unique indexes by age, and foreign keys when the statement ends. The order shows: a payment sent
 //! twice must hear of its duplicate key, whatever else is wrong with it by then.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use pages::heap::may_refuse;
 use values::{Result, SqlError, SqlState, Type, Value};
@@ -44,6 +47,8 @@ pub struct Changer<'a> {
     pub unsettled: VecDeque<Unsettled>,
     /// The deferrable keys whose pending checks it has noted already.
     pub noted: Vec<(Id, Mark)>,
+    /// In a statement of several parts, the tables of its upserts, each with the rows that were in their way.
+    pub upserted: BTreeMap<Id, BTreeSet<Vec<u8>>>,
 }
 
 /// Equal for two versions of a row only if they are the same row.
@@ -54,7 +59,14 @@ pub fn identity(table: &Writer, row: &[Value]) -> Vec<u8> {
 
 impl<'a> Changer<'a> {
     pub fn new(runner: Runner<'a>, schema: &'a Schema) -> Self {
-        Self { runner, schema, fields: None, unsettled: VecDeque::new(), noted: Vec::new() }
+        Self {
+            runner,
+            schema,
+            fields: None,
+            unsettled: VecDeque::new(),
+            noted: Vec::new(),
+            upserted: BTreeMap::new(),
+        }
     }
 
     pub fn generate(&self, table: &Writer, row: &mut Row) -> Result<()> {

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Arguments,
-    plan::{NewRows, OnConflict, Step, Write, WriteKind, Writer},
+    plan::{NewRows, OnConflict, Step, Unique, Write, WriteKind, Writer},
     syntax::refuse,
 };
 
@@ -52,6 +52,7 @@ impl Changer<'_> {
                 // What ON CONFLICT does to a row depends on the rows before it, so it is tried and undone.
                 let rehearses = later.is_some() && write.on_conflict().is_some();
                 if rehearses {
+                    self.upserted.entry(write.table.id).or_default();
                     connection.execute("SAVEPOINT rehearsal", ())?;
                 }
                 count = self.write(Progress { write, output, later, count, affected: BTreeSet::new() })?;
@@ -73,9 +74,43 @@ impl Changer<'_> {
             {
                 return refuse("changing one row twice in one statement");
             }
-            self.apply(table, change)?;
+            let Some(obstacles) = self.upserted.get(&table.id) else {
+                self.apply(table, change)?;
+                continue;
+            };
+            // An upsert was rehearsed alone. In PostgreSQL it would have met the keys that other parts take and free.
+            let refusal =
+                || refuse("an upsert whose key another part of the same statement takes or gives up");
+            match &change {
+                Change::Delete(old) if obstacles.contains(&identity(table, old)) => return refusal(),
+                Change::Update { old, new, .. }
+                    if obstacles.contains(&identity(table, old)) && !self.keeps_keys(table, old, new)? =>
+                {
+                    return refusal();
+                }
+                _ => {}
+            }
+            match self.apply(table, change) {
+                Err(error) if error.state == SqlState::UNIQUE_VIOLATION => return refusal(),
+                applied => applied?,
+            }
         }
         Ok(())
+    }
+
+    /// The identity of the row that has the same key as this one.
+    fn holder(&self, table: &Writer, unique: &Unique, row: &Row) -> Result<Option<Vec<u8>>> {
+        let found = self.runner.first(&unique.probe, Inputs::of(row), &table.types)?;
+        Ok(found.map(|found| identity(table, &found)))
+    }
+
+    fn keeps_keys(&self, table: &Writer, old: &Row, new: &Row) -> Result<bool> {
+        for unique in &table.uniques {
+            if self.holder(table, unique, old)? != self.holder(table, unique, new)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn write(&mut self, mut progress: Progress) -> Result<u64> {
@@ -116,10 +151,7 @@ impl Changer<'_> {
     /// Whether a key that `row` needs and finds taken would be given up by one of the changes to come.
     fn is_vacated(&self, table: &Writer, row: &Row, to_come: &[Change]) -> Result<bool> {
         for unique in &table.uniques {
-            let holder = |row| {
-                let found = self.runner.first(&unique.probe, Inputs::of(row), &table.types)?;
-                Ok::<_, SqlError>(found.map(|found| identity(table, &found)))
-            };
+            let holder = |row| self.holder(table, unique, row);
             let Some(blocker) = holder(row)? else { continue };
             let is_blocker = |change: &&Change| matches!(change, Change::Update { old, .. } if identity(table, old) == blocker);
             if let Some(change) = to_come.iter().find(is_blocker)
@@ -215,7 +247,7 @@ impl Changer<'_> {
 
     /// What ON CONFLICT makes of a proposed row. `affected` are the rows that the statement has written.
     fn resolve<'p>(
-        &self,
+        &mut self,
         table: &Writer,
         clause: &'p OnConflict,
         proposed: Row,
@@ -229,6 +261,9 @@ impl Changer<'_> {
             return Ok(Some(Change::Insert(proposed)));
         };
         self.check(table, &proposed)?;
+        if let Some(obstacles) = self.upserted.get_mut(&table.id) {
+            obstacles.insert(identity(table, &old));
+        }
         let Some(update) = &clause.update else { return Ok(None) };
         if !affected.is_empty() && affected.contains(&identity(table, &old)) {
             let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";

@@ -4,7 +4,7 @@ use values::{Result, SqlError};
 
 use super::{
     cursor::{self, Cursor},
-    lexer::Kind,
+    lexer::{Kind, Token},
     prepare::{self, Constant},
     role::{self, RoleChange},
 };
@@ -56,6 +56,8 @@ pub enum Control {
     Role {
         tag: &'static str,
         changes: Vec<RoleChange>,
+        /// Whether it grants or revokes rights on what it calls a schema.
+        says_schema: bool,
     },
 }
 
@@ -93,6 +95,7 @@ pub enum Operand {
 
 /// `None` if the statement is not the session's to answer.
 pub fn parse(cursor: &mut Cursor) -> Result<Option<Control>> {
+    let tokens = cursor.rest;
     let control = if cursor.eat("begin") {
         skip_noise(cursor);
         Control::Begin { tag: "BEGIN", modes: modes(cursor) }
@@ -144,7 +147,11 @@ pub fn parse(cursor: &mut Cursor) -> Result<Option<Control>> {
     } else if cursor.eat("checkpoint") {
         Control::Nothing("CHECKPOINT")
     } else if let Some((tag, changes)) = role::parse(cursor)? {
-        Control::Role { tag, changes }
+        let is = |token: &Token, word: &str| token.text(cursor.text).eq_ignore_ascii_case(word);
+        let says_schema = tokens
+            .windows(2)
+            .any(|pair| (is(&pair[0], "on") || is(&pair[0], "in")) && is(&pair[1], "schema"));
+        Control::Role { tag, changes, says_schema }
     } else {
         return Ok(None);
     };
