@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::Context;
+use pages::heap;
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -56,6 +57,7 @@ impl Args {
         // default a busy thread looks there so rarely that those tasks become the slowest 1%.
         builder.global_queue_interval(3);
         builder.max_blocking_threads(BLOCKING_THREADS);
+        builder.on_thread_start(heap::start_keeping_blocks).on_thread_stop(heap::stop_keeping_blocks);
         let runtime = builder.enable_all().build().context("cannot start threads")?;
         // With a handler, a log or cache file that reaches the limit on size gives an error, and kills nobody.
         let _ = runtime.block_on(async { signal(SignalKind::from_raw(Signal::XFSZ.as_raw())) });

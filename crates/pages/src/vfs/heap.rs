@@ -17,39 +17,61 @@ use account::Use;
 use mimalloc::MiMalloc;
 use rusqlite::ffi;
 
+use super::recent::{self, Class};
+pub use super::recent::{start_keeping_blocks, stop_keeping_blocks};
+
 struct Measured;
 
 #[global_allocator]
 static ALLOCATOR: Measured = Measured;
 
-// SAFETY: each method is mimalloc's. The account only adds to a thread-local number.
+// SAFETY: every block is mimalloc's. One that has a class is always made at the size of that class, which
+// is a multiple of its alignment, so it may be used again for any layout of the class. The account only
+// adds to a thread-local number.
 unsafe impl GlobalAlloc for Measured {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         account::allocated(layout.size() as isize);
-        // Asking for an alignment that every block has anyway takes a slower path.
-        match layout.align() <= align_of::<u64>() {
-            true => unsafe { libmimalloc_sys::mi_malloc(layout.size()).cast() },
-            false => unsafe { MiMalloc.alloc(layout) },
+        match Class::of(layout) {
+            // Asking for an alignment that the block has anyway takes a slower path.
+            Some(class) => recent::take(class)
+                .unwrap_or_else(|| unsafe { libmimalloc_sys::mi_malloc(class.bytes).cast() }),
+            None => unsafe { MiMalloc.alloc(layout) },
         }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         account::allocated(layout.size() as isize);
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        match Class::of(layout) {
+            Some(class) => unsafe { libmimalloc_sys::mi_zalloc(class.bytes).cast() },
+            None => unsafe { MiMalloc.alloc_zeroed(layout) },
+        }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        account::allocated(size as isize - layout.size() as isize);
-        unsafe { MiMalloc.realloc(block, layout, size) }
+        let resized = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
+        if Class::of(resized).is_none() {
+            account::allocated(size as isize - layout.size() as isize);
+            return unsafe { MiMalloc.realloc(block, layout, size) };
+        }
+        unsafe {
+            let moved = self.alloc(resized);
+            if !moved.is_null() {
+                ptr::copy_nonoverlapping(block, moved, size.min(layout.size()));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         account::allocated(-(layout.size() as isize));
-        unsafe { MiMalloc.dealloc(block, layout) }
+        if !Class::of(layout).is_some_and(|class| recent::keep(class, block)) {
+            unsafe { MiMalloc.dealloc(block, layout) }
+        }
     }
 }
 

@@ -8,6 +8,7 @@
 mod file;
 mod glue;
 pub mod heap;
+mod recent;
 mod scratch;
 
 pub use file::MAX_WRITTEN_BYTES;
