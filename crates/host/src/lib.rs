@@ -10,6 +10,7 @@ mod network;
 mod paused;
 mod real;
 mod time;
+mod timers;
 mod waits;
 
 use std::{sync::Arc, time::Duration};

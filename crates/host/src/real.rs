@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::BoxFuture;
 
-use crate::{Instant, Machine};
+use crate::{Instant, Machine, timers};
 
 /// Used only for its pool of blocking threads. [`TenantThreads`](crate::TenantThreads) bounds how many are busy.
 static FOR_TENANTS: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
@@ -45,7 +45,7 @@ impl Machine for RealMachine {
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        Box::pin(tokio::time::sleep(duration))
+        timers::sleep(&self.runtime, duration)
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
