@@ -125,6 +125,8 @@ fn size_of_strings<'a>(strings: impl Iterator<Item = &'a String>) -> usize {
 #[derive(Clone)]
 pub struct Settings {
     values: Values,
+    /// Apart from `values`, which has left the processor's cache by the time that the next request needs this.
+    application_name: Option<Arc<str>>,
     search_path: Option<Arc<SearchPath>>,
     /// Where unqualified names lead. `None` for the database that the client connected to.
     pub database: Option<Arc<str>>,
@@ -142,6 +144,7 @@ impl Settings {
         values.insert("is_superuser", on_or_off(is_administrator).into());
         Self {
             values: Arc::new(values),
+            application_name: None,
             search_path: None,
             database: None,
             limits: Amounts::default(),
@@ -178,8 +181,7 @@ impl Settings {
 
     /// Cut short as PostgreSQL cuts it.
     pub fn application_name(&self) -> &str {
-        let name = self.values.get("application_name").map_or("", String::as_str);
-        &name[..name.floor_char_boundary(values::MAX_NAME_BYTES)]
+        self.application_name.as_deref().unwrap_or_default()
     }
 
     /// Checks a value for ALTER ROLE or ALTER DATABASE, and gives it as [`Settings::set_from_text`] takes it.
@@ -231,6 +233,9 @@ impl Settings {
         };
         if self.values.by_name.len() >= MAX_SETTINGS && self.values.get(name).is_none() {
             fail!(LIMIT_EXCEEDED, "a session may hold at most {MAX_SETTINGS} settings");
+        }
+        if name == "application_name" {
+            self.application_name = Some(value[..value.floor_char_boundary(values::MAX_NAME_BYTES)].into());
         }
         Arc::make_mut(&mut self.values).insert(name, value);
         Ok(())
