@@ -22,17 +22,29 @@ const BEHIND: usize = 32;
 /// About a millisecond of work.
 const AT_ONCE: usize = 16;
 /// A burst is waited out for this long.
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
+const BURST: Duration = Duration::from_millis(500);
 /// A queue that has not emptied in that time is no burst, and waiting in it helps nobody.
 const SHORT_WAIT: Duration = Duration::from_millis(20);
-/// A refusal costs a quarter of what serving does, and a client that retries at once could keep us
+/// A refusal costs a third of what serving does, and a client that retries at once could keep us
 /// busy refusing. So only this many are refused early for each batch let in, and the rest slow their clients down.
-const EARLY_REFUSALS: usize = AT_ONCE * 5 / 4;
+const EARLY_REFUSALS: usize = AT_ONCE / 2;
 
 #[derive(Clone, Copy)]
 pub enum Door {
     Clients,
     Shards,
+}
+
+impl Door {
+    /// Whoever has waited this long is refused, whatever that costs. A peer's refusals go many to a
+    /// write. A client's cost a read and a write each, and if its connections could all be refused within
+    /// this time, the node would do nothing else.
+    fn longest_wait(self) -> Duration {
+        match self {
+            Self::Clients => 4 * BURST,
+            Self::Shards => BURST,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -49,10 +61,10 @@ impl Queue {
     }
 
     /// Refuses the oldest if they are overdue, and lets in the next few. Returns whether any still wait.
-    fn serve(&mut self, is_behind: bool, now: Instant) -> bool {
-        self.refuse(now, LONGEST_WAIT, usize::MAX);
+    fn serve(&mut self, door: Door, is_behind: bool, now: Instant) -> bool {
+        self.refuse(now, door.longest_wait(), usize::MAX);
         if !is_behind {
-            if now - self.formed_at > LONGEST_WAIT {
+            if now - self.formed_at > BURST {
                 self.refuse(now, SHORT_WAIT, EARLY_REFUSALS);
             }
             let count = self.waiters.len().min(AT_ONCE);
@@ -89,7 +101,8 @@ impl Admission {
     }
 
     fn serve(&self, is_behind: bool, now: Instant) -> bool {
-        self.queues.each_ref().map(|queue| queue.lock().serve(is_behind, now)).contains(&true)
+        let serve = |door: Door| self.queues[door as usize].lock().serve(door, is_behind, now);
+        [Door::Clients, Door::Shards].map(serve).contains(&true)
     }
 }
 
@@ -97,7 +110,12 @@ impl Life {
     pub async fn admit(&self, door: Door) -> Result<(), Cause> {
         let is_behind = self.host.backlog() > BEHIND;
         let Some(admitted) = self.admission.enter(door, is_behind, || self.host.now()) else { return Ok(()) };
-        self.within_deadline(admitted).await?.map_err(|_| Cause::Overloaded)
+        // The queue bounds the wait for as long as this life lasts, so it needs no timer.
+        tokio::select! {
+            biased;
+            admitted = admitted => admitted.map_err(|_| Cause::Overloaded),
+            () = self.host.stopped() => Err(Cause::Fenced),
+        }
     }
 
     pub async fn keep_doors(self: Arc<Self>) {
@@ -143,14 +161,24 @@ mod tests {
         assert_eq!((client.try_recv(), crowd[0].try_recv()), (Ok(()), Ok(())));
         assert!(admission.enter(Door::Shards, false, || start).is_some(), "nobody jumps the queue");
 
-        assert!(!admission.serve(false, start + 2 * LONGEST_WAIT));
+        assert!(!admission.serve(false, start + 2 * BURST));
         assert_eq!(crowd[AT_ONCE].try_recv(), Err(TryRecvError::Closed));
+    }
+
+    #[test]
+    fn refusing_clients_does_not_become_all_that_a_node_does() {
+        let (admission, start) = (Admission::default(), Instant::default());
+        let mut client = admission.enter(Door::Clients, true, || start).expect("we are behind");
+        assert!(admission.serve(true, start + 2 * BURST));
+        assert_eq!(client.try_recv(), Err(TryRecvError::Empty), "it would come back and keep us behind");
+        assert!(!admission.serve(true, start + 5 * BURST));
+        assert_eq!(client.try_recv(), Err(TryRecvError::Closed));
     }
 
     #[test]
     fn only_a_queue_that_stands_refuses_early_and_then_only_a_few_for_each_batch() {
         let (admission, start) = (Admission::default(), Instant::default());
-        let crowd = |at| Vec::from_iter((0..100).filter_map(|_| admission.enter(Door::Clients, true, || at)));
+        let crowd = |at| Vec::from_iter((0..100).filter_map(|_| admission.enter(Door::Shards, true, || at)));
         let refused = |crowd: &mut [oneshot::Receiver<()>]| {
             crowd
                 .iter_mut()
@@ -159,11 +187,11 @@ mod tests {
                 .count()
         };
         let mut burst = crowd(start);
-        admission.serve(false, start + LONGEST_WAIT / 2);
+        admission.serve(false, start + BURST / 2);
         assert_eq!(refused(&mut burst), 0);
 
-        let mut excess = crowd(start + LONGEST_WAIT);
-        admission.serve(false, start + LONGEST_WAIT + 2 * SHORT_WAIT);
+        let mut excess = crowd(start + BURST);
+        admission.serve(false, start + BURST + 2 * SHORT_WAIT);
         assert_eq!(refused(&mut excess), EARLY_REFUSALS);
     }
 }
