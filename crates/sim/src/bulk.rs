@@ -133,8 +133,6 @@ impl<'a> Writers<'a> {
         let cluster = self.cluster;
         let attempt = async {
             let mut connection = cluster.log_in(cluster.dice.within(cluster.machines())).await?;
-            // A clock that jumps would rightly end a statement that has a time limit.
-            connection.query("SET statement_timeout = 0").await?;
             connection.query(sql).await
         };
         match cluster.world.timeout(secs(30), attempt).await {

@@ -236,14 +236,23 @@ impl<'a> Access<'a> {
     /// The limit for a statement on `database`, in a session that has `chosen` these with SET. Only
     /// the administrator can choose more than the ceiling. `None` leaves it to the database's owner.
     pub fn limit(&self, limit: Limit, database: &str, chosen: &Amounts) -> Option<u64> {
-        let stored = |scope: &str| self.role.settings.get(scope)?.chosen[limit];
-        let chosen = chosen[limit].or_else(|| [database, &self.own, ALL].into_iter().find_map(stored));
         let ceiling = || self.ceiling(limit, database).or(self.default(limit));
-        match chosen {
+        match self.choice(limit, database, chosen) {
             None => ceiling(),
             Some(chosen) if self.is_administrator() => Some(chosen),
             Some(chosen) => Some(chosen.min(ceiling().unwrap_or(self.owners_default(limit)))),
         }
+    }
+
+    /// What the session or its role has asked for.
+    fn choice(&self, limit: Limit, database: &str, chosen: &Amounts) -> Option<u64> {
+        let stored = |scope: &str| self.role.settings.get(scope)?.chosen[limit];
+        chosen[limit].or_else(|| [database, &self.own, ALL].into_iter().find_map(stored))
+    }
+
+    /// Whether nobody has set this limit.
+    pub fn is_default(&self, limit: Limit, database: &str, chosen: &Amounts) -> bool {
+        self.choice(limit, database, chosen).or_else(|| self.ceiling(limit, database)).is_none()
     }
 
     fn default(&self, limit: Limit) -> Option<u64> {

@@ -54,6 +54,8 @@ pub struct Block<T> {
     pub savepoint: Option<Arc<Savepoint>>,
     /// Of the databases that it has used, the one that lets it stay idle least long.
     pub least_patient: Option<Arc<str>>,
+    /// The text and arguments of the statements that it has sent on.
+    sent_bytes: usize,
     started: Option<i64>,
     /// When the client's latest messages came, once something has asked.
     pub received: Option<i64>,
@@ -73,6 +75,7 @@ impl<T> Default for Block<T> {
             changes: Vec::new(),
             savepoint: None,
             least_patient: None,
+            sent_bytes: 0,
             started: None,
             received: None,
         }
@@ -105,11 +108,34 @@ impl<B: Backend> Session<'_, B> {
         self.run_interactively(false).await
     }
 
+    /// The pending statements, or a bare COMMIT's lack of any, with the time that they have.
+    ///
+    /// A load waits its turn for as long as the bucket needs, which a limit that nobody chose must not
+    /// turn into a failure. So the administrator's default is given again for each megabyte.
+    fn take_batch(&mut self) -> Batch {
+        self.block.sent_bytes += self.pending.size_in_bytes();
+        let (mut batch, megabytes) = (self.pending.take(), (self.block.sent_bytes >> 20) as u32);
+        if batch.statements.is_empty() {
+            batch.time_limit = self.time_limit();
+        }
+        let is_default = |database: &str| {
+            self.access.is_default(Limit::StatementTimeout, database, &self.settings.current.limits)
+        };
+        if megabytes > 0
+            && self.access.is_administrator()
+            && is_default(self.current_database())
+            && batch.statements.iter().all(|routed| is_default(&routed.database))
+        {
+            batch.time_limit = batch.time_limit.map(|limit| limit * (1 + megabytes));
+        }
+        batch
+    }
+
     async fn run_interactively(&mut self, early_counts: bool) -> Result<()> {
         if self.pending.is_empty() {
             return Ok(());
         }
-        let Batch { statements, time_limit } = self.pending.take();
+        let Batch { statements, time_limit } = self.take_batch();
         let used = statements.iter().map(|routed| &routed.database).chain(&self.block.least_patient);
         let patience =
             |database: &&Arc<str>| self.timeout(Limit::IdleInTransaction, database).unwrap_or(Duration::MAX);
@@ -140,7 +166,7 @@ impl<B: Backend> Session<'_, B> {
     /// and all run again interactively, so that the client can roll back to it and go on.
     async fn run_whole(&mut self, ending: Ending) -> Result<Option<SqlError>> {
         let again = self.pending.is_under_savepoint().then(|| self.pending.copy());
-        let Batch { statements, time_limit } = self.pending.take();
+        let Batch { statements, time_limit } = self.take_batch();
         let mut outcome = {
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
             self.watch.limit(time_limit, &self.cancel, whole).await
@@ -173,8 +199,7 @@ impl<B: Backend> Session<'_, B> {
         let Some(transaction) = self.block.interactive.take().filter(|_| ending == Ending::Commit) else {
             return Ok(None);
         };
-        let Batch { statements, time_limit } = self.pending.take();
-        let time_limit = if statements.is_empty() { self.time_limit() } else { time_limit };
+        let Batch { statements, time_limit } = self.take_batch();
         let outcome = {
             let commit = pin!(transaction.commit(statements, &self.cancel));
             self.watch.limit(time_limit, &self.cancel, commit).await

@@ -99,6 +99,26 @@ async fn a_timeout_stops_a_statement_but_not_a_commit_in_flight() {
 }
 
 #[tokio::test]
+async fn a_load_outlasts_the_default_timeout_but_not_one_that_was_chosen() {
+    for (setting, minutes) in [("RESET statement_timeout", 4), ("SET statement_timeout = '1min'", 1)] {
+        let (server, mut wire) = Server::with_table().await;
+        wire.check(&format!("Q {setting}"), &format!("C({}) Z(I)", setting.split(' ').next().unwrap())).await;
+        server.databases.take_calls();
+        server.databases.fail_next(Fault::Hang);
+        wire.send(&format!("Q INSERT INTO t VALUES (length('{}'))", "x".repeat(3 << 20))).await;
+        server.databases.called().await;
+        tokio::time::pause();
+        tokio::time::sleep(std::time::Duration::from_secs(60 * minutes - 15)).await;
+        tokio::time::resume();
+        assert!(tokio::time::timeout(std::time::Duration::from_millis(50), wire.receive()).await.is_err());
+        tokio::time::pause();
+        tokio::time::sleep(std::time::Duration::from_secs(30)).await;
+        tokio::time::resume();
+        wire.expect("E(57014) Z(I)").await;
+    }
+}
+
+#[tokio::test]
 async fn a_forgotten_transaction_is_closed() {
     let (_server, mut wire) = Server::with_table().await;
     wire.check("Q SET idle_in_transaction_session_timeout = 20; BEGIN", "C(SET) C(BEGIN) Z(T)").await;
