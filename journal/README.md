@@ -50,6 +50,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [Planning without statistics](planning-without-statistics.md)
 - [Round trips that savepoints and sequences did not need](needless-round-trips.md)
 - [`nextval` and `setval` are never rolled back](sequences-outside-transactions.md)
+- [A second look at connections, sequences and types](a-second-look-at-the-edges.md)
 - [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md)
 - [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md)
 - [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md)

@@ -89,6 +89,19 @@ The first two were reported from outside. See [the model of a session](a-model-o
 | A cache disk that hung stopped every read of what it held | We had corrupted and wiped the cache, but never stalled it | After 300 ms a read goes to the bucket |
 | A long statement could wait for ever for a page, and a call for a peer that had lost it | The simulator blocks no thread, and its connections lose nothing without closing | [Every request is watched](overdue-requests.md) |
 
+## In the mending of those
+
+Found by reading the fixes above in order to break them. See [a second look](a-second-look-at-the-edges.md).
+
+| Bug | Why our tests missed it | Fix | Test |
+|---|---|---|---|
+| **A sequence value was given twice.** A transaction that failed under a savepoint was run again, and its `setval` with it, which had just been made to outlast a failure | In the storm, only the client that set a sequence drew from it | Nothing that calls `setval` is run twice | `a_setval_comes_before_an_error_under_a_savepoint` |
+| **123456789 was stored as 123456792.** A statement took its parameter's type from a deposed owner, or from its transaction's snapshot, after the column had been widened, and kept it | Types were tested on a backend that has neither | Such types are a guess, which each run checks | `a_statement_is_typed_by_an_outdated_schema` |
+| **A cancellation could fall on a BEGIN,** and the statements sent behind it then committed one by one | The model allows 57014 anywhere, and its faults come only from the backend | It falls on the next statement | `a_cancellation_never_takes_a_transaction_out_of_its_block` |
+| A grant made with a cluster's first role outlived a concurrent DROP DATABASE | It was known, and left | The DROP's transaction checks that there are still no roles | `the_first_grant_races_a_drop` |
+| A prepared statement whose first run failed took its types from a later schema | The same | It is described after the failure | `a_statement_whose_first_run_fails_has_its_types_all_the_same` |
+| The oid of a database or role was its place in the list | No test read one twice | It is a hash of the name | `a_database_or_role_keeps_its_oid_whatever_else_is_listed` |
+
 ## At the front door
 
 | Bug | Why our tests missed it | Fix |

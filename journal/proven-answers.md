@@ -49,7 +49,4 @@ A query of `pg_database` takes about four round trips, and the whole list lists 
 0.2 s for one name, and 0.8 s for all of 600. It gets 40001 if databases of new names are created without a pause
 of a few hundred milliseconds. A transaction that asks about an absent name and then writes leaves a lease for that name.
 
-## Left as it is
-
-DROP DATABASE asks, outside its transaction, whether there has ever been a role. A grant made together with a cluster's very first role can therefore outlive
-a DROP DATABASE that runs at the same moment.
+Two holes that this left, in DROP DATABASE and in early descriptions, were closed after [a second look](a-second-look-at-the-edges.md).

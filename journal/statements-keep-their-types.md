@@ -42,5 +42,6 @@ A Parse that is sent by itself now waits for its database's owner, where it was 
 
 ## What is still different
 
-- A statement that was never described, and whose first run failed, is typed at its next run.
+- A statement that was never described is typed at its next run if its first was refused or cancelled, or failed while it was the unnamed one.
+- Types that were learnt inside a transaction are at first [a guess](a-second-look-at-the-edges.md). If they change meanwhile, a run gets 0A000 where PostgreSQL casts.
 - A `timestamptz` literal in a prepared statement is read in the time zone of each run. PostgreSQL keeps the zone of the Parse until it plans again.

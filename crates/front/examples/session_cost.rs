@@ -95,7 +95,7 @@ impl Backend for Agreeable {
         unreachable!()
     }
     async fn describe(&mut self, _: Routed, _: &Cancel) -> Result<Description, SqlError> {
-        Ok(Description { parameters: Vec::new(), columns: None })
+        Ok(Description::new(Vec::new(), None))
     }
     async fn exists(&mut self, _: &str) -> Result<bool, SqlError> {
         unreachable!()

@@ -77,6 +77,11 @@ impl Part {
     pub fn may_write(&self) -> bool {
         self.all_statements().any(Statement::may_write)
     }
+
+    /// Its earlier steps do not count, since a replay leaves their sequences alone.
+    pub fn sets_sequence(&self) -> bool {
+        self.statements.iter().any(Statement::sets_sequence)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -218,6 +223,15 @@ impl Task {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
             }
             _ => true,
+        }
+    }
+
+    pub fn sets_sequence(&self) -> bool {
+        match self {
+            Self::Run(part, _) => part.sets_sequence(),
+            Self::Coordinate(plan) => plan.parts.iter().any(|part| part.sets_sequence()),
+            Self::Reserve(_, shortage) => shortage.sets(),
+            _ => false,
         }
     }
 

@@ -97,8 +97,6 @@ impl Chores<'_> {
         let (cluster, statements) = (self.cluster, Vec::from_iter(statements.iter().map(Statement::new)));
         let attempt = async {
             let mut connection = cluster.log_in(cluster.dice.within(cluster.machines())).await?;
-            // A clock that jumps would rightly end a statement that has a time limit.
-            connection.query("SET statement_timeout = 0").await?;
             connection.transaction(style, &statements).await
         };
         match cluster.world.timeout(secs(10), attempt).await {

@@ -18,6 +18,10 @@ pub struct Answer {
     /// The types that the client's parameters were read as, if it left any of them to be inferred.
     /// The session holds later runs to them, and a replay that infers others is a conflict.
     pub parameters: Box<[u32]>,
+    /// The schema that it ran under may have been changed before the statement was sent: it comes from an
+    /// interactive transaction's snapshot, or from an owner that nothing has confirmed.
+    #[serde(skip)]
+    pub may_be_outdated: bool,
     /// Each row is its length as a big-endian u32, then its fields.
     pub(crate) rows: Bytes,
 }
@@ -54,6 +58,15 @@ pub struct Description {
     pub parameters: Vec<u32>,
     /// For COPY FROM, the columns that it fills.
     pub columns: Option<Arc<[Column]>>,
+    /// As [`Answer::may_be_outdated`].
+    #[serde(skip)]
+    pub may_be_outdated: bool,
+}
+
+impl Description {
+    pub fn new(parameters: Vec<u32>, columns: Option<Arc<[Column]>>) -> Self {
+        Self { parameters, columns, may_be_outdated: false }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,7 +161,14 @@ fn length_prefixed(mut rest: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
 impl Answer {
     /// The answer of a statement that returns no rows.
     pub fn counted(command: Command, count: u64) -> Self {
-        Self { command, count, columns: None, parameters: Box::default(), rows: Bytes::new() }
+        Self {
+            command,
+            count,
+            columns: None,
+            parameters: Box::default(),
+            may_be_outdated: false,
+            rows: Bytes::new(),
+        }
     }
 
     /// An answer that the session makes up itself.
@@ -159,7 +179,14 @@ impl Answer {
             row.extend(field.iter().flatten());
         }
         let rows = [&(row.len() as u32).to_be_bytes()[..], &row].concat().into();
-        Self { command, count: 1, columns: Some(columns), parameters: Box::default(), rows }
+        Self {
+            command,
+            count: 1,
+            columns: Some(columns),
+            parameters: Box::default(),
+            may_be_outdated: false,
+            rows,
+        }
     }
 
     pub fn tag(&self) -> impl std::fmt::Display {

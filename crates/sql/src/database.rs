@@ -23,6 +23,8 @@ pub const ALWAYS_THERE: &str = "postgres";
 
 /// The template of [`Statement::probe`]. No client can send it, since it has no statement in it.
 pub const PROBE: &str = "-- exists";
+/// The same for [`Statement::still_absent`].
+pub const STILL_ABSENT: &str = "-- is still absent";
 
 /// What turns an empty image into a new database.
 ///
@@ -68,7 +70,7 @@ pub fn existing<'a>(image: &'a Image, name: &str, statements: &[&Statement]) -> 
 /// CREATE or DROP DATABASE, or a probe. It concerns the whole file, so it is not planned or run as other statements are.
 pub struct Management {
     command: Command,
-    /// IF EXISTS, or IF NOT EXISTS.
+    /// IF EXISTS, IF NOT EXISTS, or a probe that takes either answer.
     lenient: bool,
     cascade: bool,
     read_only: bool,
@@ -78,7 +80,7 @@ pub struct Management {
 impl Management {
     pub fn is(statement: &Statement) -> bool {
         let text = statement.template.as_bytes();
-        if text == PROBE.as_bytes() {
+        if text == PROBE.as_bytes() || text == STILL_ABSENT.as_bytes() {
             return true;
         }
         let starts = |text: &[u8], word: &[u8]| {
@@ -94,7 +96,8 @@ impl Management {
 
     pub fn parse(statement: &Statement) -> Result<Self> {
         let Managed { command, lenient, cascade } = match &*statement.template {
-            PROBE => Managed { command: Command::Select, lenient: false, cascade: false },
+            PROBE => Managed { command: Command::Select, lenient: true, cascade: false },
+            STILL_ABSENT => Managed { command: Command::Select, lenient: false, cascade: false },
             template => syntax::read(template, define::read::database)?,
         };
         Ok(Self {
@@ -109,6 +112,9 @@ impl Management {
     pub fn apply(&self, image: &mut Image, name: &str, holds_objects: bool) -> Result<Answer> {
         let exists = !image.is_empty() || name == ALWAYS_THERE;
         match (self.command, exists) {
+            (Command::Select, true) if !self.lenient => {
+                fail!(RETRY, "the transaction was not committed: database \"{name}\" was created meanwhile")
+            }
             (Command::Select, _) => return Ok(Answer::counted(self.command, exists.into())),
             _ if self.read_only => return Err(crate::transaction::read_only(self.command)),
             (Command::Create(_), false) if self.may_create => create(image),

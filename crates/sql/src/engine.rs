@@ -133,9 +133,7 @@ impl Engine {
         options: &RunOptions,
     ) -> Result<Result<Description, SqlError>, Stop> {
         if Management::is(statement) {
-            return Ok(
-                Management::parse(statement).map(|_| Description { parameters: Vec::new(), columns: None })
-            );
+            return Ok(Management::parse(statement).map(|_| Description::new(Vec::new(), None)));
         }
         let is_missing = database::is_missing(image, options.database);
         let image = match database::existing(image, options.database, &[statement]) {

@@ -25,7 +25,11 @@ use bytes::{BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
 use values::{Env, Type, Value};
 
-use crate::{Answer, Naming, Shortage, database::PROBE, sequence::Grants};
+use crate::{
+    Answer, Naming, Shortage,
+    database::{PROBE, STILL_ABSENT},
+    sequence::Grants,
+};
 
 /// What the wire protocol can carry.
 pub const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -53,6 +57,9 @@ pub struct Statement {
     /// which it reads the result or has written the rows of a COPY. If the statement now has others, it
     /// fails before it runs.
     pub expected_columns: Option<u64>,
+    /// The types that its parameters were found to have, while nothing vouches for that. They are inferred
+    /// again, and if they come out otherwise it fails before it runs.
+    pub expected_parameters: Option<Box<[u32]>>,
     /// For a query of `pg_database`: the databases that the client may know of, with their connection limits.
     pub databases: Option<Arc<[(String, i32)]>>,
     /// For a query of `pg_roles`: those besides the administrator, whether each may log in, and its connection limit.
@@ -70,6 +77,9 @@ pub enum Effect {
     /// `nextval` nor `setval`. The engine refuses it if it would write after all.
     Read,
     Write,
+    /// A write that calls `setval`. It takes effect even if its transaction fails, so it may not be run
+    /// again: that would take the sequence back over values that others have drawn since.
+    SetSequence,
     CreateDatabase,
 }
 
@@ -127,6 +137,7 @@ impl Statement {
             read_only: false,
             result_formats: Formats::All(Format::Text),
             expected_columns: None,
+            expected_parameters: None,
             databases: None,
             roles: None,
             sessions: None,
@@ -147,9 +158,23 @@ impl Statement {
         Self::new(PROBE.into(), Arguments::default(), Effect::Read)
     }
 
+    /// Fails with 40001 if the database exists. It is for a transaction that was planned on its absence.
+    pub fn still_absent() -> Self {
+        Self::new(STILL_ABSENT.into(), Arguments::default(), Effect::Read)
+    }
+
     /// False only if it cannot change the database. Such statements run without a lock.
     pub fn may_write(&self) -> bool {
         self.effect != Effect::Read
+    }
+
+    /// Whether any of the client's parameters comes without a type.
+    pub fn leaves_types_to_infer(&self) -> bool {
+        self.arguments.iter().any(|argument| argument.oid == 0 && argument.source != Source::Literal)
+    }
+
+    pub fn sets_sequence(&self) -> bool {
+        self.effect == Effect::SetSequence
     }
 
     /// CREATE DATABASE: the one statement that claims a shard that has never had a lease.

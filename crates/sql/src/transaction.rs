@@ -7,7 +7,7 @@ use account::Metered;
 use values::{Env, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
-    Answer, Argument, Column, Command, Description, Format, Formats, Source, Statement, Stop,
+    Answer, Column, Command, Description, Format, Formats, Source, Statement, Stop,
     catalog::MAX_CATALOG_BYTES,
     define::Definer,
     naming,
@@ -54,9 +54,9 @@ impl<'a> Transaction<'a> {
 
     pub fn describe(&mut self, statement: &Statement) -> Result<Description> {
         let plan = &self.plan(statement).map_err(|error| self.explain(error, statement))?.plan;
-        check_columns(plan, statement)?;
+        check_types(plan, statement)?;
         let columns = plan.columns.clone().or_else(|| plan.copied.clone());
-        Ok(Description { parameters: parameter_types(plan, statement).collect(), columns })
+        Ok(Description::new(parameter_types(plan, statement).collect(), columns))
     }
 
     /// Runs the statements and commits them. Returns whether the database then holds anything.
@@ -125,8 +125,7 @@ impl<'a> Transaction<'a> {
             }
             Work::Nothing => Answer::counted(plan.command, 0),
         };
-        let is_inferred = |argument: Argument| argument.oid == 0 && argument.source != Source::Literal;
-        if plan.copied.is_none() && statement.arguments.iter().any(is_inferred) {
+        if plan.copied.is_none() && statement.leaves_types_to_infer() {
             answer.parameters = parameter_types(plan, statement).collect();
         }
         if plan.writes {
@@ -185,20 +184,27 @@ fn parameter_types(plan: &Plan, statement: &Statement) -> impl Iterator<Item = u
 }
 
 /// PostgreSQL keeps a table as it is with a lock. We hold none while a client thinks, so every run,
-/// a replay too, checks that the columns are still those that the client goes by.
-fn check_columns(plan: &Plan, statement: &Statement) -> Result<()> {
+/// a replay too, checks that the types are still those that the client goes by.
+fn check_types(plan: &Plan, statement: &Statement) -> Result<()> {
+    // Drivers know these words, and prepare the statement again.
+    let changed = || SqlError::new(SqlState::NOT_SUPPORTED, Column::CHANGED).with_hint("Prepare it again.");
+    if let Some(expected) = &statement.expected_parameters
+        && !parameter_types(plan, statement).eq(expected.iter().copied())
+    {
+        return Err(changed());
+    }
     match statement.expected_columns {
         Some(expected) if expected != plan.fingerprint => Err(match plan.copied {
             Some(_) => SqlError::new(SqlState::RETRY, "the table's columns were changed during COPY")
                 .with_hint("Run it again."),
-            None => SqlError::new(SqlState::NOT_SUPPORTED, Column::CHANGED).with_hint("Prepare it again."),
+            None => changed(),
         }),
         _ => Ok(()),
     }
 }
 
 fn check(plan: &Plan, statement: &Statement) -> Result<()> {
-    check_columns(plan, statement)?;
+    check_types(plan, statement)?;
     if plan.locks_rows && !plan.writes && statement.read_only {
         fail!(
             READ_ONLY_TRANSACTION,

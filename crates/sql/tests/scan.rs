@@ -27,6 +27,7 @@ fn show_query(query: &Query) -> String {
     let effect = match query.effect {
         Effect::Read => "r",
         Effect::Write => "w",
+        Effect::SetSequence => "s",
         Effect::CreateDatabase => "c",
     };
     let literals: Vec<_> =

@@ -152,6 +152,11 @@ pub fn preparation() -> impl Iterator<Item = Routed> {
     [statement(Effect::CreateDatabase, &create, &[])].into_iter().chain(TABLES.map(|table| write(table, &[])))
 }
 
+/// Fails its transaction if there has ever been a role.
+pub fn still_no_roles() -> Routed {
+    Routed { database: ROLES_DATABASE.into(), statement: Statement::still_absent(), terms: Terms::default() }
+}
+
 pub fn next_generation() -> Routed {
     write("UPDATE generation SET number = number + 1", &[])
 }

@@ -82,10 +82,12 @@ impl<B: Backend> Session<'_, B> {
 
     /// Goes before CREATE or DROP DATABASE, in its transaction.
     pub(super) async fn manage_database(&mut self, database: &str, query: &Query) -> Result<()> {
-        // A cluster that never had a role only looks.
         if query.drops_database && (self.block.changes_roles || self.backend.exists(ROLES_DATABASE).await?) {
             self.begin_changing_roles()?;
             store::forgetting(database).into_iter().try_for_each(|it| self.defer(it, Reply::Silent))?;
+        } else if query.drops_database {
+            // There is nothing to forget, unless the very first role is made before we commit.
+            self.defer(store::still_no_roles(), Reply::Silent)?;
         }
         let action = match query.effect {
             Effect::CreateDatabase => "create database",

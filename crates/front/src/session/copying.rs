@@ -57,8 +57,8 @@ impl<B: Backend> Session<'_, B> {
             ));
         };
         self.run_pending().await?;
-        let described =
-            self.describe_query(Some(database.clone()), query, Arguments::default(), None).await?;
+        let statement = self.statement(query, Arguments::default(), TEXT);
+        let described = self.describe_statement(Some(database.clone()), statement).await?;
         if self.is_read_only() {
             fail!(READ_ONLY_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
         }

@@ -6,7 +6,7 @@
 use std::{pin::pin, sync::Arc};
 
 use sql::{
-    Arguments, Description, Effect, Format,
+    Arguments, Description, Effect, Format, Statement,
     scan::{Control, Placement, Query, Scanned},
 };
 use values::{Result, SqlError, Type, fail};
@@ -42,9 +42,9 @@ impl<B: Backend> Session<'_, B> {
         if name.is_empty() {
             self.statements.remove(name);
         }
-        self.spend(1).await?;
         let (mut scanned, bytes) = self.scan(text, types.len()).await?;
         let statement = scanned.pop();
+        self.spend_on(statement.as_ref().and_then(|it| it.as_ref().ok()), 1).await?;
         if !scanned.is_empty() {
             fail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
@@ -82,8 +82,8 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) async fn bind(&mut self, body: Fields<'_>, next: Option<Frame<'_>>) -> Result<()> {
         let bind = body.bind()?;
-        self.spend(0).await?;
         let prepared = self.statements.get(bind.statement)?.clone();
+        self.spend_on(prepared.statement.as_ref(), 0).await?;
         check_count(&bind, &prepared)?;
         self.check_not_failed(prepared.statement.as_ref())?;
         self.block.has_snapshot |= modes::plans_on_snapshot(prepared.statement.as_ref());
@@ -168,7 +168,11 @@ impl<B: Backend> Session<'_, B> {
                 return Ok(());
             }
         }
-        self.spend(TURN).await?;
+        let described = match object {
+            Object::Statement(name) => self.statements.get(name)?.clone(),
+            Object::Portal(name) => self.portals.get(name)?.prepared.clone(),
+        };
+        self.spend_on(described.statement.as_ref(), TURN).await?;
         Box::pin(self.describe_now(object)).await
     }
 
@@ -208,7 +212,7 @@ impl<B: Backend> Session<'_, B> {
         if let Some(Scanned::Control(Control::Execute { name, .. })) = &prepared.statement {
             let named = self.named_query(name)?;
             let columns = self.description_of_own(&named, None).await?.columns;
-            return Ok(Description { parameters: prepared.declared.clone(), columns });
+            return Ok(Description::new(prepared.declared.clone(), columns));
         }
         // Its first run may be pending, in another database.
         if let Some(first) = prepared.first_database.get() {
@@ -229,32 +233,58 @@ impl<B: Backend> Session<'_, B> {
                 if self.pending.changes_schema && database.is_some() {
                     self.run_pending().await?;
                 }
-                let mut arguments = Arguments::default();
-                for &oid in prepared.parameter_types() {
-                    arguments.push_parameter(oid, Format::Text, None);
-                }
-                arguments.append(&query.literals);
-                let described =
-                    self.describe_query(database, query, arguments, prepared.expected_columns()).await?;
-                prepared.fix_types(described.parameters[..].into(), described.columns.as_deref());
-                return Ok(described);
+                return self.describe_prepared(database, prepared, query).await;
             }
             Some(Scanned::Control(control)) => control::columns(control),
             _ => None,
         };
-        Ok(Description { parameters: prepared.declared.clone(), columns })
+        Ok(Description::new(prepared.declared.clone(), columns))
+    }
+
+    async fn describe_prepared(
+        &mut self,
+        database: Option<Arc<str>>,
+        prepared: &Prepared,
+        query: &Query,
+    ) -> Result<Description> {
+        let mut arguments = Arguments::default();
+        for &oid in prepared.argument_types() {
+            arguments.push_parameter(oid, Format::Text, None);
+        }
+        arguments.append(&query.literals);
+        let mut statement = self.statement(query, arguments, TEXT);
+        prepared.hold_to_types(&mut statement);
+        let described = self.describe_statement(database, statement).await?;
+        prepared.fix_types(
+            described.parameters[..].into(),
+            described.columns.as_deref(),
+            described.may_be_outdated,
+        );
+        Ok(described)
+    }
+
+    /// A statement whose first run has failed got no types from it, and by its next run its table may have
+    /// been altered. An unnamed one is not worth a round trip, since drivers do not run it twice.
+    pub(super) async fn type_after_failure(&mut self, prepared: Arc<Prepared>) {
+        if let (Some(Scanned::Query(query)), Some(database)) =
+            (&prepared.statement, prepared.first_database.get())
+            && !prepared.is_typed()
+            && prepared.declared.contains(&0)
+            && !self.statements.is_unnamed(&prepared)
+        {
+            // A transaction that has failed can describe nothing, so this goes by what is committed.
+            let failed = self.block.interactive.take();
+            self.describe_prepared(Some(database.clone()), &prepared, query).await.ok();
+            self.block.interactive = failed;
+        }
     }
 
     /// Sees none of the pending statements.
-    pub(super) async fn describe_query(
+    pub(super) async fn describe_statement(
         &mut self,
         database: Option<Arc<str>>,
-        query: &Query,
-        arguments: Arguments,
-        expected_columns: Option<u64>,
+        statement: Statement,
     ) -> Result<Description> {
-        let mut statement = self.statement(query, arguments, TEXT);
-        statement.expected_columns = expected_columns;
         let Some(database) = database else { return Box::pin(self.describe_locally(statement)).await };
         let time_limit = self.timeout(Limit::StatementTimeout, &database);
         let routed = self.routed(database, statement);
@@ -269,12 +299,12 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) async fn execute(&mut self, body: Fields<'_>) -> Result<()> {
         let (name, limit) = body.execute()?;
-        self.spend(1).await?;
-        self.portals.check_size()?;
         let prepared = match self.portals.get(name) {
             Ok(portal) => portal.prepared.clone(),
             Err(error) => return self.check_not_failed(None).and(Err(error)),
         };
+        self.spend_on(prepared.statement.as_ref(), 1).await?;
+        self.portals.check_size()?;
         let Some(statement) = &prepared.statement else {
             self.replies.empty_query();
             return Ok(());
@@ -290,8 +320,8 @@ impl<B: Backend> Session<'_, B> {
         let describe =
             if std::mem::take(&mut portal.owes_description) { Describe::Asked } else { Describe::No };
         let (database, formats) = (portal.database.clone(), portal.formats.clone());
-        let untyped =
-            (!prepared.is_typed() && matches!(statement, Scanned::Query(_))).then(|| prepared.clone());
+        let learns_types = !prepared.is_typed() || prepared.has_guessed_types();
+        let untyped = (learns_types && matches!(statement, Scanned::Query(_))).then(|| prepared.clone());
         let fetch = Some(Fetch { portal: portal.id, limit, untyped });
         let reply = Reply::Rows { describe, formats: formats.clone(), fetch };
         match (std::mem::replace(&mut portal.state, State::Run), statement) {
@@ -302,7 +332,7 @@ impl<B: Backend> Session<'_, B> {
                     .try_for_each(|database| self.check_access(|access| access.check(database, query)))?;
                 self.check_not_overtaken(&binding, query)?;
                 let mut statement = self.statement(query, binding.arguments, formats);
-                statement.expected_columns = prepared.expected_columns();
+                prepared.hold_to_types(&mut statement);
                 self.submit(database, statement, query, reply).await?;
             }
             (State::Bound(binding), Scanned::Control(control)) => {
@@ -360,7 +390,7 @@ fn check_count(bind: &Bind, prepared: &Prepared) -> Result<()> {
 fn arguments(bind: &Bind, prepared: &Prepared, literals: &Arguments) -> Arguments {
     let mut arguments =
         Arguments::with_capacity(bind.value_bytes() + 5 * bind.count + literals.size_in_bytes());
-    for ((format, value), &oid) in bind.values().zip(prepared.parameter_types()) {
+    for ((format, value), &oid) in bind.values().zip(prepared.argument_types()) {
         arguments.push_parameter(oid, format, value);
     }
     arguments.append(literals);

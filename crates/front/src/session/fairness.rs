@@ -6,11 +6,11 @@ use std::{cell::RefCell, collections::BTreeSet, future::poll_fn, pin::pin, sync:
 use host::Debts;
 use sql::{
     ALWAYS_THERE, Engine, RunOptions, Statement, Stop,
-    scan::{Scanned, Scanner},
+    scan::{Control, Scanned, Scanner},
 };
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Session, local::stopped};
+use super::{Session, local::stopped, transaction::Status};
 use crate::{Backend, Front, Routed, Terms, UNCOUNTED_BYTES, link::Link, watch::give_way};
 
 /// Statements, of about a microsecond each, that a session handles before others get their turn.
@@ -193,6 +193,16 @@ impl<B: Backend> Session<'_, B> {
         self.make_room(0).await?;
         self.spent += work;
         Ok(())
+    }
+
+    /// As [`Session::spend`], for a message about a statement. A BEGIN is let through, and the next statement
+    /// is refused instead. Otherwise those that were sent ahead would find no block, and would commit one by one.
+    pub(super) async fn spend_on(&mut self, statement: Option<&Scanned>, work: u32) -> Result<()> {
+        let opens_block = matches!(
+            (statement, &self.block.status),
+            (Some(Scanned::Control(Control::Begin { .. })), Status::Idle)
+        );
+        self.spend(work).await.or_else(|error| if opens_block { Ok(()) } else { Err(error) })
     }
 
     /// Gives the statements, and the bytes that they take beyond their text and literals. A list of roles or of

@@ -358,7 +358,7 @@ impl<'a, B: Backend> Session<'a, B> {
         let is_implicit = scanned.len() > 1;
         let mut statements = scanned.drain(..);
         while let Some(statement) = statements.next() {
-            self.spend(1).await?;
+            self.spend_on(statement.as_ref().ok(), 1).await?;
             self.begin_statement(statement.as_ref().ok(), is_implicit)?;
             let reply = Reply::rows(Describe::IfAny, TEXT);
             match statement? {
@@ -393,6 +393,9 @@ impl<'a, B: Backend> Session<'a, B> {
     /// first error among them instead, as it would have if they had run at once.
     async fn fail(&mut self, error: SqlError) {
         let error = self.answer_without_keeping().await.err().unwrap_or(error);
+        if let Some(prepared) = self.pending.left_untyped.take() {
+            self.type_after_failure(prepared).await;
+        }
         self.renew_cancel();
         if let Some(why) = self.seat.line.ended.get() {
             self.closed = Some(why.clone().into());

@@ -23,7 +23,8 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn settle_types<'p>(&mut self, prepared: &'p Prepared) -> Result<&'p [u32]> {
-        if !prepared.is_typed() {
+        // Outside an interactive transaction a description is proven, which ends a guess.
+        if !prepared.is_typed() || prepared.has_guessed_types() && self.block.interactive.is_none() {
             self.spend(TURN).await?;
             self.description(prepared, None).await?;
         }
@@ -50,13 +51,13 @@ impl<B: Backend> Session<'_, B> {
             fail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\"");
         }
         let mut arguments = Arguments::default();
-        for (&oid, constant) in types.iter().zip(constants) {
-            arguments.push_parameter(oid, Format::Text, constant.text_for(oid)?.map(str::as_bytes));
+        for ((&oid, &declared), constant) in types.iter().zip(prepared.argument_types()).zip(constants) {
+            arguments.push_parameter(declared, Format::Text, constant.text_for(oid)?.map(str::as_bytes));
         }
         arguments.append(&query.literals);
         let formats = if let Reply::Rows { formats, .. } = &reply { formats.clone() } else { TEXT };
         let mut statement = self.statement(query, arguments, formats);
-        statement.expected_columns = prepared.expected_columns();
+        prepared.hold_to_types(&mut statement);
         self.submit(self.route(query)?, statement, query, reply).await
     }
 }

@@ -12,7 +12,7 @@ use super::{
     Session,
     portal::{PortalId, State},
     prepared::Prepared,
-    rewind::Mark,
+    rewind::{Mark, concerns_them_all},
     savepoint::Savepoint,
 };
 use crate::{Backend, Outcome, Routed, copy, limits::Limit, roles};
@@ -48,7 +48,7 @@ pub struct Fetch {
     /// It keeps the rows beyond the limit.
     pub portal: PortalId,
     pub limit: Option<usize>,
-    /// The portal's statement, if it has yet to learn its types.
+    /// The portal's statement, if it has yet to learn its types, or they are a guess.
     pub untyped: Option<Arc<Prepared>>,
 }
 
@@ -83,6 +83,8 @@ pub struct Pending {
     pub changes_schema: bool,
     /// If one of them fails, a savepoint may spare the portals up to this one.
     pub spares_portals: PortalId,
+    /// The one that has just failed, if its answer was to give it its types.
+    pub left_untyped: Option<Arc<Prepared>>,
 }
 
 impl Pending {
@@ -107,6 +109,10 @@ impl Pending {
         self.gaps.iter().any(|gap| gap.mark.savepoint.is_some())
     }
 
+    pub fn sets_sequence(&self) -> bool {
+        self.batch.statements.iter().any(|routed| routed.statement.sets_sequence())
+    }
+
     /// What [`Pending::put_back`] needs to undo a `take`.
     pub fn copy(&self) -> Batch {
         self.batch.clone()
@@ -122,7 +128,7 @@ impl Pending {
         // A statement may have been described since it was passed.
         for (gap, routed) in self.gaps.iter().zip(&mut self.batch.statements) {
             if let Reply::Rows { fetch: Some(Fetch { untyped: Some(prepared), .. }), .. } = &gap.reply {
-                routed.statement.expected_columns = prepared.expected_columns();
+                prepared.hold_to_types(&mut routed.statement);
             }
         }
         std::mem::take(&mut self.batch)
@@ -173,6 +179,9 @@ impl<B: Backend> Session<'_, B> {
                     SqlError::new(SqlState::OUTCOME_UNKNOWN, "a database's owner left a statement unanswered")
                 });
                 self.rewind(gap.mark, &error);
+                if let Reply::Rows { fetch: Some(fetch), .. } = &gap.reply {
+                    self.pending.left_untyped = fetch.untyped.clone().filter(|_| !concerns_them_all(&error));
+                }
                 return Err(if let Reply::Role(role) = gap.reply {
                     roles::store::explain(error, &role)
                 } else {
@@ -196,7 +205,14 @@ impl<B: Backend> Session<'_, B> {
             Reply::Silent | Reply::Role(_) => return,
         };
         if let Some(Fetch { untyped: Some(prepared), .. }) = &fetch {
-            prepared.fix_types(std::mem::take(&mut answer.parameters), answer.columns.as_deref());
+            prepared.fix_types(
+                std::mem::take(&mut answer.parameters),
+                answer.columns.as_deref(),
+                answer.may_be_outdated,
+            );
+            if prepared.has_guessed_types() && prepared.may_write() {
+                self.block.guesses.push(Arc::downgrade(prepared));
+            }
         }
         match (describe, answer.columns.as_deref()) {
             (Describe::No, _) | (Describe::IfAny, None) => {}

@@ -3,14 +3,21 @@
 //! PostgreSQL types a statement at Parse, and its client encodes and decodes by those types from then
 //! on, whatever becomes of the tables or the search path. Here the types come from the first description
 //! or answer. They never change, and every later run carries them to its database's owner.
+//!
+//! Inside a transaction that description or answer may come from its snapshot, or from an owner that has been
+//! replaced, and so from a schema that was gone before the Parse. Declaring such a type could round an amount.
+//! Until the present schema is seen to agree, the parameters' types are therefore a *guess*, which each run checks.
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use sql::{
-    Column,
+    Column, Effect, Statement,
     scan::{Control, Scanned},
 };
 use values::{Result, SqlError, SqlState, fail};
@@ -42,6 +49,7 @@ struct Types {
     parameters: Box<[u32]>,
     /// The fingerprint of its columns, if it returns rows.
     columns: Option<u64>,
+    is_guess: AtomicBool,
 }
 
 impl<B: Backend> Session<'_, B> {
@@ -63,13 +71,32 @@ impl<B: Backend> Session<'_, B> {
 }
 
 impl Prepared {
+    pub fn may_write(&self) -> bool {
+        matches!(&self.statement, Some(Scanned::Query(query)) if query.effect != Effect::Read)
+    }
+
     pub fn is_typed(&self) -> bool {
         self.types.get().is_some()
     }
 
-    /// Only the first call counts.
-    pub fn fix_types(&self, parameters: Box<[u32]>, columns: Option<&[Column]>) {
-        self.types.get_or_init(|| Types { parameters, columns: columns.map(Column::fingerprint) });
+    pub fn has_guessed_types(&self) -> bool {
+        self.types.get().is_some_and(|types| types.is_guess.load(Relaxed))
+    }
+
+    /// Only the first call sets them. What a later one reports has been checked against them.
+    pub fn fix_types(&self, parameters: Box<[u32]>, columns: Option<&[Column]>, may_be_outdated: bool) {
+        self.types.get_or_init(|| Types {
+            parameters,
+            columns: columns.map(Column::fingerprint),
+            is_guess: self.declared.contains(&0).into(),
+        });
+        if !may_be_outdated {
+            self.confirm_types();
+        }
+    }
+
+    pub fn confirm_types(&self) {
+        self.types.get().inspect(|types| types.is_guess.store(false, Relaxed));
     }
 
     /// With 0 for those that are yet to be inferred.
@@ -80,8 +107,19 @@ impl Prepared {
         }
     }
 
-    pub fn expected_columns(&self) -> Option<u64> {
-        self.types.get()?.columns
+    /// What its arguments are declared as. A guess is left for the owner to infer again.
+    pub fn argument_types(&self) -> &[u32] {
+        if self.has_guessed_types() { &self.declared } else { self.parameter_types() }
+    }
+
+    /// Makes a run or description of it fail if it would go by other types than the client does.
+    pub fn hold_to_types(&self, statement: &mut Statement) {
+        let Some(types) = self.types.get() else { return };
+        statement.expected_columns = types.columns;
+        // A portal may have been bound while they were a guess, or unknown.
+        if !types.parameters.is_empty() && statement.leaves_types_to_infer() {
+            statement.expected_parameters = Some(types.parameters.clone());
+        }
     }
 }
 
@@ -106,6 +144,10 @@ impl Statements {
                 format!("prepared statement \"{name}\" does not exist"),
             )
         })
+    }
+
+    pub fn is_unnamed(&self, prepared: &Arc<Prepared>) -> bool {
+        self.unnamed.as_ref().is_some_and(|unnamed| Arc::ptr_eq(unnamed, prepared))
     }
 
     pub fn add(&mut self, name: &str, prepared: Arc<Prepared>) -> Result<()> {

@@ -37,7 +37,7 @@ pub struct InDoubt {
 
 /// Whether an error may be owed to any of the statements that were sent together, or to none. It is
 /// reported on the first, for want of a better place.
-fn concerns_them_all(error: &SqlError) -> bool {
+pub fn concerns_them_all(error: &SqlError) -> bool {
     // Rollbacks, resources, limits, interventions, system errors and internal errors.
     ["40", "53", "54", "57", "58", "XX"].iter().any(|class| error.state.as_str().starts_with(class))
 }

@@ -6,7 +6,11 @@
 //! | ROLLBACK, or an error of ours     | `whole`, undone     | `run`, then dropped |
 //! | ROLLBACK TO, or no more input     | `begin` and `run`   | `run`               |
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use host::Host;
 use sql::scan::{Control, Modes, Scanned};
@@ -16,6 +20,7 @@ use super::{
     Origin, Session, modes,
     pending::{Batch, Pending},
     portal::State,
+    prepared::Prepared,
     savepoint::Savepoint,
 };
 use crate::{
@@ -50,6 +55,8 @@ pub struct Block<T> {
     pub changes_roles: bool,
     /// For the audit log, if it commits.
     pub changes: Vec<Change>,
+    /// Writes whose types were a guess when they ran. A commit has run them again, and so confirms those.
+    pub guesses: Vec<Weak<Prepared>>,
     /// The innermost.
     pub savepoint: Option<Arc<Savepoint>>,
     /// Of the databases that it has used, the one that lets it stay idle least long.
@@ -73,6 +80,7 @@ impl<T> Default for Block<T> {
             interactive: None,
             changes_roles: false,
             changes: Vec::new(),
+            guesses: Vec::new(),
             savepoint: None,
             least_patient: None,
             sent_bytes: 0,
@@ -163,9 +171,13 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Assumes that no savepoint will be needed. If a statement under one fails, nothing was committed,
-    /// and all run again interactively, so that the client can roll back to it and go on.
+    /// and all run again interactively, so that the client can roll back to it and go on. A `setval` must
+    /// not run twice, so with one they run interactively from the start.
     async fn run_whole(&mut self, ending: Ending) -> Result<Option<SqlError>> {
         let again = self.pending.is_under_savepoint().then(|| self.pending.copy());
+        if again.is_some() && self.pending.sets_sequence() {
+            return Box::pin(self.end_interactive(ending)).await;
+        }
         let Batch { statements, time_limit } = self.take_batch();
         let mut outcome = {
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
@@ -255,6 +267,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn forget_transaction(&mut self, committed: bool) {
         if committed {
             self.report_changes("committed");
+            self.block.guesses.iter().filter_map(Weak::upgrade).for_each(|it| it.confirm_types());
         }
         self.block = Block::default();
         self.portals.clear();

@@ -205,6 +205,34 @@ async fn a_long_query_lets_others_in_and_can_be_cancelled() {
     assert!(wire.receive_until_ready(1).await.ends_with("E(57014) Z(I)"));
 }
 
+/// Were it to fall on the BEGIN, the statements after that would each commit by themselves.
+#[tokio::test]
+async fn a_cancellation_never_takes_a_transaction_out_of_its_block() {
+    for begin in ["Q BEGIN", "P - BEGIN | B - - | E - | S", "P - BEGIN | B - - | DP - | E - | S"] {
+        // A session looks for a cancellation between its turns, and one of these ends a turn just before BEGIN.
+        for before in 250..260 {
+            let (server, mut wire) = Server::with_table().await;
+            server.databases.fail_next(Fault::Hang);
+            let idling = format!("Q {}", "CLOSE ALL;".repeat(before));
+            let request =
+                [&16_u32.to_be_bytes(), &80_877_102_u32.to_be_bytes(), &wire.cancel_key[..]].concat();
+            let mut canceller = Wire::new(server.accept().0);
+            tokio::task::yield_now().await;
+            wire.send(&format!(
+                "Q SET statement_timeout = 20 | {idling} | {begin} | Q DELETE FROM t | Q COMMIT"
+            ))
+            .await;
+            canceller.write(&request).await;
+            let replies = wire.receive_until_ready(5).await;
+            assert!(
+                replies.ends_with("Z(E) C(ROLLBACK) Z(I)"),
+                "{}",
+                replies.replace("C(CLOSE CURSOR ALL) ", "")
+            );
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_savepoint_neither_repeats_nor_undoes_an_unknown_outcome() {
     let (server, mut wire) = Server::with_table().await;

@@ -88,3 +88,27 @@ async fn sessions_follow_the_model_with_a_fault_at_every_call() {
     println!("{number} conversations");
     assert_eq!(Vec::from_iter(seen), ["40001", "40003", "57014"]);
 }
+
+#[tokio::test]
+async fn a_lost_connection_commits_nothing_that_it_did_not_ask_to() {
+    let server = Server::new(Config::default());
+    create_tables(server.accept().0).await;
+    let mut auditor = Line::open(server.accept().0).await.unwrap();
+    let mut number = 0;
+    for round in fuzz::rounds(300) {
+        for (place, cut) in Conversation::generate(0, fuzz::seed(1) << 32 | round).cuts().enumerate() {
+            for fault in [None, Some((place % 4, Fault::LoseReply))] {
+                number += 1;
+                let mut conversation = cut.clone();
+                conversation.number = number;
+                let line = Line::open(server.accept().0).await.unwrap();
+                server.databases.fail_call(fault);
+                let mut replies = conversation.hang_up(line, pause).await.unwrap();
+                server.databases.fail_call(None);
+                replies.extend(conversation.audit(&mut auditor).await.unwrap());
+                check(&conversation, &replies).unwrap_or_else(|it| panic!("with {fault:?}\n{it}"));
+            }
+        }
+    }
+    println!("{number} conversations");
+}

@@ -161,7 +161,7 @@ async fn grants_go_with_their_database() {
 async fn a_drop_makes_no_roles_and_sees_those_of_its_own_transaction() {
     let (server, mut wire) = Server::with_table().await;
     wire.check("Q DROP DATABASE m1", "C(DROP DATABASE) Z(I)").await;
-    assert_eq!(server.databases.take_calls(), "exists(pg_access) whole(m1)");
+    assert_eq!(server.databases.take_calls(), "exists(pg_access) whole(pg_access,m1)");
     wire.check(
         "Q CREATE DATABASE m2; CREATE ROLE first; GRANT ALL ON DATABASE m2 TO first; DROP SCHEMA m2",
         "C(CREATE DATABASE) C(CREATE ROLE) C(GRANT) C(DROP SCHEMA) Z(I)",
@@ -189,4 +189,16 @@ async fn idle_roles_cost_nothing() {
     let before = server.databases.calls_of_duties();
     tokio::time::sleep(Duration::from_millis(4500)).await;
     assert_eq!(server.databases.calls_of_duties(), before);
+}
+
+#[tokio::test]
+async fn a_database_or_role_keeps_its_oid_whatever_else_is_listed() {
+    let (_server, administrator) = platform().await;
+    let oids = "SELECT max(oid::bigint) FILTER (WHERE datname = 'theirs') FROM pg_database; \
+                SELECT oid FROM pg_roles WHERE rolname = 'merchant'";
+    let before = ask(&administrator, oids).await;
+    assert_eq!(ask(&administrator, "CREATE DATABASE earlier; CREATE ROLE earlier").await, "");
+    assert_eq!(ask(&administrator, oids).await, before);
+    let by_name = ask(&administrator, "SELECT oid FROM pg_database WHERE datname = 'theirs'").await;
+    assert_eq!(before.split(',').next(), Some(&*by_name));
 }

@@ -66,6 +66,15 @@ async fn a_portal_keeps_the_types_that_it_was_bound_with() {
     user.check("E c | S | Q TABLE v", "C(INSERT 0 1) Z(T) T(a:700) D(1999) C(SELECT 1) Z(T)").await;
 }
 
+#[tokio::test]
+async fn a_statement_whose_first_run_fails_has_its_types_all_the_same() {
+    let (_server, mut user, mut migrator) = user_and_migrator("a int CHECK (a > 0)").await;
+    user.check("P p INSERT INTO v VALUES ($1) | B - p %0 | E - | S", "E(23514) Z(I)").await;
+    migrator.check("Q ALTER TABLE m1.v ALTER a TYPE real", "C(ALTER TABLE) Z(I)").await;
+    user.check("B - p %1999 | E - | S", "2 C(INSERT 0 1) Z(I)").await;
+    user.check("Q TABLE v", "T(a:700) D(1999) C(SELECT 1) Z(I)").await;
+}
+
 fn change(random: &mut impl Rng) -> &'static str {
     const CHANGES: &[&str] = &[
         "ALTER TABLE v ALTER a TYPE real",

@@ -41,7 +41,7 @@ impl Conversation {
             .extend([true, false].map(|commits| Message::Query(vec![Sql::End { commits, chains: false }])));
         messages.push(Message::Query(Vec::new()));
         let pauses = (0..2 * messages.len()).filter(|_| random.random_bool(pausing)).collect();
-        Self { number, messages, pauses }
+        Self { number, messages, pauses, last_bytes: None }
     }
 }
 

@@ -90,7 +90,7 @@ enum Message {
     Sync,
 }
 
-/// What a client sends. It begins in `m1`, and leaves no transaction open.
+/// What a client sends. It begins in `m1`, and leaves no transaction open unless it is cut short.
 #[derive(Clone)]
 pub struct Conversation {
     /// Must be new to the tables.
@@ -98,6 +98,8 @@ pub struct Conversation {
     messages: Vec<Message>,
     /// The client pauses before these messages on the wire, long enough for the server to catch up.
     pauses: Vec<usize>,
+    /// What else was on its way when the client hung up, if it does. Nothing in it asks for a reply.
+    last_bytes: Option<Vec<u8>>,
 }
 
 impl Conversation {
@@ -186,21 +188,62 @@ impl Conversation {
         bursts
     }
 
-    /// Sends it all without waiting for a reply, and then takes the replies.
-    pub async fn hold<S: AsyncRead + AsyncWrite + Unpin>(
+    async fn send<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         line: &mut Line<S>,
         pause: impl AsyncFn(),
-    ) -> io::Result<Vec<String>> {
+    ) -> io::Result<()> {
         for (index, burst) in self.bursts().iter().enumerate() {
             if index > 0 {
                 pause().await;
             }
             line.send(burst).await?;
         }
+        Ok(())
+    }
+
+    /// Sends it all without waiting for a reply, and then takes the replies.
+    pub async fn hold<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        line: &mut Line<S>,
+        pause: impl AsyncFn(),
+    ) -> io::Result<Vec<String>> {
+        self.send(line, pause).await?;
         // No other message is answered as an empty query is.
         let mut replies = line.read_through("I").await?;
         replies.extend(line.read_through("Z").await?);
+        Ok(replies)
+    }
+
+    /// The same conversation, lost in the middle of each of its messages in turn.
+    pub fn cuts(&self) -> impl Iterator<Item = Self> {
+        (1..self.messages.len()).filter_map(|lost| {
+            let asks =
+                |message: &Message| matches!(message, Message::Query(_) | Message::Sync | Message::Flush);
+            let (whole, rest) =
+                self.messages[..lost].split_at(self.messages[..lost].iter().rposition(asks)? + 1);
+            let rest = rest.iter().flat_map(|message| self.written(message));
+            let written = Vec::from_iter(rest.chain(self.written(&self.messages[lost]).drain(..1)));
+            let mut last_bytes = notation::encode(&written.join(" | "));
+            last_bytes.pop();
+            Some(Self { messages: whole.into(), last_bytes: Some(last_bytes), ..self.clone() })
+        })
+    }
+
+    /// Sends one of [`Conversation::cuts`] and hangs up. Only the client's half of the connection is closed,
+    /// so that what the server goes on to do can be overheard. The audit needs another connection.
+    pub async fn hang_up<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        mut line: Line<S>,
+        pause: impl AsyncFn(),
+    ) -> io::Result<Vec<String>> {
+        self.send(&mut line, pause).await?;
+        line.stream.write_all(self.last_bytes.as_deref().unwrap_or_default()).await?;
+        line.stream.shutdown().await?;
+        let mut replies = Vec::new();
+        while let Ok(next) = line.read_through("").await {
+            replies.extend(next);
+        }
         Ok(replies)
     }
 

@@ -130,6 +130,8 @@ impl Client {
                 // A step whose reply was lost may have changed its overlay, or may yet.
                 Cause::Unreachable | Cause::Lost if matches!(task, Task::Step { .. }) => Duration::ZERO,
                 Cause::Lost if !task.is_repeatable() => Duration::ZERO,
+                // Nothing can commit, but the entry that keeps its `setval` may be in the bucket.
+                Cause::Fenced if task.sets_sequence() => Duration::ZERO,
                 // It may be the request that kills them, and it must not be taken to every node in turn.
                 Cause::Lost if losses > 1 => Duration::ZERO,
                 // Long enough to find that a process has died, and not to wait out one that is paused.
@@ -184,6 +186,8 @@ impl Client {
                     // The answers are newer than the error, which must be true of their moment too.
                     if told.answers.is_empty() || Box::pin(self.has_no_lease(&shard)).await? {
                         return Ok(Told { error: Some(error), ..told });
+                    } else if plan.parts.iter().any(|part| part.sets_sequence()) {
+                        return Err(Cause::Conflict.into());
                     }
                     plan = whole.clone();
                 }
@@ -245,8 +249,12 @@ impl Client {
         let (shard, statement) = (ShardId(routed.database), Arc::new(routed.statement));
         let task = Task::Describe { statement: statement.clone(), terms: routed.terms, pin, early };
         match self.ask(&shard, task, *shard.0 == *ALWAYS_THERE, cancel).await {
-            Ok(Reply::Described(described)) => described.into_inner(),
-            Ok(Reply::Forecast(description)) if early => Ok(description),
+            Ok(Reply::Described(described)) => {
+                described.into_inner().map(|it| Description { may_be_outdated: pin.is_some(), ..it })
+            }
+            Ok(Reply::Forecast(description)) if early => {
+                Ok(Description { may_be_outdated: true, ..description })
+            }
             Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
             Err(Refusal::NoSuchShard(shard)) => {
                 let options = on_nothing(&shard);

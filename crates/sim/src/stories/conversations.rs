@@ -35,6 +35,50 @@ pub async fn conversations_follow_the_model(cluster: &Cluster) -> Step {
     Ok(())
 }
 
+/// A deposed owner, or a transaction's snapshot, still has `cents` as a `real`. A statement that is prepared
+/// after that was changed must not round an amount, however it came by its types and whenever it runs.
+pub async fn a_statement_is_typed_by_an_outdated_schema(cluster: &Cluster) -> Step {
+    const AMOUNT: &str = "123456789";
+    let ask = async |node: usize, request: &str| {
+        let replies = async { open(cluster, node).await?.ask(request).await };
+        replies.await.ok().filter(|replies| !has_error(replies))
+    };
+    let create = "Q CREATE DATABASE m1; CREATE TABLE t (cents real); CREATE TABLE other (n int)";
+    ask(0, create).await.ok_or(Halt::Astray)?;
+    let owner = cluster.owner_of("m1").ok_or(Halt::Astray)?;
+    let (other, mut line) = ((owner + 1) % 3, open(cluster, owner).await.map_err(|_| Halt::Astray)?);
+    cluster.sleep(secs(2)).await;
+    let ignorance = cluster.dice.chance(0.7).then(|| cluster.make_zombie(owner));
+    if ignorance.is_none() {
+        line.ask("Q BEGIN; TABLE other").await.map_err(|_| Halt::Astray)?;
+    }
+    cluster.expect(async || ask(other, "Q ALTER TABLE t ALTER cents TYPE bigint").await.is_some()).await?;
+
+    let learning = cluster.dice.pick(&["DS pay", "B - pay 1 | E -"]);
+    let converse = async {
+        line.ask("Q BEGIN; INSERT INTO other VALUES (1)").await?;
+        line.ask(&format!("P pay INSERT INTO t VALUES ($1) | {learning} | S")).await?;
+        line.ask("Q ROLLBACK").await?;
+        drop(ignorance);
+        for _ in 0..100 {
+            let replies = line.ask(&format!("B - pay {AMOUNT} | E - | S")).await?;
+            if !replies.iter().any(|reply| reply == "E(40001)") {
+                break;
+            }
+            cluster.sleep(millis(200)).await;
+        }
+        io::Result::Ok(())
+    };
+    // A node that is cut off closes its sessions, and then the statement is gone.
+    converse.await.ok();
+    cluster.expect(async || ask(other, "Q TABLE t").await.is_some()).await?;
+    let stored = ask(other, &format!("Q SELECT cents FROM t WHERE cents <> {AMOUNT}")).await;
+    match stored.ok_or(Halt::Astray)?.iter().find(|reply| reply.starts_with('D')) {
+        Some(row) => Err(Halt::Wrong(format!("{AMOUNT} was stored as {row} after {learning}"))),
+        None => Ok(()),
+    }
+}
+
 async fn open(cluster: &Cluster, node: usize) -> io::Result<Line<Box<dyn Stream>>> {
     Line::open(cluster.connect(node)?).await
 }

@@ -40,6 +40,38 @@ pub async fn no_value_is_given_twice(cluster: &Cluster) -> Step {
     drawn.and(ended)
 }
 
+/// Such a transaction could be tried whole, and then again a statement at a time. Its `setval` would then
+/// take the sequence back over what others have drawn in between.
+pub async fn a_setval_comes_before_an_error_under_a_savepoint(cluster: &Cluster) -> Step {
+    let (database, is_over) = (database_name(0), Cell::new(false));
+    let mut setter = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    let mut drawer = cluster.log_in(1).await.map_err(|_| Halt::Astray)?;
+    setter.query(&format!("CREATE SEQUENCE {database}.ids")).await.map_err(|_| Halt::Astray)?;
+    let set = async {
+        let ending = cluster.dice.pick(&["COMMIT", "ROLLBACK"]);
+        let script = format!(
+            "BEGIN; SELECT setval('{database}.ids', 1000); SAVEPOINT s; SELECT * FROM {database}.absent; {ending}"
+        );
+        cluster.sleep(cluster.dice.up_to(millis(200))).await;
+        setter.query(&script).await.ok();
+        cluster.sleep(millis(500)).await;
+        is_over.set(true);
+    };
+    let draw = async {
+        let mut values = Vec::new();
+        while !is_over.get() {
+            let drawn = drawer.query(&format!("SELECT nextval('{database}.ids')")).await;
+            values.extend(drawn.ok().and_then(|answers| answers[0].rows[0].integer(0)));
+            cluster.sleep(millis(1)).await;
+        }
+        values
+    };
+    match join!(set, draw).1 {
+        values if values.is_sorted_by(|earlier, later| earlier < later) => Ok(()),
+        values => Err(Halt::Wrong(format!("the sequence gave {values:?}"))),
+    }
+}
+
 /// A sequence that only one client uses, so that it may set it, and the last value that it saw there.
 struct Own {
     name: String,
@@ -70,7 +102,7 @@ impl Draws<'_> {
         };
         let mut own =
             own.unwrap_or_else(|| Own { name: format!("{}.s{:x}", self.database(), dice.bits()), last: 0 });
-        let mut script = vec!["SET statement_timeout = 0".to_owned(), "BEGIN".into()];
+        let mut script = vec!["BEGIN".to_owned()];
         script.extend(is_new.then(|| format!("CREATE SEQUENCE {}", own.name)));
         script.push("SAVEPOINT s".into());
         script.extend((0..dice.within(1..7)).map(|_| self.statement(&own.name)));

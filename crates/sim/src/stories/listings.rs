@@ -14,12 +14,7 @@ use crate::{Cluster, Halt, millis, secs, storm::storm};
 
 async fn send(cluster: &Cluster, node: usize, style: Style, sql: &[&str]) -> Result<Vec<Answer>, Failure> {
     let statements: Vec<_> = sql.iter().copied().map(Statement::new).collect();
-    let attempt = async {
-        let mut connection = cluster.log_in(node).await?;
-        // A clock that jumps would rightly end a statement that has a time limit.
-        connection.query("SET statement_timeout = 0").await?;
-        connection.transaction(style, &statements).await
-    };
+    let attempt = async { cluster.log_in(node).await?.transaction(style, &statements).await };
     cluster.world.timeout(secs(20), attempt).await.unwrap_or(Err(Failure::Unknown("no answer".into())))
 }
 
@@ -74,12 +69,28 @@ pub async fn two_create_what_the_other_looked_for(cluster: &Cluster) -> Step {
     check(first.is_none() || second.is_none(), || format!("both were created after: {question}"))
 }
 
+/// The grant is acknowledged before the DROP commits, so it must not pass to the next database of that name.
+pub async fn the_first_grant_races_a_drop(cluster: &Cluster) -> Step {
+    let name = format!("x{:x}", cluster.dice.bits());
+    let run =
+        async |node, sql: &str| send(cluster, node, Style::Text, &[sql]).await.map_err(|_| Halt::Astray);
+    run(0, &format!("CREATE DATABASE {name}")).await?;
+    let mut dropper = cluster.log_in(1).await.map_err(|_| Halt::Astray)?;
+    dropper.query(&format!("BEGIN; DROP DATABASE {name}")).await.map_err(|_| Halt::Astray)?;
+    run(2, &format!("CREATE ROLE first; GRANT ALL ON DATABASE {name} TO first")).await?;
+    if dropper.query("COMMIT").await.is_err() {
+        run(1, &format!("DROP DATABASE {name}")).await?;
+    }
+    let grants = run(0, "SELECT FROM pg_access.grants").await?;
+    check(grants[0].rows.is_empty(), || "a grant has outlived its database".into())
+}
+
 /// Twin databases, a role and a row come and go in one transaction, and must be seen all or none.
 struct Twins<'a> {
     cluster: &'a Cluster,
     register: String,
     is_over: Cell<bool>,
-    answered: Cell<u32>,
+    lists_given: Cell<u32>,
 }
 
 impl Twins<'_> {
@@ -132,20 +143,21 @@ impl Twins<'_> {
             );
             let agree = counts.iter().all(|&count| count % 2 == 0 && count == counts[0]);
             check(agree, || format!("{asked:?} gave {counts:?}"))?;
-            self.answered.set(self.answered.get() + counts.len() as u32);
+            let lists = asked.iter().take(counts.len()).filter(|question| question.contains(twins));
+            self.lists_given.set(self.lists_given.get() + lists.count() as u32);
             cluster.sleep(cluster.dice.up_to(millis(200)) + millis(10)).await;
         }
         Ok(())
     }
 }
 
-/// Returns how many answers were checked.
+/// Returns how many lists of databases were checked.
 async fn twins_during(cluster: &Cluster, weather: impl Future<Output = Step>) -> Step<u32> {
     let register = format!("{}.twins", database_name(0));
     send(cluster, 0, Style::Text, &[&format!("CREATE TABLE {register} (n BIGINT)")])
         .await
         .map_err(|_| Halt::Astray)?;
-    let twins = Twins { cluster, register, is_over: Cell::default(), answered: Cell::default() };
+    let twins = Twins { cluster, register, is_over: Cell::default(), lists_given: Cell::default() };
     let weather = async {
         let ended = weather.await;
         twins.is_over.set(true);
@@ -154,15 +166,16 @@ async fn twins_during(cluster: &Cluster, weather: impl Future<Output = Step>) ->
     // The weather must run its course even if an answer is wrong.
     let (ended, watched) =
         join!(weather, async { try_join!(twins.come_and_go(), try_join_all((0..3).map(|_| twins.watch()))) });
-    watched.and(ended).map(|()| twins.answered.get())
+    watched.and(ended).map(|()| twins.lists_given.get())
 }
 
 pub async fn twins_come_and_go(cluster: &Cluster) -> Step {
     let calm = async {
-        cluster.sleep(secs(8)).await;
+        cluster.sleep(secs(15)).await;
         Ok(())
     };
-    check(twins_during(cluster, calm).await? > 0, || "no list was ever given".into())
+    let lists = twins_during(cluster, calm).await?;
+    check(lists > 0, || "no list was ever given".into())
 }
 
 pub async fn twins_come_and_go_in_a_storm(cluster: &Cluster) -> Step {

@@ -43,8 +43,9 @@ pub enum Keyword {
     Sized,
     /// PRECEDING or FOLLOWING.
     FrameBound,
-    /// A function that changes the sequence named by its first argument.
-    WritesNamed,
+    /// The two functions that change the sequence named by their first argument.
+    Nextval,
+    Setval,
     /// A function that looks up the relation named by its first argument.
     ReadsNamed,
     Regclass,
@@ -99,7 +100,8 @@ impl Keyword {
             | b"second" | b"float" | b"bit" | b"varbit" | b"current_timestamp" | b"current_time"
             | b"localtimestamp" | b"localtime" => Self::Sized,
             b"preceding" | b"following" => Self::FrameBound,
-            b"nextval" | b"setval" => Self::WritesNamed,
+            b"nextval" => Self::Nextval,
+            b"setval" => Self::Setval,
             b"currval" | b"to_regclass" | b"pg_get_serial_sequence" => Self::ReadsNamed,
             b"regclass" => Self::Regclass,
             b"current_database" | b"current_catalog" | b"current_schema" | b"current_schemas"

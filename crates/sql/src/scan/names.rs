@@ -133,6 +133,7 @@ pub struct Walk {
     creating_index: bool,
     pub names: Names,
     pub writes: bool,
+    pub sets_sequence: bool,
     pub manages_database: bool,
 }
 
@@ -281,12 +282,17 @@ impl Walk {
 
     fn function(&mut self, name: Kind) {
         let Kind::Word(name) = name else { return };
-        self.writes |= name == Keyword::WritesNamed;
+        self.writes |= matches!(name, Keyword::Nextval | Keyword::Setval);
+        self.sets_sequence |= name == Keyword::Setval;
         self.names.lists_sessions |= name == Keyword::Signals;
         self.names.asks_own_process |= name == Keyword::BackendPid;
         self.names.catalog |= matches!(
             name,
-            Keyword::WritesNamed | Keyword::ReadsNamed | Keyword::Regclass | Keyword::OfDatabase
+            Keyword::Nextval
+                | Keyword::Setval
+                | Keyword::ReadsNamed
+                | Keyword::Regclass
+                | Keyword::OfDatabase
         );
     }
 

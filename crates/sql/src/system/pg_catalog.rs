@@ -1,7 +1,10 @@
 //! The tables of `pg_catalog` that clients are known to read. The system's own relations and
 //! functions are not listed in them, and those for features that we lack are empty.
 
+use std::collections::BTreeSet;
+
 use values::{Category, Type};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     ADMINISTRATOR, Row, Table,
@@ -23,12 +26,25 @@ pub const CLASSES: &[(&str, Id)] = &[
     ("pg_constraint", 2606),
     ("pg_namespace", 2615),
 ];
-const FIRST_DATABASE: Id = 16_384;
-const FIRST_ROLE: Id = 16_384;
+/// Those below it are PostgreSQL's own.
+const FIRST_OID: Id = 16_384;
 const HEAP: Id = 2;
 const BTREE: Id = 403;
 const HASH: Id = 405;
 const COLLATIONS: [(&str, Id); 4] = [("default", 100), ("C", 950), ("POSIX", 951), ("ucs_basic", 12_340)];
+
+/// Nothing numbers databases or roles, so their oids are hashes of their names, and do not depend on what
+/// else is listed. Where two in a list collide, the later takes the next that is free. All fit an `int4`.
+fn oids_of<'a>(names: impl Iterator<Item = &'a String>) -> impl Iterator<Item = Id> {
+    let mut taken = BTreeSet::new();
+    names.map(move |name| {
+        let mut oid = FIRST_OID + (xxh3_64(name.as_bytes()) % 2_000_000_000) as Id;
+        while !taken.insert(oid) {
+            oid += 1;
+        }
+        oid
+    })
+}
 
 const fn empty(name: &'static str, columns: &'static str) -> Table {
     Table { name, columns, rows: |_| Vec::new() }
@@ -142,7 +158,8 @@ pub const TABLES: &[Table] = &[
             daticulocale:text datacl:text[]",
         rows: |context| {
             let names = context.databases.as_deref().unwrap_or_default();
-            names.iter().zip(FIRST_DATABASE..).map(|((name, limit), oid)| row![oid: oid, datname: name, datconnlimit: *limit]).collect()
+            let oids = oids_of(names.iter().map(|(name, _)| name));
+            names.iter().zip(oids).map(|((name, limit), oid)| row![oid: oid, datname: name, datconnlimit: *limit]).collect()
         },
     },
     Table {
@@ -150,8 +167,9 @@ pub const TABLES: &[Table] = &[
         columns: "rolname:name rolsuper:bool=f rolinherit:bool=t rolcreaterole:bool=f rolcreatedb:bool=f rolcanlogin:bool=t
             rolreplication:bool=f rolconnlimit:int4=-1 rolvaliduntil:timestamptz rolbypassrls:bool=f oid:oid",
         rows: |context| {
-            let others = context.roles.as_deref().unwrap_or_default().iter().zip(FIRST_ROLE..);
-            let others = others.map(|((name, may_log_in, limit), oid)| {
+            let others = context.roles.as_deref().unwrap_or_default();
+            let oids = oids_of(others.iter().map(|(name, ..)| name));
+            let others = others.iter().zip(oids).map(|((name, may_log_in, limit), oid)| {
                 row![oid: oid, rolname: name, rolcanlogin: *may_log_in, rolconnlimit: *limit]
             });
             let administrator = row![oid: ADMINISTRATOR, rolname: "postgres", rolsuper: true, rolcreaterole: true, rolcreatedb: true];

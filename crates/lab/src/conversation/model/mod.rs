@@ -22,7 +22,9 @@ type Rows = Vec<(Database, Row)>;
 /// Checks a conversation's replies, followed by those of its audit. Returns the faults that they show.
 pub fn check(conversation: &Conversation, replies: &[String]) -> Result<Vec<&'static str>, String> {
     let audit = Message::Query(Conversation::AUDIT.into());
-    let steps: Vec<_> = conversation.messages.iter().chain([&audit]).flat_map(steps).collect();
+    let hang_up = conversation.last_bytes.is_some().then_some(Step::HangUp);
+    let steps =
+        Vec::from_iter(conversation.messages.iter().flat_map(steps).chain(hang_up).chain(steps(&audit)));
     let (mut readings, mut furthest) = (vec![Model::new(&steps, replies)], Trace::DEAF);
     while let Some(mut model) = readings.pop() {
         while model.at < steps.len() && model.trace.missed.is_none() {
@@ -48,9 +50,16 @@ pub fn check(conversation: &Conversation, replies: &[String]) -> Result<Vec<&'st
 #[derive(Clone, Copy)]
 enum Step<'a> {
     QueryStart,
-    Statement { sql: Sql, is_alone: bool },
-    QueryEnd { is_empty: bool },
+    Statement {
+        sql: Sql,
+        is_alone: bool,
+    },
+    QueryEnd {
+        is_empty: bool,
+    },
     Extended(&'a Message),
+    /// The connection is lost, and what follows is said on a new one.
+    HangUp,
 }
 
 fn steps(message: &Message) -> Vec<Step<'_>> {
@@ -183,6 +192,9 @@ impl<'a> Model<'a> {
 
     fn step(&mut self) {
         let step = self.steps[self.at];
+        if let Step::HangUp = step {
+            return self.hang_up();
+        }
         let ends_request = matches!(step, Step::QueryEnd { .. } | Step::Extended(Message::Sync));
         let is_dropped = match step {
             Step::Extended(Message::Flush) => true,
@@ -233,7 +245,16 @@ impl<'a> Model<'a> {
                 Ok(())
             }
             Step::Extended(message) => self.extended(message),
+            Step::HangUp => unreachable!("it is not attempted"),
         }
+    }
+
+    /// Only what was committed, or may have been, outlasts a connection.
+    fn hang_up(&mut self) {
+        self.foreseen.get_or_insert(Foreseen::Rollback);
+        (self.dropping, self.reported, self.settings.application) = (Dropping::Nothing, None, None);
+        self.start_transaction();
+        self.at += 1;
     }
 
     fn extended(&mut self, message: &Message) -> Outcome {

@@ -181,7 +181,8 @@ impl Interactive {
                 self.touched.iter().map(|touched| touched.shard.clone()).collect();
         }
         // The step may still run, so after ROLLBACK TO its pin could not be trusted.
-        if let Refusal::Retry(Cause::Unreachable | Cause::Lost | Cause::Overloaded) = refusal {
+        if let Refusal::Retry(Cause::Unreachable | Cause::Lost | Cause::Overloaded | Cause::Overdue) = refusal
+        {
             self.touched[index].pin = self.client.node.life().token();
         }
         refusal
@@ -200,10 +201,11 @@ impl Interactive {
         let reveal = Reveal { early_counts, when_settled: touched.revealed || alone };
         if reveal.when_settled || (early_counts && statements.iter().all(Statement::may_write)) {
             match self.step(index, statements, reveal, cancel).await? {
-                Reply::Early(counts) => return Ok(counts.into_inner()),
+                Reply::Early(counts) => return Ok(perhaps_outdated(counts.into_inner())),
                 Reply::Told(told) => {
-                    self.touched[index].revealed = true;
-                    return Ok(told.into_inner());
+                    let (touched, told) = (&mut self.touched[index], told.into_inner());
+                    touched.revealed = true;
+                    return Ok(if touched.footing == Footing::Tip { told } else { perhaps_outdated(told) });
                 }
                 Reply::Withheld => {}
                 reply => return Err(Refusal::unexpected(reply)),
@@ -340,6 +342,11 @@ impl Interactive {
             life.tell(life.route(&touched.shard).node, Notice::Unpin(touched.pin, ended));
         }
     }
+}
+
+fn perhaps_outdated(mut told: Told) -> Told {
+    told.answers.iter_mut().for_each(|answer| answer.may_be_outdated = true);
+    told
 }
 
 impl Transaction for Interactive {
