@@ -11,6 +11,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [The owner says how busy a shard is, and everyone locks in that order](lock-order.md)
 - [A lock that outlives its version runs again](waves-of-aborts.md)
 - [A verdict that its coordinator has in hand is not forced](forcing-storms.md)
+- [One decision log, in place of chained records](one-decision-log.md)
 - [Transactions that fight over a row take turns](turns.md)
 - [A transaction across databases that was refused for 60 s](cold-parts.md)
 
