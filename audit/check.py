@@ -14,7 +14,7 @@ import json
 import math
 
 from mass_death import LONG_WALK
-from workload import CELLS, DATABASES, GUARD, OPENING_CENTS, TENANTS, pad
+from workload import ALL_CELLS, DATABASES, GUARD, OPENING_CENTS, TENANTS, pad
 
 CHECKS = [
     "lost", "resurrected", "torn", "invented", "answer", "refusal", "stale", "order",
@@ -192,7 +192,7 @@ class Checker:
         """The version of each thing that an answer shows, or None where it shows no version at all."""
         op, db, rows = step["op"], step.get("db"), step["rows"]
         if op in ("append", "read", "scan"):
-            expected = len(CELLS) + 2 if op == "scan" else 0 if step.get("blind") else 1
+            expected = len(ALL_CELLS) if op == "scan" else 0 if step.get("blind") else 1
             if len(rows) != expected or (op == "append" and step["tag"] != "UPDATE 1"):
                 self.fail("answer", f"{where} heard {step['tag']} and {len(rows)} rows")
             for cell, n, trail, cents, digest in rows:
@@ -268,6 +268,8 @@ class Checker:
             if code := step.get("error"):
                 allowed = ["40001", "40003", "57P01", *MISTAKES.get(step["op"], [])]
                 allowed += ["57014"] * bool(transaction["interrupt"]) + ["25P02", "3B001"] * failed
+                allowed += ["3D000"] * (step["op"] == "lodge" and step["effect"] == "drop")
+                allowed += ["22P03"] * (step.get("format") == "binary")  # A type changed just before COPY began.
                 if code not in allowed:
                     self.fail("error", f"{transaction['id']} heard {code} {step['message']} for {step['sql']}")
                 calm = transaction["end"] < self.record["events"][1]["at"]

@@ -17,6 +17,7 @@ from psycopg.pq import DiagnosticField, ExecStatus, TransactionStatus
 from workload import Planner, Specialist, plain, statement
 
 STYLES = {"string": 5, "pipeline": 3, "prepared": 3, "synced": 1, "interactive": 3}
+UNDOING = ("synced", "interactive", "burst")  # A burst with savepoints has one statement in each query.
 LOST = (psycopg.OperationalError, OSError, TimeoutError)
 
 
@@ -135,7 +136,7 @@ def outcome(steps, style, lost):
             errors.append(step["error"])
         if step["op"] == "savepoint":
             savepoints[step.get("name")] = len(errors)  # If it failed itself, there is nothing to go back to.
-        elif step["op"] == "undo" and "sent" in step and "error" not in step and style in ("synced", "interactive"):
+        elif step["op"] == "undo" and "sent" in step and "error" not in step and style in UNDOING:
             # ROLLBACK TO takes back an error too, unless it ended the session. In other styles an error skips it.
             saved = savepoints[step.get("name")]
             errors[saved:] = [code for code in errors[saved:] if code == "57P01"]
@@ -152,6 +153,8 @@ def outcome(steps, style, lost):
 class Client:
     """Runs transactions one after another, and appends each to the record."""
 
+    session_type = Session
+
     def __init__(self, name, seed, record, planner=Planner):
         self.random, self.record = random.Random(f"{seed}/{name}"), record
         self.name, self.planner, self.session, self.count = name, planner(self.random, name), None, 0
@@ -159,7 +162,7 @@ class Client:
     async def connect(self, address, patience=2):
         self.hang_up()
         with contextlib.suppress(*LOST):
-            self.session = await Session.open(address, patience)
+            self.session = await self.session_type.open(address, patience)
         return self.session
 
     def hang_up(self):

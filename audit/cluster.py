@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
 import struct
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
 
 from client import LOST, Session
@@ -67,7 +69,8 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, binary, directory, proxies_peers):
+    def __init__(self, binary, directory, proxies_peers, bucket_flags=()):
+        self.bucket_flags = bucket_flags
         self.binary, self.directory, self.proxies_peers = binary, directory, proxies_peers
         self.nodes, self.troubles, self.dev, self.bucket = [], [], None, None
         # An address of our own, so that nobody else takes a port while its node is down.
@@ -92,7 +95,7 @@ class Cluster:
     def start_bucket(self):
         command = [self.binary, "bucket", "--listen", self.bucket_address, "--dir", self.directory / "bucket"]
         with open(self.directory / "audited-bucket.log", "a") as log:
-            self.bucket = subprocess.Popen([*command, "--threads", "4"], stdout=log, stderr=log)
+            self.bucket = subprocess.Popen([*command, "--threads", "4", *self.bucket_flags], stdout=log, stderr=log)
 
     def kill_bucket(self):
         self.bucket.kill()
@@ -128,6 +131,37 @@ class Cluster:
         env = {**node.env, "AWS_ENDPOINT_URL": f"http://{self.bucket_address}"}
         command = [self.binary, *arguments, "--bucket", bucket]
         return subprocess.run(command, env=env, capture_output=True, text=True, timeout=120, check=False)
+
+    def request(self, method, path, body=None):
+        request = urllib.request.Request(f"http://{self.bucket_address}/{path}", body, method=method)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30) as reply:
+            return reply.read()
+
+    async def squeeze(self, **capacity):
+        """With no limits, gives the bucket back those that it started with."""
+        await asyncio.to_thread(self.request, "PUT", "_faults", json.dumps({"capacity": capacity}).encode())
+
+    def verify(self, draws):
+        """What `verify` says of the stopped cluster, and then of the same with one bit of a large object changed."""
+
+        def verdict():
+            done = self.tool("verify")
+            return {"status": done.returncode, "output": (done.stdout + done.stderr)[-4000:]}
+
+        sound, argv = verdict(), self.nodes[0].argv
+        bucket = argv[argv.index("--bucket") + 1].split("/")[2]
+        listed = re.findall(r"<Key>(.*?)</Key>.*?<Size>(\d+)<", self.request("GET", f"{bucket}?list-type=2").decode())
+        key, _ = draws.choice(sorted(listed, key=lambda entry: -int(entry[1]))[:20])
+        damaged = bytearray(original := self.request("GET", f"{bucket}/{key}"))
+        damaged[draws.randrange(len(damaged))] ^= 1
+        self.request("PUT", f"{bucket}/{key}", bytes(damaged))
+        found = {"sound": sound, "damaged": verdict() | {"key": key.split("/", 1)[1]}}
+        self.request("PUT", f"{bucket}/{key}", original)
+        return found
+
+    def fences(self):
+        lines = (f"{node.log.name}: {line}" for node in self.nodes for line in node.log.read_text().splitlines())
+        return {line for line in lines if re.search(r": fenced\b", line)}
 
     def panics(self):
         logs = self.directory.glob("audited-*.log")

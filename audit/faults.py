@@ -3,16 +3,25 @@
 import asyncio
 import contextlib
 import random
+import re
 import shutil
 import signal
 import time
 
 from client import Client
+from edges import Burster, endless, enquiry, lodging
+from wire import WireClient
 from workload import DATABASES, PROBE, Payer, Planner, plain
 
 PATIENCE = 35  # Longer than the 30 s promised, so that a late recovery is seen.
 FLOOD, FLOOD_SECONDS = 600, 10
 PAYERS = 120
+LODGERS = 8
+RECORDS = re.compile(rb"(PUT|GET) \S*/record/")
+SQUEEZES = [
+    {"bandwidth": 300_000}, {"bandwidth": 2_000_000}, {"request_limit": 60}, {"request_limit": 150},
+    {"connection_limit": 16}, {"connection_limit": 60},
+]  # fmt: skip
 
 
 class Director:
@@ -21,9 +30,9 @@ class Director:
         self.random, self.events, self.clients = random.Random(seed), [], 0
         self.thinkers = []
 
-    def client(self, kind="p", planner=Planner):
+    def client(self, kind="p", planner=Planner, sender=Client):
         self.clients += 1
-        return Client(f"{kind}{self.clients}", self.seed, self.record, planner)
+        return sender(f"{kind}{self.clients}", self.seed, self.record, planner)
 
     def note(self, kind, **more):
         self.events.append({"kind": kind, "at": time.monotonic(), **more})
@@ -60,11 +69,22 @@ class Director:
             await client.run([ticket | {"think": seconds}, ticket], style="interactive", patience=seconds + 10)
         client.hang_up()
 
+    async def lodge(self, effect, name, nodes):
+        client = self.client()
+        if await client.connect(client.random.choice(nodes).sql):
+            await client.run(lodging(client.planner, effect, name), patience=3)
+        client.hang_up()
+
     async def depose(self, node, fault):
         """Keeps up a fault until others have taken over, then asks the old owner about what they have written."""
         ambush = [client for client in [self.client() for _ in DATABASES * 2] if await client.connect(node.sql)]
+        others = [other for other in self.cluster.nodes if other is not node]
+        lodgers = [(f"lodger_{client.name}", client) for client in [self.client() for _ in range(LODGERS)]]
+        lodgers = [(name, client) for name, client in lodgers if await client.connect(node.sql)]
+        await asyncio.gather(*(self.lodge("create", name, [node]) for name, _ in lodgers))
         with fault:
             await self.await_service(without=node)
+            await asyncio.gather(*(self.lodge("drop", name, others) for name, _ in lodgers))
             asks = [
                 asyncio.create_task(client.run([step], patience=10))
                 for index, (client, db) in enumerate(zip(ambush, DATABASES * 2))
@@ -74,9 +94,10 @@ class Director:
                     else client.planner.append(db, PROBE, blind=False)
                 ]
             ]
+            asks += [asyncio.create_task(client.run([enquiry(name)], patience=10)) for name, client in lodgers]
             await asyncio.sleep(1.5)
         await asyncio.gather(*asks)
-        for client in ambush:
+        for client in [*ambush, *(client for _, client in lodgers)]:
             client.hang_up()
 
     @contextlib.contextmanager
@@ -215,6 +236,59 @@ class Director:
                 with self.paused(self.cluster.bucket):
                     await asyncio.sleep(seconds)
 
+    async def harass_link(self, until):
+        draws = random.Random(f"{self.seed}/link")
+        while time.monotonic() + 25 < until:
+            await asyncio.sleep(draws.uniform(6, 14))
+            capacity, seconds = draws.choice(SQUEEZES), draws.choice([2, 5, 10])
+            self.note("squeeze bucket", seconds=seconds, **capacity)
+            with contextlib.suppress(OSError):  # The bucket may be dead, and then it forgets the squeeze.
+                await self.cluster.squeeze(**capacity)
+                await asyncio.sleep(seconds)
+                await self.cluster.squeeze()
+
+    async def squeeze_alone(self):
+        """Leaves the bucket far less than the load needs, for longer than a lease."""
+        capacity = {"bandwidth": 2_000_000, "request_limit": 150}
+        self.note("squeeze, and nothing else", **capacity)
+        since, before = time.monotonic(), self.cluster.fences()
+        await self.cluster.squeeze(**capacity)
+        await asyncio.sleep(21)
+        await self.cluster.squeeze()
+        self.note("end of the squeeze", since=since, fenced=sorted(self.cluster.fences() - before))
+        await self.await_service(paying=True)
+
+    async def lose_the_deciding_replies(self):
+        """One node's records are stored, but it never hears so, while its clients send payments in bursts."""
+        node = self.random.choice(self.cluster.nodes)
+        self.note("replies to records are lost", node=node.number)
+
+        async def pay(client):
+            await asyncio.sleep(client.random.uniform(0, 2))
+            if await client.connect(node.sql):
+                await client.converse([(client.planner.own_payment(), "commit") for _ in range(2)], patience=60)
+            client.hang_up()
+
+        with node.bucket.losing_replies(RECORDS):
+            payments = [asyncio.create_task(pay(self.client("p", Burster, WireClient))) for _ in range(60)]
+            await asyncio.wait(payments, timeout=20)
+        await asyncio.gather(*payments, self.await_service(paying=True))
+
+    async def abandon_endless_writes(self):
+        """Only the death of the client's node tells the owners that nobody wants these."""
+        node = self.random.choice(self.cluster.nodes)
+        self.note("a node dies under its clients' endless writes", node=node.number)
+
+        async def write(client, db):
+            if await client.connect(node.sql):
+                await client.run(endless(client.planner, db), patience=10)
+            client.hang_up()
+
+        writes = asyncio.gather(*(write(self.client(), db) for db in DATABASES[-4:]))
+        await asyncio.sleep(1)
+        await self.restart(node, signal.SIGKILL, "old", self.await_service(without=node))
+        await asyncio.gather(writes, node.ready())
+
     async def cut_a_pair(self):
         pair = self.random.sample(self.cluster.nodes, 2)
         self.note("two nodes cut from each other", nodes=[node.number for node in pair])
@@ -291,7 +365,9 @@ class Director:
         await asyncio.sleep(8)
         await self.one_at_a_time()
         self.note("storm")
-        await asyncio.gather(self.harass_bucket(until), *(self.harass_node(node, until) for node in self.cluster.nodes))
+        harassed = (self.harass_node(node, until) for node in self.cluster.nodes)
+        await asyncio.gather(self.harass_bucket(until), self.harass_link(until), *harassed)
+        await self.cluster.squeeze()
         self.note("end of the storm")
         await self.await_service()
         await asyncio.gather(*self.thinkers, *(node.ready() for node in self.cluster.nodes))
@@ -299,3 +375,6 @@ class Director:
         await self.overload()
         await self.cut_a_pair()
         await self.waves_of_aborts()
+        await self.squeeze_alone()
+        await self.lose_the_deciding_replies()
+        await self.abandon_endless_writes()

@@ -14,6 +14,8 @@ class Proxy:
         self.server, self.links = None, set()
         self.holds = []  # (direction, source): "in" is toward the target, and a source of None is everyone
         self.gate = None  # Awaited with whatever goes to the target, and says whether it held that back.
+        self.deafness = None  # While this pattern is set, a request that matches it is delivered but not answered.
+        self.deaf = set()
 
     async def listen(self):
         if not self.server:
@@ -37,6 +39,17 @@ class Proxy:
         finally:
             self.holds.remove((direction, source))
 
+    @contextlib.contextmanager
+    def losing_replies(self, pattern):
+        self.deafness = pattern
+        try:
+            yield
+        finally:
+            self.deafness = None
+            for writer in self.deaf:
+                writer.transport.abort()
+            self.deaf.clear()
+
     async def link(self, near_reader, near_writer):
         writers = [near_writer]
         with contextlib.suppress(OSError, asyncio.CancelledError):
@@ -45,13 +58,14 @@ class Proxy:
             writers.append(far_writer)
             self.links.update(writers)
             await asyncio.gather(
-                self.pump(near_reader, far_writer, "in", source), self.pump(far_reader, near_writer, "out", source)
+                self.pump(near_reader, far_writer, "in", source, near_writer),
+                self.pump(far_reader, near_writer, "out", source, near_writer),
             )
         for writer in writers:
             self.links.discard(writer)
             writer.close()
 
-    async def pump(self, reader, writer, direction, source):
+    async def pump(self, reader, writer, direction, source, caller):
         was_held = False
         with contextlib.suppress(OSError):
             while True:
@@ -61,6 +75,10 @@ class Proxy:
                     await asyncio.sleep(0.05)
                 if not data:
                     break
+                if direction == "in" and self.deafness and self.deafness.match(data):
+                    self.deaf.add(caller)
+                if writer in self.deaf:
+                    continue
                 if self.gate and direction == "in":
                     was_held |= await self.gate(data)
                 writer.write(data)

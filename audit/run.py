@@ -7,13 +7,17 @@ import gc
 import json
 import multiprocessing
 import os
+import random
 import sys
 import tempfile
 import time
 from pathlib import Path
 
 import check
+import crates
 import doctor
+import edges
+from check_edges import Checker
 from client import Client, crowd
 from cluster import Cluster
 from faults import Director
@@ -46,7 +50,8 @@ async def read_back(address, db):
     return {
         "cells": await insist(address, f"SELECT id, n, cents, md5(pad), trail FROM {db}.cells"),
         "receipts": await insist(address, f"SELECT id, key, token, md5(pad) FROM {db}.receipts"),
-        "tables": [name for (name,) in tables if name not in ("cells", "receipts")],
+        "tables": [name for (name,) in tables if name not in ("cells", "receipts", "crates")],
+        "crates": [await insist(address, crates.WEIGH.format(db=db, crate=crate)) for crate in crates.CRATES],
     }
 
 
@@ -56,8 +61,9 @@ async def make_record(options, cluster, directory):
     await asyncio.gather(*(insist(addresses[0], schema(db)) for db in DATABASES))
     spawn = multiprocessing.get_context("spawn")
     stop, crowds = spawn.Event(), []
-    for number in range(CROWDS):
+    for number in range(CROWDS + 1):
         clients, size = (payers, PAYING_CROWD_SIZE) if options.mass_death and number else (crowd, CROWD_SIZE)
+        clients = edges.crowd if number == CROWDS else clients
         arguments = (number, size, options.seed, addresses, directory / f"clients-{number}.jsonl", stop)
         crowds.append(spawn.Process(target=clients, args=arguments, daemon=True))
         crowds[-1].start()
@@ -79,11 +85,11 @@ async def make_record(options, cluster, directory):
     for db, tenant in TENANTS.items():
         rows = await insist(addresses[0], f"SELECT token FROM {tenant}.guests ORDER BY id", check.NO_TENANT)
         guests[db] = rows and [token for (token,) in rows]
+    databases = [name for (name,) in await insist(addresses[0], "SELECT datname FROM pg_database")]
     await cluster.kill_nodes()
-    verified = await asyncio.to_thread(cluster.tool, "verify")
-    if verified.returncode:
-        cluster.troubles.append(f"verify failed: {verified.stdout[-2000:]} {verified.stderr[-2000:]}")
+    verified = await asyncio.to_thread(cluster.verify, random.Random(options.seed))
     end = {"end": dict(zip(DATABASES, ends)), "guests": guests, "events": director.events}
+    end.update(databases=databases, verify=verified)
     (directory / "end.json").write_text(json.dumps({**end, "troubles": cluster.troubles + cluster.panics()}))
 
 
@@ -109,6 +115,7 @@ def main():
         "--dir", type=Path, help="where the record and the logs go (default: a new temporary directory)"
     )
     parser.add_argument("--mass-death", action="store_true", help="instead, kill many nodes on a weak bucket")
+    parser.add_argument("--bucket-flags", default="", help="such as --bucket-flags='--bandwidth 20MB'")
     parser.add_argument("--recheck", action="store_true", help="only check the record that is already in --dir")
     parser.add_argument(
         "--doctor", action="store_true", help="then forge the record, to prove that each check can fail"
@@ -119,14 +126,16 @@ def main():
     if not options.recheck:
         print(f"seed {options.seed}, record in {directory}", flush=True)
         (directory / "cluster").mkdir(parents=True)
-        cluster = Cluster(options.binary.resolve(), directory / "cluster", proxies_peers=not options.mass_death)
+        cluster = Cluster(
+            options.binary.resolve(), directory / "cluster", not options.mass_death, options.bucket_flags.split()
+        )
         try:
             asyncio.run(make_record(options, cluster, directory))
         finally:
             cluster.close()
     gc.disable()  # Scanning a large record again and again for cycles would take longer than checking it.
     record = check.load(directory)
-    checker = check.Checker(record).run()
+    checker = Checker(record).run()
     report(record, checker)
     missed = doctor.undetected(record, checker) if options.doctor else []
     sys.exit(1 if missed or any(checker.found.values()) else 0)

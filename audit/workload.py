@@ -10,10 +10,14 @@ lasting database, so that its contents too name a version.
 import hashlib
 import time
 
+import crates
+
 DATABASES = [f"d{number}" for number in range(20)]
 WEIGHTS = [1 / (rank + 1) ** 1.2 for rank in range(len(DATABASES))]
 CELLS, LARGE_CELLS, GUARD, PROBE = range(12), range(8, 12), 100, 101
 TENANTS = {"d1": "tenant1", "d5": "tenant5", "d9": "tenant9"}
+ALL_CELLS = [*CELLS, GUARD, PROBE, *crates.CRATES]
+COUNTERS = [f"counter{number}" for number in range(4)]
 OPENING_CENTS = 300
 STATE = "id, n, md5(trail), cents, md5(pad)"
 ALTERATIONS = [
@@ -27,13 +31,14 @@ ALTERATIONS = [
 
 
 def schema(db):
-    rows = ", ".join(f"({cell})" for cell in [*CELLS, GUARD, PROBE])
+    rows = ", ".join(f"({cell})" for cell in ALL_CELLS)
+    counters = "; ".join(f"CREATE SEQUENCE {db}.{name}" for name in COUNTERS)
     return f"""CREATE DATABASE {db};
         CREATE TABLE {db}.cells (id integer PRIMARY KEY, n integer NOT NULL DEFAULT 0, spare numeric DEFAULT 1,
             cents bigint NOT NULL DEFAULT {OPENING_CENTS} CHECK (cents >= 0),
             trail text NOT NULL DEFAULT '', pad text NOT NULL DEFAULT '');
         CREATE TABLE {db}.receipts (id bigserial PRIMARY KEY, key text NOT NULL UNIQUE, token text NOT NULL, pad text);
-        CREATE SEQUENCE {db}.tickets;
+        CREATE SEQUENCE {db}.tickets; {counters}; {crates.TABLE.format(db=db)};
         INSERT INTO {db}.cells (id) VALUES {rows}"""
 
 
