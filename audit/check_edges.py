@@ -50,9 +50,9 @@ class Checker(check.Checker):
                         "bulk", f"at the end, crate {crate} of {db} holds {rows}, which its label does not explain"
                     )
         for transaction, step in self.steps("lodge"):
-            if step["witness"] in self.place:
-                if self.lodgers[step["lodger"]].setdefault(step["effect"], transaction) is not transaction:
-                    self.fail("listing", f"{step['lodger']} was dropped twice")
+            life = self.lodgers[step["lodger"]] if step["witness"] in self.place else {}
+            if life.setdefault(step["effect"], transaction) is not transaction:
+                self.fail("listing", f"{step['lodger']} was dropped twice")
         listed = {name for name in self.record["databases"] if name.startswith("lodger")}
         standing = {name for name, life in self.lodgers.items() if "drop" not in life}
         if wrong := listed ^ standing | {name for name, life in self.lodgers.items() if "create" not in life}:

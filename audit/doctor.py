@@ -1,9 +1,16 @@
 """Proves that each check can fail: forges one fact at a time in a record that passed, and expects that check to object."""
 
+import collections
 import contextlib
+import itertools
+import os
 
-from check import CHECKS, PROMPT, Checker, is_across, is_whole, target
+from check import PROMPT, is_across, is_whole, target
+from check_edges import CHECKS, Checker
+from client import outcome
 from workload import GUARD
+
+AT_ONCE = 4  # Each forgery is checked in a process of its own, which comes to take a gigabyte or two.
 
 
 @contextlib.contextmanager
@@ -104,12 +111,121 @@ def forgeries(record, truth):
     yield "coverage", "no fault ever hit a client", forged(record, transactions=[payment])
 
 
+def edge_forgeries(record, truth):
+    """The same, for `check_edges.py`."""
+
+    def find(outcome, op, test=lambda t, s: True):
+        return next((t, s) for t, s in truth.steps(op) if t["outcome"] == outcome and test(t, s))
+
+    def is_late(t):
+        return t["steps"][0]["op"] != "begin" and any(step["op"] == "begin" for step in t["steps"])
+
+    _, credit = find("unknown", "append", lambda t, s: is_late(t) and s["token"] in truth.place)
+    end = record["end"][credit["db"]]
+    twice = [
+        [*row[:4], row[4].replace(f" {credit['token']} ", f" {credit['token']}" * 2 + " ")] for row in end["cells"]
+    ]
+    yield "invented", "a burst is applied again after an unknown outcome", forged(end, cells=twice)
+    _, begin = find("committed", "begin", lambda t, s: "ready" in s)
+    yield "session", "a block is left early", forged(begin["ready"], status="I")
+    yield "session", "a statement is answered twice", forged(begin["ready"], answers=begin["ready"]["statements"] + 1)
+    for interrupt in ("cancel", "timeout"):
+        stopped, _ = find(
+            "committed", "claim", lambda t, s, how=interrupt: t["interrupt"] == how and s["token"] in truth.place
+        )
+        steps = [*stopped["steps"][:-1], stopped["steps"][-1] | {"error": "57014", "message": "", "tag": None}]
+        told = outcome(steps, stopped["style"], lost=False)
+        yield "resurrected", f"a {interrupt} hides a commit", forged(stopped, steps=steps, outcome=told)
+
+    def labels(step):
+        return truth.history[step["db"], "append", step["crate"]]
+
+    _, weigh = find(
+        "committed",
+        "weigh",
+        lambda t, s: t["id"].startswith("weigher") and s["rows"] and truth.place[s["rows"][0][0]] > 8,
+    )
+    token, count, digest = weigh["rows"][0]
+    yield "bulk", "COPY stores other values", forged(weigh, rows=[[token, count, digest[::-1]]])
+    yield "bulk", "two loads are mixed", forged(weigh, rows=weigh["rows"] + truth.contents(labels(weigh)[:1]))
+    yield "stale", "a crate is old", forged(weigh, rows=truth.contents(labels(weigh)[:1]))
+    end = record["end"][weigh["db"]]
+    yield "bulk", "a load's pages are lost, but not its label", forged(end, crates=[[], []])
+    _, load = find("committed", "load")
+    yield "bulk", "COPY miscounts", forged(load, tag="COPY 0")
+
+    def life(step):
+        return truth.lodgers.get(step["lodger"], {})
+
+    def is_after(t, s, effect):
+        return (other := life(s).get(effect)) and other["outcome"] == "committed" and other["end"] < t["start"]
+
+    _, gone = find("committed", "enquire", lambda t, s: t["id"].startswith("p") and is_after(t, s, "drop"))
+    yield "listing", "a deposed owner lists a dropped database", forged(gone, rows=[[gone["lodger"]]])
+    _, there = find(
+        "committed",
+        "enquire",
+        lambda t, s: is_after(t, s, "create") and "drop" in life(s) and life(s)["drop"]["start"] > t["end"],
+    )
+    yield "listing", "a new database is not listed", forged(there, rows=[])
+    more = [*record["databases"], gone["lodger"]]
+    yield "listing", "a dropped database is back at the end", forged(record, databases=more)
+    name, create = next(
+        (name, life["create"]) for name, life in truth.lodgers.items() if life["create"]["outcome"] == "committed"
+    )
+    witness = next(step for step in create["steps"] if step["op"] == "append")
+    trail, n, cents, digest = truth.state(target(witness), truth.place[witness["token"]], [])
+    half = [
+        {"op": "read", "db": witness["db"], "cell": 0, "rows": [[0, n, trail, cents, digest]]},
+        {"op": "enquire", "lodger": name, "rows": [[name]]},
+    ]
+    reader = create | {"id": "forged", "start": 0, "steps": [step | {"answered": create["end"]} for step in half]}
+    more = [*record["transactions"], reader]
+    yield (
+        "order",
+        "a reader sees a new database, but not the rest of its transaction",
+        forged(record, transactions=more),
+    )
+
+    undone, _ = find(
+        "absent",
+        "setval",
+        lambda t, s: s["band"] > 1 and t["steps"][-1].get("tag") == "ROLLBACK" and all("tag" in o for o in t["steps"]),
+    )
+    drawn = [step for step in undone["steps"] if step["op"] == "nextval"][-1]
+    later = undone | {"id": "forged", "steps": [dict(drawn)], "after": None}
+    more = [*record["transactions"], later]
+    yield "setval", "a value comes again after setval is rolled back", forged(record, transactions=more)
+    yield "setval", "setval has no effect", forged(drawn, rows=[["1"]])
+
+    squeeze = next(event for event in record["events"] if event["kind"] == "end of the squeeze")
+    yield "squeeze", "a squeezed node loses its lease", forged(squeeze, fenced=["fenced"])
+    stalled = [t for t in record["transactions"] if not squeeze["at"] - 8 < t["end"] < squeeze["at"]]
+    stalled += [
+        t | {"outcome": "unknown"} for t in record["transactions"] if squeeze["at"] - 8 < t["end"] < squeeze["at"]
+    ]
+    yield "squeeze", "a squeeze stops all commits", forged(record, transactions=stalled)
+    yield "verify", "verify rejects the bucket", forged(record["verify"]["sound"], status=1)
+    yield "verify", "verify misses a changed bit", forged(record["verify"]["damaged"], status=0)
+
+
 def undetected(record, truth):
-    missed, tried = [], set()
-    for check, story, forgery in forgeries(record, truth):
-        with forgery:
-            caught = len(Checker(record).run().found[check]) > len(truth.found[check])
+    missed, tried, running = [], set(), collections.deque()
+
+    def hear_from_the_oldest():
+        child, check, story = running.popleft()
+        caught = os.waitpid(child, 0)[1] == 0
         print(f"  {'caught' if caught else 'MISSED'} by {check}: {story}", flush=True)
+        missed.extend([] if caught else [story])
+
+    for check, story, forgery in itertools.chain(forgeries(record, truth), edge_forgeries(record, truth)):
+        if len(running) == AT_ONCE:
+            hear_from_the_oldest()
+        if not (child := os.fork()):
+            with forgery:
+                os._exit(0 if len(Checker(record).run().found[check]) > len(truth.found[check]) else 1)
+        running.append((child, check, story))
         tried.add(check)
-        missed += [] if caught else [story]
+    while running:
+        hear_from_the_oldest()
     return missed + [f"nothing tries {check}" for check in CHECKS if check not in tried]

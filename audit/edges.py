@@ -101,9 +101,8 @@ class Landlord(EdgePlanner):
 
     def learn(self, entry):
         step = next(step for step in entry["steps"] if step["op"] == "lodge")
-        if step["effect"] == "create" and entry["outcome"] != "absent":
-            self.standing.append(step["lodger"])
-        elif step["effect"] == "drop" and entry["outcome"] != "committed" and step.get("error") != "3D000":
+        is_gone = entry["outcome"] == ("absent" if step["effect"] == "create" else "committed")
+        if not is_gone and step.get("error") != "3D000":
             self.standing.append(step["lodger"])
 
 

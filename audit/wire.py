@@ -119,9 +119,9 @@ class WireClient(Client):
     def divide(self, steps, ending, is_last, late_begin):
         """Cuts a transaction into queries, in such a way that no error can leave the next transaction in its block."""
         has_savepoints = any(step["op"] == "savepoint" for step in steps)
-        if ending == "commit" and not has_savepoints and not any(map(crates.is_copy, steps[:-1])):
-            if self.random.random() < 0.2:
-                return [steps]
+        needs_block = ending != "commit" or has_savepoints or any(map(crates.is_copy, steps[:-1]))
+        if not needs_block and self.random.random() < 0.2:
+            return [steps]
         safe = next((index for index, step in enumerate(steps) if not cannot_fail(step)), len(steps))
         before = self.random.randint(0, safe) if late_begin and not has_savepoints else 0
         queries = [[*steps[:before], plain("BEGIN", "begin")]]
