@@ -160,8 +160,8 @@ def edge_forgeries(record, truth):
     def is_after(t, s, effect):
         return (other := life(s).get(effect)) and other["outcome"] == "committed" and other["end"] < t["start"]
 
-    _, gone = find("committed", "enquire", lambda t, s: t["id"].startswith("p") and is_after(t, s, "drop"))
-    yield "listing", "a deposed owner lists a dropped database", forged(gone, rows=[[gone["lodger"]]])
+    _, gone = find("committed", "enquire", lambda t, s: is_after(t, s, "drop"))
+    yield "listing", "a dropped database is listed", forged(gone, rows=[[gone["lodger"]]])
     _, there = find(
         "committed",
         "enquire",

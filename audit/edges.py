@@ -35,6 +35,13 @@ class Burster(EdgePlanner):
         return self.random.choices(list(kinds), list(kinds.values()))[0]()
 
 
+class QuietBurster(Burster):
+    """Keeps off the busiest databases, so that a fault meets its payments at their record and not at a lock."""
+
+    def database(self):
+        return self.random.choice(DATABASES[6:])
+
+
 class Loader(EdgePlanner):
     """Replaces crates of 64 KiB to 6 MB, in one database or two, while their table is altered."""
 

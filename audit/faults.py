@@ -9,7 +9,7 @@ import signal
 import time
 
 from client import Client
-from edges import Burster, endless, enquiry, lodging
+from edges import QuietBurster, endless, enquiry, lodging
 from wire import WireClient
 from workload import DATABASES, PROBE, Payer, Planner, plain
 
@@ -258,20 +258,21 @@ class Director:
         self.note("end of the squeeze", since=since, fenced=sorted(self.cluster.fences() - before))
         await self.await_service(paying=True)
 
-    async def lose_the_deciding_replies(self):
-        """One node's records are stored, but it never hears so, while its clients send payments in bursts."""
-        node = self.random.choice(self.cluster.nodes)
-        self.note("replies to records are lost", node=node.number)
+    async def lose_the_deciding_replies(self, nodes):
+        """Records are stored, but these nodes never hear so, while their clients send payments in bursts."""
+        self.note("replies to records are lost", nodes=[node.number for node in nodes])
 
         async def pay(client):
-            await asyncio.sleep(client.random.uniform(0, 2))
-            if await client.connect(node.sql):
+            await asyncio.sleep(client.random.uniform(0, 0.3))  # Later ones would be refused at once.
+            if await client.connect(client.random.choice(nodes).sql):
                 await client.converse([(client.planner.own_payment(), "commit") for _ in range(2)], patience=60)
             client.hang_up()
 
-        with node.bucket.losing_replies(RECORDS):
-            payments = [asyncio.create_task(pay(self.client("p", Burster, WireClient))) for _ in range(60)]
-            await asyncio.wait(payments, timeout=20)
+        with contextlib.ExitStack() as losses:
+            for node in nodes:
+                losses.enter_context(node.bucket.losing_replies(RECORDS))
+            payments = [asyncio.create_task(pay(self.client("p", QuietBurster, WireClient))) for _ in range(60)]
+            await asyncio.wait(payments, timeout=8)
         await asyncio.gather(*payments, self.await_service(paying=True))
 
     async def abandon_endless_writes(self):
@@ -376,5 +377,6 @@ class Director:
         await self.cut_a_pair()
         await self.waves_of_aborts()
         await self.squeeze_alone()
-        await self.lose_the_deciding_replies()
+        await self.lose_the_deciding_replies([self.random.choice(self.cluster.nodes)])
+        await self.lose_the_deciding_replies(self.cluster.nodes)
         await self.abandon_endless_writes()
