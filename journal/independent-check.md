@@ -2,7 +2,7 @@
 
 The fault tests and the database came from one design, so they could share a blind spot. `audit/` was written from the
 documents alone, without reading `lab`, `sim` or the protocol. The database's code was opened only to explain a finding.
-It found four bugs. None lost or doubled a commit. Every figure here is measured.
+At first it found four bugs, none of which lost or doubled a commit. [The edges](#the-edges) were added later. Every figure here is measured.
 
 ## The promises
 
@@ -341,6 +341,51 @@ bucketbound chaos --seed 60855 --duration 300s --threads 2
 By reading, `lingering.rs` is safe: its answer goes to nobody, and any request could already take effect after its sender gave up.
 But **`--bucket-connections` is no longer a strict bound.** `Limited` frees a request's turn when its caller goes, so one that lingers holds a
 connection uncounted. That was not measured, and no run here aims at it. `isolation.py`, `--doctor` and the run on 36 nodes were not repeated.
+
+## The edges
+
+Everything that broke in c31a4db lay outside what the audit sent. Someone who wrote none of the database listed the promises afresh
+and added these. No earlier check was loosened.
+
+| # | Promise | Check |
+|---|---|---|
+| 29 | A transaction that spans several simple queries, sent together, is atomic and never applied twice, even if the reply to its record is lost | `invented`, `torn`, `lost` |
+| 30 | Each query is answered once and in order. 40001 or 40003 leaves a failed block, even if BEGIN came later in the request | `session`, `order` |
+| 31 | A large transaction, by INSERT or COPY, in one database or two, keeps promises 1 to 9 | `bulk`, and all of theirs |
+| 32 | COPY stores the rows that it was sent, or fails, while its table is altered | `bulk` |
+| 33 | `pg_database` is in the order of transactions, on a deposed owner too | `listing`, `order` |
+| 34 | `nextval` and `setval` are never rolled back. Only a `setval` that got 40001, 40003 or no answer is in doubt | `setval` |
+| 35 | 57014 means that nothing committed, for large transactions and endless statements too | `resurrected` |
+| 36 | A write whose client's node has died stops, and frees its database | `recovery` |
+| 37 | Promises 1 to 16 hold on a squeezed bucket. With no other fault, commits go on and no node loses its lease | all, `squeeze` |
+| 38 | `verify` accepts the stopped cluster, and names an object with one changed bit | `verify` |
+
+33 more clients write the protocol's messages themselves. They cut transactions into queries at random and send up to several at once,
+replace sets of rows of 64 KiB to 6 MB while columns are moved and retyped, create and drop databases while others ask for them, and
+set sequences forward in transactions that end in every way. The storm now also narrows the bucket's bandwidth, requests or connections.
+A run ends with 21 s at 2 MB/s and 150 requests a second, with replies to records lost at one node and then at all, and with a node
+killed under its clients' endless writes.
+
+**The new checks can fail.** `--doctor` now forges a record in 44 ways, and all were caught. And a shortened course of faults on c31a4db
+found its known bugs unaided: 18 writes applied twice, a load with other values than were sent, a cycle through `pg_database`, and 818 sequence values
+that went back. (That build opened so many connections during a cut that the audit's proxy ran out of files for a while.)
+
+### What it found, on 5f3345d
+
+One run of seed 15889, on a release build without LTO, at a load average of 67: 139,866 transactions sent, 30,242 committed, the slowest recovery 15.3 s.
+Nothing was doubled, torn or stale. It **failed** `conflict`, `overload`, `session` and `lost`, for two reasons.
+
+1. **A busy database jams once some payments are large.** The audit's old workload, unchanged, shows it with no fault: one write in 21 has
+   a value of 200 KB. In 20 s of calm, side by side, c31a4db committed 6,269 transactions and 5f3345d 1,043. It also refused
+   53 whole transactions for want of a lock, which breaks promise 16. With those values cut to 30 KB it committed 4,901, and refused 9.
+   A prepare now [waits for uploads under its lock](round-the-log.md#prepares-wait-under-their-lock). Refusals under overload took up to 7.6 s,
+   perhaps for the same reason.
+2. **40001 did not always leave a failed block.** In `UPDATE ...; BEGIN; COPY ...`, and likewise with DROP DATABASE or a read of `pg_database`
+   in place of COPY, a 40001 on the first statement left the session idle. The queries sent behind it ran outside any block, and COMMIT answered
+   COMMIT. That happened 24 times, and is what `lost` reported. No half of a transaction happened to commit.
+
+Not covered: bursts in the extended protocol with a late BEGIN, several clients setting one sequence, how soon a timeout or cancel acts,
+commits *in proportion* under a squeeze, and everything in `docs/security.md` beyond `isolation.py`: logins, limits, sessions that must end, and hostile tenants.
 
 ## Where the audit was wrong
 
