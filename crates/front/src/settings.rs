@@ -204,6 +204,10 @@ impl Settings {
             fail!(LIMIT_EXCEEDED, "a setting may hold at most {MAX_VALUE_BYTES} bytes");
         }
         if name == "search_path" {
+            if values.iter().find(|entry| *entry != "$user").is_some_and(|first| first == "pg_temp") {
+                let hint = "It would make new tables temporary. Put it last, or leave it out.";
+                return Err(SqlError::unsupported("pg_temp at the start of search_path", hint));
+            }
             let _weight = self.tally().weigh(size_of_strings(values.iter()));
             self.search_path = Some(Arc::new(SearchPath { names: values.into(), _weight }));
             let first = self.places().next().filter(|name| *name != sql::PUBLIC);

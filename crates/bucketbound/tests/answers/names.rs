@@ -26,6 +26,7 @@ DROP DATABASE d0
 !CREATE DATABASE copied TEMPLATE d0
 !GRANT ALL ON SCHEMA public TO somebody
 !GRANT ALL ON SCHEMA audit TO somebody
+!SET search_path = pg_temp, public
 SET search_path = nosuch, public
 !TABLE t
 !DROP TABLE IF EXISTS t

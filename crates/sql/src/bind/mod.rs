@@ -116,6 +116,10 @@ impl Typed {
         layout::collate(&self.sql, self.ty)
     }
 
+    pub fn is_collated_like(&self, other: &Self) -> bool {
+        self.collation == other.collation
+    }
+
     pub fn into_scalar(self) -> Scalar {
         match self.direct {
             Some(direct) => Scalar::Direct(direct),

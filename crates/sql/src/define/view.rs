@@ -67,8 +67,8 @@ impl Definer<'_> {
             fail!(SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
         }
         let mut columns: Vec<Column> = Vec::new();
-        for (at, field) in outputs.into_iter().enumerate() {
-            let name = names.get(at).cloned().unwrap_or(field.name);
+        for (at, field) in outputs.iter().enumerate() {
+            let name = names.get(at).unwrap_or(&field.name).clone();
             if columns.iter().any(|column| column.name == name) {
                 fail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
             }
@@ -94,6 +94,10 @@ impl Definer<'_> {
                 }
                 if self.views_over(old.id).iter().any(|id| uses.iter().any(|part| part.relation == *id)) {
                     return refuse("a view that reads itself");
+                }
+                let (before, _) = self.bind_view(&old.query, &old.widths)?;
+                if before.iter().zip(&outputs).any(|(old, new)| !old.value.is_collated_like(&new.value)) {
+                    return refuse("changing how a view's column gets its collation");
                 }
                 old.id
             }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 pub enum Unsettled {
-    /// A row that had no parent, for the key at this index, when it was written.
+    /// A row that had no parent, or might lose it, for the key at this index, when it was written.
     Orphan(Arc<Writer>, usize, Row),
     /// A row that others may refer to, and what became of it.
     Parent(Arc<Writer>, Row, Option<Row>),
@@ -87,8 +87,10 @@ impl Changer<'_> {
             if old.is_none() || moved.is_some() {
                 self.note_pending(&link.key, Mark::Child)?;
             }
+            // If another part removes the parent, this row is an orphan before any cascade can take it along.
+            let may_lose_parent = self.is_among_parts && link.key.parent != table.id;
             if let Some(new) = moved
-                && !self.runner.exists(&link.parent_exists, new)?
+                && (may_lose_parent || !self.runner.exists(&link.parent_exists, new)?)
             {
                 self.unsettled.push_back(Unsettled::Orphan(table.clone(), index, new.clone()));
             }

@@ -68,6 +68,7 @@ impl Changer<'_> {
 
     pub(super) fn apply_together(&mut self, changes: Later) -> Result<()> {
         let mut changed = BTreeSet::new();
+        self.is_among_parts = true;
         for (table, change) in changes {
             if let Change::Update { old, .. } | Change::Delete(old) = &change
                 && !changed.insert((table.id, identity(table, old)))
@@ -95,6 +96,7 @@ impl Changer<'_> {
                 applied => applied?,
             }
         }
+        self.is_among_parts = false;
         Ok(())
     }
 

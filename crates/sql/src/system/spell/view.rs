@@ -27,12 +27,13 @@ impl Source<'_> {
 }
 
 fn source<'a>(context: &'a Context, view: &View, factor: &TableFactor) -> Option<Source<'a>> {
-    let TableFactor::Table { name, alias, args: None, .. } = factor else { return None };
+    let TableFactor::Table { name, alias, args: None, inheritance, .. } = factor else { return None };
     let name = syntax::local(name).ok()?;
     let relation: Relation = context.catalog.find(&name)?;
     let width = view.widths.iter().find(|(id, _)| *id == relation.id())?.1;
     let columns = relation.columns().iter().take(width).filter(|column| !column.dropped).collect();
-    let text = context.visible_name(&name);
+    let only = if matches!(inheritance, Some(ast::TableInheritance::Only { .. })) { "ONLY " } else { "" };
+    let text = format!("{only}{}", context.visible_name(&name));
     match alias.as_ref().map(|alias| (syntax::name(&alias.name), &alias.columns[..])) {
         None => Some(Source { alias: name, text, columns }),
         Some((alias, [])) => Some(Source { text: format!("{text} {}", quote(&alias)), alias, columns }),
