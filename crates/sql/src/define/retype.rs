@@ -1,7 +1,7 @@
 //! Changing a column's type.
 
 use sqlparser::ast::Expr;
-use values::{Env, Result, SqlError, SqlState};
+use values::{Env, Result, SqlError, SqlState, Type};
 
 use super::{Definer, STORED, alter::generated_from, refuse_subquery, rename::expressions};
 use crate::{
@@ -49,7 +49,7 @@ impl Definer<'_> {
         if let Fill::Identity { sequence, always: _ } = column.fill {
             self.retype_sequence(sequence, column.ty)?;
         }
-        column.fill = self.pin_types(id, position);
+        column.fill = self.pin_types(id, position, column.ty)?;
         self.binder().fill(&column)?;
         self.catalog.table_mut(id).columns[position] = column;
         let due = self.remake_constraints(id, position)?;
@@ -96,7 +96,7 @@ impl Definer<'_> {
 
     /// What was written for the old type goes on meaning what it did: in `DEFAULT '2027-1-1'` or `price > 0`,
     /// the constants had taken that type. So the casts are written out. Returns the column's fill.
-    fn pin_types(&mut self, id: Id, position: usize) -> Fill {
+    fn pin_types(&mut self, id: Id, position: usize, new: Type) -> Result<Fill> {
         let (old, env) = (self.catalog.table(id), Env::default());
         let (mut table, style) = (old.clone(), Style { pretty: false, env: &env });
         let meaning = |text: &str| {
@@ -105,12 +105,21 @@ impl Definer<'_> {
         };
         // IN is spelt as `= ANY`, which SQLite cannot index.
         let is_indexed = |text: &str| old.indexed_expressions().any(|indexed| indexed == text);
+        let both = [old.columns[position].ty, new];
+        let means_the_same = both[0] == both[1]
+            || both.iter().all(|ty| ty.is_integer())
+            || both.iter().all(|ty| matches!(ty, Type::Text | Type::Varchar));
         for Expression { text, columns } in expressions(&mut table) {
             if columns.contains(&position)
                 && let Some((pinned, _)) = spell::key(style, old, text)
                 && meaning(&pinned).is_some_and(|sql| !is_indexed(text) || Some(sql) == meaning(text))
             {
                 *text = pinned;
+            } else if columns.contains(&position) && !means_the_same {
+                return Err(SqlError::unsupported(
+                    format_args!("this change of type under the expression {text:.60}"),
+                    "Drop its index or constraint first, and create it again afterwards.",
+                ));
             }
         }
         if let Fill::Default(text) = &mut table.columns[position].fill
@@ -121,6 +130,6 @@ impl Definer<'_> {
         }
         let fill = table.columns[position].fill.clone();
         *self.catalog.table_mut(id) = table;
-        fill
+        Ok(fill)
     }
 }

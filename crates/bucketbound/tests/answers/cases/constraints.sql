@@ -172,3 +172,10 @@ CREATE VIEW v AS SELECT a, b FROM ONLY t
 SELECT pg_get_viewdef('v')
 ? CREATE OR REPLACE VIEW v AS SELECT a COLLATE "C", b FROM t
 CREATE OR REPLACE VIEW v AS SELECT a, b, 1 AS c FROM t
+
+## A change of type does not change what an index's condition means
+CREATE TABLE t (k int, n numeric, s varchar(5))
+CREATE UNIQUE INDEX ON t (k) WHERE s IN ('a', 'b') AND n / 2 > 1
+ALTER TABLE t ALTER s TYPE text
+? ALTER TABLE t ALTER n TYPE int
+INSERT INTO t VALUES (1, 3, 'a'), (1, 3, 'a')
