@@ -2,6 +2,16 @@
 
 mod common;
 
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
+    time::Duration,
+};
+
+use account::{Account, Refusal, Terms};
 use common::{Cost, PREFIX, ROUND_TRIP, World, exported, rows, table};
 use host::Host;
 use pages::{Connection, Held, OnMiss, PAGE_SIZE, PageError, ReadFailure, Tuning};
@@ -145,7 +155,7 @@ async fn a_wide_database_uses_several_prefixes_and_keeps_only_manifests_under_it
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_scan_larger_than_memory_waits_for_its_pages_and_does_not_flush_a_warm_shard() {
-    let world = World::on(Host::real(), std::time::Duration::ZERO, Tuning::default());
+    let world = World::on(Host::real(), Duration::ZERO, Tuning::default());
     let node = world.node(16 * MIB);
     let mut large = world.open(&world.node(0), 1).await.unwrap();
     large.write(&table(400_000)).await;
@@ -172,6 +182,33 @@ async fn a_scan_larger_than_memory_waits_for_its_pages_and_does_not_flush_a_warm
     let misses = node.stats().misses;
     warm.ask("SELECT count(v) FROM t").await.unwrap();
     assert_eq!(node.stats().misses, misses);
+}
+
+/// The test keeps the runtime's only thread, so the page never comes.
+#[tokio::test(start_paused = true)]
+async fn a_run_that_waits_for_a_page_can_be_stopped() {
+    let world = loaded(20_000, Tuning::default()).await;
+    let image = world.open(&world.node(16 * MIB), 2).await.unwrap().tip;
+    let (stop, (ended, end)) = (Arc::new(AtomicBool::new(false)), mpsc::channel());
+    let terms = Terms {
+        steps: None,
+        stop: Some(stop.clone()),
+        memory_bytes: MIB,
+        scratch_bytes: 0,
+        reservation: None,
+    };
+    let runtime = tokio::runtime::Handle::current();
+    std::thread::spawn(move || {
+        let (_runtime, connection) = (runtime.enter(), Connection::open().unwrap());
+        connection.attach(&image, OnMiss::Wait);
+        let account = Account::open(terms);
+        let failed =
+            rows(connection.sqlite(), "SELECT count(v) FROM t").is_err() && connection.detach().is_err();
+        ended.send((failed, account.close())).ok();
+    });
+    assert!(end.recv_timeout(Duration::from_millis(200)).is_err(), "it is waiting");
+    stop.store(true, Ordering::Relaxed);
+    assert_eq!(end.recv_timeout(Duration::from_secs(10)), Ok((true, Err(Refusal::Stopped))));
 }
 
 #[tokio::test(start_paused = true)]

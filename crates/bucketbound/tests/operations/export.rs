@@ -2,6 +2,9 @@
 
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
+// SQLite is compiled to call a function of this crate.
+use pages as _;
+
 use anyhow::Result;
 use futures::future::join_all;
 use lab::cluster::Cluster;

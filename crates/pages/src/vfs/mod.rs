@@ -5,6 +5,7 @@
 //! made, and its schema and prepared statements if the image has the same schema fingerprint.
 #![allow(unsafe_code)]
 
+mod compare;
 mod file;
 mod glue;
 pub mod heap;
