@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use account::{Account, Pool, Refusal, Terms};
 use pages::{Connection, Image, OnMiss};
-use rusqlite::{ErrorCode, StatementStatus};
+use rusqlite::{ErrorCode, StatementStatus, types::Value};
 
 fn run(connection: &Connection, image: &Image, sql: &str) -> Image {
     connection.attach(image, OnMiss::Stop);
@@ -176,4 +176,29 @@ fn no_statement_reaches_a_real_file() {
         refusal(&connection, &start, &format!("VACUUM INTO '{target}'"));
     }
     assert!(!path.exists());
+}
+
+/// Such a row has no jump and allocates nothing, so only its comparisons can notice that it must end.
+#[test]
+fn one_row_of_comparisons_pays_for_each() {
+    let connection = Connection::open().unwrap();
+    let long = "x".repeat(1 << 20);
+    for value in [Value::Text(long.clone()), Value::Blob(long.into())] {
+        let verdict = |comparisons: usize| {
+            let sql = format!("SELECT {}", vec!["?1 = ?2"; comparisons].join(", "));
+            let terms = Terms {
+                steps: Some(500_000),
+                stop: None,
+                memory_bytes: 16 << 20,
+                scratch_bytes: 0,
+                reservation: None,
+            };
+            let mut statement = connection.sqlite().prepare(&sql).unwrap();
+            (1..=2).for_each(|at| statement.raw_bind_parameter(at, &value).unwrap());
+            let account = Account::open(terms);
+            statement.raw_query().next().unwrap();
+            account.close()
+        };
+        assert_eq!([verdict(1), verdict(100)], [Ok(()), Err(Refusal::Budget)]);
+    }
 }

@@ -106,22 +106,6 @@ fn a_database_that_has_its_share_leaves_room_for_others() {
     assert_eq!(pool.bytes_held(), 95 << 20);
 }
 
-/// Such a row has no jump and allocates nothing, so only its comparisons can notice that it must end.
-#[test]
-fn one_row_of_comparisons_pays_for_each() {
-    let database = Database::new();
-    for ty in ["text", "bytea"] {
-        let row = |comparisons: usize| {
-            let (long, tests) = ("repeat('x', 200000)", vec!["a = b"; comparisons].join(", "));
-            let text = format!("SELECT {tests} FROM (SELECT {long}::{ty} a, {long}::{ty} b OFFSET 0) pair");
-            let options = RunOptions { budget: Some(300_000), ..options(true) };
-            attempt(&database.engine, &database.image, &statements(&text, 0).unwrap(), &options)
-        };
-        assert_eq!(show(&row(1).unwrap()), "?column?\nt");
-        assert!(matches!(row(200), Err(Stop::OverBudget)), "{ty}");
-    }
-}
-
 #[test]
 fn long_values_are_ordered_by_their_first_difference() {
     let text = "SELECT string_agg(n::text, '' ORDER BY repeat('x', 65534 + n) || 'a' || repeat('z', 200000) DESC) FROM generate_series(0, 4) n";

@@ -1,6 +1,8 @@
 //! JSON documents. A `json` is held as it was written, and a `jsonb` as PostgreSQL prints it, so both
 //! are text and one [`Level`] at a time can be read from either without parsing the rest.
 
+mod long;
+
 use std::{cmp::Ordering, collections::BTreeMap, fmt};
 
 use account::Metered;
@@ -24,6 +26,7 @@ fn invalid(cause: serde_json::Error) -> SqlError {
 }
 
 /// A document's outermost level, with the text of what it holds.
+#[derive(Debug, PartialEq)]
 pub enum Level<'a> {
     Scalar(&'a str),
     Array(Vec<&'a str>),
@@ -33,6 +36,9 @@ pub enum Level<'a> {
 
 impl<'a> Level<'a> {
     pub fn of(text: &'a str) -> Result<Self> {
+        if text.len() > long::BYTES {
+            return long::level(text);
+        }
         account::spend(STEPS_PER_PART + text.len() / BYTES_SCANNED_PER_STEP)?;
         let mut reader = serde_json::Deserializer::from_str(text);
         let level = match text.trim_start().as_bytes().first() {
@@ -67,8 +73,12 @@ impl<'a> Visitor<'a> for Parts {
 }
 
 pub fn validate(text: &str) -> Result<()> {
-    account::spend(text.len() / BYTES_SCANNED_PER_STEP)?;
-    serde_json::from_str::<&RawValue>(text).map_err(invalid)?;
+    if text.len() > long::BYTES {
+        long::check_syntax(text)?;
+    } else {
+        account::spend(text.len() / BYTES_SCANNED_PER_STEP)?;
+        serde_json::from_str::<&RawValue>(text).map_err(invalid)?;
+    }
     // PostgreSQL stores these, and then fails most of what is asked of them.
     if text.contains("\\u") && Json::parse(text).is_err() {
         return Err(SqlError::unsupported(
