@@ -76,6 +76,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [The front door: strangers, dismissed roles and stored limits](the-front-door.md)
 - [An account for every statement](an-account-for-every-statement.md)
 - [Sharing a node among tenants](sharing-a-node.md)
+- [Attacking the limits, and counting what a session keeps](attacking-the-limits.md)
 - [The deadline travels with the work, and cancelling follows the calls](deadlines-travel.md)
 - [TLS between nodes, with one raw key in the bucket](tls-between-nodes.md)
 - [Watching a cluster, and restarting it in turn](watching-and-restarting.md)

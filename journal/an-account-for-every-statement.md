@@ -81,7 +81,5 @@ the `LIKE`. Each got 53200, 53400 or 57014, and resident memory peaked at 352 Mi
 
 ## What is still open
 
-- SQLite calls its progress handler only where its program jumps. A row of a thousand comparisons between two values of
-  60 MB allocates nothing and has no jump, and so would run for seconds (from reading SQLite). It holds one thread of its own tenant's.
-- A run that is waiting for a page from the bucket sees the stop only when the page comes.
+- A row of long comparisons and a wait for a page both ignored a stop. They were [mended later](attacking-the-limits.md#stopping).
 - Making a log entry from the pages that a run wrote comes after the run, and is not on its account.

@@ -173,6 +173,20 @@ these could show. [definitions-and-names.md](definitions-and-names.md) has what 
 | A slow write kept a snapshot from freeing memory, which stopped every writer | No test had both | A snapshot takes no lock | `a_snapshot_passes_a_slow_write` |
 | A slow part held the other parts' locks, those of a payee or of the roles. A slow report across databases held them all | Every part of every test was brief | Slow parts go first, and slow reads run on a snapshot | `a_slow_part_holds_no_other_lock`, `a_slow_report_holds_no_lock` |
 
+## In the limits, by attacking them
+
+A read-only login was enough for all but the idle limit. [The entry](attacking-the-limits.md) has the figures. The tests are in `front/tests/front`.
+
+| Bug | Why our tests missed it | Fix | Test |
+|---|---|---|---|
+| **`COPY TO` with a long text for NULL killed the node** | Results are counted before they are formatted, and no test made a format much longer than its rows | That text has 64 bytes at most | `replies_that_the_session_makes_are_not_much_longer_than_their_request` |
+| **A pipeline of Binds, or one query of `current_setting`, froze a serving thread** | Turns were counted in statements, and hostile statements were aimed at the engine | A merchant's turns are also timed | `a_long_pipeline_of_cheap_messages_gives_way_and_can_be_terminated` |
+| One session kept gigabytes in portals, savepoints, replaced settings and deallocated statements | We added up what a session could still name | They carry a weight for as long as they live | `whatever_a_session_keeps_is_counted` |
+| Replies of under 64 KiB each were never refused | Each was insisted on, and asking again for what one already holds always succeeded | An overdraft is remembered | The same |
+| **`SET search_path` showed another merchant's limits, and lent its timeout** | The tests of isolation tried statements, and SHOW reaches no database | Only a database that the role may read counts | `a_search_path_neither_shows_nor_lends_the_limits_of_anothers_database` |
+| Qualified names escaped a database's limit on idling | Every test connected to the database | The strictest database that was used counts | `a_databases_limit_on_idling_binds_whoever_has_used_it` |
+| Describing a statement had no timeout and ignored a cancel | Descriptions were always quick | It takes the session's cancel | `a_description_is_timed_out_like_a_statement` |
+
 ## In flow control
 
 None of these lost or changed an answer. The stories are in `sim/src/stories/staging.rs`.
