@@ -282,7 +282,11 @@ impl Definer<'_> {
                     table.name
                 )
             }
-            (SetDefault(Some(value)), _) => column.fill = self.default(value, &column)?,
+            (SetDefault(Some(value)), _) => {
+                column.fill = self.default(value, &column)?;
+                // A later operation may replace it before the table is checked as a whole.
+                self.binder().fill(&column)?;
+            }
             (SetDefault(None), _) => column.fill = Fill::Null,
             (SetNotNull(true), _) => {
                 self.validate_not_null(table, position, &STORED.value(table, position).sql)?;

@@ -189,6 +189,10 @@ impl Changer<'_> {
                 found.push(std::mem::take(row));
                 Ok(ControlFlow::Continue(()))
             })?;
+            // PostgreSQL casts the new key to the child's types when it plans, and so even if there is no child.
+            if let (Action::Cascade, Some(new), []) = (action, new, &found[..]) {
+                runner.values(values, Inputs::of(new))?;
+            }
             for row in found {
                 let change = match (action, new) {
                     (Action::Cascade, None) => Change::Delete(row),

@@ -179,3 +179,11 @@ CREATE UNIQUE INDEX ON t (k) WHERE s IN ('a', 'b') AND n / 2 > 1
 ALTER TABLE t ALTER s TYPE text
 ? ALTER TABLE t ALTER n TYPE int
 INSERT INTO t VALUES (1, 3, 'a'), (1, 3, 'a')
+
+## A key must fit where it would cascade to, and a default must fit though it is replaced at once
+CREATE TABLE p (k text PRIMARY KEY, n int)
+CREATE TABLE c (k varchar(2) REFERENCES p ON UPDATE CASCADE)
+INSERT INTO p VALUES ('a')
+UPDATE p SET k = 'long'
+UPDATE p SET k = 'b'
+ALTER TABLE p ALTER n SET DEFAULT true, ALTER n SET DEFAULT 1
