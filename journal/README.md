@@ -55,6 +55,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md)
 - [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md)
 - [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md)
+- [A second look at SQL answers: constants, collations, and the parts of a WITH](a-second-look-at-answers.md)
 
 ## Speed and scale
 

@@ -161,6 +161,14 @@ these could show. [definitions-and-names.md](definitions-and-names.md) has what 
 | Taken though PostgreSQL refuses: a set-returning function in CASE, COALESCE or a condition; FOR UPDATE of what cannot be locked; LATERAL across a RIGHT JOIN or to an UPDATE's target; recursion under an outer join; a cast as a key for its column; our own helper functions; reserved words as names; COPY of a view | The generator writes only valid queries | Each check, and PostgreSQL's own grammar |
 | Comparing a timestamp with a date beyond the year 294276 failed; so did `variance` of huge numbers | The suite cast the operands itself, and had no such numbers | Neither overflows |
 | Some powers of two were printed with a digit too many; `-Infinity ^ n` lost its sign for a large odd `n`; `\w`, `\s` and repeated groups matched otherwise; overflowing intervals had another code | Arguments were drawn at random from short lists | Fixed or refused. Every argument now takes every odd value |
+| A statement of 4,000 `+` signs held a serving thread for 50 ms, unpaid and unstoppable, in PostgreSQL's grammar | The hostile shapes were made for our own parser, and their bound is 300 ms | The grammar is paid for first, and not shown long runs of signs or deep brackets. `hostile/grammar.rs` |
+| An upsert did nothing, or failed, when another part of its `WITH` freed or took its key | No case had an upsert and another write on one table | Refused when they meet |
+| A row whose parent another part of the statement deleted was cascaded away, where PostgreSQL gives 23503 | No case wrote both tables of a cascading key at once | Its check keeps its place in the queue |
+| `UPDATE t SET v = coalesce(v, 1 / 0)` wrote, and a failing INSERT of several rows drew ids | The generator lets pass any error that may depend on the plan | [Constants are worked out first](a-second-look-at-answers.md#constants) |
+| `upper` of a `COLLATE "C"` column changed letters beyond ASCII, in generated columns and unique indexes too | The generator's text in such columns was ASCII | A column hands its collation on |
+| `GRANT ... ON SCHEMA x`, on a merchant's connection, gave rights on the database `x` | Grants were tested from `postgres` | Refused |
+| `pg_temp` at the start of `search_path` was skipped, so temporary tables were permanent | No case had it | Refused |
+| ALTER TYPE could change the meaning of an index's condition that has `IN` | Such conditions were only compared as text, at seeds that we do not run | Refused between kinds of type |
 
 ## Between tenants
 

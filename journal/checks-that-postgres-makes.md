@@ -34,7 +34,7 @@ text is in this repository. Measured, on a busy machine, in about four minutes a
 
 The first run lost six scripts to a server that hung up at login, and met one 40003. We did not find out why, and neither
 came again. These are the statements that we fixed against, and they are not the outside suite, so the second column flatters
-us. Much of the gain is refusals. **61 is above the goal of 25.** They are:
+us. Much of the gain is refusals. **61 is above the goal of 25.** [A second look](a-second-look-at-answers.md) brought it to 35. The 61 were:
 
 | Count | What |
 |---|---|
@@ -89,11 +89,4 @@ about a million calls each, found the rest of what is listed.
 
 ## Differences that remain
 
-- The last digit of a `numeric` power that lies within 1e-20 of that digit's half: `1.00000000000000000001 ^ 0.5`.
-- Which of two mistakes in one date or interval is reported.
-- A pattern's groups, if alternatives that start alike give the same whole match in two ways. `\y` beside a combining mark.
-- `COLLATE "C"` on a column's definition does not reach `upper` and its kin.
-- `t.count` for `count(t)` is 42703; a table's name as a type is 42704 in a statement that reads no table; a column in `LIMIT` is 42703.
-- `SELECT 1 a, 1 a ORDER BY a` is called ambiguous, and `public.x.a` is taken where `x` is an alias.
-- A set's rows are all made before any is read, so an endless recursion under a LIMIT in a statement that writes is 54000.
-- Constants are not folded, so an error in one that no row reaches is not met, and an INSERT of several rows may draw ids before it fails.
+[The second look](a-second-look-at-answers.md#differences-that-remain) has the list.
