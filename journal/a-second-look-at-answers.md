@@ -77,6 +77,10 @@ The regression scripts now show **35** in 39,244 statements, which is still abov
 | 4 | An order that the query leaves open |
 | 2 | A `search_path` of one space is shown as empty; a pattern that PostgreSQL finds too complex |
 
+With `TEMP`, `EXPLAIN`, partitions, schemas and roles edited out, so that more of their statements run, they showed 68 in 38,463, and
+one query over ten million rows got no answer in a minute. Most of the extra ones are ties, clocks and `random()`. Four met the limit on
+memory, six cast to a table's row and have since become refusals, and one groups by a `USING` column whose type the join widens.
+
 These, which the scripts do not show, **can change what is stored**:
 
 - An `UPDATE` that moves unique keys past each other, or a `WITH` whose parts do, may succeed where PostgreSQL meets a duplicate.
@@ -91,6 +95,6 @@ And these cannot:
 - After ALTER TYPE, an index's condition with `IN` is spelt with other casts (definitions, seeds 3035, 700102 and 820057).
 - Redefining a sequence under a savepoint, drawing, rolling back to it and drawing again, makes COMMIT fail with 40001 at every try.
   The replay redefines a counter that has moved on, and so draws other values.
-- `t.count` for `count(t)` is 42703; a table's name as a type is 42704 in a statement that reads no table; a column in `LIMIT` is 42703.
+- `t.count` for `count(t)` is 42703; `CAST(x AS t)` for a table `t` is 42704 in a statement that reads no table; a column in `LIMIT` is 42703.
 - `SELECT 1 a, 1 a ORDER BY a` is called ambiguous, and `public.x.a` is taken where `x` is an alias.
 - A set's rows are all made before any is read, so an endless recursion under a LIMIT in a statement that writes is 54000.

@@ -10,6 +10,8 @@ use crate::{
 /// As in `cases/`, but a request that starts with `!` must be refused.
 const SCRIPT: &str = "\
 CREATE TABLE t (id serial PRIMARY KEY)
+!SELECT '(1)'::t
+SELECT 1::nosuch
 SELECT current_schema()
 SELECT current_schema, current_schemas(true), current_database(), current_catalog, count(*) FROM t
 SELECT current_schema(), current_database()

@@ -1,6 +1,6 @@
 //! Writing a statement's template: its text without comments, qualifiers and literals.
 
-use values::{Result, fail};
+use values::{Result, Type, fail};
 
 use super::{
     Placement, Query, Subject,
@@ -107,6 +107,9 @@ pub fn query(
     writer.skip(end, end);
 
     let mut names = std::mem::take(&mut walk.names);
+    if names.qualifier.is_none() && !names.public && !names.unqualified {
+        names.unqualified = casts_to_stranger(text, tokens);
+    }
     if names.catalog && (!walk.writes || names.lists_databases) {
         names.subject = Subject::of(Cursor::new(text, tokens));
     }
@@ -142,6 +145,20 @@ fn lift(text: &str, token: &Token, literals: &mut Arguments) -> bool {
         (_, None) => return false,
     }
     true
+}
+
+/// Whether it casts to a type that is not PostgreSQL's own. Only a database can say if that is a table's row.
+fn casts_to_stranger(text: &str, tokens: &[Token]) -> bool {
+    let is_stranger = |at: usize| {
+        let name = cursor::name(text, &tokens[at]);
+        tokens.get(at + 1).is_none_or(|next| next.kind != Kind::Dot)
+            && !matches!(&*name, "double" | "national")
+            && Type::from_name(&name).is_none()
+            && !values::is_builtin(name.trim_start_matches('_'))
+    };
+    (1..tokens.len()).any(|at| {
+        tokens[at - 1].kind == Kind::Cast && tokens[at].kind == Kind::Word(Keyword::None) && is_stranger(at)
+    })
 }
 
 fn count_parameters(text: &str, tokens: &[Token]) -> Result<usize> {
