@@ -154,7 +154,7 @@ impl Bucket {
     }
 
     pub fn allowance(&self) -> Allowance {
-        self.scheduler.state().allowance()
+        self.scheduler.state().allowance(self.host.now())
     }
 
     /// The longest silence that the bucket's present speed would explain: half a second at 20-80 ms.

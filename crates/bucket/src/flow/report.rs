@@ -13,6 +13,8 @@ pub struct Allowance {
     pub commit_bytes: usize,
     /// As objects of their own.
     pub upload_bytes: usize,
+    /// What an upload that is in a hurry can count on getting through.
+    pub prompt_bytes: usize,
     /// With a write outstanding for longer than this, the windows have yet to hear that they are too wide.
     pub longest_lag: Duration,
 }

@@ -106,8 +106,8 @@ pub struct State {
     pub timing: Timing,
     heard: [Heard; 2],
     serials: u64,
-    /// When each commit that has room in the windows was first sent, by serial number.
-    commits: BTreeMap<u64, Instant>,
+    /// When each PUT that has room in the windows was first sent, by class and serial number.
+    outstanding: BTreeMap<(Class, u64), Instant>,
     pub hedges: bool,
     pub counts: Counts,
 }
@@ -123,8 +123,8 @@ impl Default for State {
             connections: usize::MAX,
             classes: Default::default(),
         };
-        let (queue, rate, alarm, budget, timing, heard, serials, commits, counts) = Default::default();
-        Self { queue, limits, rate, alarm, budget, timing, heard, serials, commits, hedges: true, counts }
+        let (queue, rate, alarm, budget, timing, heard, serials, outstanding, counts) = Default::default();
+        Self { queue, limits, rate, alarm, budget, timing, heard, serials, outstanding, hedges: true, counts }
     }
 }
 
@@ -159,8 +159,8 @@ impl State {
         self.rate.send(now);
         self.heard[direction].awaited_since.get_or_insert(now);
         self.serials += 1;
-        if waiter.needs_room && request.class == Class::Commit {
-            self.commits.insert(self.serials, now);
+        if waiter.needs_room && request.verb == Verb::Put {
+            self.outstanding.insert((request.class, self.serials), now);
         }
         Some((waiter, Sent { at: now, serial: self.serials }))
     }
@@ -170,7 +170,7 @@ impl State {
     }
 
     pub(super) fn vacate(&mut self, request: &Request, sent: Sent) {
-        self.commits.remove(&sent.serial);
+        self.outstanding.remove(&(request.class, sent.serial));
         let (usage, direction) =
             (&mut self.limits.classes[request.class as usize], request.direction() as usize);
         usage.requests -= 1;
@@ -350,14 +350,22 @@ impl State {
         let share = Duration::from_secs_f64(each * BATCH_SHARE).min(SLOWEST / 4);
         let queued = Duration::from_secs_f64(each * 2.0 * self.queue.len(Class::Commit) as f64);
         // When the bucket slows suddenly, the age of what is in flight says so long before any answer does.
-        let age = self.commits.first_key_value().map_or(Duration::ZERO, |(_, &sent_at)| now - sent_at);
+        let age = self.oldest_put(Class::Commit, now);
         (share + queued).max(age.saturating_sub(2 * self.timing.round_trip()).min(SLOWEST) / 2)
     }
 
-    pub fn allowance(&self) -> Allowance {
+    fn oldest_put(&self, class: Class, now: Instant) -> Duration {
+        let oldest = self.outstanding.range((class, 0)..=(class, u64::MAX)).next();
+        oldest.map_or(Duration::ZERO, |(_, &sent_at)| now - sent_at)
+    }
+
+    pub fn allowance(&self, now: Instant) -> Allowance {
         let (commit_bytes, upload_bytes) =
             (self.limits.commit_bytes.size, self.limits.bytes[Direction::Write as usize].size);
-        Allowance { commit_bytes, upload_bytes, longest_lag: self.timing.longest_latency() }
+        let longest_lag = self.timing.longest_latency();
+        let is_behind = self.oldest_put(Class::Bulk, now) > longest_lag;
+        let prompt_bytes = SMALL_BYTES.max(if is_behind { 0 } else { self.timing.prompt_bytes() });
+        Allowance { commit_bytes, upload_bytes, prompt_bytes, longest_lag }
     }
 
     /// How long we have gone without an answer in either direction, since asking for one.

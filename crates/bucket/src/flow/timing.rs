@@ -102,6 +102,13 @@ impl Timing {
         self.round_trip + Duration::from_secs_f64(2.0 * transfer) + PER_KEY * request.keys as u32
     }
 
+    /// How much one transfer moves in two usual round trips, going by recent ones or by the last if that was slower.
+    pub fn prompt_bytes(&self) -> usize {
+        let (bytes, seconds) = self.transferred;
+        let pace = (seconds / bytes).max(self.last_pace).max(1.0 / (8.0 * CROWDED_RATE));
+        ((2 * USUAL_ROUND_TRIP).as_secs_f64() / pace) as usize
+    }
+
     /// The silence after which a request is taken to be lost.
     pub fn lost_after(&self, request: &Request) -> Duration {
         let at_last_pace = if request.is_transfer() { request.bytes as f64 * self.last_pace } else { 0.0 };

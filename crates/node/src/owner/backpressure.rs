@@ -179,7 +179,7 @@ impl Life {
     pub async fn serve_writers(self: Arc<Self>) {
         let pressure = &self.owner.backpressure;
         loop {
-            let Allowance { commit_bytes, upload_bytes, longest_lag } = self.bucket.allowance();
+            let Allowance { commit_bytes, upload_bytes, longest_lag, .. } = self.bucket.allowance();
             let logged = if self.log.lag() > longest_lag { 0 } else { commit_bytes };
             // Twice the window, so that the next upload is ready when one ends.
             pressure

@@ -1,9 +1,10 @@
 //! When a large change is uploaded. See [`pages::Staging`] for how.
 //!
 //! Usually it is appended first, and its entry waits for the upload with the lock released. But a
-//! prepare has only until the vote deadline to become durable. One that is large, or that follows a
+//! prepare has only until the vote deadline to become durable. One that is large for the link, or that follows a
 //! load's uploads, would miss it every time. So that one waits for the bucket *before* it is appended,
-//! holding its lock as a slow statement would, and then goes straight to the log.
+//! holding its lock as a slow statement would, and then goes straight to the log. That is a last resort:
+//! a busy database jams if its lock is held across a round trip even a few times a second.
 
 use std::{
     pin::pin,
@@ -24,9 +25,6 @@ use crate::{
     message::{Cause, Refusal},
 };
 
-/// Any link that we can work with carries this much in time for a vote. The scheduler's window is no
-/// guide to more, since it narrows only after an upload has been late.
-const PROMPT_BYTES: usize = 64 << 10;
 /// Uploads are awaited for this many of the bucket's longest silences, which is 5 s on an idle link, and as
 /// long again for each 256 KiB that the node has to send.
 const SILENCES: u32 = 10;
@@ -57,7 +55,7 @@ impl Life {
     pub(super) fn would_vote_late(&self, tip: &Tip<Image>, change: Option<&Change>) -> bool {
         let own = change.map(|change| change.delta.len()).filter(|&it| self.shared.pages.should_stage(it));
         let queued = || self.owner.backpressure.staging_bytes.load(Relaxed) + own.unwrap_or(0);
-        (own.is_some() || tip.deferred().is_some()) && queued() > PROMPT_BYTES
+        (own.is_some() || tip.deferred().is_some()) && queued() > self.bucket.allowance().prompt_bytes
     }
 
     /// Returns once a prepare of `change` would wait for no upload. The lock keeps new ones from joining.
