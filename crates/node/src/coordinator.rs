@@ -34,6 +34,11 @@ const RENEW_EVERY: Duration = Duration::from_millis(150);
 const ATTEMPTS: usize = 8;
 /// No attempt begins after this, so that a refusal is prompt. Warming the parts starts it again, once.
 const LOCKING_LIMIT: Duration = Duration::from_millis(1500);
+/// A part may run this long under any lock. Going out of order for less would cost more than it saves: a busy
+/// shard that is locked first stays locked for round trips, and can deadlock with those who keep the order.
+pub const BRIEF_RUN: Duration = Duration::from_millis(30);
+/// A part with more text and arguments than this is not brief, so it goes first without being tried.
+const BRIEF_BYTES: usize = 512 << 10;
 /// A part may always run this long under the lock of one that was slow.
 const SLOW_SLACK: Duration = Duration::from_millis(100);
 
@@ -175,7 +180,8 @@ impl Life {
         cancel: &Cancel,
     ) -> Result<Locks<'a>, Refusal> {
         let (mut deadline, mut warmed, mut was_slow) = (self.host.now() + LOCKING_LIMIT, false, false);
-        let mut slowness: Vec<_> = plan.parts.iter().map(|part| Slowness(part.is_large().into())).collect();
+        let mut slowness: Vec<_> =
+            plan.parts.iter().map(|part| Slowness((part.size_in_bytes() > BRIEF_BYTES).into())).collect();
         for _ in 0..ATTEMPTS {
             let mut order: Vec<_> = slowness.iter().copied().enumerate().collect();
             order.sort_by_cached_key(|&(index, slowness)| {
@@ -297,7 +303,8 @@ impl Life {
                 let allowed = (self.host.now() - asked_at) * 4 + SLOW_SLACK;
                 may_run = Some(may_run.map_or(allowed, |earlier| earlier.min(allowed)));
             } else {
-                (highest, may_run) = (highest.max(Some(self.rank(&part.shard))), Some(Duration::ZERO));
+                highest = highest.max(Some(self.rank(&part.shard)));
+                may_run = Some(may_run.map_or(BRIEF_RUN, |earlier| earlier.min(BRIEF_RUN)));
             }
         }
         Ok(locks)

@@ -58,7 +58,8 @@ impl Drop for Connection {
 
 impl Drop for Room {
     fn drop(&mut self) {
-        self.0.change(|state| state.vacate(&self.1, self.2));
+        let now = self.0.host.now();
+        self.0.change(|state| state.vacate(&self.1, self.2, now));
     }
 }
 

@@ -169,7 +169,10 @@ impl State {
         self.limits.classes[class as usize].report.in_flight -= 1;
     }
 
-    pub(super) fn vacate(&mut self, request: &Request, sent: Sent) {
+    pub(super) fn vacate(&mut self, request: &Request, sent: Sent, now: Instant) {
+        if request.is_transfer() && request.class == Class::Bulk && request.verb == Verb::Put {
+            self.timing.note_at_least(request, now - sent.at);
+        }
         self.outstanding.remove(&(request.class, sent.serial));
         let (usage, direction) =
             (&mut self.limits.classes[request.class as usize], request.direction() as usize);

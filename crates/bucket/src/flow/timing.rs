@@ -65,6 +65,12 @@ impl Timing {
         }
     }
 
+    /// A transfer that is given up has shown how slow the link is at best.
+    pub fn note_at_least(&mut self, request: &Request, took: Duration) {
+        let pace = took.saturating_sub(self.latency).as_secs_f64() / request.bytes as f64;
+        self.last_pace = self.last_pace.max(pace);
+    }
+
     fn note_latency(&mut self, took: Duration, now: Instant) {
         self.latency = (self.latency * 7 + took) / 8;
         let drift = (now - self.sampled_at).div_duration_f64(5 * SLOWEST).min(0.1);

@@ -112,6 +112,8 @@ struct Session<'a, B: Backend> {
     position: Position,
     /// An error has made us drop messages up to the next Sync.
     skipping: bool,
+    /// Whether the query that is being served would leave a block open.
+    opens_block: bool,
     in_doubt: Option<Box<InDoubt>>,
     pending: Pending,
     replies: Replies,
@@ -165,6 +167,7 @@ impl<'a, B: Backend> Session<'a, B> {
             catalog_in_use: None,
             position: Position::default(),
             skipping: false,
+            opens_block: false,
             in_doubt: None,
             pending: Pending::default(),
             replies: client.replies,
@@ -356,6 +359,12 @@ impl<'a, B: Backend> Session<'a, B> {
             self.close_portal("").await?;
         }
         let is_implicit = scanned.len() > 1;
+        let opens_block = |it: &Result<Scanned>| match it {
+            Ok(Scanned::Control(Control::Begin { .. })) => Some(true),
+            Ok(Scanned::Control(Control::Commit { .. } | Control::Rollback { .. })) => Some(false),
+            _ => None,
+        };
+        self.opens_block = scanned.iter().rev().find_map(opens_block).unwrap_or(false);
         let mut statements = scanned.drain(..);
         while let Some(statement) = statements.next() {
             self.spend_on(statement.as_ref().ok(), 1).await?;
@@ -380,7 +389,7 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     fn ready(&mut self) {
-        self.position.request += 1;
+        (self.position.request, self.opens_block) = (self.position.request + 1, false);
         self.settings.current.report(&mut self.told, &mut self.replies);
         self.replies.ready(match self.block.status {
             Status::Idle => b'I',
@@ -405,6 +414,10 @@ impl<'a, B: Backend> Session<'a, B> {
         }
         self.replies.error(Severity::Error, &error);
         self.copying = None;
+        // The client may have sent the rest of the block already, and that must not commit by itself.
+        if self.opens_block && error.state == SqlState::RETRY && matches!(self.block.status, Status::Idle) {
+            self.block.status = Status::Open;
+        }
         self.abort(error);
         match self.position.origin {
             Origin::Query | Origin::Sync => self.ready(),

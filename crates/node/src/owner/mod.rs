@@ -234,7 +234,7 @@ impl Life {
             state.staged = Some(state.history.newest());
         }
         if let Some((image, delta)) = staged {
-            self.stage(shard, &mut state, image, delta);
+            self.stage(shard, &mut state, image, delta, ticket.gate.clone());
         }
         self.note_change(shard, &mut state, logged_bytes);
         Ok(ticket)

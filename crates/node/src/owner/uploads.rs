@@ -17,10 +17,11 @@ use std::{
 
 use bytes::Bytes;
 use pages::Image;
-use protocol::Tip;
+use protocol::{Gate, Tip};
 
 use super::{LOG_STUCK, Shard, lock::Guard, run::Change, shard::State};
 use crate::{
+    coordinator::BRIEF_RUN,
     life::Life,
     message::{Cause, Refusal},
 };
@@ -40,14 +41,27 @@ impl Drop for Counted<'_> {
 
 impl Life {
     /// Uploads the change that was just appended, and then lets its entry go to the log.
-    pub(super) fn stage(self: &Arc<Self>, shard: &Arc<Shard>, state: &mut State, image: Image, delta: Bytes) {
+    pub(super) fn stage(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        state: &mut State,
+        image: Image,
+        delta: Bytes,
+        gate: Gate,
+    ) {
         let (life, shard, version, bytes) =
             (self.clone(), shard.clone(), state.history.newest(), delta.len());
         self.owner.backpressure.staging_bytes.fetch_add(bytes, Relaxed);
         self.host.duty(async move {
             let _counted = Counted(&life.owner.backpressure.staging_bytes, bytes);
-            let logged = shard.staging.stage(&image, delta).await;
-            shard.state.lock().history.supply(&life.log, version, logged);
+            tokio::select! {
+                biased;
+                // It has been rewound, and its upload would only slow its retry.
+                () = gate.logged() => {}
+                logged = shard.staging.stage(&image, delta) => {
+                    shard.state.lock().history.supply(&life.log, version, logged);
+                }
+            }
         });
     }
 
@@ -68,7 +82,7 @@ impl Life {
         may_run: Option<Duration>,
     ) -> Result<(), Refusal> {
         let slow = || Refusal::Slow(shard.id.clone());
-        if may_run == Some(Duration::ZERO) {
+        if may_run.is_some_and(|limit| limit <= BRIEF_RUN) {
             return Err(slow());
         }
         lock.note_slow(self.host.now());
