@@ -246,3 +246,16 @@ async fn the_probe_outlasts_an_outage() {
         scripted(move |_, _| if tokio::time::Instant::now() < end { Cue::Hang } else { Cue::Answer });
     assert_eq!(bucket.probe().await, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_hang_stop_no_write_of_their_class() {
+    let is_reading = Arc::new(std::sync::atomic::AtomicBool::new(true));
+    let hangs = is_reading.clone();
+    let (host, bucket, _) = scripted(move |_, _| if hangs.load(Relaxed) { Cue::Hang } else { Cue::Answer });
+    let bucket = bucket.with_resends(false).for_class(Class::Commit);
+    let mut reads = Box::pin(join_all((0..200).map(|_| bucket.get("key"))));
+    assert!(host.timeout(millis(10), &mut reads).await.is_none());
+    is_reading.store(false, Relaxed);
+    assert!(host.timeout(millis(100), bucket.put("key", BODY)).await.is_some());
+    assert!(bucket.batch_gap() < millis(10));
+}

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tokio::sync::oneshot;
 
-use super::{Class, Request, Turn, request::Direction};
+use super::{Class, Request, Turn};
 
 /// The highest weight, so that every stride is a whole number.
 const STRIDES: u64 = 256;
@@ -25,8 +25,9 @@ type Lane = BTreeMap<(u64, u64), Waiter>;
 
 #[derive(Default)]
 struct Lanes {
-    /// Repeats, small requests, downloads and uploads wait for different things, so none blocks another.
-    lanes: [Lane; 4],
+    /// Repeats, small requests and transfers, first for reads and then for writes. They wait for
+    /// different things, so none may block another.
+    lanes: [Lane; 6],
     clock: u64,
 }
 
@@ -42,14 +43,18 @@ impl Queue {
         self.classes[class as usize].lanes.iter().map(Lane::len).sum()
     }
 
+    pub fn writes(&self, class: Class) -> usize {
+        self.classes[class as usize].lanes[3..].iter().map(Lane::len).sum()
+    }
+
     pub fn push(&mut self, waiter: Waiter) {
         let Request { class, rank, .. } = waiter.request;
         let (lane, rank) = match (waiter.needs_room, waiter.request.is_transfer()) {
             (false, _) => (0, 0),
             (true, false) => (1, rank),
-            (true, true) if waiter.request.direction() == Direction::Read => (2, rank),
-            (true, true) => (3, rank),
+            (true, true) => (2, rank),
         };
+        let lane = lane + 3 * waiter.request.direction() as usize;
         self.arrivals += 1;
         self.classes[class as usize].lanes[lane].insert((rank, self.arrivals), waiter);
     }

@@ -54,8 +54,9 @@ struct Heard {
 #[derive(Default)]
 struct Usage {
     report: ClassReport,
-    /// Requests that have room in the windows, and how many of those are transfers in each direction.
-    requests: usize,
+    /// In each direction: the requests that have room in the windows, and how many of those are
+    /// transfers. Each direction has the class's reserve to itself, so that reads that hang stop no writes.
+    requests: [usize; 2],
     transfers: [usize; 2],
     probed_at: Instant,
 }
@@ -87,7 +88,7 @@ impl Limits {
             request.is_transfer() && !request.class.is_urgent() && usage.transfers[direction] > 0;
         if connections >= self.connections && usage.report.in_flight >= reserve {
             Some(Limit::Connections)
-        } else if *needs_room && self.requests.is_full() && usage.requests >= reserve {
+        } else if *needs_room && self.requests.is_full() && usage.requests[direction] >= reserve {
             Some(Limit::RequestsInFlight)
         } else if *needs_room && waits_for_bytes && self.bytes[direction].is_full() {
             Some([Limit::DownloadBytes, Limit::UploadBytes][direction])
@@ -144,7 +145,7 @@ impl State {
         usage.report.in_flight += 1;
         usage.report.bytes_sent += if request.verb == Verb::Put { request.bytes as u64 } else { 0 };
         if waiter.needs_room {
-            usage.requests += 1;
+            usage.requests[direction] += 1;
             usage.transfers[direction] += usize::from(request.is_transfer());
             self.limits.requests.used += 1;
             self.limits.bytes_of(&request).used += request.bytes;
@@ -176,7 +177,7 @@ impl State {
         self.outstanding.remove(&(request.class, sent.serial));
         let (usage, direction) =
             (&mut self.limits.classes[request.class as usize], request.direction() as usize);
-        usage.requests -= 1;
+        usage.requests[direction] -= 1;
         usage.transfers[direction] -= usize::from(request.is_transfer());
         self.limits.requests.used -= 1;
         self.limits.bytes_of(request).used -= request.bytes;
@@ -351,7 +352,7 @@ impl State {
         let each = self.rate.limit(now).map_or(0.0, f64::recip).max(each_by_window);
         // Votes cannot wait for ever, so the share has a cap. Joining our own queue would only lengthen it.
         let share = Duration::from_secs_f64(each * BATCH_SHARE).min(SLOWEST / 4);
-        let queued = Duration::from_secs_f64(each * 2.0 * self.queue.len(Class::Commit) as f64);
+        let queued = Duration::from_secs_f64(each * 2.0 * self.queue.writes(Class::Commit) as f64);
         // When the bucket slows suddenly, the age of what is in flight says so long before any answer does.
         let age = self.oldest_put(Class::Commit, now);
         (share + queued).max(age.saturating_sub(2 * self.timing.round_trip()).min(SLOWEST) / 2)
