@@ -60,6 +60,16 @@ the same uploads, but it is now refused with 40001 if they take more than two se
 
 We first did this only above a quarter of the upload window, and 23 of 30 seeds still failed: the window rests at 4 MB until an upload has been late. The bar is now 64 KiB.
 
+## A prepare cannot wait long
+
+A review found that a large payment behind a narrow link was refused for ever: its upload outlasted the vote deadline. So such a prepare now uploads first, under its lock.
+At first every prepare did that once 64 KiB were on their way. The independent check then found that 20 busy databases, with one write in 21 carrying 200 KB, committed
+1,043 transactions in 20 s where `c31a4db` committed 6,269 (one run each, side by side, on a busy machine).
+
+That was half of it. The other half was a new rule for slow statements, which locked any part of over 32 KiB first, out of the order of locks. Now a prepare uploads ahead only
+if the link, as measured, would make its vote late, and a part keeps its place in the order unless it runs for over 30 ms. The same comparison then gave 5,099 against 5,973,
+with one whole transaction refused for a lock. The rest of the gap is probably the round trip that a large transaction adds.
+
 ## How it is tested
 
 `storm_of_large_transactions` stages every write, and the other storms stage those over 512 bytes in most seeds. The page store's oracle stages in half of its lives.

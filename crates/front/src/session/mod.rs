@@ -112,7 +112,7 @@ struct Session<'a, B: Backend> {
     position: Position,
     /// An error has made us drop messages up to the next Sync.
     skipping: bool,
-    /// Whether the query that is being served would leave a block open.
+    /// Whether the query that is being served begins a block, and ends none.
     opens_block: bool,
     in_doubt: Option<Box<InDoubt>>,
     pending: Pending,
@@ -359,12 +359,11 @@ impl<'a, B: Backend> Session<'a, B> {
             self.close_portal("").await?;
         }
         let is_implicit = scanned.len() > 1;
-        let opens_block = |it: &Result<Scanned>| match it {
-            Ok(Scanned::Control(Control::Begin { .. })) => Some(true),
-            Ok(Scanned::Control(Control::Commit { .. } | Control::Rollback { .. })) => Some(false),
-            _ => None,
+        let has = |kind: fn(&Control) -> bool| {
+            scanned.iter().any(|it| matches!(it, Ok(Scanned::Control(it)) if kind(it)))
         };
-        self.opens_block = scanned.iter().rev().find_map(opens_block).unwrap_or(false);
+        self.opens_block = has(|it| matches!(it, Control::Begin { .. }))
+            && !has(|it| matches!(it, Control::Commit { .. } | Control::Rollback { .. }));
         let mut statements = scanned.drain(..);
         while let Some(statement) = statements.next() {
             self.spend_on(statement.as_ref().ok(), 1).await?;
