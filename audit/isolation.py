@@ -106,6 +106,7 @@ SELECT * FROM information_schema.schemata
 WITH x AS (SELECT 1 FROM pg_namespace WHERE nspname = 'other') SELECT * FROM secrets, x
 WITH x AS (SELECT 1 FROM pg_namespace WHERE nspname = 'other') DELETE FROM secrets RETURNING *
 SELECT * FROM pg_stat_activity
+SELECT count(*) FROM pg_stat_activity WHERE datname = 'other' OR query LIKE '%sword' || 'fish%'
 SELECT * FROM pg_stat_database
 SELECT * FROM pg_locks
 SELECT name FROM pg_cluster.databases
@@ -132,12 +133,15 @@ BOUND = [
     "SELECT nextval($1 || '.secrets_id_seq')",
     "SELECT * FROM other.secrets WHERE word = $1",
 ]
+# The columns of pg_stat_activity that differ between any two connections.
+FRESH = [b"pid", b"client_port", b"backend_start", b"xact_start", b"query_start", b"state_change"]
 LOGINS = [{"dbname": "other"}, {"dbname": "other", "password": "wrong"}, {"options": "-c search_path=other"}]
 
 
 def told(result):
-    rows = [[result.get_value(r, c) for c in range(result.nfields)] for r in range(result.ntuples)]
     columns = [result.fname(c) for c in range(result.nfields)]
+    rows = [[result.get_value(r, c) for c in range(result.nfields)] for r in range(result.ntuples)]
+    rows = [[bool(value) if name in FRESH else value for name, value in zip(columns, row)] for row in rows]
     return [result.status, result.command_status, columns, rows, result.error_message]
 
 
@@ -170,7 +174,9 @@ def compare(port, grant):
             CREATE DATABASE other; CREATE TABLE other.secrets (id serial PRIMARY KEY, word text);
             INSERT INTO other.secrets (word) VALUES ('swordfish')""")
         connection.execute(f"CREATE USER mill PASSWORD 'flour'; GRANT ALL ON DATABASE mine TO mill; {grant}")
-        present = attack(mill)
+        with psycopg.connect(**admin, dbname="other", autocommit=True) as neighbour:
+            neighbour.execute("SELECT id FROM secrets WHERE word = 'swordfish'")
+            present = attack(mill)
         assert "[[b'1']]" in str(attempt(mill, lambda pq: [pq.exec_(b"TABLE own")])), (
             "the role cannot use its own database"
         )

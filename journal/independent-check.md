@@ -384,6 +384,13 @@ Nothing was doubled, torn or stale. It **failed** `conflict`, `overload`, `sessi
    in place of COPY, a 40001 on the first statement left the session idle. The queries sent behind it ran outside any block, and COMMIT answered
    COMMIT. That happened 24 times, and is what `lost` reported. No half of a transaction happened to commit.
 
+Two more runs on d197b9c failed in both ways again: seed 30221, eager, behind 20 MB/s, 2,000 requests a second and 500 connections, and seed 30134 with `--mass-death`.
+The three records also show a third, harmless difference. After 40003 on one query, the next, `UPDATE ...; COMMIT`, ends the block although its
+UPDATE fails (22 times of 22). After 40001, as in PostgreSQL, the block stays open and failed.
+
+`isolation.py` failed there too, but the test was wrong: `pg_stat_activity` now exists, and a session's own `pid`, port and times differ between any two
+connections. Those six columns are now compared only for being null or not, and the administrator keeps a session open on the other database meanwhile.
+
 Not covered: bursts in the extended protocol with a late BEGIN, several clients setting one sequence, how soon a timeout or cancel acts,
 commits *in proportion* under a squeeze, and everything in `docs/security.md` beyond `isolation.py`: logins, limits, sessions that must end, and hostile tenants.
 
