@@ -207,6 +207,8 @@ None of these lost or changed an answer. The stories are in `sim/src/stories/sta
 | Loaders on a crowded link were told 40003, because their patience was fixed by an assumed rate and by what was queued when they began | The simulator's loaders accept any number of unknown outcomes | It follows the bucket's latency, and the uploads that join later |
 | A full window gave every turn to the most urgent class, and the others had only their reserves | The scheduler had no tests of its own | Classes keep their places while none can go. `bucket/tests/scheduler.rs` |
 | A successor never looked for the uploads of a database that fits in its manifest. Those of a rewound transaction stayed until a later write | No story counted what was left in the bucket | Replaying a staged entry starts a sweep, and a snapshot of a quiet shard retires every later upload |
+| A role with only SELECT on a database could hold its lock, by reading it slowly in a transaction that wrote elsewhere | The tests of slow readers only read | Such a part [gives way](sharing-a-node.md#locks) to anyone who waits |
+| A write that was canceled while it waited for the bucket still counted against its database's turn | The queue's test never left it early | A waiter refunds its bytes when it is dropped |
 
 ## Tests that were wrong
 
@@ -214,4 +216,6 @@ None of these lost or changed an answer. The stories are in `sim/src/stories/sta
 |---|---|---|
 | `a_coordinator_killed_before_its_record_leaves_payments_absent`, once, at `ba52c81` | Its set-up asked who owned the busiest database three seconds after a node rejoined. That is just when databases are handed back to it, and in mid-handover nobody owns one | It asks again for up to two seconds. Its faults, workload and checks are the same |
 | `a_coordinator_killed_after_its_record_leaves_payments_whole` and its twin, in 3 and 6 of 30 runs at `34e8c1e` | They left it to the workload to have a suitable payment in flight at a kill, and sometimes it had none | They send payments of their own, watch the bucket for the prepares and the record, and demand the outcome of each: [tests-that-passed-by-luck.md](tests-that-passed-by-luck.md) |
+| `every_acknowledged_row_of_a_load_outlives_its_nodes_and_their_caches`: "loader 0 never got through" | It killed nodes after any twelve commits. On that link a loader of two databases commits a quarter as often as the others, and the first twelve come as soon as its first | Every loader must commit before each of the three kills. That took 5 to 18 s in nine rounds, on a busy machine |
+| `a_few_sick_keys_do_not_stop_the_others` | It had no heartbeat, which no node lacks, so nothing showed that the keys were sick and not the bucket. Its first replacement beat twenty times a second | It beats every 4 s, as a node does. On an otherwise idle node, 100 hung keys do stall their class until the next beat |
 | Five others, found by running the tests over and over on crowded cores | Each took a placement, a speed or a random draw for granted | Listed in the same entry |

@@ -49,6 +49,17 @@ We had missed that a transaction across databases locks even what it only reads,
 database's writers. Such a transaction now pins one moment under its locks, and runs on that afterwards. `storm_of_slow_statements`
 sends the usual workload down these paths. Reading the tip instead of the pin fails it under 2 of 300 seeds.
 
+That left a role which writes a database of its own and slowly reads a merchant's. Its read must still be true at the commit, so a pin will not do.
+Running it unlocked and comparing versions fails whenever anyone writes, and would be a new path for safety to rest on. Keeping the lock and
+**giving way to the first waiter** fails just as often, and adds only a refusal. It applies only where the role may not write: one that may can
+hold the lock anyway, and its slow transactions must still commit on a busy database. The lock also has to give way after the read, while the role's
+own slow write runs under it. With a read of 1.7 s and then an endless write, a writer waited 1.85 s without that and 26 ms with it (by hand; no test covers this half).
+
+## Statements that kill
+
+`a_statement_kills_whoever_runs_it` sends one to six nodes. In 400 seeds it always cost one node, because the 20 ms in which a lost request is sent
+again end before any takeover does. With a second in place of those, the count of losses held it to two. Without the count as well, 112 seeds lost three to six.
+
 ## Memory
 
 Requests and results have one pool, shared by the same rule as statements' memory. A result carries its reservation inside its buffer,

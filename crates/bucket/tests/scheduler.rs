@@ -249,8 +249,15 @@ async fn uploads_fill_a_link_of_any_width_without_queueing_in_it() {
 async fn a_few_sick_keys_do_not_stop_the_others() {
     for (sick, bytes, least) in [(100, 1, 2000), (3, 8 * MEGABYTE, 50)] {
         let (host, bucket, _) = finite(Link::default());
-        // A node always has one, and its answers show that the bucket is not sick as a whole.
-        let _heartbeat = flood(bucket.for_class(Class::Heartbeat), 1, "key", 1);
+        // An idle node writes nothing else, so only these answers show that the bucket is not sick as a whole.
+        let (mut heartbeat, clock, beats) =
+            (JoinSet::new(), host.clone(), bucket.for_class(Class::Heartbeat));
+        heartbeat.spawn(async move {
+            loop {
+                beats.put("key", Bytes::new()).await;
+                clock.sleep(4 * SECOND).await;
+            }
+        });
         let bucket = bucket.for_class(Class::Bulk);
         let (_healthy, answers) = flood(bucket.clone(), 10, "key", bytes);
         host.sleep(SECOND).await;

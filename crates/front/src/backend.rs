@@ -24,6 +24,8 @@ pub struct Terms {
     pub limits: Limits,
     /// The bytes of changes a second that the database may take, if it is limited.
     pub write_rate: Option<NonZeroU64>,
+    /// The role may not write this database, so it has no right to keep those who do waiting.
+    pub may_only_read: bool,
 }
 
 impl Terms {

@@ -7,7 +7,9 @@
 //! One merchant's slow statement must not hold another's lock. So slow parts go first, slowest first,
 //! and a part may keep earlier locks waiting only a few times as long as their own parts ran. One that
 //! needs longer is stopped, every lock is released, and it goes first in the next attempt. A transaction
-//! that only reads never runs at length under a lock at all.
+//! that only reads never runs at length under a lock at all. One that writes elsewhere has to, since what
+//! it read must still be true when it commits. If its role may only read that shard, it is stopped as
+//! soon as anyone else wants the lock.
 
 use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
 
@@ -284,6 +286,7 @@ impl Life {
                 hold,
                 patience,
                 may_run,
+                gives_way: is_slow && part.gives_way() && !plan.only_reads(),
                 coordinator: self.me,
                 last,
             };

@@ -82,6 +82,11 @@ impl Part {
     pub fn sets_sequence(&self) -> bool {
         self.statements.iter().any(Statement::sets_sequence)
     }
+
+    /// Whether it may be slow under its shard's lock only while nobody else wants that.
+    pub fn gives_way(&self) -> bool {
+        self.terms.may_only_read && !self.may_write()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +145,8 @@ pub struct Bid {
     pub patience: Patience,
     /// For how long its statements may run on a thread of their own. With zero they must be brief.
     pub may_run: Option<Duration>,
+    /// Slow parts may run under this lock though its role may only read the shard, so it is lost if wanted.
+    pub gives_way: bool,
     pub coordinator: Incarnation,
     /// The heat of the shard that will be locked last, unless that is this one.
     pub last: Option<Heat>,
@@ -414,6 +421,8 @@ pub enum Cause {
     Rewound,
     #[error("a database's lock was not to be had in time")]
     LockBusy,
+    #[error("it was slow to read a database that its role may not write, and others were waiting")]
+    GaveWay,
     #[error("a database is between owners")]
     Moving,
     #[error("a database's owner cannot be reached")]

@@ -66,6 +66,8 @@ struct Tenant {
     paused: bool,
     /// Added to the time that a long statement takes.
     long_work: Duration,
+    /// A long statement kills it, as one that overflows a stack would.
+    dies_of_long_work: bool,
     /// By what its own clock must read.
     timers: BTreeMap<(Duration, u64), Waker>,
     tasks: Map<u64, BoxFuture<'static, ()>>,
@@ -131,11 +133,22 @@ impl Executor {
 
     fn admit(&self, id: usize, node: Option<usize>) {
         let mut state = self.state.lock();
-        let (long_work, timers, tasks, parked) = Default::default();
+        let (long_work, dies_of_long_work, timers, tasks, parked) = Default::default();
         let (clock, wall_offset) = (Clock::starting_at(state.now), state.now.as_micros() as i64);
-        state
-            .living
-            .insert(id, Tenant { node, clock, wall_offset, paused: false, long_work, timers, tasks, parked });
+        state.living.insert(
+            id,
+            Tenant {
+                node,
+                clock,
+                wall_offset,
+                paused: false,
+                long_work,
+                dies_of_long_work,
+                timers,
+                tasks,
+                parked,
+            },
+        );
     }
 
     /// Polls then take no time. Otherwise the whole cluster is as fast as one processor.
@@ -314,6 +327,10 @@ impl Process {
         self.executor.with(self.id, |tenant, _| tenant.long_work = time);
     }
 
+    pub fn set_dies_of_long_work(&self, dies: bool) {
+        self.executor.with(self.id, |tenant, _| tenant.dies_of_long_work = dies);
+    }
+
     fn work_for(&self, time: Duration, work: Box<dyn FnOnce() + Send>) {
         let delay = self.sleep(time + self.executor.dice.any_scale(micros(10), millis(20)));
         self.spawn(Box::pin(async move {
@@ -361,6 +378,12 @@ impl Machine for Process {
     }
 
     fn offload_for_tenant(&self, work: Box<dyn FnOnce() + Send>) {
+        if self.executor.with(self.id, |tenant, _| tenant.dies_of_long_work) == Some(true) {
+            // The world does it, since a process cannot end in the middle of its own poll.
+            let process = self.clone();
+            self.executor.world().spawn(Box::pin(async move { process.kill() }));
+            return self.work_for(Duration::from_secs(1), work);
+        }
         self.work_for(self.executor.with(self.id, |tenant, _| tenant.long_work).unwrap_or_default(), work);
     }
 

@@ -142,3 +142,44 @@ async fn a_crowd_of_endless_statements_keeps_neither_a_report_nor_a_revoke_waiti
     };
     Ok(())
 }
+
+/// The role writes a database of its own, and so needs the lock of the merchant that it may only read.
+#[tokio::test]
+async fn a_role_that_may_only_read_a_database_cannot_keep_its_writers_waiting() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 2)).await?;
+    let mut merchant = connect(&cluster, 0).await?;
+    for name in ["m", "own", "payee"] {
+        let create = format!("CREATE DATABASE {name}; CREATE TABLE {name}.t AS SELECT 1::bigint AS n");
+        insist(&mut merchant, &create).await?;
+    }
+    let grants = "GRANT SELECT ON DATABASE m TO reader; GRANT ALL ON DATABASE own TO reader";
+    insist(&mut merchant, &format!("CREATE USER reader PASSWORD 'p'; {grants}")).await?;
+    let login = Login { user: "reader".into(), password: Some("p".into()), database: "own".into() };
+    let mut reader = Connection::connect(&cluster.node(1).sql.to_string(), &login).await?;
+
+    // While nobody else wants the lock, such a transaction commits however slow its parts are.
+    let slow = "SELECT count(*) FROM generate_series(1, 300000)";
+    let report = format!("SELECT ({slow}) FROM m.t; INSERT INTO own.t {slow}");
+    assert_eq!(insist(&mut reader, &report).await?[0].rows[0].integer(0), Some(300_000));
+
+    reader.query("SET statement_timeout = 0").await?;
+    let attack = format!("SELECT ({ENDLESS}) FROM m.t; INSERT INTO own.t VALUES (2)");
+    for write in ["UPDATE m.t SET n = n + 1", "UPDATE m.t SET n = n - 1; UPDATE payee.t SET n = n + 1"] {
+        let writes = async {
+            sleep(SECOND / 2).await;
+            loop {
+                insist(&mut merchant, write).await?;
+            }
+        };
+        // The statement never ends, so only the writers can have stopped it.
+        let failure = tokio::select! {
+            ended = timeout(20 * SECOND, reader.query(&attack)) => ended.context("it kept the lock")?.unwrap_err(),
+            failed = writes => return failed,
+        };
+        assert_eq!(failure.code(), Some("40001"), "{failure}");
+        merchant = connect(&cluster, 0).await?;
+    }
+    assert_eq!(insist(&mut reader, "SELECT FROM own.t WHERE n = 2").await?[0].rows.len(), 0);
+    Ok(())
+}

@@ -147,6 +147,7 @@ impl<'a> Access<'a> {
                 max_size: limit(Limit::MaxSize),
             },
             write_rate: limit(Limit::WriteRate).filter(|&rate| rate != UNLIMITED).and_then(NonZeroU64::new),
+            may_only_read: self.right(database) == Some(Right::Read),
         }
     }
 

@@ -126,7 +126,7 @@ impl Client {
                 Cause::Rewound if matches!(task, Task::Step { footing, .. } if footing != Footing::Tip) => {
                     Duration::ZERO
                 }
-                Cause::Rewound | Cause::Moving | Cause::LockBusy => RETRY_FOR,
+                Cause::Rewound | Cause::Moving | Cause::LockBusy | Cause::GaveWay => RETRY_FOR,
                 // A step whose reply was lost may have changed its overlay, or may yet.
                 Cause::Unreachable | Cause::Lost if matches!(task, Task::Step { .. }) => Duration::ZERO,
                 Cause::Lost if !task.is_repeatable() => Duration::ZERO,

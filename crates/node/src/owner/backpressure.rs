@@ -48,32 +48,54 @@ pub struct Admitted {
     _promise: Option<Arc<()>>,
 }
 
+/// When a write would end if all waiting databases were served byte by byte in turn, and then its arrival.
+type Rank = (usize, u64);
+
 #[derive(Default)]
 struct Queue {
-    /// By when each would end if all waiting databases were served byte by byte in turn, then by arrival.
-    waiters: BTreeMap<(usize, u64), (usize, oneshot::Sender<Admitted>)>,
-    /// That moment for the last waiter of each database, and for the last one let in.
+    waiters: BTreeMap<Rank, (usize, oneshot::Sender<Admitted>)>,
+    /// The end of the last waiter of each database, and of the last one let in.
     ends: Map<ShardId, usize>,
     served: usize,
     arrivals: u64,
     promised: Vec<(Weak<()>, usize, Instant)>,
 }
 
-impl Queue {
-    fn join(&mut self, shard: &ShardId, bytes: usize) -> oneshot::Receiver<Admitted> {
-        let (end, (admit, admitted)) = (self.ends.entry(shard.clone()).or_default(), oneshot::channel());
-        *end = self.served.max(*end) + bytes;
-        self.arrivals += 1;
-        self.waiters.insert((*end, self.arrivals), (bytes, admit));
-        admitted
-    }
+/// A place in a queue. A write that leaves it unserved, whether it was refused or canceled, costs its
+/// database nothing.
+struct Waiter<'a> {
+    queue: &'a Mutex<Queue>,
+    shard: &'a ShardId,
+    rank: Rank,
+    admitted: oneshot::Receiver<Admitted>,
+}
 
+impl<'a> Waiter<'a> {
+    fn join(queue: &'a Mutex<Queue>, shard: &'a ShardId, bytes: usize) -> Self {
+        let Queue { waiters, ends, served, arrivals, .. } = &mut *queue.lock();
+        let (end, (admit, admitted)) = (ends.entry(shard.clone()).or_default(), oneshot::channel());
+        (*end, *arrivals) = ((*served).max(*end) + bytes, *arrivals + 1);
+        waiters.insert((*end, *arrivals), (bytes, admit));
+        Self { queue, shard, rank: (*end, *arrivals), admitted }
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        let Queue { waiters, ends, .. } = &mut *self.queue.lock();
+        if let Some(((bytes, _), end)) = waiters.remove(&self.rank).zip(ends.get_mut(self.shard)) {
+            *end = end.saturating_sub(bytes);
+        }
+    }
+}
+
+impl Queue {
     /// Lets in as many as there is `room` for. The last may be of any size.
     fn serve(&mut self, room: usize, now: Instant) {
         self.promised.retain(|(promise, _, lapses)| promise.strong_count() > 0 && now < *lapses);
         let mut promised: usize = self.promised.iter().map(|(_, bytes, _)| bytes).sum();
         while let Some(first) = self.waiters.first_entry()
-            && (promised < room || first.get().1.is_closed())
+            && promised < room
         {
             let (((end, _), (bytes, admit)), promise) = (first.remove_entry(), Arc::new(()));
             let lapses = now + PROMISE_TERM.mul_f64(1.0 + bytes as f64 / 1e6);
@@ -85,11 +107,6 @@ impl Queue {
         if self.waiters.is_empty() {
             self.ends.clear();
         }
-    }
-
-    /// A database is not charged for a write that was refused.
-    fn refund(&mut self, shard: &ShardId, bytes: usize) {
-        self.ends.entry(shard.clone()).and_modify(|end| *end = end.saturating_sub(bytes));
     }
 }
 
@@ -131,12 +148,12 @@ impl Life {
 
     async fn queue_write(&self, route: Route, shard: &Shard, bytes: usize) -> Result<Admitted, Cause> {
         let pressure = &self.owner.backpressure;
-        let admitted = pressure.queues[route as usize].lock().join(&shard.id, bytes);
+        let mut waiter = Waiter::join(&pressure.queues[route as usize], &shard.id, bytes);
         self.serve_queue(route);
         pressure.joined.notify_one();
         let patience = LEAST_PATIENCE.mul_f64(1.0 + bytes as f64 / PATIENT_BYTES);
-        let Some(admitted) = self.host.timeout(patience, admitted).await.and_then(Result::ok) else {
-            pressure.queues[route as usize].lock().refund(&shard.id, bytes);
+        let Some(admitted) = self.host.timeout(patience, &mut waiter.admitted).await.and_then(Result::ok)
+        else {
             self.shared.metrics.refuse_write();
             return Err(Cause::Overloaded);
         };
@@ -202,15 +219,33 @@ mod tests {
 
     #[test]
     fn a_quiet_database_passes_a_busy_one_and_a_slow_writer_keeps_nobody_out() {
-        let (mut queue, now) = (Queue::default(), Instant::default());
-        let mut busy: Vec<_> = (0..10).map(|_| queue.join(&ShardId("busy".into()), 1000)).collect();
-        let mut quiet = queue.join(&ShardId("quiet".into()), 1500);
-        queue.serve(2000, now);
-        let _running = [busy[0].try_recv().unwrap(), quiet.try_recv().unwrap()];
-        queue.serve(2000, now);
-        assert!(busy[1].try_recv().is_err(), "those who are running count as written");
+        let (queue, now) = (Mutex::default(), Instant::default());
+        let [busy, quiet] = ["busy", "quiet"].map(|name| ShardId(name.into()));
+        let mut busy: Vec<_> = (0..10).map(|_| Waiter::join(&queue, &busy, 1000)).collect();
+        let mut quiet = Waiter::join(&queue, &quiet, 1500);
+        queue.lock().serve(2000, now);
+        let _running = [busy[0].admitted.try_recv().unwrap(), quiet.admitted.try_recv().unwrap()];
+        queue.lock().serve(2000, now);
+        assert!(busy[1].admitted.try_recv().is_err(), "those who are running count as written");
 
-        queue.serve(2000, now + 2 * PROMISE_TERM);
-        assert_eq!(busy[1..].iter_mut().filter_map(|it| it.try_recv().ok()).count(), 2);
+        queue.lock().serve(2000, now + 2 * PROMISE_TERM);
+        assert_eq!(busy[1..].iter_mut().filter_map(|it| it.admitted.try_recv().ok()).count(), 2);
+    }
+
+    #[test]
+    fn a_database_is_charged_only_for_the_writes_that_were_let_in() {
+        for was_let_in in [false, true] {
+            let (queue, now) = (Mutex::default(), Instant::default());
+            let [ours, other] = ["ours", "other"].map(|name| ShardId(name.into()));
+            let earlier = Waiter::join(&queue, &ours, 1000);
+            let mut theirs = Waiter::join(&queue, &other, 1500);
+            queue.lock().serve(usize::from(was_let_in), now);
+            drop(earlier);
+
+            let mut later = Waiter::join(&queue, &ours, 1000);
+            queue.lock().serve(1, now);
+            let served = [&mut later, &mut theirs].map(|it| it.admitted.try_recv().is_ok());
+            assert_eq!(served, [!was_let_in, was_let_in]);
+        }
     }
 }

@@ -28,6 +28,8 @@ use crate::{
 
 /// A lock lapses when its coordinator has been quiet this long.
 const LOCK_TERM: Duration = Duration::from_millis(600);
+/// A lock that [gives way](Bid::gives_way) is safe for this long, in which brief parts can finish.
+const GIVE_WAY_AFTER: Duration = Duration::from_millis(100);
 /// Every database of the transaction may stay locked while this much is uploaded.
 const LARGEST_PREPARE: usize = 64 << 20;
 
@@ -41,6 +43,7 @@ pub struct Hold {
     /// What a commit would keep.
     change: Option<Change>,
     turn: Option<Turn>,
+    granted_at: Instant,
     renewed_at: Instant,
 }
 
@@ -64,6 +67,9 @@ impl Holds {
         let mut lapsed_at = self.lapsed_at.lock();
         lapsed_at.retain(|_, at| now - *at < QUEUE_PATIENCE);
         self.held.lock().retain(|_, hold| {
+            if hold.bid.gives_way && now - hold.granted_at >= GIVE_WAY_AFTER && hold.shard.is_wanted() {
+                return false;
+            }
             let has_lapsed = now - hold.renewed_at >= LOCK_TERM;
             if hold.lock.take_if(|_| has_lapsed).is_some() {
                 lapsed_at.insert(hold.bid.coordinator, now);
@@ -102,9 +108,10 @@ impl Life {
             Box::pin(self.upload_ahead(shard, &lock, &tip, change.as_mut(), bid.may_run)).await?;
         }
         let told = mem::take(&mut ran.told);
-        let (shard, renewed_at) = (shard.clone(), self.host.now());
+        let (shard, now) = (shard.clone(), self.host.now());
         let turn = self.finish_turn(&bid.part, bid.goal);
-        let held = Hold { lock: Some(lock), shard, bid, tip, ran, change, turn, renewed_at };
+        let held =
+            Hold { lock: Some(lock), shard, bid, tip, ran, change, turn, granted_at: now, renewed_at: now };
         self.owner.holds.held.lock().insert(held.bid.hold, held);
         Ok(Reply::Locked(told))
     }

@@ -186,7 +186,14 @@ impl Life {
                 if self.shared.config.tuning.threads_may_block {
                     effort.held = Held::default();
                 }
-                let run = Box::pin(self.perform_at_length(shard, image, part, goal));
+                let gives_way = lock.is_some() && part.gives_way();
+                let run = Box::pin(async {
+                    tokio::select! {
+                        biased;
+                        performed = self.perform_at_length(shard, image, part, goal) => performed,
+                        () = shard.await_rival(&self.host), if gives_way => Err(Cause::GaveWay),
+                    }
+                });
                 match effort.may_run {
                     Some(limit) => self.host.timeout(limit, run).await.ok_or_else(slow)??,
                     None => run.await?,

@@ -201,6 +201,14 @@ impl Shard {
         self.lock.waiting() > 0
     }
 
+    /// For the lock's holder. Returns once it has been slow, and somebody is waiting for it.
+    pub async fn await_rival(&self, host: &Host) {
+        host.sleep(SLOW).await;
+        while !self.is_wanted() {
+            host.sleep(SLOW).await;
+        }
+    }
+
     /// For the node's own work, which waits for anything but a long statement.
     pub async fn lock_in_turn(&self, host: &Host) -> Result<Guard, Cause> {
         self.await_lock(host, Queue::Urgent).await

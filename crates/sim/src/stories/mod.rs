@@ -134,6 +134,7 @@ pub const STORIES: &[Story] = &stories![
     tenants::a_slow_report_holds_no_lock in watched_trio,
     tenants::a_slow_part_holds_no_other_lock in watched_trio,
     tenants::two_slow_parts_commit in watched_trio,
+    tenants::a_statement_kills_whoever_runs_it in tenants::make_takeovers_instant,
     tenants::a_snapshot_passes_a_slow_write in |setup| {
         watched_trio(setup);
         setup.node.snapshot_after = secs(2);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bucket::Latency;
 use futures::{future::join_all, join};
 use lab::{
     client::{Statement, Style},
@@ -9,7 +10,7 @@ use lab::{
 };
 
 use super::Step;
-use crate::{Cluster, Halt, Setup, millis, secs, storm};
+use crate::{Cluster, Halt, Setup, micros, millis, secs, storm};
 
 /// Longer than any story.
 const ENDLESS: Duration = secs(600);
@@ -131,6 +132,49 @@ pub async fn two_slow_parts_commit(cluster: &Cluster) -> Step {
     let committed = cluster.log_in(0).await.map_err(|_| Halt::Astray)?.query(&both).await;
     (0..2).for_each(|database| set_long_work(database, Duration::ZERO));
     committed.map(drop).map_err(|failure| Halt::Wrong(format!("two slow parts ended with {failure}")))
+}
+
+/// A request is sent again only in its first second, so several successors must fit into that.
+pub fn make_takeovers_instant(setup: &mut Setup) {
+    super::watched_trio(setup);
+    (setup.running, setup.shape.nodes, setup.work_is_free) = (6, 6, true);
+    (setup.bucket_latency, setup.network_latency) = (Latency::NONE, micros(20));
+}
+
+/// A read or a write, alone or beside another database's, in any style. It may cost the owner and one successor.
+pub async fn a_statement_kills_whoever_runs_it(cluster: &Cluster) -> Step {
+    let ([ours, other], dice) = (create_tables(cluster).await?, &cluster.dice);
+    let mut statements = vec![match dice.chance(0.7) {
+        true => format!("SELECT count(*) + {SLOW_ONE} FROM {ours}"),
+        false => format!("INSERT INTO {ours} VALUES ({SLOW_ONE})"),
+    }];
+    let beside = [format!("SELECT count(*) FROM {other}"), format!("INSERT INTO {other} VALUES (1)")];
+    if let Some(beside) = beside.get(dice.within(0..3)) {
+        statements.insert(dice.within(0..2), beside.clone());
+    }
+    let statements = Vec::from_iter(statements.into_iter().map(Statement::new));
+    let style = dice.pick(&[Style::Text, Style::Pipeline, Style::Prepared, Style::Stepwise]);
+    let mut client = cluster.log_in(dice.within(cluster.machines())).await.map_err(|_| Halt::Astray)?;
+
+    let poison = |is_on| {
+        cluster.machines().for_each(|node| cluster.process(node, |it| it.set_dies_of_long_work(is_on)))
+    };
+    poison(true);
+    let close_ports = async {
+        for _ in 0..5000 {
+            cluster.sleep(micros(500)).await;
+            let alive = cluster.alive();
+            cluster.machines().filter(|node| !alive.contains(node)).for_each(|node| cluster.kill(node));
+        }
+    };
+    let (ended, ()) = join!(client.transaction(style, &statements), close_ports);
+    poison(false);
+    match cluster.machines().len() - cluster.alive().len() {
+        1 | 2 if ended.is_err() => Ok(()),
+        dead => {
+            Err(Halt::Wrong(format!("{dead} nodes died of a {style:?} transaction, which gave {ended:?}")))
+        }
+    }
 }
 
 /// The memory of an import is freed while a slow write holds its database's lock.
