@@ -325,7 +325,10 @@ impl State {
             return now - last.at >= self.timing.lost_after(request) * (1 << pending.saturating_sub(1));
         }
         let all = Request { bytes: self.limits.bytes[direction].used.max(request.bytes), ..*request };
-        let patience = self.timing.lost_after(if request.class.is_urgent() { request } else { &all });
+        let patience = match request.class.is_urgent() {
+            true => self.timing.lost_after(request),
+            false => self.timing.lost_after(&all).max(3 * self.timing.overdue_after(&all)),
+        };
         let is_lost =
             now - heard.transferred_at.max(last.at) >= patience * (1 << heard.transfer_probes.min(3));
         if is_lost {

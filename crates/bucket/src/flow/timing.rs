@@ -115,13 +115,17 @@ impl Timing {
         ((2 * USUAL_ROUND_TRIP).as_secs_f64() / pace) as usize
     }
 
-    /// The silence after which a request is taken to be lost.
+    /// The silence after which a request is taken to be lost. A transfer's allowance is generous already,
+    /// and all its database's later writes wait for it.
     pub fn lost_after(&self, request: &Request) -> Duration {
-        let at_last_pace = if request.is_transfer() { request.bytes as f64 * self.last_pace } else { 0.0 };
+        let longest = match request.is_transfer() {
+            true => self
+                .overdue_after(request)
+                .max(Duration::from_secs_f64(2.0 * request.bytes as f64 * self.last_pace)),
+            false => 3 * self.overdue_after(request),
+        };
         // The round trip is slow to follow a queue that is growing, and the mean latency is not.
-        SLOWEST
-            .max(6 * self.latency)
-            .max(3 * self.overdue_after(request).max(Duration::from_secs_f64(at_last_pace)))
+        SLOWEST.max(6 * self.latency).max(longest)
     }
 
     /// The silence that a queue would not explain. The round trip lags behind one that is growing.
