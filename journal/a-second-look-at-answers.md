@@ -92,7 +92,7 @@ These, which the scripts do not show, **can change what is stored**:
 
 And these cannot:
 
-- After ALTER TYPE, an index's condition with `IN` is spelt with other casts (definitions, seeds 3035, 700102 and 820057).
+- After ALTER TYPE, an index's condition with `IN` is spelt with other casts (definitions, seeds 700102 and 820057).
 - Redefining a sequence under a savepoint, drawing, rolling back to it and drawing again, makes COMMIT fail with 40001 at every try.
   The replay redefines a counter that has moved on, and so draws other values.
 - `t.count` for `count(t)` is 42703; `CAST(x AS t)` for a table `t` is 42704 in a statement that reads no table; a column in `LIMIT` is 42703.
