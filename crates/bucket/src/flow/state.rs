@@ -21,6 +21,8 @@ const COMMIT_BYTES: (usize, usize) = (4 << 10, 4 << 20);
 const BATCH_SHARE: f64 = 8.0;
 /// Anything larger is repeated only once it is taken to be lost.
 const LARGEST_HEDGE: usize = 1 << 20;
+/// Bytes a second. We wait for no transfer longer than a link like this would explain.
+const NARROWEST_LINK: f64 = 128e3;
 
 /// Names one attempt.
 #[derive(Clone, Copy)]
@@ -321,16 +323,19 @@ impl State {
     fn is_transfer_lost(&mut self, request: &Request, last: Sent, pending: usize, now: Instant) -> bool {
         let direction = request.direction() as usize;
         let heard = &mut self.heard[direction];
-        if heard.newest_transfer > last.serial {
-            return now - last.at >= self.timing.lost_after(request) * (1 << pending.saturating_sub(1));
-        }
         let all = Request { bytes: self.limits.bytes[direction].used.max(request.bytes), ..*request };
+        // A few transfers that were slow for reasons of their own must not make us wait for minutes.
+        let longest = 4 * SLOWEST + SLOWEST.mul_f64(all.bytes as f64 / NARROWEST_LINK);
+        if heard.newest_transfer > last.serial {
+            let patience = self.timing.lost_after(request) * (1 << pending.saturating_sub(1));
+            return now - last.at >= patience.min(longest);
+        }
         let patience = match request.class.is_urgent() {
             true => self.timing.lost_after(request),
             false => self.timing.lost_after(&all).max(3 * self.timing.overdue_after(&all)),
         };
-        let is_lost =
-            now - heard.transferred_at.max(last.at) >= patience * (1 << heard.transfer_probes.min(3));
+        let is_lost = now - heard.transferred_at.max(last.at)
+            >= longest.min(patience * (1 << heard.transfer_probes.min(3)));
         if is_lost {
             (heard.transferred_at, heard.transfer_probes) = (now, heard.transfer_probes + 1);
         }
