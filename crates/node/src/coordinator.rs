@@ -1,4 +1,4 @@
-//! Committing across shards: lock and run each part, prepare all, and let a sequencer decide.
+//! Committing across shards: lock and run each part, prepare all, and let one record decide.
 //!
 //! Locks are taken busiest last, so that the busiest is held for no network round trip. Each
 //! shard's owner says how busy it is, so coordinators agree on the order except just after a
@@ -31,10 +31,7 @@ use crate::{
     proof::{Proof, Proven},
 };
 
-const RENEW_EVERY: Duration = Duration::from_millis(100);
-/// An owner that has not answered a ping for this long is not waited for, sooner than its link gives it up,
-/// since the locks that we hold meanwhile keep other databases waiting.
-const SILENCE_UNDER_LOCKS: Duration = Duration::from_millis(250);
+const RENEW_EVERY: Duration = Duration::from_millis(150);
 /// Each attempt may find another shard or page cold, or another shard out of order.
 const ATTEMPTS: usize = 8;
 /// No attempt begins after this, so that a refusal is prompt. Warming the parts starts it again, once.
@@ -139,7 +136,7 @@ impl Life {
         }
     }
 
-    /// It cannot be canceled: once a prepare is appended, only a decision can say what happened.
+    /// It cannot be canceled: once a prepare is appended, only a verdict can say what happened.
     async fn decide(self: &Arc<Self>, plan: &Plan, mut locks: Locks<'_>) -> Result<Reply, Refusal> {
         let has_failed = locks.held.iter().any(|locked| locked.told.error.is_some());
         if has_failed
@@ -153,25 +150,23 @@ impl Life {
             count_reached(plan, &mut locks.held);
         }
 
-        let term = self.sequencing.term().filter(|&it| self.is_usable(it)).ok_or(Cause::Rewound)?;
-        let ballot = self.decisions.begin(term, self.me);
+        let ballot = self.recorder.enlist();
         let outcome = ballot.outcome();
         let voted = self.gather_votes(&mut locks.held, &outcome, goal).await;
         locks.used = voted.is_ok();
         // Without its votes the ballot is dropped here, which is an abort.
-        let proposed =
-            voted.map(|depends_on| self.tell(term.sequencer, Notice::Propose(ballot.propose(depends_on))));
+        let listed = voted.map(|follows| ballot.list(follows));
 
-        let decision = self.within_deadline(outcome.wait()).await;
+        let verdict = self.within_deadline(outcome.wait()).await;
         let proof = Proof::of_commit(&outcome);
         self.proclaim(outcome, locks.held.iter().map(|locked| locked.node).collect());
-        decision.map_err(|cause| {
+        verdict.map_err(|cause| {
             let may_commit = goal == Goal::Commit && plan.parts.iter().any(|part| part.may_write());
             if may_commit { Refusal::Unknown(cause) } else { Refusal::Retry(cause) }
         })?;
         let told = merge(plan, locks.take_answers());
         match (proof, plan.goal) {
-            (None, _) => Err(proposed.err().unwrap_or(Cause::Rewound).into()),
+            (None, _) => Err(listed.err().unwrap_or(Cause::Rewound).into()),
             (Some(proof), Goal::Pin) => {
                 Ok(Reply::Pinned(proof.covers(told), locks.held.iter().map(|locked| locked.hold).collect()))
             }
@@ -186,7 +181,6 @@ impl Life {
         must_be_brief: bool,
         cancel: &Cancel,
     ) -> Result<Locks<'a>, Refusal> {
-        self.unless_canceled(cancel, async { Ok(self.await_term().await?) }).await?;
         let (mut deadline, mut warmed, mut was_slow) = (self.host.now() + LOCKING_LIMIT, false, false);
         let mut slowness: Vec<_> =
             plan.parts.iter().map(|part| Slowness((part.size_in_bytes() > BRIEF_BYTES).into())).collect();
@@ -267,10 +261,7 @@ impl Life {
         must_be_brief: bool,
         cancel: &Cancel,
     ) -> Result<Locks<'a>, Refusal> {
-        let unreachable = |index: usize| {
-            self.peers.silent_for(self.route(&plan.parts[index].shard).node, self.host.now())
-                >= SILENCE_UNDER_LOCKS
-        };
+        let unreachable = |index: usize| self.is_silent(self.route(&plan.parts[index].shard).node);
         if order.iter().any(|&(index, _)| unreachable(index)) {
             return Err(Cause::Unreachable.into());
         }
@@ -309,8 +300,7 @@ impl Life {
                 locks.held.iter().for_each(|locked| self.tell(locked.node, Notice::Renew(locked.hold)));
                 renew_at = self.host.now() + RENEW_EVERY;
             };
-            let Reply::Locked(told, term) = reply else { return Err(Refusal::unexpected(reply)) };
-            term.inspect(|&term| self.sequencing.hear_of(term, self.host.now()));
+            let Reply::Locked(told) = reply else { return Err(Refusal::unexpected(reply)) };
             locks.held.push(Locked { part: index, node, hold, told, reached: usize::MAX });
             if is_slow {
                 let allowed = (self.host.now() - asked_at) * 4 + SLOW_SLACK;
@@ -323,15 +313,15 @@ impl Life {
         Ok(locks)
     }
 
-    /// What the participants' prepares depend on, once all are durable.
+    /// What the participants' prepares follow, once all are durable.
     async fn gather_votes(
         self: &Arc<Self>,
         held: &mut [Locked],
         outcome: &Outcome,
         goal: Goal,
-    ) -> Result<Vec<TxnId>, Cause> {
+    ) -> Result<Vec<Outcome>, Cause> {
         let txn = outcome.txn();
-        let vote = async |locked: &mut Locked| -> Result<Option<TxnId>, Cause> {
+        let vote = async |locked: &mut Locked| -> Result<Option<(TxnId, Incarnation)>, Cause> {
             let Locked { node, hold, reached, .. } = *locked;
             let response = self.call(node, Request::Prepare { hold, txn, goal, reached }).await;
             match response.map_err(|_| Cause::Unreachable)?.result {
@@ -343,11 +333,11 @@ impl Life {
                 {
                     Err(Cause::Rewound)
                 }
-                Ok(Reply::Vote(Vote { depends_on, retold })) => {
+                Ok(Reply::Vote(Vote { follows, retold })) => {
                     if let Some(told) = retold {
                         locked.told = *told;
                     }
-                    Ok(depends_on)
+                    Ok(follows.map(|earlier| (earlier, locked.node)))
                 }
                 Err(Refusal::Retry(cause)) => Err(cause),
                 _ => Err(Cause::Unreachable),
@@ -355,12 +345,12 @@ impl Life {
         };
         // The busiest shard first, to release it soonest.
         let votes = try_join_all(held.iter_mut().rev().map(vote));
-        let named = tokio::select! {
+        let follows = tokio::select! {
             biased;
-            votes = self.host.timeout(self.decisions.vote_deadline(), votes) => votes.ok_or(Cause::BucketSlow)??,
+            votes = self.host.timeout(self.verdicts.vote_deadline(), votes) => votes.ok_or(Cause::BucketSlow)??,
             _ = outcome.wait() => return Err(Cause::Rewound),
         };
-        Ok(named.into_iter().flatten().collect())
+        Ok(follows.into_iter().flatten().map(|(earlier, voter)| self.inquire(earlier, Some(voter))).collect())
     }
 }
 

@@ -7,22 +7,22 @@ use std::{
 
 use bucket::Bucket;
 use front::Cancel;
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use host::Host;
-use protocol::{Decisions, Estates, Incarnation, Keeper, Log, Members, Resolver, Sequencer, Ticket, TxnId};
+use protocol::{Estates, Incarnation, Keeper, Log, Members, Recorder, Ticket, Verdicts, Walker};
 
 use crate::{
     Shared,
     admission::Admission,
     errands::Errands,
     message::{Cause, Notice, Refusal, Reply, Request, Response, Token},
+    news::News,
     owner::{LOG_STUCK, Owner},
     peers::{CallError, Peers},
     routes::Routes,
-    sequencing::{PeerSequencers, Sequencing},
 };
 
-/// How long an answer waits for the bucket or a decision: well past the time it takes to force one.
+/// How long an answer waits for the bucket or a verdict: well past the time it takes to force one.
 const ANSWER_DEADLINE: Duration = Duration::from_secs(5);
 
 pub struct Life {
@@ -34,15 +34,15 @@ pub struct Life {
     pub log: Arc<Log>,
     pub keeper: Arc<Keeper>,
     pub members: Arc<Members>,
-    pub decisions: Arc<Decisions>,
-    pub resolver: Arc<Resolver>,
-    pub sequencer: Sequencer,
+    pub verdicts: Arc<Verdicts>,
+    pub walker: Arc<Walker>,
+    pub recorder: Arc<Recorder>,
     pub estates: Estates,
     pub peers: Peers,
     pub routes: Routes,
     pub owner: Owner,
     pub admission: Admission,
-    pub sequencing: Sequencing,
+    pub news: News,
     pub errands: Errands,
 }
 
@@ -55,34 +55,41 @@ impl Life {
         let log = Log::start(&host, &bucket, me, tuning);
         let members =
             Members::join(&host, &bucket, &log, shared.config.advertise.as_str().into(), aside).await;
-        let decisions = Decisions::new(&host, &bucket);
+        let verdicts = Verdicts::new(&host, &bucket);
         let life = Arc::new_cyclic(|life: &Weak<Self>| {
-            let life = life.clone();
-            let announce = Box::new(move |txn: TxnId, decision| {
-                life.upgrade().inspect(|life| life.tell(txn.coordinator, Notice::Decided(txn, decision)));
-            });
-            let resolver = Resolver::new(&host, &bucket, &decisions);
+            let (referrer, announcer) = (life.clone(), life.clone());
+            let refer = move |txns| match referrer.upgrade() {
+                Some(life) => life.refer(txns).boxed(),
+                None => std::future::pending().boxed(),
+            };
+            let announce = move |listings| {
+                if let Some(life) = announcer.upgrade() {
+                    life.announce(listings);
+                }
+            };
+            let walker = Walker::new(&host, &bucket, &verdicts, tuning, Box::new(refer));
             Self {
                 shared: shared.clone(),
                 keeper: Keeper::start(&host, &bucket, &log, tuning),
-                sequencer: Sequencer::new(&host, &bucket, me, tuning, announce),
-                estates: Estates::new(&host, &bucket, me, &resolver),
-                peers: Peers::default(),
+                recorder: Recorder::start(&host, &bucket, me, &verdicts, tuning, announce),
+                estates: Estates::new(&host, &bucket, me, &walker),
+                peers: Peers::new(shared.config.tuning.largest_audience),
                 routes: Routes::default(),
                 owner: Owner::new(&shared.budget),
                 admission: Admission::default(),
-                sequencing: Sequencing::default(),
+                news: News::default(),
                 errands: Errands::default(),
                 host,
                 bucket,
                 me,
                 log,
                 members,
-                decisions,
-                resolver,
+                verdicts,
+                walker,
             }
         });
-        life.host.duty(life.resolver.clone().resolve_late(PeerSequencers(life.clone())));
+        let members = life.members.clone();
+        life.host.duty(life.walker.clone().force_overdue(move |node| members.roster().gone.contains(&node)));
         life.host.duty(life.clone().accept_peers());
         life.host.duty(life.clone().watch_links());
         life.host.duty(life.clone().follow_roster());
@@ -91,6 +98,7 @@ impl Life {
         life.host.duty(life.clone().serve_writers());
         life.host.duty(life.clone().sweep());
         life.host.duty(life.clone().lend_cache());
+        life.host.duty(life.clone().chase_verdicts());
         life.host.duty(life.clone().sound_bucket());
         life.host.duty(life.clone().balance());
         life.host.duty(life.clone().keep_doors());
@@ -138,10 +146,11 @@ impl Life {
             Request::Prepare { hold, txn, goal, reached } => {
                 Box::pin(async move { plain(self.prepare(hold, txn, goal, reached).await) })
             }
-            Request::Term { least } => Box::pin(async move { plain(self.offer_term(least)) }),
-            Request::Inquire(inquiry) => {
-                Box::pin(async move { plain(Ok(Reply::Report(self.sequencer.report(inquiry)))) })
-            }
+            Request::Verdict(txn) => Box::pin(async move {
+                let (outcome, _) = self.verdicts.watch(txn);
+                plain(self.within_deadline(outcome.wait()).await.map(Reply::Verdict).map_err(Refusal::Retry))
+            }),
+            Request::InHand(txns) => Box::pin(async move { plain(self.in_hand(txns).await) }),
             Request::Confirm => Box::pin(async move { plain(self.confirm().await.map(|()| Reply::Done)) }),
             Request::Holding(holder, shards) => {
                 shards.iter().for_each(|shard| self.routes.set_holder(shard, Some(holder)));
@@ -150,7 +159,7 @@ impl Life {
             Request::Sessions(inquiry) => {
                 Box::pin(async move { plain(Ok(Reply::Sessions(self.shared.front.answer(&inquiry)))) })
             }
-            Request::WindUp(dead) => Box::pin(async move { plain(self.wind_up_for_peer(dead).await) }),
+            Request::Errand(errand) => Box::pin(async move { plain(self.run_errand(errand).await) }),
             Request::Status { shards } => {
                 Box::pin(async move { plain(Ok(Reply::Status(Box::new(self.status(shards))))) })
             }
@@ -165,8 +174,9 @@ impl Life {
                 self.owner.pins.remove(pin);
                 ended.inspect(|&transaction| self.owner.turns.waste(transaction));
             }
-            Notice::Decided(txn, decision) => self.decisions.learn(txn, decision),
-            Notice::Propose(proposal) => self.sequencer.propose(proposal),
+            Notice::Decided(txn, verdict) => self.verdicts.learn(txn, verdict),
+            Notice::Listed(listings) => drop(self.verdicts.consider(listings)),
+            Notice::Tally(listings) => self.tally(listings),
         }
     }
 
@@ -221,6 +231,6 @@ impl Life {
 
     /// Waits for a log write first sent after now, which shows that we reach the bucket and are not fenced.
     pub async fn confirm(&self) -> Result<(), Refusal> {
-        self.settle(Ticket { gate: self.log.confirm(), depends_on: None }, false).await.map(drop)
+        self.settle(Ticket { gate: self.log.confirm(), follows: None }, false).await.map(drop)
     }
 }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use bucket::{Bucket, Rehearsal, Store};
-use host::Host;
+use futures::FutureExt;
+use host::{Host, Map};
 use pages::{CacheConfig, Image, PageStore};
 use protocol::{
-    Decisions, Estates, Incarnation, Neighbours, NotAcquired, Resolver, Rights, ShardId, Takeover, Trouble,
-    TxnId, Version, keys,
+    Estates, Incarnation, Neighbours, NotAcquired, Rights, ShardId, Takeover, Trouble, Tuning, TxnId,
+    Verdicts, Version, Walker, keys,
 };
 use tracing::Instrument;
 
@@ -20,8 +21,8 @@ pub struct Inspector {
     bucket: Bucket,
     pages: Arc<PageStore>,
     estates: Estates,
-    /// What we seal here is sealed in memory only.
-    pub resolver: Arc<Resolver>,
+    /// What we force here is forced in memory only.
+    pub walker: Arc<Walker>,
 }
 
 /// Takes every node for dead.
@@ -43,13 +44,14 @@ impl Rights for Alone {
 impl Inspector {
     pub fn new(host: &Host, store: Arc<dyn Store>) -> Self {
         let bucket = Bucket::new(host.clone(), Arc::new(Rehearsal::new(host, store)));
-        let resolver = Resolver::new(host, &bucket, &Decisions::new(host, &bucket));
+        let no_teller = Box::new(|_| async { Map::default() }.boxed());
+        let walker = Walker::new(host, &bucket, &Verdicts::new(host, &bucket), &Tuning::default(), no_teller);
         let caches = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
         Self {
             pages: PageStore::new(host.clone(), bucket.clone(), caches),
-            estates: Estates::new(host, &bucket, Incarnation(host.random()), &resolver),
+            estates: Estates::new(host, &bucket, Incarnation(host.random()), &walker),
             bucket,
-            resolver,
+            walker,
         }
     }
 
