@@ -219,3 +219,11 @@ None of these lost or changed an answer. The stories are in `sim/src/stories/sta
 | `every_acknowledged_row_of_a_load_outlives_its_nodes_and_their_caches`: "loader 0 never got through" | It killed nodes after any twelve commits. On that link a loader of two databases commits a quarter as often as the others, and the first twelve come as soon as its first | Every loader must commit before each of the three kills. That took 5 to 18 s in nine rounds, on a busy machine |
 | `a_few_sick_keys_do_not_stop_the_others` | It had no heartbeat, which no node lacks, so nothing showed that the keys were sick and not the bucket. Its first replacement beat twenty times a second | It beats every 4 s, as a node does. On an otherwise idle node, 100 hung keys do stall their class until the next beat |
 | Five others, found by running the tests over and over on crowded cores | Each took a placement, a speed or a random draw for granted | Listed in the same entry |
+
+## After the flow control
+
+[flow-control.md](flow-control.md#what-we-got-wrong) and [round-the-log.md](round-the-log.md#a-prepare-cannot-wait-long) have the stalls. None gave a wrong answer. The independent check found one more:
+
+| Bug | Why our tests missed it |
+|---|---|
+| A query such as `UPDATE ...; BEGIN; COPY ...` whose first statement got 40001 left no failed block, so queries that were sent behind it ran by themselves. PostgreSQL does the same after an error, but we had promised otherwise | The session model allows either state, and conversations have no COPY. Only the audit checks this |

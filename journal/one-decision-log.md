@@ -110,3 +110,18 @@ the term for itself, with about 20 requests under one prefix, where one node cou
 
 Every payment now depends on one node being prompt. Any node that waits 200 ms for it in vain may seal its term, which aborts the payments in flight everywhere, and they run again.
 A node with a fast clock, or a sequencer short of processor time, can cause that repeatedly. It costs only time, but we have not measured how much.
+
+## Where it stands
+
+The decision log is level or better in every comparison above, and we expect to keep it. It is not in the code yet, because nobody but its author has tried to break it,
+and the long storms, `chaos` and the audit have never run on it. It is commit `277014b`, which the next commit takes out: `git revert ecf6ad0` brings it back.
+That commit joins the trial to later work, and has only been compiled.
+
+Before it returns:
+
+- Run all of `./test` and the audit on it. The crowds' stories had only 4 seeds each.
+- Three kinds of story are weaker on it, since one hung key no longer stalls anything: `a_long_chain_is_decided_at_once`, `few_go_to_the_bucket_for_a_stall` and those that
+  harm the sequencer. Give each a fault that bites. Every other changed trap needs a second reader too.
+- `second-run-may-*` and `endless-chains` are caught only rarely.
+- Pause, kill and cut off the real sequencer under load, and give one node a fast clock.
+- In a simulated split under load, one client stayed jammed with **both** designs. We do not know why.
