@@ -36,6 +36,14 @@ pub enum Door {
 }
 
 impl Door {
+    /// Work that reaches a shard's door has already been read and routed, so it is the dearer to refuse.
+    fn batch(self) -> usize {
+        match self {
+            Self::Clients => AT_ONCE,
+            Self::Shards => 2 * AT_ONCE,
+        }
+    }
+
     /// Whoever has waited this long is refused, whatever that costs. A peer's refusals go many to a
     /// write. A client's cost a read and a write each, and if its connections could all be refused within
     /// this time, the node would do nothing else.
@@ -67,7 +75,7 @@ impl Queue {
             if now - self.formed_at > BURST {
                 self.refuse(now, SHORT_WAIT, EARLY_REFUSALS);
             }
-            let count = self.waiters.len().min(AT_ONCE);
+            let count = self.waiters.len().min(door.batch());
             self.waiters.drain(..count).for_each(|(_, admit)| _ = admit.send(()));
         }
         !self.waiters.is_empty()
@@ -162,7 +170,7 @@ mod tests {
         assert!(admission.enter(Door::Shards, false, || start).is_some(), "nobody jumps the queue");
 
         assert!(!admission.serve(false, start + 2 * BURST));
-        assert_eq!(crowd[AT_ONCE].try_recv(), Err(TryRecvError::Closed));
+        assert_eq!(crowd[Door::Shards.batch()].try_recv(), Err(TryRecvError::Closed));
     }
 
     #[test]
