@@ -62,6 +62,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [The first whole version, and where its time went](first-version.md)
 - [The ceiling was set by stalls, not by CPU](stalls.md)
 - [Where a transaction's CPU goes, and what did not save any](cpu-per-transaction.md)
+- [What the safeguards cost, and what we won back](what-the-safeguards-cost.md)
 - [Which shard gets a snapshot when memory is short](snapshots-under-pressure.md)
 - [Transactions wait a little to share a write to a peer](gathering-peer-writes.md)
 - [New work waits at the door, and not in the scheduler](overload.md)

@@ -205,6 +205,7 @@ None of these lost or changed an answer. The stories are in `sim/src/stories/sta
 | Loading 20 merchants through 200 KB/s stored 260 KB in a minute, and never ended. Uploads that compressed to under 64 KiB counted as small, so each was repeated as soon as a heartbeat overtook it | The benchmarks narrow the link only after loading, and the simulator's rows hardly compress | Uploads of pages are transfers from 8 KiB. The load takes 23 s on a busy machine: `merchants_are_loaded_through_a_narrow_link` |
 | A window of uploads that shared a narrow link were all given up after 31 s, nearly done, again and again | Simulated links were 1 MB/s or more | A transfer's attempt gets ten minutes. Repeats never waited for it anyway |
 | Loaders on a crowded link were told 40003, because their patience was fixed by an assumed rate and by what was queued when they began | The simulator's loaders accept any number of unknown outcomes | It follows the bucket's latency, and the uploads that join later |
+| With enough connections, a node that was short of processors did nothing but refuse | We had offered only twice the limit, to nodes that could refuse every connection with time to spare | [Refusals keep to a budget](overload.md#refusing-became-all-that-a-node-did) |
 | A full window gave every turn to the most urgent class, and the others had only their reserves | The scheduler had no tests of its own | Classes keep their places while none can go. `bucket/tests/scheduler.rs` |
 | A successor never looked for the uploads of a database that fits in its manifest. Those of a rewound transaction stayed until a later write | No story counted what was left in the bucket | Replaying a staged entry starts a sweep, and a snapshot of a quiet shard retires every later upload |
 | A role with only SELECT on a database could hold its lock, by reading it slowly in a transaction that wrote elsewhere | The tests of slow readers only read | Such a part [gives way](sharing-a-node.md#locks) to anyone who waits |

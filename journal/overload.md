@@ -62,3 +62,12 @@ itself it gained nothing that we could measure (8 nodes, quiet machine, three ru
 `first-version`: 130,100-131,900 tx/s committed under overload, against 126,300-136,400). We kept it
 because the queue that it avoids grows with the scheduler's delay. Thin LTO, tried in an earlier pair
 of runs, changed the CPU per transaction by less than the noise, and we dropped it.
+
+## Refusing became all that a node did
+
+The budget above covered only the early refusals. Whoever had waited 500 ms was refused regardless, and with enough connections that alone filled the
+processor: the refused came straight back, their arrivals kept the scheduler behind, and nobody was let in. `scale overload --peak 9000` on a busy machine
+fell to **101 tx/s** while refusing 22,000 a second. Our earlier runs were at twice the limit, on nodes that could refuse all their connections with time to spare.
+
+A client now waits for up to 2 s before it is refused outside the budget, and the budget is one refusal for every two let in, since a refusal turned out to cost
+a third of a commit. A peer's call still waits 500 ms at most. [The figures, and the price](what-the-safeguards-cost.md#overload-goodput-or-prompt-refusals).
