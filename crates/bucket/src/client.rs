@@ -174,6 +174,11 @@ impl Bucket {
         self.silence() < 1.0
     }
 
+    /// Whether small requests in general are taking several times as long as they should.
+    pub fn is_queueing(&self) -> bool {
+        self.scheduler.state().timing.is_queueing()
+    }
+
     pub fn counts(&self) -> Counts {
         self.scheduler.state().counts
     }

@@ -135,11 +135,14 @@ impl Bucket {
         pending: usize,
         room: &Mutex<Option<Room>>,
     ) -> Turn {
-        if cause == Cause::Silence {
-            let overdue_after = self.scheduler.state().timing.overdue_after(&request);
-            self.host.sleep(overdue_after).await;
-        }
+        let due_in = || {
+            self.scheduler.state().timing.overdue_after(&request).saturating_sub(self.host.now() - last.at)
+        };
         loop {
+            // The estimate moves while we sleep, and a hedge that is a moment early must not miss its turn.
+            while cause == Cause::Silence && !due_in().is_zero() {
+                self.host.sleep(due_in()).await;
+            }
             let (is_stuck, may_repeat) = {
                 let (now, mut state) = (self.host.now(), self.scheduler.state());
                 let is_stuck = !request.is_transfer() && state.is_straggler(&request, last, now);

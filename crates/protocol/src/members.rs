@@ -195,8 +195,9 @@ impl Members {
                 if self.log.confirm().wait().await != Durability::Durable {
                     return;
                 }
-                // Confirmed, so we have not been sealed, and the heartbeat may start a new term.
-                if self.log.lag() <= STUCK {
+                // Confirmed, so we have not been sealed, and the heartbeat may start a new term. If all requests
+                // are slow, a successor would do no better, and its recovery would be more for the bucket to carry.
+                if self.log.lag() <= STUCK || self.bucket.is_queueing() {
                     break;
                 }
             }
