@@ -11,7 +11,7 @@ transaction kept nothing. Once `setval` was kept, the second run took the sequen
 real processes, and under 40 of 40 seeds. The scanner now marks such statements, and the three places that run a transaction again look at the mark.
 The other two are a retry after an owner was fenced, and one after a missing database appeared. They were found by reading, and have no test.
 
-A `setval` that is hidden in a default or a view is not marked.
+The scanner cannot see a `setval` in a default, a check or a view, so such definitions are refused. So is a call that it did not mark, such as one in quotes.
 
 ## Types from a schema that is gone
 

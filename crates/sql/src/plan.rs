@@ -32,6 +32,8 @@ pub struct Plan {
     pub writes: bool,
     /// It reads a table FOR UPDATE or FOR SHARE.
     pub locks_rows: bool,
+    /// It calls `setval`.
+    pub sets_sequence: bool,
     pub work: Work,
 }
 

@@ -214,6 +214,9 @@ fn check(plan: &Plan, statement: &Statement) -> Result<()> {
     if plan.writes && statement.read_only {
         return Err(read_only(plan.command));
     }
+    if plan.sets_sequence && !statement.sets_sequence() {
+        return Err(SqlError::unsupported("this spelling of setval", "Write its name without quotes."));
+    }
     if plan.writes && !statement.may_write() {
         return Err(SqlError::unsupported(
             "a view that draws from a sequence",

@@ -116,6 +116,14 @@ impl Binder<'_> {
             ("currval" | "lastval", _) => {
                 Err(values::SqlError::unsupported(name, "Have the INSERT return the value, with RETURNING."))
             }
+            // A session keeps a `setval` from running twice, but only one that it sees in the statement.
+            ("setval", _) if self.stored.is_some() => {
+                Err(values::SqlError::unsupported("setval in a definition", "Call it in the query itself."))
+            }
+            ("setval", _) => {
+                self.sets_sequence = true;
+                self.builtin(name, arguments)
+            }
             ("clock_timestamp", []) => {
                 Err(values::SqlError::unsupported(name, "Use statement_timestamp(), or now()."))
             }

@@ -199,6 +199,7 @@ pub struct Binder<'a> {
     pub volatile_calls: usize,
     writes: bool,
     locks_rows: bool,
+    sets_sequence: bool,
     copied: Option<Arc<[Column]>>,
 }
 
@@ -238,6 +239,7 @@ impl<'a> Binder<'a> {
             volatile_calls: 0,
             writes: false,
             locks_rows: false,
+            sets_sequence: false,
             copied: None,
         }
     }
@@ -319,6 +321,7 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
         columns,
         copied,
         locks_rows,
+        sets_sequence: binder.sets_sequence,
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
         writes: writes || matches!(work, Work::Define(_)),
         work,
