@@ -66,6 +66,11 @@ errors decide. We refuse if twelve more digits are a tie, which by chance is one
 refused if that way gets further sooner. Of 10,000 random patterns over three letters, 8,398 agreed, 1,597 were refused for this or older
 reasons, and 5 still differed.
 
+## A row that breaks a `NOT VALID` key
+
+PostgreSQL checks an unchanged key if the transaction has written the row before, so such a row can be updated only once. We note those rows
+beside the deferred checks, and fail likewise. Rows written before the key was added have no note, so in that transaction the update is refused.
+
 ## Differences that remain
 
 The regression scripts now show **35** in 39,244 statements, which is still above the goal of 25. None is about what a table holds.
@@ -85,7 +90,6 @@ These, which the scripts do not show, **can change what is stored**:
 
 - An `UPDATE` that moves unique keys past each other, or a `WITH` whose parts do, may succeed where PostgreSQL meets a duplicate.
   There it depends on the order of the rows on disk, or of the plan. To refuse it would break `SET position = position - 1`.
-- A row that breaks a `NOT VALID` foreign key can be updated twice in a transaction. PostgreSQL checks the key the second time.
 - An error in a constant is missed in a subquery, behind a complex test, or beside a NULL parameter. `INSERT ... SELECT 99999` may draw an id before it fails.
 - A prepared statement reads a time without an offset in the present zone. PostgreSQL uses the zone in which it last parsed the statement.
 - The rare patterns above, and `\y` beside a combining mark.

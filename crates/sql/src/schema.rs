@@ -25,6 +25,7 @@ pub struct Schema {
     pub catalog: Arc<Catalog>,
     pub digest: blake3::Hash,
     pub has_deferrable_keys: bool,
+    pub has_unvalidated_keys: bool,
     pub has_partial_indexes: bool,
     writers: Mutex<Map<Id, Arc<Writer>>>,
 }
@@ -32,12 +33,14 @@ pub struct Schema {
 impl Schema {
     pub fn new(catalog: Catalog, digest: blake3::Hash) -> Self {
         let has_deferrable_keys = catalog.foreign_keys().any(|(_, key)| key.deferrable);
+        let has_unvalidated_keys = catalog.foreign_keys().any(|(_, key)| !key.validated);
         let has_partial_indexes =
             catalog.tables.iter().flat_map(|table| &table.indexes).any(|index| index.predicate.is_some());
         Self {
             catalog: Arc::new(catalog),
             digest,
             has_deferrable_keys,
+            has_unvalidated_keys,
             has_partial_indexes,
             writers: Mutex::default(),
         }

@@ -80,7 +80,7 @@ impl<'a> Transaction<'a> {
             }
             answers.push(answer?);
         }
-        if last && self.schema.has_deferrable_keys {
+        if last && (self.schema.has_deferrable_keys || self.schema.has_unvalidated_keys) {
             run::check_deferred(self.connection, &self.schema, None)?;
         }
         if *self.defined {

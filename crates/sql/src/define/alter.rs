@@ -228,7 +228,13 @@ impl Definer<'_> {
                 return self.store_index(table, table.indexes.last().expect("it was just declared"));
             }
             Rule::Check { .. } => table.checks.last().map(|check| check.name.clone()),
-            Rule::Foreign(_) => table.foreign_keys.last().map(|key| key.name.clone()),
+            Rule::Foreign(_) => {
+                let key = table.foreign_keys.last().expect("it was just declared");
+                if constraint.not_valid {
+                    crate::run::note_unvalidated(self.runner.connection, key.id, &[])?;
+                }
+                Some(key.name.clone())
+            }
         };
         name.filter(|_| !constraint.not_valid).map_or(Ok(()), |name| self.validate(id, &name))
     }

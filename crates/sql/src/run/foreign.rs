@@ -2,7 +2,7 @@
 //!
 //! A deferred key that is broken for now is noted in a table of the database itself. So the note
 //! travels with the transaction's private image from one run to the next, and is rolled back with it.
-//! Notes of one byte are [`Mark`]s.
+//! Notes of one byte are [`Mark`]s, and those under [`NO_KEY`] concern keys that are NOT VALID.
 
 use std::{ops::ControlFlow, sync::Arc};
 
@@ -10,7 +10,7 @@ use values::{Result, SqlError, SqlState, Value, fail};
 
 use super::{
     Inputs, Row, Runner,
-    table::{Change, Changer},
+    table::{Change, Changer, identity},
 };
 use crate::{
     catalog::{Action, Catalog, Fill, ForeignKey, Id, Table},
@@ -49,6 +49,21 @@ impl Mark {
     }
 }
 
+/// Notes under this id ask for no check. Each names a NOT VALID key, and either a row that breaks it and that
+/// this transaction has written, or no row if this transaction added the key.
+const NO_KEY: Id = 0;
+
+/// Notes a NOT VALID key, with a row's identity or with nothing.
+pub fn note_unvalidated(connection: &Connection, key: Id, row: &[u8]) -> Result<()> {
+    let note = [&key.to_be_bytes(), row].concat();
+    connection.execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)"), (NO_KEY, note))
+}
+
+fn is_noted(connection: &Connection, key: Id, row: &[u8]) -> Result<bool> {
+    let query = format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = ? AND value = ?");
+    connection.prepare(&query)?.exists((NO_KEY, [&key.to_be_bytes(), row].concat())).map_err(failure)
+}
+
 fn is_whole(row: &[Value], columns: &[usize]) -> bool {
     columns.iter().all(|&position| !row[position].is_null())
 }
@@ -83,7 +98,12 @@ impl Changer<'_> {
     /// remove it later, that change is noted too.
     pub(super) fn changed(&mut self, table: &Arc<Writer>, old: Option<Row>, new: Option<Row>) -> Result<()> {
         for (index, link) in table.parents.iter().enumerate() {
-            let moved = new.as_ref().filter(|new| differs(table, &link.key.columns, new, old.as_ref()));
+            let mut moved = new.as_ref().filter(|new| differs(table, &link.key.columns, new, old.as_ref()));
+            if let (false, None, Some(old), Some(new)) = (link.key.validated, moved, &old, &new)
+                && self.rewrites_orphan(table, link, old, new)?
+            {
+                moved = Some(new);
+            }
             if old.is_none() || moved.is_some() {
                 self.note_pending(&link.key, Mark::Child)?;
             }
@@ -102,6 +122,25 @@ impl Changer<'_> {
             self.unsettled.push_back(Unsettled::Parent(table.clone(), old, new));
         }
         Ok(())
+    }
+
+    /// PostgreSQL checks even an unchanged key if this transaction has written the row before. That
+    /// matters only to a row that breaks a NOT VALID key.
+    fn rewrites_orphan(&self, table: &Writer, link: &Link, old: &Row, new: &Row) -> Result<bool> {
+        let (connection, key) = (self.runner.connection, &link.key);
+        if !is_whole(new, &key.columns) || self.runner.exists(&link.parent_exists, new)? {
+            return Ok(false);
+        }
+        // Nothing noted which rows were written before the key was there.
+        if is_noted(connection, key.id, &[])? {
+            return Err(SqlError::unsupported(
+                "updating a row that breaks a NOT VALID foreign key, in the transaction that added the key",
+                "Update the row before adding the key, or commit first.",
+            ));
+        }
+        let was_written = is_noted(connection, key.id, &identity(table, old))?;
+        note_unvalidated(connection, key.id, &identity(table, new))?;
+        Ok(was_written)
     }
 
     pub(super) fn keep_foreign_keys(&mut self) -> Result<()> {
@@ -259,7 +298,7 @@ pub fn check_deferred(connection: &Connection, schema: &Schema, only: Option<Id>
         let (id, values) = note.map_err(failure)?;
         any = true;
         // Any value takes two bytes or more.
-        if values.len() < 2 {
+        if values.len() < 2 || id == NO_KEY {
             continue;
         }
         let key = schema.catalog.foreign_keys().find(|(_, key)| key.id == id);
