@@ -71,6 +71,11 @@ reasons, and 5 still differed.
 PostgreSQL checks an unchanged key if the transaction has written the row before, so such a row can be updated only once. We note those rows
 beside the deferred checks, and fail likewise. Rows written before the key was added have no note, so in that transaction the update is refused.
 
+## A prepared statement in another time zone
+
+PostgreSQL keeps the zone in which it last parsed the statement, and parses again after any change to its tables, so neither zone is always right.
+A run whose literals mean something else than when it was prepared is refused.
+
 ## Differences that remain
 
 The regression scripts now show **35** in 39,244 statements, which is still above the goal of 25. None is about what a table holds.
@@ -91,7 +96,7 @@ These, which the scripts do not show, **can change what is stored**:
 - An `UPDATE` that moves unique keys past each other, or a `WITH` whose parts do, may succeed where PostgreSQL meets a duplicate.
   There it depends on the order of the rows on disk, or of the plan. To refuse it would break `SET position = position - 1`.
 - An error in a constant is missed in a subquery, behind a complex test, or beside a NULL parameter. `INSERT ... SELECT 99999` may draw an id before it fails.
-- A prepared statement reads a time without an offset in the present zone. PostgreSQL uses the zone in which it last parsed the statement.
+- `'now'` or `'today'` in a prepared statement is read when it runs. PostgreSQL keeps the moment at which it last parsed the statement.
 - The rare patterns above, and `\y` beside a combining mark.
 
 And these cannot:

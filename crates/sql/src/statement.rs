@@ -88,6 +88,8 @@ pub enum Effect {
 pub struct Settings {
     pub user: String,
     pub time_zone: String,
+    /// The time zone in which the statement was prepared, if that was another.
+    pub prepared_in: Option<String>,
     /// What SET CONSTRAINTS ALL last said in this transaction. It ran on one database, but it holds for the
     /// keys of the others too, and for keys that are made later.
     pub all_deferred: Option<bool>,
@@ -95,7 +97,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { user: "postgres".into(), time_zone: "UTC".into(), all_deferred: None }
+        Self { user: "postgres".into(), time_zone: "UTC".into(), prepared_in: None, all_deferred: None }
     }
 }
 

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use account::Metered;
-use values::{Env, Result, SqlError, SqlState, Value, Zone, fail};
+use values::{Category, Env, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
     Answer, Column, Command, Description, Format, Formats, Source, Statement, Stop,
@@ -173,8 +173,31 @@ impl<'a> Transaction<'a> {
         if values.len() < wanted {
             fail!(UNDEFINED_PARAMETER, "there is no parameter ${wanted}");
         }
+        check_zone(plan, statement, &values)?;
         Ok(values)
     }
+}
+
+/// PostgreSQL reads a prepared statement's literals in the zone in which it last parsed it, and it parses
+/// again whenever it sees fit. So a literal that means something else in the present zone has no sure meaning.
+fn check_zone(plan: &Plan, statement: &Statement, values: &[Value]) -> Result<()> {
+    let Some(zone) = statement.settings.as_ref().and_then(|settings| settings.prepared_in.as_ref()) else {
+        return Ok(());
+    };
+    let then = Env::new(statement.now, Zone::named(zone)?, 0);
+    let mut arguments = statement.arguments.iter().zip(&plan.parameters).zip(values);
+    let differs = arguments.any(|((argument, &ty), value)| {
+        argument.source == Source::Literal
+            && ty.element().unwrap_or(ty).category() == Category::DateTime
+            && argument.decode(ty, &then).as_ref() != Ok(value)
+    });
+    if differs || plan.reads_in_zone {
+        return Err(SqlError::unsupported(
+            "a time without an offset in a statement that was prepared in another time zone",
+            "Prepare it again, or write the time with its offset.",
+        ));
+    }
+    Ok(())
 }
 
 /// The types of the client's parameters, as opposed to the lifted literals.

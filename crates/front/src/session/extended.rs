@@ -17,7 +17,7 @@ use super::{
     modes,
     pending::{Describe, Fetch, Reply},
     portal::{Binding, State},
-    prepared::Prepared,
+    prepared::{Prepared, zone},
 };
 use crate::{
     Backend, Transaction, UNCOUNTED_BYTES,
@@ -333,6 +333,7 @@ impl<B: Backend> Session<'_, B> {
                 self.check_not_overtaken(&binding, query)?;
                 let mut statement = self.statement(query, binding.arguments, formats);
                 prepared.hold_to_types(&mut statement);
+                prepared.hold_to_zone(&mut statement);
                 self.submit(database, statement, query, reply).await?;
             }
             (State::Bound(binding), Scanned::Control(control)) => {
@@ -347,9 +348,6 @@ impl<B: Backend> Session<'_, B> {
 
     /// PostgreSQL reads the arguments and takes a query's snapshot at Bind, and we do both at Execute.
     fn check_not_overtaken(&self, binding: &Binding, query: &Query) -> Result<()> {
-        fn zone(settings: &Option<Arc<sql::Settings>>) -> &str {
-            settings.as_ref().map_or("UTC", |settings| &settings.time_zone)
-        }
         let change = match query.effect {
             Effect::Read if binding.is_overtaken => "a write",
             _ if zone(&binding.settings) != zone(&self.settings.current.for_statements) => {

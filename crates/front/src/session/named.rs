@@ -58,6 +58,7 @@ impl<B: Backend> Session<'_, B> {
         let formats = if let Reply::Rows { formats, .. } = &reply { formats.clone() } else { TEXT };
         let mut statement = self.statement(query, arguments, formats);
         prepared.hold_to_types(&mut statement);
+        prepared.hold_to_zone(&mut statement);
         self.submit(self.route(query)?, statement, query, reply).await
     }
 }

@@ -36,6 +36,8 @@ pub struct Prepared {
     /// A type for each parameter, or 0 where the client left it to us.
     pub declared: Vec<u32>,
     types: OnceLock<Types>,
+    /// Those in force when it was prepared.
+    settings: Option<Arc<sql::Settings>>,
     /// Where it was first bound, if it had no types by then.
     pub first_database: OnceLock<Arc<str>>,
     /// For `pg_stat_activity`.
@@ -66,8 +68,13 @@ impl<B: Backend> Session<'_, B> {
         let size = STATEMENT_OVERHEAD + text.len() + shown.len() + 8 * declared.len();
         let (types, first_database) = Default::default();
         let _weight = self.weigh_prepared(size + name.len() + scanned_bytes);
-        Arc::new(Prepared { statement, declared, types, first_database, shown, size, _weight })
+        let settings = self.settings.current.for_statements.clone();
+        Arc::new(Prepared { statement, declared, types, settings, first_database, shown, size, _weight })
     }
+}
+
+pub fn zone(settings: &Option<Arc<sql::Settings>>) -> &str {
+    settings.as_ref().map_or("UTC", |settings| &settings.time_zone)
 }
 
 impl Prepared {
@@ -110,6 +117,14 @@ impl Prepared {
     /// What its arguments are declared as. A guess is left for the owner to infer again.
     pub fn argument_types(&self) -> &[u32] {
         if self.has_guessed_types() { &self.declared } else { self.parameter_types() }
+    }
+
+    /// Makes a run of it fail if the time zone has changed in a way that its literals would feel.
+    pub fn hold_to_zone(&self, statement: &mut Statement) {
+        if zone(&self.settings) != zone(&statement.settings) {
+            Arc::make_mut(statement.settings.get_or_insert_default()).prepared_in =
+                Some(zone(&self.settings).into());
+        }
     }
 
     /// Makes a run or description of it fail if it would go by other types than the client does.

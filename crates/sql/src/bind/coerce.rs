@@ -107,6 +107,7 @@ impl Binder<'_> {
         let by_zone = differs(0, Zone::named("Pacific/Chatham")?);
         match self.stored {
             None if by_time || by_zone => {
+                self.reads_in_zone |= by_zone;
                 let read = values::cast(Type::Text, ty, Typmod::NONE, Coercion::Explicit)?;
                 Ok(self.apply(read, vec![Typed::constant(text.into(), Type::Text)]))
             }

@@ -199,6 +199,7 @@ pub struct Binder<'a> {
     pub volatile_calls: usize,
     writes: bool,
     locks_rows: bool,
+    reads_in_zone: bool,
     sets_sequence: bool,
     copied: Option<Arc<[Column]>>,
 }
@@ -239,6 +240,7 @@ impl<'a> Binder<'a> {
             volatile_calls: 0,
             writes: false,
             locks_rows: false,
+            reads_in_zone: false,
             sets_sequence: false,
             copied: None,
         }
@@ -321,6 +323,7 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
         columns,
         copied,
         locks_rows,
+        reads_in_zone: binder.reads_in_zone,
         sets_sequence: binder.sets_sequence,
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
         writes: writes || matches!(work, Work::Define(_)),
