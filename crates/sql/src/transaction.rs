@@ -116,6 +116,9 @@ impl<'a> Transaction<'a> {
                 }
                 self.schema = self.caches.schema(&encoded, || Ok(definer.catalog))?;
                 self.connection.set_replanning(self.schema.has_partial_indexes)?;
+                if !self.schema.has_unvalidated_keys {
+                    run::forget_unvalidated(self.connection)?;
+                }
                 answer
             }
             Work::SetConstraints(keys, deferred) => {

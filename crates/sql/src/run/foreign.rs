@@ -59,6 +59,11 @@ pub fn note_unvalidated(connection: &Connection, key: Id, row: &[u8]) -> Result<
     connection.execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)"), (NO_KEY, note))
 }
 
+/// For when no key is NOT VALID any more, so that COMMIT would not look at the notes.
+pub fn forget_unvalidated(connection: &Connection) -> Result<()> {
+    connection.execute(&format!("DELETE FROM {DEFERRED} WHERE foreign_key = ?"), [NO_KEY])
+}
+
 fn is_noted(connection: &Connection, key: Id, row: &[u8]) -> Result<bool> {
     let query = format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = ? AND value = ?");
     connection.prepare(&query)?.exists((NO_KEY, [&key.to_be_bytes(), row].concat())).map_err(failure)

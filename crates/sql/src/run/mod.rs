@@ -13,7 +13,9 @@ use account::Metered;
 use pages::heap::may_refuse;
 use values::{Result, Type, Value};
 
-pub use foreign::{check_deferred, has_pending_checks, note_unvalidated, orphan, set_deferred};
+pub use foreign::{
+    check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan, set_deferred,
+};
 
 use self::table::Changer;
 use crate::{

@@ -12,7 +12,7 @@ use crate::{
 
 pub const CATALOG: &str = "\"bucketbound catalog\"";
 pub const SEQUENCES: &str = "\"bucketbound sequences\"";
-/// What a transaction has noted about deferrable foreign keys. Empty in every committed version.
+/// What a transaction has noted about deferrable and NOT VALID foreign keys. Empty in every committed version.
 pub const DEFERRED: &str = "\"bucketbound deferred\"";
 
 fn stored(name: &str, number: usize) -> String {
