@@ -50,6 +50,26 @@ async fn written_conversations() {
     }
 }
 
+#[tokio::test]
+async fn a_time_without_an_offset_is_refused_in_another_zone_than_it_was_prepared_in() {
+    let server = Server::new(Config::default());
+    let mut wire = server.connect().await;
+    for (requests, expected) in [
+        ("P bare SELECT timestamptz '2027-01-01 12:00' < '2027-01-01 12:00Z' | S", "1 Z(I)"),
+        ("P exact SELECT timestamptz '2027-01-01 12:00Z' = '2027-01-01 12:00Z' | S", "1 Z(I)"),
+        ("Q PREPARE grouped AS SELECT 1 GROUP BY timestamptz '2027-01-01 12:00'", "C(PREPARE) Z(I)"),
+        ("Q SET TIME ZONE 'Asia/Tokyo'", "C(SET) S(TimeZone=Asia/Tokyo) Z(I)"),
+        ("B - bare | E - | S", "E(0A000) Z(I)"),
+        ("B - exact | E - | S", "2 D(t) C(SELECT 1) Z(I)"),
+        ("Q EXECUTE grouped", "E(0A000) Z(I)"),
+        ("Q SET TIME ZONE 'UTC'", "C(SET) S(TimeZone=UTC) Z(I)"),
+        ("B - bare | E - | S", "2 D(f) C(SELECT 1) Z(I)"),
+    ] {
+        wire.send(requests).await;
+        assert_eq!(wire.receive_until_ready(1).await, expected, "{requests}");
+    }
+}
+
 /// With a chance of `control`, it is one of [`transaction_control`].
 fn statement(random: &mut impl Rng, control: f64) -> String {
     const TEMPLATES: &[&str] = &[

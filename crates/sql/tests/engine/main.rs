@@ -139,3 +139,11 @@ fn copy_takes_its_fields_row_after_row() {
         "COPY 2\nid|key|cents\n2|a|5\n3|NULL|6"
     );
 }
+
+#[test]
+fn an_orphan_is_not_updated_in_the_transaction_that_adds_its_key() {
+    let mut database = Database::new();
+    database.run("CREATE TABLE t (id int PRIMARY KEY, parent int); INSERT INTO t VALUES (1, 9)");
+    let text = "UPDATE t SET id = 2; ALTER TABLE t ADD FOREIGN KEY (parent) REFERENCES t NOT VALID; UPDATE t SET id = 3";
+    assert_eq!(database.run(text), "UPDATE 1\nALTER TABLE\nERROR 0A000");
+}
