@@ -96,8 +96,8 @@ Found by reading the fixes above in order to break them. See [a second look](a-s
 | Bug | Why our tests missed it | Fix | Test |
 |---|---|---|---|
 | **A sequence value was given twice.** A transaction that failed under a savepoint was run again, and its `setval` with it, which had just been made to outlast a failure | In the storm, only the client that set a sequence drew from it | Nothing that calls `setval` is run twice | `a_setval_comes_before_an_error_under_a_savepoint` |
-| A `setval` in a default, a check or a view, or with its name in quotes, could still be run twice | Every test called it plainly | These are refused |
-| A row that breaks a `NOT VALID` foreign key could be updated twice in a transaction, and a prepared statement read its times in the present zone | Both were known, and listed as differences | [The first now fails as in PostgreSQL, and the second is refused](a-second-look-at-answers.md) |
+| A `setval` in a default, a check or a view, or with its name in quotes, could still be run twice | Every test called it plainly | These are refused | `constraints.txt` |
+| A row that breaks a `NOT VALID` foreign key could be updated twice in a transaction, and a prepared statement read its times in the present zone | Both were known, and listed as differences | [The first now fails as in PostgreSQL, and the second is refused](a-second-look-at-answers.md) | `constraints.txt`, `a_time_without_an_offset_is_refused_in_another_zone_than_it_was_prepared_in` |
 | **123456789 was stored as 123456792.** A statement took its parameter's type from a deposed owner, or from its transaction's snapshot, after the column had been widened, and kept it | Types were tested on a backend that has neither | Such types are a guess, which each run checks | `a_statement_is_typed_by_an_outdated_schema` |
 | **A cancellation could fall on a BEGIN,** and the statements sent behind it then committed one by one | The model allows 57014 anywhere, and its faults come only from the backend | It falls on the next statement | `a_cancellation_never_takes_a_transaction_out_of_its_block` |
 | A grant made with a cluster's first role outlived a concurrent DROP DATABASE | It was known, and left | The DROP's transaction checks that there are still no roles | `the_first_grant_races_a_drop` |
