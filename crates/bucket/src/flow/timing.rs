@@ -124,8 +124,9 @@ impl Timing {
                 .max(Duration::from_secs_f64(2.0 * request.bytes as f64 * self.last_pace)),
             false => 3 * self.overdue_after(request),
         };
-        // The round trip is slow to follow a queue that is growing, and the mean latency is not.
-        SLOWEST.max(6 * self.latency).max(longest)
+        // The round trip is slow to follow a queue that is growing, and the mean latency is not. But one pause
+        // of ours can make the mean anything, and it stays so until some other request is answered.
+        (6 * self.latency).clamp(SLOWEST, 4 * SLOWEST).max(longest)
     }
 
     /// The silence that a queue would not explain. The round trip lags behind one that is growing.
