@@ -65,6 +65,8 @@ Reads cost the link almost nothing, which is how the share can pass a tenth.
 - **A lost upload was waited for six times as long as its neighbours took,** with all its database's writes behind it (seeds 30 and 70, later on). Once a later one has ended, twice is enough.
 - **One slow upload set the pace for the next,** and a lost one then held its database for 36 and 49 s, which breaks promise 5 (`storm`, seeds 34478 and 30970 of 44,800, at `e3bc8bc`).
   The wait now has a cap: 4 s, and what a link of 128 KB/s would explain.
+- **A node's own pause counted as latency.** It then waited 30 s to repeat its first heartbeat, whose reply had been lost (`storm_with_chores`, seed 5784 at `d6c2b5e`). That wait is now 4 s at most.
+  Three of these stalls were one mistake: a patience that was derived from a measurement, with no cap.
 - **Twin hedges collide with each other,** and the loser then read the object back. That had always been so, and put `resends_cut_a_slow_tail` at 186 ms
   against its bar of 180 once the random draws had shifted. The read now races the twin's answer, and the figure is 160 ms.
 
@@ -96,6 +98,12 @@ So ten are gone or merged, and the rest remain. Named time constants in `bucket`
 
 ## Left
 
+- **With a slow tail, payments are slower than before,** at p99 285, 452 and 359 ms against 279, 268 and 265 (`d6c2b5e` and `c31a4db` in turn, `bench --nodes 8 --rate 60000 --slow-tail 0.5 --duration 12s`).
+  We guessed that hedges missed their turn when the estimate moved. Mending that helped reads and writes by about 15 ms, and not payments. Next to look at: a record takes the
+  gap before it once, where the log asks again, so a passing wide gap holds a whole record.
+- **One squeeze in three cost a node its lease,** and a database 61 s. A node stopped renewing while its log lagged by 3 s, even if everything did. It no longer does, but we have
+  not shown that this was the cause: our four runs of it afterwards were cut short by our own time limit.
+- **Loaders still get 40001** at times, above all by INSERT. A large write waits at most 2 s for its database's lock, which is our guess at why.
 - A bucket that suddenly answers in half a second looks like a queue until the baseline has followed it, which takes a few seconds. Writers wait meanwhile.
 - On a link that stays too narrow, latency settles near a second, and not near the 400 ms that we aim for at first.
 - Requests wait in our queue with no bound but that on clients' connections.
