@@ -391,6 +391,40 @@ UPDATE fails (22 times of 22). After 40001, as in PostgreSQL, the block stays op
 `isolation.py` failed there too, but the test was wrong: `pg_stat_activity` now exists, and a session's own `pid`, port and times differ between any two
 connections. Those six columns are now compared only for being null or not, and the administrator keeps a session open on the other database meanwhile.
 
+### After the last fix, on b609f8b
+
+**The audit does not pass on this commit.** No run lost, doubled or tore a commit, or gave a stale answer. But promises 16 and 24 are missed.
+
+8734da0 answered the first two findings, and the second did not recur in 9,756 late BEGINs. The third is now documented, so `session` requires exactly that
+status there. The runs were recorded first, failed the old rule 11, 18 and 6 times, and were then checked again. Nobody else has reviewed this correction, or that of `isolation.py`.
+
+Each seed was drawn at random and ran once, on a release build without LTO. All ran at the same time on ten cores, while the full test suite ran
+too (load average 62). A start on 7d741ab was stopped after a minute, unchecked, when this commit arrived.
+
+```sh
+audit/run.py --seed 6116
+audit/run.py --seed 22816 -- --collect-eagerly
+audit/run.py --seed 14695 --mass-death -- --threads 2
+audit/isolation.py
+bucketbound chaos --seed 25600 --duration 300s --threads 2
+```
+
+| Seed | Sent | Committed | Slowest recovery | Slowest refusal | Failed |
+|---|---|---|---|---|---|
+| 6116 | 133,747 | 36,994 | 18.1 s | 5.8 s | `conflict` 9 times, `overload` 2 |
+| 22816, eager | 127,253 | 36,438 | 16.4 s | 6.8 s | `conflict` 24, `overload` 6; `lost`, `bulk` and `session` for one transaction |
+| 14695, mass death | 69,391 | 22,332 | 5.2 s | | `conflict` 159, `coverage` |
+
+`chaos` kept all five promises, with 104,534 committed. None of the 116 routes in `isolation.py` told the two cases apart. `--doctor` was not repeated.
+
+- **`conflict`: the jam is not shown to be gone.** In the 8 s before any fault, whole transactions still got 40001 for want of a lock. A run commits
+  about half of what it did on a663cdd, though with large loads beside it and on a far busier machine. These runs cannot tell those causes apart. It needs an idle machine.
+- **`overload`:** eight refusals took 5.3 to 6.8 s, against our limit of 5 s. Those reported were all for a lock.
+- **A cancel can strike BEGIN.** `BEGIN; UPDATE ...; INSERT ...`, with a large INSERT, got 57014 before BEGIN was answered, and left the session idle. The SELECT
+  sent behind it ran outside any block, and COMMIT answered COMMIT, which the audit takes as an acknowledgment. Nothing was written. But a write sent behind
+  it would have committed alone. PostgreSQL should do the same for a cancel during parsing (reasoned, not tried). It is neither fixed nor documented, and the check was left as it is.
+- **`coverage`:** in the short run with mass deaths, no ALTER TABLE happened to commit during a load. The other two had 8 and 12 such loads.
+
 Not covered: bursts in the extended protocol with a late BEGIN, several clients setting one sequence, how soon a timeout or cancel acts,
 commits *in proportion* under a squeeze, and everything in `docs/security.md` beyond `isolation.py`: logins, limits, sessions that must end, and hostile tenants.
 
