@@ -64,7 +64,10 @@ Reads cost the link almost nothing, which is how the share can pass a tenth.
   (`a_coordinator_cannot_read`, seeds 13 and 14 at `5f3345d`). The bound that we had deleted kept the two apart for this very reason.
 - **A lost upload was waited for six times as long as its neighbours took,** with all its database's writes behind it (seeds 30 and 70, later on). Once a later one has ended, twice is enough.
 - **One slow upload set the pace for the next,** and a lost one then held its database for 36 and 49 s, which breaks promise 5 (`storm`, seeds 34478 and 30970 of 44,800, at `e3bc8bc`).
-  The wait now has a cap: 4 s, and what a link of 128 KB/s would explain.
+  The wait now has a cap: 4 s, and what a link of 512 KB/s would explain.
+- **A long storm on a finite bucket failed again at `b609f8b`** (`sim --story storm_on_a_finite_bucket --seeds 1000..1480`: seeds 1166, 1198 and 1449, and 1434 after a first attempt).
+  The repeat of a lost upload waited too long, and then for room that its own lost copy held. Heavy writers also filled the memory for roll-ups, so light ones waited behind them.
+  Now a repeat keeps its room, a slow heavy batch narrows the window, and writes of up to 2 KiB pass heavier ones. These last changes have not been benchmarked.
 - **A node's own pause counted as latency.** It then waited 30 s to repeat its first heartbeat, whose reply had been lost (`storm_with_chores`, seed 5784 at `d6c2b5e`). That wait is now 4 s at most.
   Three of these stalls were one mistake: a patience that was derived from a measurement, with no cap.
 - **Twin hedges collide with each other,** and the loser then read the object back. That had always been so, and put `resends_cut_a_slow_tail` at 186 ms

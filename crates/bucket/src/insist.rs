@@ -148,13 +148,13 @@ impl Bucket {
                 let is_stuck = !request.is_transfer() && state.is_straggler(&request, last, now);
                 (is_stuck, state.may_repeat(&request, cause, last, pending, now))
             };
-            // A few sick keys must not fill the window. And a transfer's repeat waits for room like a new one.
-            let queues_again = may_repeat && request.is_transfer() && !request.class.is_urgent();
-            if is_stuck || queues_again {
+            // A few sick keys must not fill the window.
+            if is_stuck {
                 *room.lock() = None;
             }
+            // It waits for no more room, which other lost requests may be holding.
             if may_repeat {
-                return self.scheduler.turn(request, queues_again).await;
+                return self.scheduler.turn(request, false).await;
             }
             self.host.sleep(self.host.jitter(self.round_trip() / 2)).await;
         }

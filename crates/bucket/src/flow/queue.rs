@@ -15,7 +15,7 @@ const STRIDES: u64 = 256;
 
 pub struct Waiter {
     pub request: Request,
-    /// Whether it needs room in the windows. The repeat of a small request has had its room already.
+    /// Whether it needs room in the windows. A repeat has had its room already.
     pub needs_room: bool,
     pub granted: oneshot::Sender<Turn>,
 }

@@ -22,7 +22,7 @@ const BATCH_SHARE: f64 = 8.0;
 /// Anything larger is repeated only once it is taken to be lost.
 const LARGEST_HEDGE: usize = 1 << 20;
 /// Bytes a second. We wait for no transfer longer than a link like this would explain.
-const NARROWEST_LINK: f64 = 128e3;
+const NARROWEST_LINK: f64 = 512e3;
 
 /// Names one attempt.
 #[derive(Clone, Copy)]
@@ -224,7 +224,11 @@ impl State {
             true => timing.shows_crowding(request, took),
             false => took > timing.longest_latency(),
         };
-        if !is_late {
+        // The bar for latency rises with a lasting queue. Heavy writers must not be the ones to raise it.
+        let is_heavy = request.class == Class::Commit && request.bytes > SMALL_BYTES / 4;
+        if !is_late && is_heavy && took > SLOWEST / 3 {
+            return limits.bytes_of(request).narrow(request.bytes / 2);
+        } else if !is_late {
             // What we hear is a round trip old, so doubling is safe only while there is time to spare for it.
             let is_close = !request.is_transfer() && took > timing.longest_latency() / 2;
             limits.requests.widen(usize::from(!is_close || sent.serial.is_multiple_of(8)));

@@ -33,6 +33,8 @@ const PATIENT_BYTES: f64 = 500.0;
 /// A writer that has been let in counts as written until it has run, or has had this long and as long
 /// again for each megabyte. A slow statement must not keep the others out.
 const PROMISE_TERM: Duration = Duration::from_millis(100);
+/// A payment sends less than this.
+const LIGHT_BYTES: usize = 2 << 10;
 const SERVE_EVERY: Duration = Duration::from_millis(5);
 
 /// The way that a write takes to the bucket.
@@ -132,7 +134,9 @@ impl Life {
     pub(super) async fn admit_write(&self, shard: &Shard, bytes: usize) -> Result<Admitted, Cause> {
         let route = if self.shared.pages.should_stage(bytes) { Route::Staged } else { Route::Log };
         match route {
-            Route::Log if self.is_open(route) => Ok(Admitted::default()),
+            Route::Log if self.is_open(route) || self.may_pass_heavier_writers(bytes) => {
+                Ok(Admitted::default())
+            }
             _ => host::excused(Box::pin(self.queue_write(route, shard, bytes))).await,
         }
     }
@@ -140,6 +144,16 @@ impl Life {
     /// Whether a write that turned out to be large should be dropped, to wait its turn and run again.
     pub(super) fn must_queue_again(&self, expected_bytes: usize, bytes: usize) -> bool {
         self.shared.pages.should_stage(bytes) && bytes / 4 > expected_bytes && !self.is_open(Route::Staged)
+    }
+
+    /// Heavy writers can fill the memory for roll-ups while one waits for the link. A payment adds next to
+    /// nothing to that, so it has as much again to itself.
+    fn may_pass_heavier_writers(&self, bytes: usize) -> bool {
+        let (budget, window) = (&self.shared.budget, &self.owner.backpressure.windows[Route::Log as usize]);
+        bytes <= LIGHT_BYTES
+            && (budget.roll_up..2 * budget.most_unrolled).contains(&self.log.unrolled_bytes())
+            && self.owner.backlog.dirty_bytes() <= budget.dirty
+            && self.log.pending_bytes() < window.load(Relaxed)
     }
 
     fn is_open(&self, route: Route) -> bool {
