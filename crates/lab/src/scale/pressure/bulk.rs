@@ -6,8 +6,9 @@ use anyhow::Result;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Common, MB, cluster_of, heartbeats, leases_lost_since, lift_limits,
+    Common, MB, cluster_of, heartbeats, lift_limits,
     loader::{self, Loader},
+    note_lost_leases,
     timeline::Timeline,
 };
 use crate::{
@@ -105,12 +106,7 @@ impl Bulk {
         findings.note("peak resident memory of a node", site::peak_resident_bytes(cluster)? / MIB, "MiB");
 
         lift_limits(cluster).await?;
-        findings.bar(
-            "nodes that lost their leases",
-            leases_lost_since(cluster, &first_heartbeats).await?,
-            "",
-            0.0,
-        );
+        note_lost_leases(cluster, &first_heartbeats, findings).await?;
         loader.audit(&site::connect(cluster, 4 * usize::from(nodes)).await?).await?;
         site::audit(&bench).await
     }

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::{bulk::Bulk, overload::Overload, squeeze::Squeeze, timeline::Second};
 use super::Site;
-use crate::{bench::Bench, bucket::Capacity, cluster::Cluster};
+use crate::{bench::Bench, bucket::Capacity, cluster::Cluster, scale::Findings};
 
 const MB: f64 = 1e6;
 /// Too wide to matter. But a bucket that starts with a link gives its sockets a link's small buffers.
@@ -89,6 +89,12 @@ async fn heartbeats(cluster: &Cluster) -> Result<BTreeSet<String>> {
     Ok(listed.into_iter().map(|object| object.key).filter(|key| key.contains("-at-")).collect())
 }
 
-async fn leases_lost_since(cluster: &Cluster, before: &BTreeSet<String>) -> Result<f64> {
-    Ok(heartbeats(cluster).await?.difference(before).count() as f64)
+async fn note_lost_leases(
+    cluster: &Cluster,
+    before: &BTreeSet<String>,
+    findings: &mut Findings,
+) -> Result<()> {
+    let lost = heartbeats(cluster).await?.difference(before).count();
+    findings.bar("nodes that lost their leases", lost as f64, "", 0.0);
+    Ok(())
 }

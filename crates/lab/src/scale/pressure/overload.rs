@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use super::{
-    Common, IMPATIENT, cluster_of, connections_for, heartbeats, leases_lost_since, lift_limits,
+    Common, IMPATIENT, cluster_of, connections_for, heartbeats, lift_limits, note_lost_leases,
     timeline::Timeline,
 };
 use crate::{
@@ -73,12 +73,7 @@ impl Overload {
         timeline.note_recovery(&excess, 5.0, findings);
 
         lift_limits(cluster).await?;
-        findings.bar(
-            "nodes that lost their leases",
-            leases_lost_since(cluster, &first_heartbeats).await?,
-            "",
-            0.0,
-        );
+        note_lost_leases(cluster, &first_heartbeats, findings).await?;
         site::audit(&bench).await
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::{
-    Common, IMPATIENT, MB, WIDE_LINK, cluster_of, connections_for, heartbeats, leases_lost_since,
-    lift_limits, timeline::Timeline,
+    Common, IMPATIENT, MB, WIDE_LINK, cluster_of, connections_for, heartbeats, lift_limits, note_lost_leases,
+    timeline::Timeline,
 };
 use crate::{
     bucket::Capacity,
@@ -75,12 +75,7 @@ impl Squeeze {
         timeline.note_recovery(&squeezed, 10.0, findings);
 
         lift_limits(cluster).await?;
-        findings.bar(
-            "nodes that lost their leases",
-            leases_lost_since(cluster, &first_heartbeats).await?,
-            "",
-            0.0,
-        );
+        note_lost_leases(cluster, &first_heartbeats, findings).await?;
         site::audit(&bench).await
     }
 
