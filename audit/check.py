@@ -13,7 +13,6 @@ import itertools
 import json
 import math
 
-from mass_death import LONG_WALK
 from workload import ALL_CELLS, DATABASES, GUARD, OPENING_CENTS, TENANTS, pad
 
 CHECKS = [
@@ -87,9 +86,9 @@ class Checker:
         self.check_recovery()
         self.check_overload()
         self.found["processes"] += self.record["troubles"]
-        walks = [event["records"] for event in self.record["events"] if event["kind"] == "walks"]
-        self.counts["long walks"] = sum(max(lengths, default=0) > LONG_WALK for lengths in walks)
-        for needed in [*CASES, "long walks" if walks else "shed"]:  # A run has mass deaths or an overload.
+        sealers = [event["nodes"] for event in self.record["events"] if event["kind"] == "sealers"]
+        self.counts["sealed terms"] = sum(map(bool, sealers))
+        for needed in [*CASES, "sealed terms" if sealers else "shed"]:  # A run has mass deaths or an overload.
             if not self.counts[needed]:
                 self.fail("coverage", f"the run has no case of: {needed}")
         return self

@@ -17,7 +17,7 @@ PATIENCE = 35  # Longer than the 30 s promised, so that a late recovery is seen.
 FLOOD, FLOOD_SECONDS = 600, 10
 PAYERS = 120
 LODGERS = 8
-RECORDS = re.compile(rb"(PUT|GET) \S*/record/")
+DECISIONS = re.compile(rb"(PUT|GET) \S*/decision/")
 SQUEEZES = [
     {"bandwidth": 300_000}, {"bandwidth": 2_000_000}, {"request_limit": 60}, {"request_limit": 150},
     {"connection_limit": 16}, {"connection_limit": 60},
@@ -259,8 +259,8 @@ class Director:
         await self.await_service(paying=True)
 
     async def lose_the_deciding_replies(self, nodes):
-        """Records are stored, but these nodes never hear so, while their clients send payments in bursts."""
-        self.note("replies to records are lost", nodes=[node.number for node in nodes])
+        """Decisions are stored, but these nodes never hear so, while their clients send payments in bursts."""
+        self.note("replies to decisions are lost", nodes=[node.number for node in nodes])
 
         async def pay(client):
             await asyncio.sleep(client.random.uniform(0, 0.3))  # Later ones would be refused at once.
@@ -270,7 +270,7 @@ class Director:
 
         with contextlib.ExitStack() as losses:
             for node in nodes:
-                losses.enter_context(node.bucket.losing_replies(RECORDS))
+                losses.enter_context(node.bucket.losing_replies(DECISIONS))
             payments = [asyncio.create_task(pay(self.client("p", QuietBurster, WireClient))) for _ in range(60)]
             await asyncio.wait(payments, timeout=8)
         await asyncio.gather(*payments, self.await_service(paying=True))
@@ -336,7 +336,7 @@ class Director:
     async def waves_of_aborts(self):
         """Under chains of payments, each node stalls for long enough to be forced, but not to be replaced.
 
-        Then one loses the bucket for good, while it can still tell its peers that their verdicts are on the way.
+        Then one loses the bucket for good, while it can still tell its peers that their decisions are on the way.
         """
         nodes, stop = self.cluster.nodes, asyncio.Event()
         payers = [self.client("payer", Payer) for _ in range(PAYERS)]

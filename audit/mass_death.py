@@ -1,4 +1,4 @@
-"""Another course of faults: payments pile up behind records that hang, and then many nodes die on a weak bucket.
+"""Another course of faults: payments pile up behind decisions that hang, and then many nodes die on a weak bucket.
 
 Promise 5 assumes a bucket at its usual speed, so the 30 s run from the moment that it is mended.
 """
@@ -13,9 +13,8 @@ from client import Client
 from faults import Director
 from workload import DATABASES, Payer
 
-LONG_WALK = 32  # Records. A node leaves a longer walk to the teller.
 REQUEST = re.compile(rb"(GET|PUT|POST|DELETE) (/\S*) HTTP/1\.1\r\n")
-RECORD = re.compile(r"/record/(\w+)/(\d*)")
+TERM = re.compile(r"/decision/(\w+)/\d+/(\d*)")
 
 
 class WidePayer(Payer):
@@ -42,12 +41,12 @@ def payers(number, size, seed, addresses, path, stop):
 
 
 class Weakness:
-    """Stands before the bucket for all nodes. It hangs some keys, rations the rest, and sees who reads which records."""
+    """Stands before the bucket for all nodes. It hangs some keys, rations the rest, and sees who reads decisions."""
 
     def __init__(self):
         self.hung, self.rate, self.last_turn, self.changed = None, None, 0, asyncio.Event()
-        self.coordinators, self.records_read = {}, collections.defaultdict(set)
-        self.summaries = set()  # A node that lists a coordinator's records then reads them all. That is no walk.
+        self.writes = collections.Counter()  # By sequencer.
+        self.sealers = []  # Only a node that finds a term sealed, or seals it, reads its objects.
 
     def set(self, hung=None, rate=None):
         """Whatever was waiting goes to the bucket now, unless it still hangs, even if its sender is dead."""
@@ -60,13 +59,11 @@ class Weakness:
             if not (request := REQUEST.match(data)):
                 return False
             path, asked = request[2].decode().replace("%2F", "/"), time.monotonic()
-            record = RECORD.search(path)
-            if record and not record[2]:
-                self.summaries.add((node, record[1]))
-            elif record and request[1] == b"GET" and (node, record[1]) not in self.summaries:
-                self.records_read[node].add(path)
-            elif record and request[1] == b"PUT" and not any(path in read for read in self.records_read.values()):
-                self.coordinators[node] = record[1]
+            term = TERM.search(path)
+            if term and term[2] and request[1] == b"PUT":
+                self.writes[term[1]] += 1
+            elif term and term[2] and request[1] == b"GET":
+                self.sealers.append(node)
             while self.hung and self.hung.search(path):
                 await self.changed.wait()
             if self.rate:
@@ -77,9 +74,6 @@ class Weakness:
 
         return admit
 
-    def walks(self):
-        return sorted(((len(read), node) for node, read in self.records_read.items()), reverse=True)
-
 
 class Undertaker(Director):
     def __init__(self, cluster, seed, record):
@@ -88,15 +82,15 @@ class Undertaker(Director):
         for node in cluster.nodes:
             node.bucket.gate = self.bucket.gate(node.number)
 
-    async def harm_the_walker(self, how, seconds):
-        """Strikes the first node that is seen on a long walk."""
+    async def harm_the_sealer(self, how, seconds):
+        """Strikes the first node that is seen to read a term."""
         until = time.monotonic() + seconds
         while time.monotonic() < until:
             await asyncio.sleep(0.01)
-            for length, number in self.bucket.walks()[:1]:
+            for number in self.bucket.sealers[:1]:
                 node = self.cluster.nodes[number]
-                if how and length > LONG_WALK and node.process.poll() is None:
-                    self.note(f"{how} the walker", node=number, records=length)
+                if how and node.process.poll() is None:
+                    self.note(f"{how} the sealer", node=number)
                     if how == "kill":
                         await node.stop()
                         await node.start()
@@ -108,22 +102,22 @@ class Undertaker(Director):
     async def mass_death(self, share, harm):
         nodes, draws = self.cluster.nodes, self.random
         dying = draws.sample(nodes, round(len(nodes) * share))
-        stuck = f"/record/{draws.choice(list(self.bucket.coordinators.values()))}/"
+        stuck = f"/decision/{self.bucket.writes.most_common(1)[0][0]}/"
         part = draws.choice(["", f"|/{draws.randrange(16):x}[0-9a-f]/"])
         rate, pile = draws.choice([150, 300, 600]), round(draws.uniform(1, 4), 1)
-        self.note("records hang", hung=stuck + part, seconds=pile)
+        self.note("decisions hang", hung=stuck + part, seconds=pile)
         self.bucket.set(hung=stuck + part)
         await asyncio.sleep(pile)
 
         self.note("mass death", nodes=[node.number for node in dying], rate=rate)
         await asyncio.gather(*(node.stop() for node in dying))
-        self.bucket.records_read.clear()
+        self.bucket.sealers.clear()
         self.bucket.set(hung=stuck + part, rate=rate)
         for node in dying:
             node.wipe()
         if share == 1:
             await asyncio.gather(*(node.start() for node in dying))
-        harming = asyncio.create_task(self.harm_the_walker(harm, 14))
+        harming = asyncio.create_task(self.harm_the_sealer(harm, 14))
         await asyncio.sleep(draws.uniform(4, 9))
         self.bucket.set(rate=rate)
         await harming
@@ -131,12 +125,12 @@ class Undertaker(Director):
         self.bucket.set()
         self.note("the bucket is mended")
         await self.await_service(paying=True)
-        self.note("walks", records=[length for length, _ in self.bucket.walks()])
+        self.note("sealers", nodes=sorted(set(self.bucket.sealers)))
         if share < 1:
             await asyncio.gather(*(node.start() for node in dying))
         await asyncio.gather(*(node.ready() for node in nodes))
         await self.await_service(through=dying, paying=True)
-        self.bucket.coordinators.clear()
+        self.bucket.writes.clear()
         await asyncio.sleep(5)
 
     async def run(self, _seconds):

@@ -67,7 +67,7 @@ The first two were reported from outside. See [the model of a session](a-model-o
 
 | Bug | Why our tests missed it | Fix | Test |
 |---|---|---|---|
-| **A payment was applied twice.** After 40003 the session read the transaction's later messages again, without their BEGIN | Generated conversations had no faults, and the fault tests had four fixed shapes | Those messages are answered by their tags alone | `a_payment_whose_record_is_never_answered_is_applied_once`, the model, and the variant `reread-in-doubt` |
+| **A payment was applied twice.** After 40003 the session read the transaction's later messages again, without their BEGIN | Generated conversations had no faults, and the fault tests had four fixed shapes | Those messages are answered by their tags alone | `a_payment_whose_decision_is_never_answered_is_applied_once`, the model, and the variant `reread-in-doubt` |
 | **COPY stored other rows than it was sent** if the table was altered meanwhile, or before COMMIT ran it again | No test had a second connection during a COPY | It carries its columns' fingerprint, and gets 40001 | `copy_stores_the_rows_that_it_was_sent_or_none`, `what_was_sent_for_one_schema_is_not_stored_under_another` |
 | After 40001 the same payment's UPDATEs committed without its INSERT | As the first | The block stays, failed | `no_part_of_a_failed_transaction_runs_again_by_itself` |
 | **A binary parameter was read as another type** after ALTER TABLE or a change of search path, or by the replay at COMMIT | Only result columns were ever changed under a prepared statement | The first description or answer fixes the types, and the digest covers them | `a_prepared_statement_meets_changes_as_in_postgres` |

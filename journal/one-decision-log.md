@@ -1,7 +1,5 @@
 # One decision log, in place of chained records
 
-**This is a trial. The code still uses chained records,** and the stories named here belong to the trial. Its models are in `models/`.
-
 ## The problem
 
 Each coordinator used to decide its own transactions in its own *records*, and a record named the transactions that each one

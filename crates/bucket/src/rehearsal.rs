@@ -1,6 +1,6 @@
 //! A store that reads a real bucket and keeps its own writes in memory.
 //!
-//! Recovery writes: it seals logs, forces records and publishes floors. Over this store a tool can
+//! Recovery writes: it seals logs and terms, and publishes floors. Over this store a tool can
 //! run the very code that a successor would, with read-only credentials, and fence nobody.
 
 use std::{ops::Range, sync::Arc};

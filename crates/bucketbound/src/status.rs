@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::location::{Location, visitor};
 
-/// A healthy verdict takes two bucket round trips. Shorter waits are not worth a line.
+/// A healthy decision takes two bucket round trips. Shorter waits are not worth a line.
 const LONG_DOUBT_MS: u64 = 1000;
 
 #[derive(clap::Args)]
@@ -104,11 +104,11 @@ fn show_busiest(nodes: &Nodes, most: usize) {
 
 fn show_doubts(nodes: &Nodes) {
     for node in answering(nodes).filter(|node| node.longest_doubt_ms >= LONG_DOUBT_MS) {
-        println!("\n{} is waiting for verdicts:", node.address);
+        println!("\n{} is waiting for decisions:", node.address);
         for it in node.doubts.iter().take(5).filter(|it| it.waited_ms >= LONG_DOUBT_MS) {
             println!(
-                "  {} ms for transaction {} in record {} of {}",
-                it.waited_ms, it.serial, it.record, it.coordinator
+                "  {} ms for transaction {} of {}, in term {} of {}",
+                it.waited_ms, it.serial, it.coordinator, it.term, it.sequencer
             );
         }
     }

@@ -51,8 +51,8 @@ struct Report {
     /// Keys that are none of ours. They do no harm.
     strays: Vec<String>,
     prepares: usize,
-    /// Those whose verdict no log had noted, so that records decided it.
-    prepares_decided_by_records: usize,
+    /// Those whose decision no log had noted, so that its term decided it.
+    prepares_decided_by_terms: usize,
     databases: usize,
     /// Names with a lease and no database: dropped, or never committed.
     empty_names: usize,
@@ -195,18 +195,18 @@ async fn check_objects(bucket: Bucket, listed: Vec<Listed>, report: &mut Report)
     Ok(audit)
 }
 
-/// In one walk, after all that logs have noted, so that even a damaged bucket gives each one verdict.
+/// After all that logs have noted, so that even a damaged bucket gives each one decision.
 async fn decide_prepares(audit: &Audit, inspector: &Inspector, report: &mut Report) {
     let mut unnoted = Vec::new();
-    for (txn, verdict) in audit.prepares() {
+    for (txn, decision) in audit.prepares() {
         report.prepares += 1;
-        match verdict {
-            Some(verdict) => inspector.walker.verdicts.learn(txn, verdict),
+        match decision {
+            Some(decision) => inspector.resolver.decisions.learn(txn, decision),
             None => unnoted.push(txn),
         }
     }
-    report.prepares_decided_by_records = unnoted.len();
-    report.problems.extend(inspector.walker.force(unnoted).await.err().map(Problem::from));
+    report.prepares_decided_by_terms = unnoted.len();
+    report.problems.extend(inspector.resolver.resolve(unnoted).await.err().map(Problem::from));
 }
 
 async fn check_databases(
@@ -274,7 +274,7 @@ fn blame(error: anyhow::Error) -> anyhow::Result<Corrupt> {
 
 fn print(report: &Report) {
     let Report { objects, bytes, prepares, databases, empty_names, .. } = report;
-    println!("Read {objects} objects ({bytes} bytes), and found a verdict for {prepares} prepares.");
+    println!("Read {objects} objects ({bytes} bytes), and found a decision for {prepares} prepares.");
     println!("Sound databases: {databases}. Names that hold no database: {empty_names}.");
     report.strays.iter().for_each(|key| println!("not ours: {key}"));
     let mut by_object: BTreeMap<_, Vec<&Problem>> = BTreeMap::new();

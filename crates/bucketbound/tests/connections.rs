@@ -22,7 +22,7 @@ async fn ask(line: &mut Line<TcpStream>, requests: &str, count: usize, last: &st
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_payment_whose_record_is_never_answered_is_applied_once() -> Result<()> {
+async fn a_payment_whose_decision_is_never_answered_is_applied_once() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let cluster = Cluster::start(options(dir.path(), 1, &[])).await?;
     let mut other = connect(&cluster, 0).await?;
@@ -32,7 +32,7 @@ async fn a_payment_whose_record_is_never_answered_is_applied_once() -> Result<()
     other.query("CREATE TABLE m1.payments (key text)").await?;
 
     let mut line = open(&cluster, 0).await?;
-    cluster.set_faults_on(0, "/record/", Faults { lost_reply: 1.0, ..Faults::default() }).await?;
+    cluster.set_faults_on(0, "/decision/", Faults { lost_reply: 1.0, ..Faults::default() }).await?;
     let payment = "Q INSERT INTO payments VALUES ('once'); BEGIN | \
                    Q UPDATE m1.t SET n = n + 1; UPDATE m2.t SET n = n + 1 | Q COMMIT";
     let first = ask(&mut line, payment, 1, "Z").await?;

@@ -18,7 +18,7 @@ use lab::{
     history::{History, Outcome, Transaction, check, outages},
 };
 use node::Inspector;
-use protocol::{Entry, Incarnation, Member, Position, Roster, ShardId, Verdict};
+use protocol::{Decision, Entry, Incarnation, Member, Position, Roster, ShardId};
 use serde::Deserialize;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -163,13 +163,22 @@ async fn roster_at_rest(rig: &Rig) -> Result<Option<Roster>> {
 
 fn home(rig: &Rig, roster: &Roster, database: &str) -> (usize, Incarnation) {
     let home = roster.home(&ShardId(database.into()), |_| true).expect("there are nodes");
-    let is_there = |node: &usize| rig.wires.proxy_address(*node).to_string() == *roster.live[&home].address;
-    (rig.nodes().find(is_there).expect("it is one of ours"), home)
+    (machine_of(rig, roster, home), home)
+}
+
+fn machine_of(rig: &Rig, roster: &Roster, life: Incarnation) -> usize {
+    let is_there = |node: &usize| rig.wires.proxy_address(*node).to_string() == *roster.live[&life].address;
+    rig.nodes().find(is_there).expect("it is one of ours")
 }
 
 /// Returns once the bucket holds a transaction of `coordinator`'s that is prepared both in its own
-/// log, on `d0`, and in another, on `payee`, and implies `verdict` for it.
-async fn bucket_implies(rig: &Rig, coordinator: Incarnation, payee: &str, verdict: Verdict) -> Result<()> {
+/// log, on `d0`, and in another, on `payee`, and implies `decision` for it. Gives its sequencer.
+async fn bucket_implies(
+    rig: &Rig,
+    coordinator: Incarnation,
+    payee: &str,
+    decision: Decision,
+) -> Result<Incarnation> {
     /// How a log object begins, unless it is a seal.
     #[derive(Deserialize)]
     enum Logged {
@@ -187,19 +196,19 @@ async fn bucket_implies(rig: &Rig, coordinator: Incarnation, payee: &str, verdic
                 if writer == coordinator { ("d0", &mut paying) } else { (payee, &mut paid) };
             prepared.extend(entries.iter().filter(|it| *it.shard.0 == *database).filter_map(|it| it.prepare));
         }
-        for &txn in paying.intersection(&paid).filter(|txn| txn.record.coordinator == coordinator) {
-            // An inspector forces records in its own memory only.
-            if Inspector::new(&host, store.clone()).walker.force(vec![txn]).await?[&txn] == verdict {
-                return Ok(());
+        for &txn in paying.intersection(&paid).filter(|txn| txn.coordinator == coordinator) {
+            // An inspector seals terms in its own memory only.
+            if Inspector::new(&host, store.clone()).resolver.resolve(vec![txn]).await?[&txn] == decision {
+                return Ok(txn.term.sequencer);
             }
         }
     }
 }
 
-/// Sends a payment from the busiest database to another node's, through the former's owner, whose
-/// records suffer `faults`. Kills that node when the bucket shows the payment prepared on both sides and
-/// implies `verdict`. Gives the payee, and how the payment ended.
-async fn kill_in_mid_payment(rig: &Rig, faults: Faults, verdict: Verdict) -> Result<(String, Ending)> {
+/// Sends a payment from the busiest database to another node's, through the former's owner, while all
+/// decision logs suffer `faults`. Kills that node, and the payment's sequencer, when the bucket shows it
+/// prepared on both sides and implies `decision`. Gives the payee, and how the payment ended.
+async fn kill_in_mid_payment(rig: &Rig, faults: Faults, decision: Decision) -> Result<(String, Ending)> {
     let deadline = rig.workload.now() + 30 * SECOND;
     let roster = loop {
         match roster_at_rest(rig).await? {
@@ -215,28 +224,32 @@ async fn kill_in_mid_payment(rig: &Rig, faults: Faults, verdict: Verdict) -> Res
     insist(&mut client, &format!("CREATE DATABASE {payee}; CREATE TABLE {payee}.received (cents INT)"))
         .await?;
 
-    // The others still write their records but can read none, so nobody forces a verdict before the kill.
+    // Nobody can read a term either, so nobody resolves the payment before the kill.
     for node in rig.nodes() {
-        let faults = if node == coordinator { faults } else { never_answered() };
-        rig.cluster.set_faults_on(node, "/record/", faults).await?;
+        rig.cluster.set_faults_on(node, "/decision/", faults).await?;
     }
     let payment = format!("INSERT INTO d0.paid VALUES ('{payee}'); INSERT INTO {payee}.received VALUES (1)");
-    let ending = tokio::select! {
+    let (ending, sequencer) = tokio::select! {
         biased;
-        answer = client.query(&payment) => Ending::Answered(answer.map(drop)),
-        seen = bucket_implies(rig, incarnation, &payee, verdict) => seen.map(|()| Ending::Caught(verdict))?,
+        answer = client.query(&payment) => (Ending::Answered(answer.map(drop)), coordinator),
+        sequencer = bucket_implies(rig, incarnation, &payee, decision) => {
+            (Ending::Caught(decision), machine_of(rig, &roster, sequencer?))
+        }
     };
-    rig.kill(coordinator).await;
+    let dead = BTreeSet::from([coordinator, sequencer]);
+    join_all(dead.iter().map(|&node| rig.kill(node))).await;
     println!("{payee}: {ending:?}");
 
-    // The dead node's faults stay until the others have decided, or a last request of its could land.
-    let survivors: Vec<_> = rig.nodes().filter(|&node| node != coordinator).collect();
+    // The faults of the dead stay until the others have decided, or a last request of theirs could land.
+    let survivors: Vec<_> = rig.nodes().filter(|node| !dead.contains(node)).collect();
     for &node in &survivors {
         rig.cluster.set_faults(Some(node), Faults::default()).await?;
     }
     check_payment(rig, survivors[0], &payee, &ending).await?;
     rig.cluster.clear_faults().await?;
-    rig.revive(coordinator, Cache::Empty).await?;
+    for node in dead {
+        rig.revive(node, Cache::Empty).await?;
+    }
     rig.await_service().await;
     Ok((payee, ending))
 }
@@ -244,7 +257,7 @@ async fn kill_in_mid_payment(rig: &Rig, faults: Faults, verdict: Verdict) -> Res
 #[derive(Debug)]
 enum Ending {
     /// Its coordinator died without answering, while the bucket implied this.
-    Caught(Verdict),
+    Caught(Decision),
     /// It was answered first, as when a vote comes late on a starved machine.
     Answered(Result<(), Failure>),
 }
@@ -254,8 +267,8 @@ async fn check_payment(rig: &Rig, node: usize, payee: &str, ending: &Ending) -> 
     let sides = insist(&mut connect(&rig.cluster, node).await?, &sides).await?;
     let [paid, received] = [&sides[0], &sides[1]].map(|side| side.rows.len());
     let expected = match ending {
-        Ending::Caught(Verdict::Commit) | Ending::Answered(Ok(())) => 1,
-        Ending::Caught(Verdict::Abort) => 0,
+        Ending::Caught(Decision::Commit) | Ending::Answered(Ok(())) => 1,
+        Ending::Caught(Decision::Abort) => 0,
         Ending::Answered(Err(Failure::Unknown(_))) => paid.min(1),
         Ending::Answered(Err(failure)) if failure.code() == Some("40001") => 0,
         Ending::Answered(Err(failure)) => panic!("the payment to {payee} failed: {failure}"),
@@ -266,13 +279,13 @@ async fn check_payment(rig: &Rig, node: usize, payee: &str, ending: &Ending) -> 
 
 /// Catches three payments so, each among the workload's own. Every one must end as the bucket implied,
 /// after the takeover and again after the loss of every node.
-async fn kill_coordinators(faults: Faults, verdict: Verdict) -> Result<()> {
+async fn kill_coordinators(faults: Faults, decision: Decision) -> Result<()> {
     let rig = cluster().await?;
     insist(&mut connect(&rig.cluster, 0).await?, "CREATE TABLE d0.paid (payee TEXT)").await?;
     let mut payments = Vec::new();
     while payments.iter().filter(|(_, ending)| matches!(ending, Ending::Caught(_))).count() < 3 {
-        assert!(payments.len() < 12, "the bucket hardly ever implied {verdict:?}: {payments:#?}");
-        payments.push(kill_in_mid_payment(&rig, faults, verdict).await?);
+        assert!(payments.len() < 12, "the bucket hardly ever implied {decision:?}: {payments:#?}");
+        payments.push(kill_in_mid_payment(&rig, faults, decision).await?);
         sleep(3 * SECOND).await;
     }
     rig.replace_all(Duration::ZERO).await?;
@@ -287,14 +300,14 @@ fn never_answered() -> Faults {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_coordinator_killed_before_its_record_leaves_payments_absent() -> Result<()> {
+async fn a_coordinator_killed_before_its_decision_leaves_payments_absent() -> Result<()> {
     let never_arrives = Faults { outage: Some(Outage::Silent), ..Faults::default() };
-    kill_coordinators(never_arrives, Verdict::Abort).await
+    kill_coordinators(never_arrives, Decision::Abort).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_coordinator_killed_after_its_record_leaves_payments_whole() -> Result<()> {
-    kill_coordinators(never_answered(), Verdict::Commit).await
+async fn a_coordinator_killed_after_its_decision_leaves_payments_whole() -> Result<()> {
+    kill_coordinators(never_answered(), Decision::Commit).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,4 +1,4 @@
-//! Committing across shards: lock and run each part, prepare all, and let one record decide.
+//! Committing across shards: lock and run each part, prepare all, and let a sequencer decide.
 //!
 //! Locks are taken busiest last, so that the busiest is held for no network round trip. Each
 //! shard's owner says how busy it is, so coordinators agree on the order except just after a
@@ -31,7 +31,10 @@ use crate::{
     proof::{Proof, Proven},
 };
 
-const RENEW_EVERY: Duration = Duration::from_millis(150);
+const RENEW_EVERY: Duration = Duration::from_millis(100);
+/// An owner that has not answered a ping for this long is not waited for, sooner than its link gives it up,
+/// since the locks that we hold meanwhile keep other databases waiting.
+const SILENCE_UNDER_LOCKS: Duration = Duration::from_millis(250);
 /// Each attempt may find another shard or page cold, or another shard out of order.
 const ATTEMPTS: usize = 8;
 /// No attempt begins after this, so that a refusal is prompt. Warming the parts starts it again, once.
@@ -136,7 +139,7 @@ impl Life {
         }
     }
 
-    /// It cannot be canceled: once a prepare is appended, only a verdict can say what happened.
+    /// It cannot be canceled: once a prepare is appended, only a decision can say what happened.
     async fn decide(self: &Arc<Self>, plan: &Plan, mut locks: Locks<'_>) -> Result<Reply, Refusal> {
         let has_failed = locks.held.iter().any(|locked| locked.told.error.is_some());
         if has_failed
@@ -150,23 +153,25 @@ impl Life {
             count_reached(plan, &mut locks.held);
         }
 
-        let ballot = self.recorder.enlist();
+        let term = self.sequencing.term().filter(|&it| self.is_usable(it)).ok_or(Cause::Rewound)?;
+        let ballot = self.decisions.begin(term, self.me);
         let outcome = ballot.outcome();
         let voted = self.gather_votes(&mut locks.held, &outcome, goal).await;
         locks.used = voted.is_ok();
         // Without its votes the ballot is dropped here, which is an abort.
-        let listed = voted.map(|follows| ballot.list(follows));
+        let proposed =
+            voted.map(|depends_on| self.tell(term.sequencer, Notice::Propose(ballot.propose(depends_on))));
 
-        let verdict = self.within_deadline(outcome.wait()).await;
+        let decision = self.within_deadline(outcome.wait()).await;
         let proof = Proof::of_commit(&outcome);
         self.proclaim(outcome, locks.held.iter().map(|locked| locked.node).collect());
-        verdict.map_err(|cause| {
+        decision.map_err(|cause| {
             let may_commit = goal == Goal::Commit && plan.parts.iter().any(|part| part.may_write());
             if may_commit { Refusal::Unknown(cause) } else { Refusal::Retry(cause) }
         })?;
         let told = merge(plan, locks.take_answers());
         match (proof, plan.goal) {
-            (None, _) => Err(listed.err().unwrap_or(Cause::Rewound).into()),
+            (None, _) => Err(proposed.err().unwrap_or(Cause::Rewound).into()),
             (Some(proof), Goal::Pin) => {
                 Ok(Reply::Pinned(proof.covers(told), locks.held.iter().map(|locked| locked.hold).collect()))
             }
@@ -181,6 +186,7 @@ impl Life {
         must_be_brief: bool,
         cancel: &Cancel,
     ) -> Result<Locks<'a>, Refusal> {
+        self.unless_canceled(cancel, async { Ok(self.await_term().await?) }).await?;
         let (mut deadline, mut warmed, mut was_slow) = (self.host.now() + LOCKING_LIMIT, false, false);
         let mut slowness: Vec<_> =
             plan.parts.iter().map(|part| Slowness((part.size_in_bytes() > BRIEF_BYTES).into())).collect();
@@ -261,7 +267,10 @@ impl Life {
         must_be_brief: bool,
         cancel: &Cancel,
     ) -> Result<Locks<'a>, Refusal> {
-        let unreachable = |index: usize| self.is_silent(self.route(&plan.parts[index].shard).node);
+        let unreachable = |index: usize| {
+            self.peers.silent_for(self.route(&plan.parts[index].shard).node, self.host.now())
+                >= SILENCE_UNDER_LOCKS
+        };
         if order.iter().any(|&(index, _)| unreachable(index)) {
             return Err(Cause::Unreachable.into());
         }
@@ -300,7 +309,8 @@ impl Life {
                 locks.held.iter().for_each(|locked| self.tell(locked.node, Notice::Renew(locked.hold)));
                 renew_at = self.host.now() + RENEW_EVERY;
             };
-            let Reply::Locked(told) = reply else { return Err(Refusal::unexpected(reply)) };
+            let Reply::Locked(told, term) = reply else { return Err(Refusal::unexpected(reply)) };
+            term.inspect(|&term| self.sequencing.hear_of(term, self.host.now()));
             locks.held.push(Locked { part: index, node, hold, told, reached: usize::MAX });
             if is_slow {
                 let allowed = (self.host.now() - asked_at) * 4 + SLOW_SLACK;
@@ -313,15 +323,15 @@ impl Life {
         Ok(locks)
     }
 
-    /// What the participants' prepares follow, once all are durable.
+    /// What the participants' prepares depend on, once all are durable.
     async fn gather_votes(
         self: &Arc<Self>,
         held: &mut [Locked],
         outcome: &Outcome,
         goal: Goal,
-    ) -> Result<Vec<Outcome>, Cause> {
+    ) -> Result<Vec<TxnId>, Cause> {
         let txn = outcome.txn();
-        let vote = async |locked: &mut Locked| -> Result<Option<(TxnId, Incarnation)>, Cause> {
+        let vote = async |locked: &mut Locked| -> Result<Option<TxnId>, Cause> {
             let Locked { node, hold, reached, .. } = *locked;
             let response = self.call(node, Request::Prepare { hold, txn, goal, reached }).await;
             match response.map_err(|_| Cause::Unreachable)?.result {
@@ -333,11 +343,11 @@ impl Life {
                 {
                     Err(Cause::Rewound)
                 }
-                Ok(Reply::Vote(Vote { follows, retold })) => {
+                Ok(Reply::Vote(Vote { depends_on, retold })) => {
                     if let Some(told) = retold {
                         locked.told = *told;
                     }
-                    Ok(follows.map(|earlier| (earlier, locked.node)))
+                    Ok(depends_on)
                 }
                 Err(Refusal::Retry(cause)) => Err(cause),
                 _ => Err(Cause::Unreachable),
@@ -345,12 +355,12 @@ impl Life {
         };
         // The busiest shard first, to release it soonest.
         let votes = try_join_all(held.iter_mut().rev().map(vote));
-        let follows = tokio::select! {
+        let named = tokio::select! {
             biased;
-            votes = self.host.timeout(self.verdicts.vote_deadline(), votes) => votes.ok_or(Cause::BucketSlow)??,
+            votes = self.host.timeout(self.decisions.vote_deadline(), votes) => votes.ok_or(Cause::BucketSlow)??,
             _ = outcome.wait() => return Err(Cause::Rewound),
         };
-        Ok(follows.into_iter().flatten().map(|(earlier, voter)| self.inquire(earlier, Some(voter))).collect())
+        Ok(named.into_iter().flatten().collect())
     }
 }
 

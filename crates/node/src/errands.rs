@@ -1,4 +1,4 @@
-//! Work on the bucket whose result many nodes need, and which one does for all.
+//! Winding up a dead node's log, whose result many nodes need, and which one does for all.
 //!
 //! Anyone may do it, and those who race agree. But the time when it is slow is the worst time for
 //! everyone to start: so the slower the bucket, the longer a node is waited for, and when it must be
@@ -8,13 +8,12 @@ use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use host::{Instant, Map, Set, broken};
 use parking_lot::Mutex;
-use protocol::{Incarnation, Roster, TxnId, Verdict, keys};
+use protocol::{Incarnation, keys};
 use tokio::sync::oneshot;
 
 use crate::{
     life::Life,
-    message::{Cause, Errand, Refusal, Reply, Request, Response},
-    news::tellers_shard,
+    message::{Cause, Refusal, Reply, Request, Response},
     succession::Neighbourhood,
 };
 
@@ -23,39 +22,25 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// bucket's [patience](bucket::Bucket::patience), so 5 s on a healthy one, and doubles for each next.
 const PATIENCE: u32 = 10;
 
-/// The errands that peers are waiting for, by [subject](Errand::subject), and how many times.
+/// The dead nodes whose logs peers are waiting for us to wind up, and how many times.
 #[derive(Default)]
-pub struct Errands(Mutex<Map<Option<Incarnation>, usize>>);
-
-impl Errand {
-    /// All walks are one piece of work.
-    fn subject(&self) -> Option<Incarnation> {
-        if let Self::WindUp(dead) = self { Some(*dead) } else { None }
-    }
-
-    fn falls_to(&self, roster: &Roster, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
-        match self {
-            Self::WindUp(dead) => roster.executor(*dead, eligible),
-            Self::Force(_) => roster.home(&tellers_shard(), eligible),
-        }
-    }
-}
+pub struct Errands(Mutex<Map<Incarnation, usize>>);
 
 impl Life {
     /// The reply of the first in line who can do it, unless that is us.
     async fn leave_to_others(
         self: &Arc<Self>,
-        errand: Errand,
+        dead: Incarnation,
         mut passed_over: Set<Incarnation>,
     ) -> Option<Reply> {
         let mut patience = PATIENCE;
-        let is_ours = || self.errands.0.lock().contains_key(&errand.subject());
+        let is_ours = || self.errands.0.lock().contains_key(&dead);
         loop {
-            let first = errand.falls_to(&self.members.roster(), |node| !passed_over.contains(&node));
+            let first = self.members.roster().executor(dead, |node| !passed_over.contains(&node));
             let node = first.filter(|&node| node != self.me && !is_ours())?;
             let began = self.host.now();
             let is_overdue = || self.is_overdue(began, patience);
-            let response = self.call_peer(node, Request::Errand(errand.clone()));
+            let response = self.call_peer(node, Request::WindUp(dead));
             let response = self.unless(|| is_ours() || self.is_silent(node) || is_overdue(), response).await;
             patience = patience.saturating_mul(1 + u32::from(is_overdue()));
             match response {
@@ -78,49 +63,35 @@ impl Life {
     pub async fn call_for_help(self: &Arc<Self>, dead: Incarnation) -> Infallible {
         let began = self.host.now();
         self.unless(|| self.is_overdue(began, PATIENCE), pending::<()>()).await;
-        self.leave_to_others(Errand::WindUp(dead), Set::from_iter([self.me])).await;
+        self.leave_to_others(dead, Set::from_iter([self.me])).await;
         pending().await
     }
 
     /// Gives the number of the dead node's last floor, if another node has found it for us.
     pub async fn delegate(self: &Arc<Self>, dead: Incarnation) -> Option<u64> {
-        match self.leave_to_others(Errand::WindUp(dead), Set::default()).await? {
+        match self.leave_to_others(dead, Set::default()).await? {
             Reply::WoundUp { floor } => Some(floor),
             _ => None,
         }
     }
 
-    /// Gives the verdicts, if another node has found them for us.
-    pub async fn refer(self: Arc<Self>, txns: Vec<TxnId>) -> Map<TxnId, Verdict> {
-        match self.leave_to_others(Errand::Force(txns), Set::default()).await {
-            Some(Reply::Forced(verdicts)) => verdicts,
-            _ => Map::default(),
-        }
-    }
-
     /// If an object is corrupt we reply `Done`, and the peer will find out why for itself.
-    pub async fn run_errand(self: &Arc<Self>, errand: Errand) -> Result<Reply, Refusal> {
+    pub async fn wind_up_for_peer(self: &Arc<Self>, dead: Incarnation) -> Result<Reply, Refusal> {
         if !self.bucket.is_answering() {
             return Err(Cause::BucketSlow.into());
         }
         let (life, (done, reply)) = (self.clone(), oneshot::channel());
         // It goes on though we stop waiting, or the next to ask would have it begun again.
         self.host.duty(async move {
-            let subject = errand.subject();
-            *life.errands.0.lock().entry(subject).or_default() += 1;
-            let result = match errand {
-                Errand::WindUp(dead) => {
-                    life.members.declare_gone(dead, "a peer says so");
-                    let estate = life.estates.wind_up(dead, &Neighbourhood(&life)).await;
-                    estate.map(|estate| Reply::WoundUp { floor: estate.floor_number })
-                }
-                Errand::Force(txns) => life.walker.force(txns).await.map(Reply::Forced),
-            };
+            *life.errands.0.lock().entry(dead).or_default() += 1;
+            life.members.declare_gone(dead, "a peer says so");
+            let estate = life.estates.wind_up(dead, &Neighbourhood(&life)).await;
             life.errands.0.lock().retain(|&errand, askers| {
-                *askers -= usize::from(errand == subject);
+                *askers -= usize::from(errand == dead);
                 *askers > 0
             });
-            let _ = done.send(result.unwrap_or(Reply::Done));
+            let _ =
+                done.send(estate.map_or(Reply::Done, |estate| Reply::WoundUp { floor: estate.floor_number }));
         });
         let reply = self.unless(|| !self.bucket.is_answering(), reply).await.ok_or(Cause::BucketSlow)?;
         Ok(reply.map_err(|_| Cause::Fenced)?)
@@ -130,7 +101,7 @@ impl Life {
     pub async fn sound_bucket(self: Arc<Self>) {
         loop {
             self.host.sleep(CHECK_EVERY).await;
-            let it_matters = self.walker.is_walking() || !self.errands.0.lock().is_empty();
+            let it_matters = !self.errands.0.lock().is_empty();
             if it_matters && self.bucket.silence() > 0.5 && !broken("no-sounding") {
                 let key = keys::probe(self.host.random());
                 let sounding = async { tokio::join!(biased; self.bucket.get(&key), self.confirm()) };

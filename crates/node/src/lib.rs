@@ -16,7 +16,6 @@ mod errands;
 mod life;
 mod message;
 mod metrics;
-mod news;
 mod outside;
 mod overdue;
 mod owner;
@@ -24,6 +23,7 @@ mod peers;
 mod placement;
 mod proof;
 mod routes;
+mod sequencing;
 mod status;
 mod succession;
 
@@ -64,9 +64,6 @@ pub struct Tuning {
     pub snapshot_bytes: usize,
     /// How long a dead node's estate rests before we collect it, while clients' takeovers go first.
     pub collect_estates_after: Duration,
-    /// With more peers than this, what records list goes to a teller. Telling all grows with the square
-    /// of the cluster: at the default, it is 3,000 messages a second for each node.
-    pub largest_audience: usize,
     /// A run that needs more steps than this starts again on a thread of its own. The default is about 2 ms.
     pub inline_steps: u64,
     /// Whether long statements may block their thread on a page miss. A simulation has one thread.
@@ -82,7 +79,6 @@ impl Default for Tuning {
             snapshot_after: Duration::from_secs(150),
             snapshot_bytes: 8 << 20,
             collect_estates_after: Duration::from_secs(30),
-            largest_audience: 31,
             inline_steps: 100_000,
             threads_may_block: true,
             stall_after_reserving: None,

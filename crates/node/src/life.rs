@@ -7,22 +7,22 @@ use std::{
 
 use bucket::Bucket;
 use front::Cancel;
-use futures::{FutureExt, future::BoxFuture};
+use futures::future::BoxFuture;
 use host::Host;
-use protocol::{Estates, Incarnation, Keeper, Log, Members, Recorder, Ticket, Verdicts, Walker};
+use protocol::{Decisions, Estates, Incarnation, Keeper, Log, Members, Resolver, Sequencer, Ticket, TxnId};
 
 use crate::{
     Shared,
     admission::Admission,
     errands::Errands,
     message::{Cause, Notice, Refusal, Reply, Request, Response, Token},
-    news::News,
     owner::{LOG_STUCK, Owner},
     peers::{CallError, Peers},
     routes::Routes,
+    sequencing::{PeerSequencers, Sequencing},
 };
 
-/// How long an answer waits for the bucket or a verdict: well past the time it takes to force one.
+/// How long an answer waits for the bucket or a decision: well past the time it takes to force one.
 const ANSWER_DEADLINE: Duration = Duration::from_secs(5);
 
 pub struct Life {
@@ -34,15 +34,15 @@ pub struct Life {
     pub log: Arc<Log>,
     pub keeper: Arc<Keeper>,
     pub members: Arc<Members>,
-    pub verdicts: Arc<Verdicts>,
-    pub walker: Arc<Walker>,
-    pub recorder: Arc<Recorder>,
+    pub decisions: Arc<Decisions>,
+    pub resolver: Arc<Resolver>,
+    pub sequencer: Sequencer,
     pub estates: Estates,
     pub peers: Peers,
     pub routes: Routes,
     pub owner: Owner,
     pub admission: Admission,
-    pub news: News,
+    pub sequencing: Sequencing,
     pub errands: Errands,
 }
 
@@ -55,41 +55,34 @@ impl Life {
         let log = Log::start(&host, &bucket, me, tuning);
         let members =
             Members::join(&host, &bucket, &log, shared.config.advertise.as_str().into(), aside).await;
-        let verdicts = Verdicts::new(&host, &bucket);
+        let decisions = Decisions::new(&host, &bucket);
         let life = Arc::new_cyclic(|life: &Weak<Self>| {
-            let (referrer, announcer) = (life.clone(), life.clone());
-            let refer = move |txns| match referrer.upgrade() {
-                Some(life) => life.refer(txns).boxed(),
-                None => std::future::pending().boxed(),
-            };
-            let announce = move |listings| {
-                if let Some(life) = announcer.upgrade() {
-                    life.announce(listings);
-                }
-            };
-            let walker = Walker::new(&host, &bucket, &verdicts, tuning, Box::new(refer));
+            let life = life.clone();
+            let announce = Box::new(move |txn: TxnId, decision| {
+                life.upgrade().inspect(|life| life.tell(txn.coordinator, Notice::Decided(txn, decision)));
+            });
+            let resolver = Resolver::new(&host, &bucket, &decisions);
             Self {
                 shared: shared.clone(),
                 keeper: Keeper::start(&host, &bucket, &log, tuning),
-                recorder: Recorder::start(&host, &bucket, me, &verdicts, tuning, announce),
-                estates: Estates::new(&host, &bucket, me, &walker),
-                peers: Peers::new(shared.config.tuning.largest_audience),
+                sequencer: Sequencer::new(&host, &bucket, me, tuning, announce),
+                estates: Estates::new(&host, &bucket, me, &resolver),
+                peers: Peers::default(),
                 routes: Routes::default(),
                 owner: Owner::new(&shared.budget),
                 admission: Admission::default(),
-                news: News::default(),
+                sequencing: Sequencing::default(),
                 errands: Errands::default(),
                 host,
                 bucket,
                 me,
                 log,
                 members,
-                verdicts,
-                walker,
+                decisions,
+                resolver,
             }
         });
-        let members = life.members.clone();
-        life.host.duty(life.walker.clone().force_overdue(move |node| members.roster().gone.contains(&node)));
+        life.host.duty(life.resolver.clone().resolve_late(PeerSequencers(life.clone())));
         life.host.duty(life.clone().accept_peers());
         life.host.duty(life.clone().watch_links());
         life.host.duty(life.clone().follow_roster());
@@ -98,7 +91,6 @@ impl Life {
         life.host.duty(life.clone().serve_writers());
         life.host.duty(life.clone().sweep());
         life.host.duty(life.clone().lend_cache());
-        life.host.duty(life.clone().chase_verdicts());
         life.host.duty(life.clone().sound_bucket());
         life.host.duty(life.clone().balance());
         life.host.duty(life.clone().keep_doors());
@@ -146,11 +138,10 @@ impl Life {
             Request::Prepare { hold, txn, goal, reached } => {
                 Box::pin(async move { plain(self.prepare(hold, txn, goal, reached).await) })
             }
-            Request::Verdict(txn) => Box::pin(async move {
-                let (outcome, _) = self.verdicts.watch(txn);
-                plain(self.within_deadline(outcome.wait()).await.map(Reply::Verdict).map_err(Refusal::Retry))
-            }),
-            Request::InHand(txns) => Box::pin(async move { plain(self.in_hand(txns).await) }),
+            Request::Term { least } => Box::pin(async move { plain(self.offer_term(least)) }),
+            Request::Inquire(inquiry) => {
+                Box::pin(async move { plain(Ok(Reply::Report(self.sequencer.report(inquiry)))) })
+            }
             Request::Confirm => Box::pin(async move { plain(self.confirm().await.map(|()| Reply::Done)) }),
             Request::Holding(holder, shards) => {
                 shards.iter().for_each(|shard| self.routes.set_holder(shard, Some(holder)));
@@ -159,7 +150,7 @@ impl Life {
             Request::Sessions(inquiry) => {
                 Box::pin(async move { plain(Ok(Reply::Sessions(self.shared.front.answer(&inquiry)))) })
             }
-            Request::Errand(errand) => Box::pin(async move { plain(self.run_errand(errand).await) }),
+            Request::WindUp(dead) => Box::pin(async move { plain(self.wind_up_for_peer(dead).await) }),
             Request::Status { shards } => {
                 Box::pin(async move { plain(Ok(Reply::Status(Box::new(self.status(shards))))) })
             }
@@ -174,9 +165,8 @@ impl Life {
                 self.owner.pins.remove(pin);
                 ended.inspect(|&transaction| self.owner.turns.waste(transaction));
             }
-            Notice::Decided(txn, verdict) => self.verdicts.learn(txn, verdict),
-            Notice::Listed(listings) => drop(self.verdicts.consider(listings)),
-            Notice::Tally(listings) => self.tally(listings),
+            Notice::Decided(txn, decision) => self.decisions.learn(txn, decision),
+            Notice::Propose(proposal) => self.sequencer.propose(proposal),
         }
     }
 
@@ -231,6 +221,6 @@ impl Life {
 
     /// Waits for a log write first sent after now, which shows that we reach the bucket and are not fenced.
     pub async fn confirm(&self) -> Result<(), Refusal> {
-        self.settle(Ticket { gate: self.log.confirm(), follows: None }, false).await.map(drop)
+        self.settle(Ticket { gate: self.log.confirm(), depends_on: None }, false).await.map(drop)
     }
 }

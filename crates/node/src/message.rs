@@ -3,8 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use front::{Terms, tie_answers};
-use host::Map;
-use protocol::{Epoch, Incarnation, Listing, ShardId, TxnId, Verdict};
+use protocol::{Decision, Epoch, Incarnation, Inquiry, Proposal, Report, ShardId, Term, TxnId};
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Drawn, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
@@ -155,7 +154,7 @@ pub struct Bid {
 /// The prepare is durable.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Vote {
-    pub follows: Option<TxnId>,
+    pub depends_on: Option<TxnId>,
     /// The part ran again after a rewind, and this replaces what it told when it was locked.
     pub retold: Option<Box<Told>>,
 }
@@ -268,10 +267,13 @@ pub enum Request {
         /// How many of the part's statements come no later than the transaction's first error.
         reached: usize,
     },
-    Verdict(TxnId),
-    /// Which of these have you recorded, and are waiting on?
-    InHand(Vec<TxnId>),
-    Errand(Errand),
+    /// Be my sequencer. The term must have this number, or a higher one.
+    Term {
+        least: u64,
+    },
+    Inquire(Inquiry),
+    /// Wind this dead node's log up, for all of us.
+    WindUp(Incarnation),
     Status {
         shards: usize,
     },
@@ -296,13 +298,6 @@ impl Request {
     }
 }
 
-/// What one node does in the bucket for all.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Errand {
-    WindUp(Incarnation),
-    Force(Vec<TxnId>),
-}
-
 /// A message without a reply. Losing one costs only time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
@@ -310,11 +305,8 @@ pub enum Notice {
     Release(Token),
     /// With the transaction, if that has ended.
     Unpin(Token, Option<Token>),
-    Decided(TxnId, Verdict),
-    /// One of the sender's records is in the bucket.
-    Listed(Vec<Listing>),
-    /// The same, for the teller of a large cluster, who tells coordinators what has committed.
-    Tally(Vec<Listing>),
+    Decided(TxnId, Decision),
+    Propose(Proposal),
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.
@@ -352,17 +344,17 @@ pub enum Reply {
     Reserved(Answer),
 
     // What no client hears.
-    /// What a part gave under its lock. The coordinator's verdict will be the proof.
-    Locked(Told),
+    /// What a part gave under its lock. The coordinator's decision will be the proof.
+    /// With the term of the undecided prepare that it ran on, if there is one.
+    Locked(Told, Option<Term>),
     /// The answers would reveal a second shard.
     Withheld,
     Vote(Vote),
-    Verdict(Verdict),
-    InHand(Vec<TxnId>),
-    Forced(Map<TxnId, Verdict>),
     /// A hint, which no client is told.
     Revision(u128),
     Sessions(front::Report),
+    Term(Term),
+    Report(Report),
     Snapshot(Epoch),
     WoundUp {
         floor: u64,
@@ -380,7 +372,7 @@ impl Reply {
     pub fn tie(&mut self, reservation: Reservation) {
         match self {
             Self::Told(told) | Self::Pinned(told, _) => told.tie(reservation),
-            Self::Locked(told) => tie_answers(&mut told.answers, reservation),
+            Self::Locked(told, _) => tie_answers(&mut told.answers, reservation),
             _ => {}
         }
     }

@@ -42,7 +42,7 @@ enum Outcome {
 pub enum Event {
     Fence,
     Takeover,
-    ForcedVerdict,
+    ForcedDecision,
     Overdue,
 }
 
@@ -110,9 +110,9 @@ impl Life {
             metrics.count(Event::Takeover, cause, databases);
             tracing::info!(databases, %first, cause, from = from.map(tracing::field::display), "took databases over");
         }
-        for ((cause, coordinator), transactions) in self.walker.take_forced() {
-            metrics.count(Event::ForcedVerdict, cause, transactions);
-            tracing::warn!(transactions, cause, %coordinator, "forced verdicts");
+        for ((cause, sequencer), transactions) in self.resolver.take_forced() {
+            metrics.count(Event::ForcedDecision, cause, transactions);
+            tracing::warn!(transactions, cause, %sequencer, "forced decisions");
         }
     }
 }
@@ -202,7 +202,7 @@ impl Node {
             "From a whole transaction or a COMMIT to its answer",
         );
         KINDS.iter().zip(&metrics.latencies).for_each(|(kind, histogram)| out.histogram(kind, histogram));
-        out.family("in_doubt", "Cross-database transactions that await a verdict").value(status.in_doubt);
+        out.family("in_doubt", "Cross-database transactions that await a decision").value(status.in_doubt);
         out.family("longest_doubt_seconds", "The longest of those waits")
             .value(seconds(status.longest_doubt_ms));
 
@@ -216,7 +216,11 @@ impl Node {
         for (event, name, help) in [
             (Event::Fence, "fences_total", "Times that this node lost all its leases"),
             (Event::Takeover, "takeovers_total", "Databases that this node became the owner of"),
-            (Event::ForcedVerdict, "forced_verdicts_total", "Verdicts that this node went to the bucket for"),
+            (
+                Event::ForcedDecision,
+                "forced_decisions_total",
+                "Decisions that this node went to the bucket for",
+            ),
             (Event::Overdue, "overdue_requests_total", "Requests that waited far longer than any should"),
         ] {
             let causes = events.iter().filter(|((it, _), _)| *it == event);

@@ -60,7 +60,7 @@ impl Label {
             Request::Prepare { .. } => "prepare",
             _ => "between nodes",
         };
-        Self { kind, database: None, may_commit: false, is_lengthy: matches!(request, Request::Errand(_)) }
+        Self { kind, database: None, may_commit: false, is_lengthy: matches!(request, Request::WindUp(_)) }
     }
 }
 

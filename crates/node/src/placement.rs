@@ -201,7 +201,7 @@ impl Life {
 
     /// Lets the transactions that we have a hand in finish, and says that we are gone.
     pub async fn take_leave(&self) {
-        while !self.verdicts.in_doubt().is_empty() {
+        while !self.decisions.in_doubt().is_empty() || self.sequencer.is_in_use() {
             self.host.sleep(Duration::from_millis(20)).await;
         }
         self.log.confirm().wait().await;

@@ -9,7 +9,7 @@
 //! waited. The few things that a client may hear sooner have replies of their own, whose comments
 //! say why, and `docs/guarantees.md` lists them.
 
-use protocol::{Outcome, Settlement, Ticket, Verdict};
+use protocol::{Decision, Outcome, Settlement, Ticket};
 use serde::{Deserialize, Serialize};
 use sql::Answer;
 
@@ -25,9 +25,9 @@ pub struct Proof(());
 
 impl Proof {
     /// A transaction across shards commits only once every prepare is durable, which confirms each
-    /// owner, and all that those follow has committed, which settles what they ran on.
+    /// owner, and all that those depend on has committed, which settles what they ran on.
     pub fn of_commit(outcome: &Outcome) -> Option<Self> {
-        (outcome.get() == Some(Verdict::Commit)).then_some(Self(()))
+        (outcome.get() == Some(Decision::Commit)).then_some(Self(()))
     }
 
     /// For an answer that came from the version that this is the proof of.

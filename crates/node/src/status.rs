@@ -24,9 +24,11 @@ pub struct NodeStatus {
     pub shards: usize,
     /// Busiest first.
     pub busiest: Vec<ShardStatus>,
-    /// Transactions that it awaits a verdict for, and the longest wait.
+    /// Transactions that it awaits a decision for, and the longest wait.
     pub in_doubt: usize,
     pub longest_doubt_ms: u64,
+    /// The highest term that it has heard of: its number, and its sequencer.
+    pub term: Option<(u64, String)>,
     /// Oldest first.
     pub doubts: Vec<Doubt>,
     pub requests: bucket::Counts,
@@ -45,8 +47,9 @@ pub struct ShardStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Doubt {
     pub coordinator: String,
-    pub record: u64,
     pub serial: u64,
+    pub sequencer: String,
+    pub term: u64,
     pub waited_ms: u64,
 }
 
@@ -59,11 +62,12 @@ impl Life {
 
     pub fn status(&self, most_shards: usize) -> NodeStatus {
         let (now, shards) = (self.host.now(), self.owner.shards.all());
-        let mut in_doubt = self.verdicts.in_doubt();
+        let mut in_doubt = self.decisions.in_doubt();
         in_doubt.sort_unstable_by_key(|&(_, waited)| Reverse(waited));
         let doubt = |(txn, waited): &(TxnId, Duration)| Doubt {
-            coordinator: txn.record.coordinator.to_string(),
-            record: txn.record.number,
+            coordinator: txn.coordinator.to_string(),
+            sequencer: txn.term.sequencer.to_string(),
+            term: txn.term.number,
             serial: txn.serial,
             waited_ms: waited.as_millis() as u64,
         };
@@ -89,6 +93,7 @@ impl Life {
             busiest,
             in_doubt: in_doubt.len(),
             longest_doubt_ms: in_doubt.first().map_or(0, |(_, waited)| waited.as_millis() as u64),
+            term: self.sequencing.term().map(|term| (term.number, term.sequencer.to_string())),
             doubts: in_doubt.iter().take(MOST_DOUBTS).map(doubt).collect(),
             requests: self.bucket.counts(),
             flow: self.bucket.flow(),

@@ -30,7 +30,7 @@ impl Neighbours for Neighbourhood<'_> {
     }
 
     async fn consult(&self, txns: &[TxnId]) {
-        let outcomes: Vec<_> = txns.iter().map(|&txn| self.0.inquire(txn, None)).collect();
+        let outcomes: Vec<_> = txns.iter().map(|&txn| self.0.decisions.inherit(txn)).collect();
         let _ = self.0.within_deadline(join_all(outcomes.iter().map(|outcome| outcome.wait()))).await;
     }
 }

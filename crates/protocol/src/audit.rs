@@ -1,25 +1,23 @@
 //! Checking the protocol's objects against their checksums, their keys and each other.
 //!
 //! Recovery trusts the bucket to keep what it was given: it takes a missing log position for the
-//! end of the log, and a missing record for an abort. So an object that has been lost shows only
+//! end of the log, and a missing decision for an abort. So an object that has been lost shows only
 //! in what others say of it. An entry names its writer's epoch and a version that had settled, and
-//! a log notes verdicts. All that was true when written, even in an object beyond a seal, and the
+//! a log notes decisions. All that was true when written, even in an object beyond a seal, and the
 //! rest of the bucket must still bear it out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bucket::envelope::{self, Corrupt};
 use bytes::Bytes;
 use host::{Map, Set};
 
 use crate::{
-    Entry, Epoch, Incarnation, Lease, Position, RecordId, ShardId, SnapshotId, TxnId, Verdict, Version,
+    Decision, Entry, Epoch, Incarnation, Lease, Position, ShardId, SnapshotId, Term, TxnId, Version,
+    commit::{self, set::TxnSet},
     entry::LogObject,
     floor::Floor,
-    keys,
-    ledger::Ranges,
-    record::{Record, Summary},
-    rollup,
+    keys, rollup,
 };
 
 /// What one incarnation has left in the bucket.
@@ -29,10 +27,6 @@ struct Trace {
     positions: BTreeMap<Position, bool>,
     newest_floor: Option<Floor>,
     has_rollups: bool,
-    /// What each listed transaction follows, by its serial number.
-    records: Map<u64, BTreeMap<u64, Vec<TxnId>>>,
-    /// By their last record: their first, and what committed.
-    summaries: BTreeMap<u64, (u64, Ranges)>,
 }
 
 #[derive(Default)]
@@ -52,8 +46,11 @@ pub struct Audit {
     keys: Set<String>,
     traces: BTreeMap<Incarnation, Trace>,
     shards: BTreeMap<ShardId, Tenures>,
-    /// Every prepare, with its verdict if a log has noted it.
-    prepares: Map<TxnId, Option<Verdict>>,
+    /// Every prepare, with its decision if a log has noted it.
+    prepares: Map<TxnId, Option<Decision>>,
+    /// The last object of each term, and what it lists.
+    last_decisions: Map<Term, (Position, TxnSet)>,
+    first_seals: BTreeMap<Term, Position>,
 }
 
 impl Audit {
@@ -68,6 +65,17 @@ impl Audit {
             tenures.leases.insert(epoch, envelope::unwrap(key, body)?);
             return Ok(true);
         }
+        if let Some((term, position)) = keys::parse_decision(key) {
+            match commit::log::decode(term, position, body)? {
+                Some(_) if self.last_decisions.get(&term).is_some_and(|(last, _)| *last > position) => {}
+                Some(listed) => drop(self.last_decisions.insert(term, (position, listed))),
+                None => {
+                    let first = self.first_seals.entry(term).or_insert(position);
+                    *first = position.min(*first);
+                }
+            }
+            return Ok(true);
+        }
         let Some((kind, owner, number)) = keys::parse(key) else { return Ok(false) };
         let expect =
             |fits: bool| fits.then_some(()).ok_or_else(|| Corrupt::new(key, "it belongs at another key"));
@@ -79,12 +87,13 @@ impl Audit {
                 if let LogObject::Batch(batch) = object {
                     expect((batch.writer, batch.position) == (owner, Position(number)))?;
                     self.note_entries(owner, &batch.entries, None);
-                    self.prepares.extend(batch.verdicts.iter().map(|&(txn, verdict)| (txn, Some(verdict))));
+                    self.prepares
+                        .extend(batch.decisions.iter().map(|&(txn, decision)| (txn, Some(decision))));
                 }
             }
             "rollup" => {
                 trace.has_rollups = true;
-                self.note_entries(owner, &rollup::decode(key, number, body)?, Some(Verdict::Commit));
+                self.note_entries(owner, &rollup::decode(key, number, body)?, Some(Decision::Commit));
             }
             "floor" => {
                 let floor = Floor::decode(key, body)?;
@@ -92,25 +101,19 @@ impl Audit {
                     trace.newest_floor = Some(floor);
                 }
             }
-            "record" => drop(trace.records.insert(number, envelope::unwrap::<Record>(key, body)?.listed)),
-            "summary" => {
-                let Summary { first, last, committed } = envelope::unwrap(key, body)?;
-                expect(first <= last && last == number)?;
-                trace.summaries.insert(last, (first, committed));
-            }
             _ => return Ok(false),
         }
         Ok(true)
     }
 
-    fn note_entries(&mut self, writer: Incarnation, entries: &[Entry], verdict: Option<Verdict>) {
+    fn note_entries(&mut self, writer: Incarnation, entries: &[Entry], decision: Option<Decision>) {
         for entry in entries {
             let tenures = self.shards.entry(entry.shard.clone()).or_default();
             tenures.writers.insert(entry.version.epoch, writer);
             tenures.settled = tenures.settled.max(Some((entry.settled, writer)));
             if let Some(txn) = entry.prepare {
                 let known = self.prepares.entry(txn).or_default();
-                *known = known.or(verdict);
+                *known = known.or(decision);
             }
         }
     }
@@ -125,9 +128,9 @@ impl Audit {
         self.shards.keys()
     }
 
-    /// Every prepare, with its verdict if a log has noted it.
-    pub fn prepares(&self) -> impl Iterator<Item = (TxnId, Option<Verdict>)> {
-        self.prepares.iter().map(|(&txn, &verdict)| (txn, verdict))
+    /// Every prepare, with its decision if a log has noted it.
+    pub fn prepares(&self) -> impl Iterator<Item = (TxnId, Option<Decision>)> {
+        self.prepares.iter().map(|(&txn, &decision)| (txn, decision))
     }
 
     /// The objects that others need or vouch for, and that are missing or say otherwise. One that
@@ -143,7 +146,7 @@ impl Audit {
         for shard in self.shards.keys().chain(newest_snapshots.keys()) {
             self.check_leases(shard, newest_snapshots.get(shard).copied(), &mut need);
         }
-        let mut contradictions = self.check_verdicts(&mut need);
+        let mut contradictions = self.check_decisions(&mut need);
         for (shard, Tenures { leases, writers, .. }) in &self.shards {
             let usurped = writers
                 .iter()
@@ -167,9 +170,6 @@ impl Audit {
         {
             need(keys::floors(owner), "the start of the log has been deleted");
         }
-        for (first, _) in trace.summaries.values().filter(|(first, _)| *first > 0) {
-            need(keys::summary(owner, first - 1), "the next summary starts where it ends");
-        }
     }
 
     fn check_leases(
@@ -191,37 +191,25 @@ impl Audit {
         }
     }
 
-    /// Goes by records and summaries alone. Returns those that contradict a log.
-    fn check_verdicts(&self, need: &mut impl FnMut(String, &str)) -> BTreeMap<String, String> {
-        let mut claims: Vec<_> = self.prepares().filter_map(|(txn, verdict)| Some((txn, verdict?))).collect();
-        let mut claimed: BTreeSet<TxnId> = claims.iter().map(|&(txn, _)| txn).collect();
-        let (mut contradictions, none) = (BTreeMap::new(), Trace::default());
-        while let Some((txn @ TxnId { record: RecordId { coordinator, number }, serial }, verdict)) =
-            claims.pop()
-        {
-            let trace = self.traces.get(&coordinator).unwrap_or(&none);
-            let commits = verdict == Verdict::Commit;
-            let mut contradict =
-                |key| contradictions.insert(key, format!("a log gives transaction {serial} another verdict"));
-            match (trace.summaries.range(number..).next(), trace.records.get(&number)) {
-                // Otherwise there is a gap in the summaries, which has been named.
-                (Some((&last, (first, committed))), _) => {
-                    if *first <= number && committed.contains(serial) != commits {
-                        contradict(keys::summary(coordinator, last));
-                    }
+    /// Holds what logs have noted against the last object of each term. Returns the objects that disagree.
+    fn check_decisions(&self, need: &mut impl FnMut(String, &str)) -> BTreeMap<String, String> {
+        for (&term, &first_seal) in &self.first_seals {
+            if !self.last_decisions.contains_key(&term) && first_seal > Position(0) {
+                need(keys::decision(term, Position(first_seal.0 - 1)), "the term was sealed after it");
+            }
+        }
+        let mut contradictions = BTreeMap::new();
+        for (txn, noted) in self.prepares() {
+            let last = self.last_decisions.get(&txn.term);
+            match (noted, last.filter(|(_, listed)| listed.contains(txn))) {
+                (Some(Decision::Commit), None) => {
+                    need(keys::term(txn.term), "a log says that its last object commits a transaction")
                 }
-                // An abort needs no record.
-                _ if !commits => {}
-                (None, None) => need(
-                    keys::record(txn.record),
-                    "a log says that it commits a transaction, and no summary covers it",
-                ),
-                (None, Some(listed)) if let Some(follows) = listed.get(&serial) => {
-                    claims.extend(
-                        follows.iter().filter(|&&txn| claimed.insert(txn)).map(|&txn| (txn, verdict)),
-                    );
+                (Some(Decision::Abort), Some(&(position, _))) => {
+                    let problem = format!("it commits {txn:?}, and a log says that it aborted");
+                    contradictions.insert(keys::decision(txn.term, position), problem);
                 }
-                (None, Some(_)) => drop(contradict(keys::record(txn.record))),
+                _ => {}
             }
         }
         contradictions
@@ -247,5 +235,39 @@ impl Audit {
             &key,
             format!("it is missing, and with it version {epoch}.{counter}, which had settled"),
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commit::log::{encode, encode_seal};
+
+    const TERM: Term = Term { sequencer: Incarnation(1), number: 0 };
+
+    fn txn(serial: u64) -> TxnId {
+        TxnId { term: TERM, coordinator: Incarnation(2), serial }
+    }
+
+    /// The keys that are blamed, if the object at position n lists transactions 0 to n, and 2 is a seal.
+    fn blamed(positions: &[u64], noted: &[(u64, Decision)]) -> Vec<String> {
+        let mut audit = Audit::default();
+        for &number in positions {
+            let (position, mut listed) = (Position(number), TxnSet::default());
+            (0..=number).for_each(|serial| listed.insert(txn(serial)));
+            let body = if number == 2 { encode_seal() } else { encode(TERM, position, &listed) };
+            assert_eq!(audit.show(&keys::decision(TERM, position), &body), Ok(true));
+        }
+        audit.prepares.extend(noted.iter().map(|&(serial, decision)| (txn(serial), Some(decision))));
+        audit.gaps(&Map::default()).into_iter().map(|corrupt| corrupt.key).collect()
+    }
+
+    #[test]
+    fn the_last_object_of_a_term_must_bear_out_what_logs_have_noted() {
+        let last = [keys::decision(TERM, Position(1))];
+        assert!(blamed(&[2, 1, 0], &[(1, Decision::Commit), (2, Decision::Abort)]).is_empty());
+        assert_eq!(blamed(&[0], &[(1, Decision::Commit)]), [keys::term(TERM)]);
+        assert_eq!(blamed(&[1], &[(0, Decision::Abort)]), last);
+        assert_eq!(blamed(&[2], &[]), last);
     }
 }

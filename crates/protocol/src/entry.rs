@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Position, ShardId, TxnId, Verdict, Version};
+use crate::{Decision, Incarnation, Position, ShardId, TxnId, Version};
 
 /// One new version of one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,8 +27,8 @@ pub(crate) struct Batch {
     pub writer: Incarnation,
     pub position: Position,
     pub entries: Vec<Entry>,
-    /// Verdicts of this log's earlier prepares, which spare a successor from reading their records.
-    pub verdicts: Vec<(TxnId, Verdict)>,
+    /// Decisions of this log's earlier prepares, which spare a successor from asking for them.
+    pub decisions: Vec<(TxnId, Decision)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

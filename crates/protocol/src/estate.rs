@@ -1,6 +1,6 @@
 //! What a dead incarnation leaves behind, and how it is wound up and collected.
 //!
-//! Winding up seals the log, reads its tail, gets a verdict for every prepare there, rolls the tail
+//! Winding up seals the log, reads its tail, gets a decision for every prepare there, rolls the tail
 //! up, and publishes a last floor that indexes all the roll-ups. One node does that for everyone:
 //! with 200 successors, each reading the tail would be millions of requests. But the result depends
 //! on the bucket alone, so anyone may, and those who race agree.
@@ -18,18 +18,16 @@ use bucket::{
     Bucket, Class, Created,
     envelope::{self, Corrupt},
 };
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::future::try_join_all;
 use host::{Host, Instant, Map, broken};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::{
-    Entry, Epoch, Incarnation, Position, RecordId, ShardId, Trouble, TxnId, Verdict, Version, Walker,
+    Decision, Entry, Epoch, Incarnation, Position, Resolver, ShardId, Trouble, TxnId, Version, commit,
     entry::Batch,
     floor::{self, Floor},
     keys,
-    ledger::Ranges,
-    record::{self, Ruling, Summary},
     rollup::{self, Chunk},
     seal::seal,
 };
@@ -82,7 +80,7 @@ pub trait Neighbours: Send + Sync {
     /// Asks the node that `writer` hashes to, unless that is us, and waits while it is at work.
     /// Gives the [number](Estate::floor_number) of the estate's floor, if that node has it.
     fn delegate(&self, writer: Incarnation) -> impl Future<Output = Option<u64>> + Send;
-    /// Gives living coordinators time to decide these, so that we need not force their records.
+    /// Gives living sequencers time to decide these, so that we need not seal their terms.
     fn consult(&self, txns: &[TxnId]) -> impl Future<Output = ()> + Send;
 }
 
@@ -92,15 +90,15 @@ pub struct Estates {
     host: Host,
     bucket: Bucket,
     me: Incarnation,
-    walker: Arc<Walker>,
+    resolver: Arc<Resolver>,
     known: Mutex<Map<Incarnation, (Slot, Instant)>>,
     moments: AtomicU64,
 }
 
 impl Estates {
-    pub fn new(host: &Host, bucket: &Bucket, me: Incarnation, walker: &Arc<Walker>) -> Self {
-        let (host, bucket, walker) = (host.clone(), bucket.for_class(Class::Recovery), walker.clone());
-        Self { host, bucket, me, walker, known: Mutex::default(), moments: AtomicU64::new(0) }
+    pub fn new(host: &Host, bucket: &Bucket, me: Incarnation, resolver: &Arc<Resolver>) -> Self {
+        let (host, bucket, resolver) = (host.clone(), bucket.for_class(Class::Recovery), resolver.clone());
+        Self { host, bucket, me, resolver, known: Mutex::default(), moments: AtomicU64::new(0) }
     }
 
     /// Orders floor reads against listings of snapshots, without trusting a clock.
@@ -198,10 +196,10 @@ impl Estates {
             indexes.push(index);
         }
 
-        let verdicts = self.decide(&batches, neighbours).await?;
+        let decisions = self.decide(&batches, neighbours).await?;
         let id = self.host.random();
         let roll_up = move || {
-            let counts = |entry: &Entry| entry.prepare.is_none_or(|txn| verdicts[&txn] == Verdict::Commit);
+            let counts = |entry: &Entry| entry.prepare.is_none_or(|txn| decisions[&txn] == Decision::Commit);
             let frames = rollup::frames(&batches, counts);
             (!frames.is_empty()).then(|| rollup::encode(id, &frames))
         };
@@ -225,23 +223,20 @@ impl Estates {
         &self,
         batches: &[Arc<Batch>],
         neighbours: &impl Neighbours,
-    ) -> Result<Map<TxnId, Verdict>, Corrupt> {
-        let verdicts = &self.walker.verdicts;
+    ) -> Result<Map<TxnId, Decision>, Corrupt> {
+        let decisions = &self.resolver.decisions;
         batches
             .iter()
-            .flat_map(|batch| &batch.verdicts)
-            .for_each(|&(txn, verdict)| verdicts.learn(txn, verdict));
+            .flat_map(|batch| &batch.decisions)
+            .for_each(|&(txn, decision)| decisions.learn(txn, decision));
         let prepares: Vec<_> =
             batches.iter().flat_map(|batch| &batch.entries).filter_map(|entry| entry.prepare).collect();
-        let in_doubt: Vec<_> = prepares.iter().copied().filter(|&txn| verdicts.get(txn).is_none()).collect();
+        let in_doubt: Vec<_> = prepares.iter().copied().filter(|&txn| decisions.get(txn).is_none()).collect();
         neighbours.consult(&in_doubt).await;
-        for txn in in_doubt.into_iter().filter(|&txn| verdicts.get(txn).is_none()) {
-            self.walker.note_forced(txn, "it is prepared in a dead node's log");
-        }
-        self.walker.force(prepares).await
+        self.resolver.resolve(prepares).await
     }
 
-    /// Deletes a dead incarnation's log and records. Every one of the estate's
+    /// Deletes a dead incarnation's log, and trims its terms. Every one of the estate's
     /// [shards](Estate::shards) must have a snapshot from a later epoch.
     pub async fn collect(&self, estate: &Estate) -> Result<(), Corrupt> {
         let (bucket, writer) = (&self.bucket.for_class(Class::Background), estate.writer);
@@ -261,40 +256,7 @@ impl Estates {
             bucket.delete(listed.filter(|key| *key != the_seal || broken("delete-seal")).collect()).await;
         }
         self.forget(writer);
-        self.collect_records(writer).await
-    }
-
-    async fn collect_records(&self, coordinator: Incarnation) -> Result<(), Corrupt> {
-        let last_number =
-            async |folder: String| keys::number(&self.bucket.list(&folder, None).await.pop()?.key);
-        let first = last_number(keys::summaries(coordinator)).await.map_or(0, |last| last + 1);
-        let Some(last) = last_number(keys::records(coordinator)).await.filter(|&last| last >= first) else {
-            return Ok(());
-        };
-        // A summary covers only records that exist, so this fills the gaps with empty ones.
-        let rulings =
-            stream::iter(first..=last).map(|number| self.walker.ruling(RecordId { coordinator, number }));
-        let rulings: Vec<_> = rulings.buffered(8).try_collect().await?;
-
-        let (mut committed, mut listed, mut not_empty) = (Ranges::default(), Vec::new(), Vec::new());
-        for (number, ruling) in (first..).zip(&rulings) {
-            match ruling.as_ref() {
-                Ruling::Summary(summary) => committed.extend(&summary.committed),
-                Ruling::Record(found) => {
-                    let record = RecordId { coordinator, number };
-                    listed.extend(found.listed.keys().map(|&serial| TxnId { record, serial }));
-                    not_empty.extend(
-                        (!found.listed.is_empty() || broken("delete-empty-record")).then_some(number),
-                    );
-                }
-            }
-        }
-        let verdicts = self.walker.force(listed.clone()).await?;
-        listed
-            .iter()
-            .filter(|txn| verdicts[txn] == Verdict::Commit)
-            .for_each(|txn| committed.insert(txn.serial));
-        record::summarize(&self.bucket, coordinator, &Summary { first, last, committed }, &not_empty).await;
+        commit::log::trim(bucket, &keys::terms(writer)).await;
         Ok(())
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! Transactions build on the tip without waiting for the bucket, so everything that a client is
 //! told waits instead. A version is settled when it is durable and the nearest prepare in it has
-//! committed: durability is a prefix of the log, and a prepare commits only if all that it follows
-//! do. So a [`Ticket`] of two things stands for the whole past, and nobody keeps lists of waiters.
+//! committed: durability is a prefix of the log, and a prepare commits only if all that it depends
+//! on do. So a [`Ticket`] of two things stands for the whole past, and nobody keeps lists of waiters.
 //!
 //! A large change is uploaded apart from the log, and its entry is *deferred* until that is done. The
 //! shard's later entries queue behind it, so they reach the log in order, and no other shard waits.
@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use host::broken;
 
-use crate::{Durability, Entry, Epoch, Gate, Log, Outcome, ShardId, Verdict, Version};
+use crate::{Decision, Durability, Entry, Epoch, Gate, Log, Outcome, ShardId, Version};
 
 /// A version to run on. `S` is its content.
 #[derive(Clone)]
@@ -21,7 +21,7 @@ pub struct Tip<S> {
     pub version: Version,
     pub state: S,
     /// The nearest prepare in this version that is not known to have committed.
-    pub follows: Option<Outcome>,
+    pub depends_on: Option<Outcome>,
     /// The gate of its entry, if that had not been given to the log when we noted this version.
     deferred: Option<Gate>,
 }
@@ -37,7 +37,7 @@ impl<S> Tip<S> {
     pub fn read(&self, log: &Log) -> Ticket {
         // A deferred entry is first sent after we noted it, so it confirms as well.
         let deferred = self.deferred.clone().filter(|_| !broken("read-past-deferred"));
-        Ticket { gate: deferred.unwrap_or_else(|| log.confirm()), follows: self.follows.clone() }
+        Ticket { gate: deferred.unwrap_or_else(|| log.confirm()), depends_on: self.depends_on.clone() }
     }
 }
 
@@ -45,7 +45,7 @@ impl<S> Tip<S> {
 #[derive(Clone)]
 pub struct Ticket {
     pub gate: Gate,
-    pub follows: Option<Outcome>,
+    pub depends_on: Option<Outcome>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,9 +59,9 @@ pub enum Settlement {
 
 impl Ticket {
     pub async fn wait(&self) -> Settlement {
-        // The verdict first: an abort is final whatever became of our log.
-        if let Some(follows) = &self.follows
-            && follows.wait().await == Verdict::Abort
+        // The decision first: an abort is final whatever became of our log.
+        if let Some(nearest) = &self.depends_on
+            && nearest.wait().await == Decision::Abort
         {
             return Settlement::Dropped;
         }
@@ -86,7 +86,7 @@ struct Unsettled<S> {
 impl<S> Unsettled<S> {
     fn has_settled(&self) -> bool {
         self.gate.is_durable()
-            && self.tip.follows.as_ref().is_none_or(|outcome| outcome.get() == Some(Verdict::Commit))
+            && self.tip.depends_on.as_ref().is_none_or(|outcome| outcome.get() == Some(Decision::Commit))
     }
 }
 
@@ -112,7 +112,7 @@ pub struct History<S> {
 impl<S: Clone> History<S> {
     /// Begins `epoch` on a recovered version.
     pub fn new(shard: ShardId, epoch: Epoch, version: Version, state: S) -> Self {
-        let settled = Tip { version, state, follows: None, deferred: None };
+        let settled = Tip { version, state, depends_on: None, deferred: None };
         Self {
             shard,
             settled,
@@ -126,7 +126,7 @@ impl<S: Clone> History<S> {
     /// acknowledged a commit that we have not heard of.
     pub fn tip(&self) -> Tip<S> {
         let mut tip = self.last().clone();
-        tip.follows.take_if(|outcome| outcome.get() == Some(Verdict::Commit));
+        tip.depends_on.take_if(|outcome| outcome.get() == Some(Decision::Commit));
         tip.deferred = self.deferred.back().map(|last| last.gate.clone());
         tip
     }
@@ -152,14 +152,14 @@ impl<S: Clone> History<S> {
 
     /// The prepare that the oldest unsettled version waits for, if any.
     pub fn held_up_by(&self) -> Option<Outcome> {
-        self.unsettled.iter().find(|version| !version.has_settled())?.tip.follows.clone()
+        self.unsettled.iter().find(|version| !version.has_settled())?.tip.depends_on.clone()
     }
 
     pub fn newest(&self) -> Version {
         self.newest
     }
 
-    /// Makes `state` the tip. The ticket is for the entry itself and for what it follows: if it is
+    /// Makes `state` the tip. The ticket is for the entry itself and for what it depends on: if it is
     /// a prepare, that is what its vote waits for and names. Without a `delta`, the entry is deferred
     /// until it is [supplied](Self::supply).
     pub fn append(
@@ -170,7 +170,7 @@ impl<S: Clone> History<S> {
         delta: Option<Bytes>,
         prepare: Option<Outcome>,
     ) -> Result<Ticket, Rewound> {
-        let doomed = base.follows.as_ref().is_some_and(|outcome| outcome.get() == Some(Verdict::Abort));
+        let doomed = base.depends_on.as_ref().is_some_and(|outcome| outcome.get() == Some(Decision::Abort));
         if doomed || (self.last().version != base.version && !broken("prepare-without-lock")) {
             return Err(Rewound);
         }
@@ -197,10 +197,10 @@ impl<S: Clone> History<S> {
             gate
         };
         let is_prepare = prepare.is_some();
-        let follows = prepare.or_else(|| base.follows.clone());
-        let tip = Tip { version: self.newest, state, follows, deferred: None };
+        let depends_on = prepare.or_else(|| base.depends_on.clone());
+        let tip = Tip { version: self.newest, state, depends_on, deferred: None };
         self.unsettled.push_back(Unsettled { tip, gate: gate.clone(), is_prepare });
-        Ok(Ticket { gate, follows: base.follows.clone() })
+        Ok(Ticket { gate, depends_on: base.depends_on.clone() })
     }
 
     /// Gives a deferred entry its delta, unless it has been rewound, and logs all that waited only for it.
@@ -219,23 +219,24 @@ impl<S: Clone> History<S> {
         self.settle(self.unsettled.iter().take_while(|version| version.has_settled()).count())
     }
 
-    /// As [`History::advance`], but as far as every answer given so far. Verdicts arrive in any
+    /// As [`History::advance`], but as far as every answer given so far. Decisions arrive in any
     /// order, so a version can settle, and be acknowledged, before we hear of an earlier one.
     pub fn advance_fully(&mut self) -> Vec<S> {
         self.settle(self.unsettled.iter().rposition(Unsettled::has_settled).map_or(0, |last| last + 1))
     }
 
     fn settle(&mut self, count: usize) -> Vec<S> {
-        let settled = self.unsettled.drain(..count).map(|version| Tip { follows: None, ..version.tip });
+        let settled = self.unsettled.drain(..count).map(|version| Tip { depends_on: None, ..version.tip });
         settled.map(|tip| std::mem::replace(&mut self.settled, tip).state).collect()
     }
 
     /// Drops an aborted prepare and all that was built on it. Returns the later prepares among
-    /// them: each follows it, so their verdict is abort too.
+    /// them: each depends on it, so their decision is abort too.
     pub fn rewind(&mut self, aborted: &Outcome) -> Vec<Outcome> {
-        assert_eq!(aborted.get(), Some(Verdict::Abort));
-        let is_it =
-            |version: &Unsettled<S>| version.tip.follows.as_ref().is_some_and(|it| it.txn() == aborted.txn());
+        assert_eq!(aborted.get(), Some(Decision::Abort));
+        let is_it = |version: &Unsettled<S>| {
+            version.tip.depends_on.as_ref().is_some_and(|it| it.txn() == aborted.txn())
+        };
         let Some(index) = self.unsettled.iter().position(is_it) else { return Vec::new() };
         let first = self.unsettled[index].tip.version;
         while let Some(dropped) = self.deferred.pop_back_if(|it| it.entry.version >= first) {
@@ -245,7 +246,7 @@ impl<S: Clone> History<S> {
             self.newest.counter = self.unsettled[index].tip.version.counter - 1;
         }
         let dropped = self.unsettled.drain(index..).skip(1);
-        dropped.filter(|version| version.is_prepare).filter_map(|version| version.tip.follows).collect()
+        dropped.filter(|version| version.is_prepare).filter_map(|version| version.tip.depends_on).collect()
     }
 
     /// Swaps the content of the tip and of the settled version for an equal one.

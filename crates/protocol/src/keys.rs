@@ -9,8 +9,7 @@
 //! <hash>/log/<incarnation>/<position>   batches and seals
 //! <hash>/floor/<incarnation>/<number>
 //! <hash>/rollup/<incarnation>/<id>
-//! <hash>/record/<incarnation>/<number>
-//! <hash>/summary/<incarnation>/<last record>
+//! <hash>/decision/<incarnation>/<term>/<position>   decisions and seals
 //! <hash>/probe/...                      for a moment, while a starting node tests the bucket
 //! ```
 
@@ -18,7 +17,7 @@ use std::fmt::Write;
 
 use bucket::spread;
 
-use crate::{Epoch, Incarnation, Position, RecordId, ShardId};
+use crate::{Epoch, Incarnation, Position, ShardId, Term};
 
 pub const NODES: &str = "nodes/";
 const LAST_EPOCH: u64 = 9_999_999_999;
@@ -69,20 +68,22 @@ pub(crate) fn rollup(writer: Incarnation, id: u64) -> String {
     format!("{}{id:016x}", rollups(writer, id % ROLLUP_PREFIXES))
 }
 
-pub(crate) fn records(coordinator: Incarnation) -> String {
-    folder("record", coordinator, 0)
+/// Holds all of a sequencer's terms.
+pub(crate) fn terms(sequencer: Incarnation) -> String {
+    folder("decision", sequencer, 0)
 }
 
-pub(crate) fn record(id: RecordId) -> String {
-    numbered(records(id.coordinator), id.number)
+pub(crate) fn term(term: Term) -> String {
+    numbered(terms(term.sequencer), term.number) + "/"
 }
 
-pub(crate) fn summaries(coordinator: Incarnation) -> String {
-    folder("summary", coordinator, 0)
+pub(crate) fn decision(of: Term, position: Position) -> String {
+    numbered(term(of), position.0)
 }
 
-pub(crate) fn summary(coordinator: Incarnation, last: u64) -> String {
-    numbered(summaries(coordinator), last)
+pub(crate) fn parse_decision(key: &str) -> Option<(Term, Position)> {
+    let ("decision", sequencer, term) = parse(key.rsplit_once('/')?.0)? else { return None };
+    Some((Term { sequencer, number: term }, Position(number(key)?)))
 }
 
 /// A key that is never written, under any prefix.

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
 use crate::{
-    Durability, Entry, Gate, Incarnation, Outcome, Position, Tuning, TxnId, Verdict,
+    Decision, Durability, Entry, Gate, Incarnation, Outcome, Position, Tuning, TxnId,
     entry::{Batch, LogObject},
     gate::Fate,
     pacer::Pacer,
@@ -48,7 +48,7 @@ impl Written {
 struct Open {
     entries: Vec<Entry>,
     prepares: Vec<Outcome>,
-    verdicts: Vec<(TxnId, Verdict)>,
+    decisions: Vec<(TxnId, Decision)>,
     bytes: usize,
     /// Appends and confirmations waiting for it.
     demand: usize,
@@ -141,9 +141,9 @@ impl Log {
         state.open.gate.gate()
     }
 
-    /// Notes a prepare's verdict in the next batch, if there ever is one.
-    pub fn note(&self, txn: TxnId, verdict: Verdict) {
-        self.state.lock().open.verdicts.push((txn, verdict));
+    /// Notes a prepare's decision in the next batch, if there ever is one.
+    pub fn note(&self, txn: TxnId, decision: Decision) {
+        self.state.lock().open.decisions.push((txn, decision));
     }
 
     /// How long the oldest position has been in flight.
@@ -165,7 +165,7 @@ impl Log {
         self.ended.wait().await
     }
 
-    /// The oldest durable batches, as far as all their prepares have a verdict, and which aborted.
+    /// The oldest durable batches, as far as all their prepares have a decision, and which aborted.
     pub(crate) fn take_decided(&self) -> (Vec<Arc<Batch>>, Set<TxnId>) {
         let mut state = self.state.lock();
         let count = state.durable.iter().take_while(|written| written.is_decided()).count();
@@ -174,7 +174,7 @@ impl Log {
         drop(state);
         let prepares = taken.iter().flat_map(|written| &written.prepares);
         let aborted =
-            prepares.filter(|outcome| outcome.get() == Some(Verdict::Abort)).map(Outcome::txn).collect();
+            prepares.filter(|outcome| outcome.get() == Some(Decision::Abort)).map(Outcome::txn).collect();
         (taken.into_iter().map(|written| written.batch).collect(), aborted)
     }
 
@@ -229,10 +229,10 @@ impl Log {
         if state.ended {
             return 0;
         }
-        let Open { entries, prepares, verdicts, bytes, demand, gate } = mem::take(&mut state.open);
+        let Open { entries, prepares, decisions, bytes, demand, gate } = mem::take(&mut state.open);
         let position = state.next;
         state.next = position.next();
-        let batch = Arc::new(Batch { writer: self.writer, position, entries, verdicts });
+        let batch = Arc::new(Batch { writer: self.writer, position, entries, decisions });
         let written = Written { batch: batch.clone(), prepares, bytes };
         state.flights.push_back(Flight { written, gate, sent_at: now, ours: false });
         drop(state);

@@ -70,22 +70,25 @@ pub struct Version {
     pub counter: u64,
 }
 
+/// One decision log. A new term is numbered above all that its first user has heard of, and terms are
+/// ordered by number, so that nodes come to agree on one. Safety needs only that none is written twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RecordId {
-    pub coordinator: Incarnation,
+pub struct Term {
     pub number: u64,
+    pub sequencer: Incarnation,
 }
 
-/// One attempt at a cross-shard transaction, naming the record that decides it.
+/// One attempt at a cross-shard transaction, naming the term that decides it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId {
-    pub record: RecordId,
-    /// Counts all of the coordinator's transactions, so that verdicts pack into ranges.
+    pub term: Term,
+    pub coordinator: Incarnation,
+    /// Counts all of the coordinator's transactions, so that decisions pack into ranges.
     pub serial: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum Decision {
     Commit,
     Abort,
 }

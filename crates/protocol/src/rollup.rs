@@ -2,7 +2,7 @@
 //!
 //! The object is an index followed by one chunk per shard. A chunk is a run of frames, each
 //! compressed and checksummed on its own, so merging roll-ups only copies bytes. Aborted prepares
-//! are left out, so whoever reads a roll-up needs no verdicts.
+//! are left out, so whoever reads a roll-up needs no decisions.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -165,7 +165,7 @@ mod tests {
             }
         };
         let entries = vec![entry("one"), entry("other")];
-        let batch = Batch { writer: Incarnation(1), position: Position(0), entries, verdicts: Vec::new() };
+        let batch = Batch { writer: Incarnation(1), position: Position(0), entries, decisions: Vec::new() };
         let (_, _, body) = encode(7, &frames(&[Arc::new(batch)], |_| true));
         assert_eq!(decode("key", 7, &body).unwrap().len(), 2);
         for bit in 0..body.len() * 8 {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// The shortest gap between two log writes, and between two records. It trades latency for
-    /// the bill: a busy node makes about two PUTs per window.
+    /// The shortest gap between two writes to a log. It trades latency for the bill: a busy node
+    /// makes one PUT per window, and so does the sequencer.
     pub batch_window: Duration,
     /// Log positions in flight at once. 80 ms over a 10 ms window needs 8; the rest absorb a slow PUT.
     pub positions_in_flight: usize,
@@ -13,9 +13,10 @@ pub struct Tuning {
     pub roll_up_every: Duration,
     /// Or as soon as there is this much, which bounds the memory that the log takes, too.
     pub roll_up_bytes: usize,
-    pub summarize_every: Duration,
-    /// A walk reads this many records before it turns to the teller. A stalled node has a dozen in flight.
-    pub short_walk: usize,
+    /// Bounds what the sealer of a term lists: about 100 keys at the default window.
+    pub trim_every: Duration,
+    /// A term ends when aborts have left this many gaps in it. Each adds about 7 bytes to every object.
+    pub gaps_per_term: usize,
 }
 
 impl Default for Tuning {
@@ -25,8 +26,8 @@ impl Default for Tuning {
             positions_in_flight: 64,
             roll_up_every: Duration::from_secs(2),
             roll_up_bytes: 64 << 20,
-            summarize_every: Duration::from_secs(15),
-            short_walk: 32,
+            trim_every: Duration::from_secs(1),
+            gaps_per_term: 2048,
         }
     }
 }
@@ -35,6 +36,6 @@ impl Tuning {
     /// Deletes as early as the rules allow, which is the hardest case for them.
     pub fn eager() -> Self {
         let soon = Duration::from_millis(300);
-        Self { roll_up_every: soon, summarize_every: soon, ..Self::default() }
+        Self { roll_up_every: soon, trim_every: soon, ..Self::default() }
     }
 }

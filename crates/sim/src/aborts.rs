@@ -19,8 +19,11 @@ pub async fn storm_of_aborts(cluster: &Cluster) -> Result<(), Halt> {
         wires.reset(anyone(), anyone());
     };
     let hold_up = async || {
-        let about = dice.pick(&["/record/", "/log/"]);
-        let _trap = traps.stall_one_key(Point::before(Verb::Create, about).by(anyone()));
+        // One hung decision would be overtaken by the next.
+        let _trap = match dice.pick(&["/decision/", "/log/"]) {
+            "/log/" => traps.stall_one_key(Point::before(Verb::Create, "/log/").by(anyone())),
+            about => traps.stall(Point::before(Verb::Create, about).by(anyone())),
+        };
         cluster.sleep(dice.up_to(millis(1200))).await;
     };
     cluster.workload.start();

@@ -15,7 +15,7 @@ pub fn prepare(setup: &mut Setup) {
     (setup.pages, setup.cache_bytes) = (pages::Tuning::tiny(), 48 << 10);
     let (node, soon) = (&mut setup.node, millis(400));
     node.protocol.roll_up_every = node.protocol.roll_up_every.min(soon);
-    node.protocol.summarize_every = node.protocol.summarize_every.min(soon);
+    node.protocol.trim_every = node.protocol.trim_every.min(soon);
     node.collect_estates_after = node.collect_estates_after.min(soon);
     node.snapshot_after = node.snapshot_after.min(secs(1));
 }
@@ -71,7 +71,7 @@ pub async fn until(cluster: &Cluster, end: Instant, fault: &impl AsyncFn()) {
 fn collection_point(cluster: &Cluster) -> Point {
     let dice = &cluster.dice;
     let (verb, about) = match dice.within(0..4) {
-        0 => (Verb::Create, dice.pick(&["/image/", "/record/", "/summary/"])),
+        0 => (Verb::Create, dice.pick(&["/image/", "/decision/", "/decision/"])),
         1 => dice.pick(&[(Verb::Get, "/pages/"), (Verb::Delete, "/db/"), (Verb::Delete, "/log/")]),
         _ => return recovery_point(cluster),
     };

@@ -68,7 +68,7 @@ fn tuning(dice: &Dice) -> node::Tuning {
     if dice.chance(0.85) {
         let soon = || dice.any_scale(millis(50), secs(2));
         tuning.protocol.roll_up_every = soon();
-        tuning.protocol.summarize_every = soon();
+        tuning.protocol.trim_every = soon();
         tuning.protocol.batch_window = millis(dice.pick(&[1, 10, 10, 40]));
         tuning.protocol.positions_in_flight = dice.pick(&[1, 3, 64, 64]);
         tuning.snapshot_after = dice.any_scale(millis(200), secs(10));

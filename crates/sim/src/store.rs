@@ -57,8 +57,8 @@ impl Weather {
 pub type Census = BTreeMap<(Verb, &'static str), u64>;
 
 /// Parts of keys that tell the kinds of object apart.
-pub const KINDS: [&str; 9] =
-    ["/log/", "/floor/", "/rollup/", "/record/", "/summary/", "/lease/", "/image/", "nodes/", "/db/"];
+pub const KINDS: [&str; 8] =
+    ["/log/", "/floor/", "/rollup/", "/decision/", "/lease/", "/image/", "nodes/", "/db/"];
 
 #[derive(Default)]
 struct Conditions {

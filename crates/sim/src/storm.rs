@@ -75,8 +75,8 @@ enum Blow {
     Depose,
 }
 
-/// As in a large cluster, if the story's setup says so.
-pub use storm as storm_with_a_teller;
+/// Every abort ends a term, if the story's setup says so.
+pub use storm as storm_of_short_terms;
 
 /// Every write goes round the log, if the setup says so.
 pub use storm as storm_of_large_transactions;
@@ -232,8 +232,8 @@ fn any_point(cluster: &Cluster) -> Point {
     let (verb, about) = match dice.within(0..10) {
         0 => (Verb::Send, ""),
         1 => (Verb::Receive, ""),
-        2..5 => (Verb::Create, dice.pick(&["/log/", "/record/"])),
-        5..7 => (Verb::Create, dice.pick(&["/floor/", "/summary/", "/lease/", "/image/"])),
+        2..5 => (Verb::Create, dice.pick(&["/log/", "/decision/"])),
+        5..7 => (Verb::Create, dice.pick(&["/floor/", "/decision/", "/lease/", "/image/"])),
         7 => (Verb::Put, dice.pick(&["/rollup/", "/db/", "nodes/"])),
         8 => (Verb::Delete, dice.pick(&KINDS)),
         _ => (dice.pick(&[Verb::Get, Verb::List]), dice.pick(&KINDS)),
@@ -248,8 +248,8 @@ pub fn recovery_point(cluster: &Cluster) -> Point {
         (Verb::Get, "/floor/"),
         (Verb::List, "/log/"),
         (Verb::Get, "/log/"),
-        (Verb::Get, "/record/"),
-        (Verb::List, "/summary/"),
+        (Verb::Get, "/decision/"),
+        (Verb::List, "/decision/"),
         (Verb::Create, "/floor/"),
         (Verb::List, "/db/"),
         (Verb::Get, "/lease/"),

@@ -77,17 +77,15 @@ pub const VARIANTS: &[Variant] = &variants![
     "no-empty-prepare": "a participant that only read votes, but appends nothing",
         an_audit_sees_half_a_prepare;
     "read-last-settled": "read the last settled version, not the tip",
-        participants_miss_their_verdicts;
+        participants_miss_their_decisions;
     "error-does-not-wait": "a failed transaction tells at once what it saw",
-        a_record_comes_too_late;
-    "listed-is-commit": "commit whatever a record lists, whatever it follows",
-        a_record_comes_too_late;
-    "vote-skips-aborted": "a vote names only a prepare whose verdict is unknown",
-        an_abort_overtakes_a_vote;
+        a_decision_comes_too_late;
+    "vote-skips-aborted": "a vote names only a prepare whose decision is unknown",
+        an_abort_overtakes_an_early_vote;
     "vote-before-durable": "vote as soon as the prepare is appended",
         the_owner_dies_with_a_gap_in_its_log;
     "reuse-versions": "a rewind takes its version numbers back",
-        a_record_comes_too_late;
+        a_decision_comes_too_late;
     "prepare-without-lock": "accept a prepare whose lock has lapsed",
         a_coordinator_sleeps_on_its_lock;
     "no-second-run": "refuse the prepare of a lock whose version was rewound",
@@ -100,34 +98,37 @@ pub const VARIANTS: &[Variant] = &variants![
         a_duplicate_outlives_its_original;
     "no-second-plan": "grant a lock to a payment that took this shard for quieter than it is",
         a_wave_of_aborts_dies_out;
-    "nothing-in-hand": "force every verdict that is late, though its coordinator is waiting for it too",
-        few_go_to_the_bucket_for_a_stall;
-    "unconfirmed-in-hand": "say that a transaction is in hand without showing that we reach the bucket",
-        a_coordinator_loses_the_bucket_with_a_payment_in_hand;
-    "ask-once": "ask for a verdict only once, and then wait to force it",
-        connections_are_reset_under_a_chain;
-    "no-teller": "in a large cluster, pass verdicts along a chain one message at a time",
-        a_long_chain_is_decided_at_once;
-    "all-walk": "every node walks all the undecided records for itself",
-        successors_share_a_weak_bucket;
     "impatient-heirs": "do an errand ourselves if it takes 5 s, however slow the bucket",
         successors_share_a_weaker_bucket;
     "endless-chains": "go on preparing on a shard that has long been stalled",
-        successors_share_a_weak_bucket;
-    "unread-in-hand": "say that a transaction is in hand though our reads are not answered",
-        a_coordinator_cannot_read;
+        a_participant_cannot_read_a_term;
     "no-sounding": "take one key that hangs for the loss of the bucket",
-        successors_share_a_weak_bucket;
-    "endless-trust": "go on saying that a transaction is in hand, however long it has stalled",
-        a_coordinator_cannot_read_records;
+        one_key_of_a_dead_log_hangs;
     "no-lock-order": "each coordinator locks in an order of its own, and waits for ever",
         storm;
-    "no-summary-check": "believe an empty record without looking for a summary",
-        participants_miss_their_verdicts;
-    "delete-summary": "delete a summary with its records",
-        participants_miss_their_verdicts;
-    "delete-empty-record": "summarize and delete an empty record",
-        a_record_lands_after_its_coordinator_is_collected;
+
+    // The decision log.
+    "list-before-dependency": "list whatever has all its votes, whatever it depends on",
+        storm_of_aborts;
+    "ignore-other-terms": "leave a dependency in another term out of a vote",
+        aborts_across_terms;
+    "listed-is-commit": "announce a commit before its object is stored",
+        all_die_before_a_decision_lands;
+    "list-expired": "list a transaction that has expired",
+        a_payment_expires_as_it_is_proposed;
+    "expire-listed": "let a transaction expire though it is listed",
+        a_payment_expires_as_it_is_proposed;
+    "one-seal": "take one seal for the end of a term",
+        a_decision_lands_after_its_term_is_sealed;
+    "no-last-listing": "trust our seals without listing the term again",
+        a_sealer_sleeps_while_its_term_is_trimmed;
+    "delete-last-decisions": "trim a term's last object too",
+        participants_miss_their_decisions;
+    "delete-term-seals": "trim the seals after a term's last object",
+        a_decision_lands_after_its_sequencer_is_collected;
+    "endless-trust": "wait for a sequencer that answers, though it cannot write",
+        a_sequencer_loses_the_bucket_in_mid_payment;
+
     // Sessions.
     "reread-in-doubt": "after an unknown outcome, read the transaction's later messages again",
         conversations_follow_the_model;

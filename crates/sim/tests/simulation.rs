@@ -34,10 +34,10 @@ fn holds(story: Story, seeds: Range<u64>) -> Census {
 fn the_promises_hold_in_a_storm() {
     let census = holds(storm(), 0..1000);
     // Or the rules for deleting would not have been tested.
-    for kind in ["/log/", "/floor/", "/rollup/", "/record/", "/image/", "/db/", "nodes/"] {
+    for kind in ["/log/", "/floor/", "/rollup/", "/decision/", "/image/", "/db/", "nodes/"] {
         assert!(census.contains_key(&(Verb::Delete, kind)), "nothing under {kind} was ever deleted");
     }
-    assert!(census.contains_key(&(Verb::Get, "/summary/")), "no summary was ever read");
+    assert!(census.contains_key(&(Verb::Get, "/decision/")), "no sealed term was ever read");
 }
 
 #[test]
@@ -48,12 +48,12 @@ fn the_promises_hold_in_a_long_storm() {
         ("storm_with_chores", 400),
         ("storm_of_delays", 600),
         ("storm_of_aborts", 100),
-        ("storm_with_a_teller", 200),
+        ("storm_of_short_terms", 200),
         ("storm_of_errands", 200),
         ("storm_of_large_transactions", 200),
         ("storm_on_a_finite_bucket", 15),
-        ("aborts_of_referrals", 25),
-        ("delays_of_referrals", 100),
+        ("aborts_across_terms", 25),
+        ("delays_across_terms", 100),
     ] {
         holds(Story::named(story).unwrap(), 1000..1000 + seeds_per_core * cores() as u64);
     }
@@ -65,8 +65,9 @@ fn the_promises_hold_in_every_story() {
     for &story in STORIES {
         let mut setup = Setup::draw(&Executor::new(0).dice);
         (story.prepare)(&mut setup);
-        // A crowd on twenty nodes takes twenty seconds.
-        holds(story, if setup.running < 20 { 0..60 } else { 0..16 });
+        // A crowd on twenty nodes takes twenty seconds, and one with its bystanders timed takes five.
+        let times_bystanders = ["the_sequencer_", "the_busiest_"].iter().any(|it| story.name.starts_with(it));
+        holds(story, if setup.running < 20 && !times_bystanders { 0..60 } else { 0..16 });
     }
 }
 

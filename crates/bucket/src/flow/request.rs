@@ -11,7 +11,7 @@ pub const SMALL_BYTES: usize = 64 << 10;
 pub enum Class {
     /// Staying alive, and seeing who else is.
     Heartbeat,
-    /// Log appends and records, which every answer waits for.
+    /// Log appends and decisions, which every answer waits for.
     Commit,
     /// Sealing a dead node's log and deciding what is in doubt, which many takeovers wait for.
     Recovery,
@@ -46,7 +46,7 @@ impl Class {
     }
 
     /// Requests that it may have in flight however full the window is. Commits have enough for a
-    /// log and its records at a usual round trip.
+    /// log and a sequencer's term at a usual round trip.
     pub(super) fn reserve(self) -> usize {
         [4, 16, 4, 4, 2, 1, 1][self as usize]
     }

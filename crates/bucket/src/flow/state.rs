@@ -17,7 +17,7 @@ use crate::{Counts, Fault};
 const REQUESTS: (usize, usize) = (8, 64);
 const BYTES: (usize, usize) = (256 << 10, 4 << 20);
 const COMMIT_BYTES: (usize, usize) = (4 << 10, 4 << 20);
-/// A log, or a stream of records, takes at most one in this many of the requests that we may send.
+/// A log, or a decision log, takes at most one in this many of the requests that we may send.
 const BATCH_SHARE: f64 = 8.0;
 /// Anything larger is repeated only once it is taken to be lost.
 const LARGEST_HEDGE: usize = 1 << 20;

@@ -114,12 +114,22 @@ async fn a_node_cut_from_the_bucket_shows_in_readiness_doubts_metrics_and_logs()
     let (mut admin, doubts) = (connect(cluster, 0).await?, "SELECT DISTINCT true FROM pg_cluster.in_doubt");
     eventually("a payment is in doubt", async || Ok(rows(&mut admin, doubts).await? != "[]")).await?;
 
-    // Without its records, the other node must force their verdicts.
+    // When the sequencer cannot write its decisions, the other node must force them.
     let silence = Faults { outage: Some(Outage::Silent), ..Faults::default() };
-    cluster.set_faults_on(1, "/record/", silence).await?;
-    eventually("verdicts are forced", async || Ok(metric(http[0], "forced_verdicts_total").await? > 0.0))
-        .await?;
-    assert_eq!(events(cluster, 0, "forced verdicts")?[0]["cause"], "its record is overdue");
+    let mut sequencers = String::new();
+    eventually("a sequencer is named", async || {
+        sequencers = rows(&mut admin, "SELECT sequencer FROM pg_cluster.in_doubt LIMIT 1").await?;
+        Ok(sequencers != "[]")
+    })
+    .await?;
+    let first = events(cluster, 0, "joined the cluster")?[0]["incarnation"].as_str().unwrap().to_owned();
+    let other = usize::from(sequencers.contains(&first));
+    cluster.set_faults_on(1 - other, "/decision/", silence).await?;
+    eventually("decisions are forced", async || {
+        Ok(metric(http[other], "forced_decisions_total").await? > 0.0)
+    })
+    .await?;
+    assert_eq!(events(cluster, other, "forced decisions")?[0]["cause"], "its sequencer is stuck");
 
     cluster.clear_faults().await?;
     cluster.set_faults(Some(1), silence).await?;

@@ -81,7 +81,7 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
         (&10.into(), &["00/holiday.jpg"].into()),
         "{report}"
     );
-    assert!(report["prepares_decided_by_records"].as_u64() > Some(0), "nothing was in doubt: {report}");
+    assert!(report["prepares_decided_by_terms"].as_u64() > Some(0), "nothing was in doubt: {report}");
     assert_eq!(bucket.list("", None).await, before, "it wrote to the bucket");
 
     let keys = |part: &str| -> Vec<String> {
@@ -95,8 +95,7 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
     logs.sort_by_key(Vec::len);
     let (sealed, longest) = (&logs[0], &logs[2]);
 
-    let kinds =
-        ["/log/", "/rollup/", "/floor/", "/record/", "/summary/", "/lease/", "/image/", "/pages/", "nodes/"];
+    let kinds = ["/log/", "/rollup/", "/floor/", "/decision/", "/lease/", "/image/", "/pages/", "nodes/"];
     for key in kinds.map(|kind| keys(kind).remove(0)).iter().chain([&sealed[0], &"cluster/key".into()]) {
         let sound = bucket.get(key).await.unwrap();
         let mut flipped = sound.to_vec();
@@ -110,10 +109,6 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
     }
 
     let floors_of_sealed = keys(&format!("/floor/{}/", sealed[0].split('/').nth(2).unwrap()));
-    // Only the next summary is sure to show that it is missing.
-    let summaries = keys("/summary/");
-    let first_summary =
-        summaries.windows(2).find(|two| folder(&two[0]) == folder(&two[1])).unwrap()[0].clone();
     // Beyond the floor, and with two seconds of log after it.
     let in_the_tail = longest[longest.len() / 2].clone();
     let losses = [
@@ -121,8 +116,7 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
         (sealed.clone(), folder(&sealed[0])),
         (floors_of_sealed.clone(), folder(&floors_of_sealed[0])),
         (keys("/rollup/"), "/rollup/".into()),
-        ([keys("/record/"), keys("/summary/")].concat(), "/record/".into()),
-        (vec![first_summary.clone()], first_summary),
+        (keys("/decision/"), "/decision/".into()),
         (keys("/db/large/lease/"), "/db/large/lease/".into()),
         (keys("/db/large/image/"), "/db/large/".into()),
         (keys("/pages/"), "/pages/".into()),

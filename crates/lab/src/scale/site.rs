@@ -158,7 +158,7 @@ pub async fn owner_of(cluster: &Cluster, database: &str) -> Result<Arc<cluster::
     Ok(cluster.node(owner.with_context(|| format!("nobody owns {database}"))?))
 }
 
-/// How many verdicts the nodes are waiting for, according to `bucketbound status`.
+/// How many decisions the nodes are waiting for, according to `bucketbound status`.
 pub async fn in_doubt(cluster: &Cluster) -> Result<u64> {
     let mut status = tokio::process::Command::new(std::env::current_exe()?);
     status.args(["status", "--json", "--bucket", &cluster.location()]).envs(cluster.variables("observer"));

@@ -49,7 +49,7 @@ pub struct Soak {
 type Sample = [f64; 5];
 const NAMES: [(&str, &str); 5] = [
     ("log objects and roll-ups", ""),
-    ("records", ""),
+    ("decisions", ""),
     ("all objects", ""),
     ("bucket bytes", "MiB"),
     ("resident memory of a node", "MiB"),
@@ -125,7 +125,7 @@ async fn watch(cluster: &Cluster, duration: Duration) -> Result<Vec<Sample>> {
         }
         let logs = objects("log") + objects("rollup");
         let sample =
-            [logs, objects("record"), all.objects as f64, all.bytes as f64 / MIB, resident as f64 / MIB];
+            [logs, objects("decision"), all.objects as f64, all.bytes as f64 / MIB, resident as f64 / MIB];
         if number % 12 == 0 {
             let parts =
                 NAMES.iter().zip(sample).map(|((name, unit), value)| format!("{name} {value:.0}{unit}"));

@@ -25,7 +25,8 @@ const SCHEMA: [&str; 5] = [
     "CREATE TABLE nodes (node TEXT, incarnation TEXT, trouble TEXT, uptime_seconds BIGINT, databases BIGINT,
          transactions_per_second BIGINT, log_lag_ms BIGINT, dirty_bytes BIGINT, in_doubt BIGINT)",
     "CREATE TABLE databases (name TEXT, node TEXT, epoch BIGINT, transactions_per_second DOUBLE PRECISION)",
-    "CREATE TABLE in_doubt (node TEXT, coordinator TEXT, record BIGINT, serial BIGINT, waited_ms BIGINT)",
+    "CREATE TABLE in_doubt (node TEXT, coordinator TEXT, serial BIGINT, sequencer TEXT, term BIGINT,
+         waited_ms BIGINT)",
     "CREATE TABLE bucket_requests (node TEXT, kind TEXT, requests BIGINT, dollars NUMERIC)",
 ];
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -148,7 +149,15 @@ fn fill(engine: &Engine, statuses: &Statuses) -> Result<Image, Refusal> {
             );
         }
         for doubt in &it.doubts {
-            row!(in_doubt, node, doubt.coordinator, doubt.record, doubt.serial, doubt.waited_ms);
+            row!(
+                in_doubt,
+                node,
+                doubt.coordinator,
+                doubt.serial,
+                doubt.sequencer,
+                doubt.term,
+                doubt.waited_ms
+            );
         }
         for (kind, count, dollars) in it.requests.priced() {
             row!(requests, node, kind, count, format!("{dollars:.6}"));

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use bucket::{Bucket, Rehearsal, Store};
-use futures::FutureExt;
-use host::{Host, Map};
+use host::Host;
 use pages::{CacheConfig, Image, PageStore};
 use protocol::{
-    Estates, Incarnation, Neighbours, NotAcquired, Rights, ShardId, Takeover, Trouble, Tuning, TxnId,
-    Verdicts, Version, Walker, keys,
+    Decisions, Estates, Incarnation, Neighbours, NotAcquired, Resolver, Rights, ShardId, Takeover, Trouble,
+    TxnId, Version, keys,
 };
 use tracing::Instrument;
 
@@ -21,8 +20,8 @@ pub struct Inspector {
     bucket: Bucket,
     pages: Arc<PageStore>,
     estates: Estates,
-    /// What we force here is forced in memory only.
-    pub walker: Arc<Walker>,
+    /// What we seal here is sealed in memory only.
+    pub resolver: Arc<Resolver>,
 }
 
 /// Takes every node for dead.
@@ -44,14 +43,13 @@ impl Rights for Alone {
 impl Inspector {
     pub fn new(host: &Host, store: Arc<dyn Store>) -> Self {
         let bucket = Bucket::new(host.clone(), Arc::new(Rehearsal::new(host, store)));
-        let no_teller = Box::new(|_| async { Map::default() }.boxed());
-        let walker = Walker::new(host, &bucket, &Verdicts::new(host, &bucket), &Tuning::default(), no_teller);
+        let resolver = Resolver::new(host, &bucket, &Decisions::new(host, &bucket));
         let caches = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
         Self {
             pages: PageStore::new(host.clone(), bucket.clone(), caches),
-            estates: Estates::new(host, &bucket, Incarnation(host.random()), &walker),
+            estates: Estates::new(host, &bucket, Incarnation(host.random()), &resolver),
             bucket,
-            walker,
+            resolver,
         }
     }
 

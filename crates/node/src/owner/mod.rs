@@ -112,6 +112,8 @@ impl Life {
         let result = match task {
             Task::Run(part, goal) => self.run_alone(&shard, part, goal, cancel).await,
             Task::Coordinate(plan) => Box::pin(self.coordinate(&plan, cancel)).await,
+            // Requests that a cut held up arrive long after their caller left, and nobody would release these locks.
+            Task::Lock(_) if cancel.is_due(&self.host) => Err(Refusal::Canceled),
             Task::Lock(bid) => Box::pin(self.unless_canceled(cancel, self.lock(&shard, bid))).await,
             Task::Warm(part) => Box::pin(self.unless_canceled(cancel, self.warm(&shard, &part))).await,
             Task::Step { part, pin, footing, reveal } => {

@@ -1,7 +1,7 @@
 //! A shard's side of a cross-shard transaction: lock and run, then prepare, release and vote.
 //!
 //! The lock is released as soon as the prepare is appended. Later transactions build on it at
-//! once and settle only after it does. Holding the lock until the record would allow a shard
+//! once and settle only after it does. Holding the lock until the decision would allow a shard
 //! about seven payments a second.
 
 use std::{mem, sync::Arc, time::Duration};
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use host::{Instant, Map, broken};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::{Durability, Incarnation, Outcome, Tip, TxnId, Verdict};
+use protocol::{Decision, Durability, Gate, Incarnation, Outcome, Tip, TxnId};
 use values::{SqlError, SqlState};
 
 use super::{
@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// A lock lapses when its coordinator has been quiet this long.
-const LOCK_TERM: Duration = Duration::from_millis(600);
+const LOCK_TERM: Duration = Duration::from_millis(500);
 /// A lock that [gives way](Bid::gives_way) is safe for this long, in which brief parts can finish.
 const GIVE_WAY_AFTER: Duration = Duration::from_millis(100);
 /// Every database of the transaction may stay locked while this much is uploaded.
@@ -110,18 +110,19 @@ impl Life {
         let told = mem::take(&mut ran.told);
         let (shard, now) = (shard.clone(), self.host.now());
         let turn = self.finish_turn(&bid.part, bid.goal);
+        let term = tip.depends_on.as_ref().map(|nearest| nearest.txn().term);
         let held =
             Hold { lock: Some(lock), shard, bid, tip, ran, change, turn, granted_at: now, renewed_at: now };
         self.owner.holds.held.lock().insert(held.bid.hold, held);
-        Ok(Reply::Locked(told))
+        Ok(Reply::Locked(told, term))
     }
 
     fn would_spread_trouble(&self, shard: &Shard) -> bool {
         // Our vote would come too late, and the abort would rewind healthy shards.
-        let is_late = self.log.lag() > self.verdicts.vote_deadline() * 2 / 3;
+        let is_late = self.log.lag() > self.decisions.vote_deadline() * 2 / 3;
         let held_up_by = shard.state.lock().history.held_up_by();
-        // Each payment that joined the chain would stall another shard, and be one more to walk back through.
-        let is_stalled = |outcome| self.verdicts.is_stalled(&outcome) || !self.bucket.is_answering();
+        // Each payment that joined the chain would stall another shard.
+        let is_stalled = |outcome| self.decisions.is_stalled(&outcome) || !self.bucket.is_answering();
         is_late || (held_up_by.is_some_and(is_stalled) && !broken("endless-chains"))
     }
 
@@ -133,7 +134,7 @@ impl Life {
         let (Hold { shard, bid, .. }, mut effort) = (&*hold, Effort::default());
         let attempt = self.attempt(shard, &tip.state, &bid.part, bid.goal, &mut effort, None);
         // The rest of the time is for our prepare to become durable.
-        let Some(Ok(Ok(ran))) = self.host.timeout(self.verdicts.vote_deadline() / 3, attempt).await else {
+        let Some(Ok(Ok(ran))) = self.host.timeout(self.decisions.vote_deadline() / 3, attempt).await else {
             return Err(Cause::Rewound);
         };
         let mut ran = limit_size(ran, &tip.state, bid.goal);
@@ -175,7 +176,7 @@ impl Life {
             Goal::Rollback => Box::pin(self.keep_drawn(&shard, &tip.state, &ran.drawn, reached)).await?,
             Goal::Pin => None,
         };
-        let (outcome, _) = self.verdicts.watch(txn);
+        let outcome = self.decisions.watch(txn);
         let no_change = || Change { image: tip.state.clone(), delta: Bytes::new(), pointer: None };
         let change = change.unwrap_or_else(no_change);
         let ticket = match broken("no-empty-prepare") && change.delta.is_empty() {
@@ -194,39 +195,47 @@ impl Life {
                     base: tip,
                     overlay,
                     written,
-                    basis: Basis::Verdict(outcome.clone()),
+                    basis: Basis::Decision(outcome.clone()),
                     used_at,
                     readers,
                     gateway: bid.part.gateway,
                 },
             );
         }
-        self.host.duty(self.clone().await_verdict(shard, outcome, pin));
+        self.host.duty(self.clone().await_decision(shard, outcome, pin));
 
-        if !broken("vote-before-durable") && ticket.gate.wait().await != Durability::Durable {
-            return Err(Cause::Fenced.into());
+        if !broken("vote-before-durable") {
+            self.await_durable(&ticket.gate).await?;
         }
-        let follows = match ticket.follows.as_ref().map(|follows| (follows.txn(), follows.get())) {
-            Some((_, Some(_))) if broken("vote-skips-aborted") => None,
-            Some((_, Some(Verdict::Abort))) => return Err(Cause::Rewound.into()),
-            Some((follows, None)) => Some(follows),
-            Some((_, Some(Verdict::Commit))) | None => None,
-        };
-        Ok(Reply::Vote(Vote { follows, retold }))
+        let dependency = self.within_deadline(protocol::dependency(txn, ticket.depends_on.as_ref())).await?;
+        Ok(Reply::Vote(Vote { depends_on: dependency.map_err(|_| Cause::Rewound)?, retold }))
     }
 
-    async fn await_verdict(self: Arc<Self>, shard: Arc<Shard>, outcome: Outcome, pin: Option<Token>) {
-        let verdict = outcome.wait().await;
-        self.log.note(outcome.txn(), verdict);
-        if verdict == Verdict::Commit {
+    /// The vote deadline runs from when our log began to lag. Otherwise a prepare that we took just before
+    /// we began to refuse them would stall its other shards for a whole deadline more.
+    async fn await_durable(&self, gate: &Gate) -> Result<(), Cause> {
+        let (lag, deadline) = (self.log.lag(), self.decisions.vote_deadline());
+        if lag > deadline / 6
+            && self.host.timeout(deadline.saturating_sub(lag), gate.wait()).await.is_none()
+            && self.log.lag() >= deadline
+        {
+            return Err(Cause::BucketSlow);
+        }
+        if gate.wait().await == Durability::Durable { Ok(()) } else { Err(Cause::Fenced) }
+    }
+
+    async fn await_decision(self: Arc<Self>, shard: Arc<Shard>, outcome: Outcome, pin: Option<Token>) {
+        let decision = outcome.wait().await;
+        self.log.note(outcome.txn(), decision);
+        if decision == Decision::Commit {
             return shard.advance();
         }
         pin.inspect(|&pin| self.owner.pins.remove(pin));
         // The news must outrun the transactions that are still building on these, on other shards.
         let doomed = shard.rewind(&outcome);
         for txn in doomed.iter().map(Outcome::txn).filter(|_| !broken("vote-skips-aborted")) {
-            self.verdicts.learn(txn, Verdict::Abort);
-            self.tell(txn.record.coordinator, Notice::Decided(txn, Verdict::Abort));
+            self.decisions.learn(txn, Decision::Abort);
+            self.tell(txn.coordinator, Notice::Decided(txn, Decision::Abort));
         }
     }
 }

@@ -46,7 +46,7 @@ pub enum Basis {
     Nothing,
     Proof(Proof),
     /// It is part of this joint snapshot.
-    Verdict(Outcome),
+    Decision(Outcome),
 }
 
 #[derive(Default)]
@@ -138,7 +138,7 @@ impl Life {
             Basis::Nothing => Ok(None),
             Basis::Proof(proof) => Ok(Some(*proof)),
             // The coordinator has said that it committed, but its word to us may still be on the way.
-            Basis::Verdict(outcome) => {
+            Basis::Decision(outcome) => {
                 self.within_deadline(outcome.wait()).await?;
                 Proof::of_commit(outcome).ok_or(Cause::PinLost).map(Some)
             }

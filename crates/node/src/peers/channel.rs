@@ -69,19 +69,16 @@ impl Haste {
     pub fn of_call(request: &Request) -> Self {
         match request {
             Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. }
-            | Request::Owner { task: Task::Lock(Bid { patience: Patience::First, .. }), .. }
-            | Request::Verdict(_) => Self::Patient,
+            | Request::Owner { task: Task::Lock(Bid { patience: Patience::First, .. }), .. } => Self::Patient,
             _ => Self::Urgent,
         }
     }
 
-    /// `verdicts` is for one that carries a verdict.
-    pub fn of_return(request: &Request, verdicts: impl FnOnce() -> Self) -> Self {
+    pub fn of_return(request: &Request) -> Self {
         match request {
             Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. } | Request::Prepare { .. } => {
                 Self::Patient
             }
-            Request::Verdict(_) => verdicts(),
             _ => Self::Urgent,
         }
     }

@@ -37,7 +37,7 @@ impl Life {
         // A little more, so that a caller that is alive is the first to know, even if its clock is slower.
         let grace = |time: Duration| time.saturating_add(time / 500 + Duration::from_millis(20));
         cancel.allow(&self.host, time_left.map(grace));
-        let haste = Haste::of_return(&request, || self.peers.haste_of_verdicts());
+        let haste = Haste::of_return(&request);
         let tenant = request.tenant().cloned();
         let (label, reassure) = (Label::of(&request), || outbox.send(&Frame::Working(id)));
         let response = self.shared.watch(label, pin!(self.handle(request, Some(cancel))), reassure).await;

@@ -16,7 +16,7 @@ use incoming::Incoming;
 use large::Assembly;
 use link::Link;
 use parking_lot::RwLock;
-use protocol::{Incarnation, Verdict};
+use protocol::{Decision, Incarnation};
 use tokio::io::AsyncReadExt;
 
 use crate::{
@@ -39,36 +39,18 @@ pub enum CallError {
     NoRoom,
 }
 
+#[derive(Default)]
 pub struct Peers {
     links: RwLock<BTreeMap<Incarnation, Arc<Link>>>,
-    largest_audience: usize,
 }
 
 impl Peers {
-    pub fn new(largest_audience: usize) -> Self {
-        Self { links: RwLock::default(), largest_audience }
-    }
-
     pub fn tell(&self, node: Incarnation, notice: Notice) {
         let haste = match notice {
-            Notice::Decided(_, Verdict::Commit) => self.haste_of_verdicts(),
+            Notice::Decided(_, Decision::Commit) | Notice::Propose(_) => Haste::Patient,
             _ => Haste::Urgent,
         };
         self.links.read().get(&node).inspect(|link| link.send_with(haste, &Frame::Notice(notice)));
-    }
-
-    /// Where all hear what each record lists, they work most verdicts out before they are told.
-    fn haste_of_verdicts(&self) -> Haste {
-        if self.all_hear_all() { Haste::Patient } else { Haste::Urgent }
-    }
-
-    pub fn tell_all(&self, notice: Notice) {
-        let frame = Frame::Notice(notice);
-        self.links.read().values().for_each(|link| link.send_with(Haste::Patient, &frame));
-    }
-
-    pub fn all_hear_all(&self) -> bool {
-        self.links.read().len() <= self.largest_audience
     }
 
     pub fn silent_for(&self, node: Incarnation, now: Instant) -> Duration {

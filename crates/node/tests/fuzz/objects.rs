@@ -18,8 +18,7 @@ use crate::{
 
 type Objects = BTreeMap<String, Bytes>;
 
-const KINDS: [&str; 8] =
-    ["/log/", "/rollup/", "/floor/", "/record/", "/summary/", "/lease/", "/image/", "/pages/"];
+const KINDS: [&str; 7] = ["/log/", "/rollup/", "/floor/", "/decision/", "/lease/", "/image/", "/pages/"];
 const ENVELOPE_HEADER: usize = 12;
 const FRAME_BYTES: usize = 32 << 10;
 
@@ -123,7 +122,7 @@ fn mutated_objects() {
     fuzz(150, |seed| {
         match world::run(seed, async |world| round(world, wrecks[seed as usize % 3].clone()).await) {
             // A node that reads both stops, rather than guess.
-            Err(failure) if !failure.contains("has two verdicts") => Err(failure),
+            Err(failure) if !failure.contains("has two decisions") => Err(failure),
             _ => Ok(1),
         }
     });

@@ -65,7 +65,7 @@ async fn round(world: &Arc<World>, mutations: &Arc<AtomicU64>) -> Result<(), Str
     }
     *world.tamper.lock() = None;
 
-    // The old databases may hold what forged statements and verdicts put there.
+    // The old databases may hold what forged statements and decisions put there.
     for (number, node) in nodes.iter().enumerate() {
         node.create(&format!("after{number}")).await?;
         for database in 0..DATABASES {
@@ -81,7 +81,7 @@ fn mutated_messages() {
         let mutations = Arc::default();
         match world::run(seed, async |world| round(world, &mutations).await) {
             // A node that is told both stops, rather than guess.
-            Err(failure) if !failure.contains("has two verdicts") => Err(failure),
+            Err(failure) if !failure.contains("has two decisions") => Err(failure),
             _ => Ok(mutations.load(Relaxed)),
         }
     });

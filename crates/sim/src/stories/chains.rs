@@ -1,4 +1,4 @@
-//! Payments that wait behind one whose record is held up, and how soon they hear when it is not.
+//! Payments that wait behind one whose decision is held up, and how soon they hear when it is not.
 
 use std::time::Duration;
 
@@ -6,65 +6,117 @@ use futures::{future::join_all, join};
 use lab::history::Action;
 
 use super::{Step, payments::Payment};
-use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
+use crate::{Cluster, Halt, Point, Trap, Verb, cluster::list, millis, secs};
 
 /// The last of the chain must not wait for a message from each link to the next.
 pub async fn a_long_chain_is_decided_at_once(cluster: &Cluster) -> Step {
-    let ends_after = hold_up_a_chain(cluster, 22, millis(720)).await?;
+    let ends_after = hold_up_a_chain(cluster, 22, hang_one(cluster), millis(720)).await?;
     within(millis(230), ends_after)
 }
 
-/// By the time that the record arrives, every client and every question has run out of time.
+/// By the time that the decision arrives, every client and every question has run out of time.
 pub async fn a_chain_outlasts_every_deadline(cluster: &Cluster) -> Step {
-    hold_up_a_chain(cluster, 100, secs(7)).await?;
+    hold_up_a_chain(cluster, 100, hang_all(cluster), secs(7)).await?;
     within(secs(2), time_to_serve(cluster, 0, 0).await)
 }
 
-/// Every question about a verdict is lost, and the teller has forgotten the chain when the record arrives.
+/// Every question about a decision is lost, and nobody can seal the term until the decision arrives.
 pub async fn connections_are_reset_under_a_chain(cluster: &Cluster) -> Step {
     let reset = async {
         cluster.sleep(millis(1200)).await;
         [(0, 1), (0, 2), (1, 2)].into_iter().for_each(|(one, other)| cluster.wires.reset(one, other));
     };
-    let (ends_after, ()) = join!(hold_up_a_chain(cluster, 22, millis(2300)), reset);
+    let (ends_after, ()) = join!(hold_up_a_chain(cluster, 22, hang_all(cluster), millis(2300)), reset);
     within(millis(500), ends_after?)
 }
 
-/// A coordinator's second record is stored and its first in flight, when it loses the bucket. It must
-/// not go on saying that it has the second in hand.
-pub async fn a_coordinator_loses_the_bucket_with_a_payment_in_hand(cluster: &Cluster) -> Step {
+/// Two payments are listed and not stored, when their coordinator loses the bucket.
+pub async fn a_coordinator_loses_the_bucket_in_mid_payment(cluster: &Cluster) -> Step {
+    lose_the_bucket(cluster, Payment::cast(cluster)?.coordinator).await
+}
+
+/// It still answers its peers, and must not keep them waiting for it.
+pub async fn a_sequencer_loses_the_bucket_in_mid_payment(cluster: &Cluster) -> Step {
+    lose_the_bucket(cluster, cluster.sequencer()?).await
+}
+
+async fn lose_the_bucket(cluster: &Cluster, loser: usize) -> Step {
     let Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
     let is_elsewhere = |&other: &u32| other != far && cluster.owner(other) != Some(coordinator);
     let other = (0..near).find(is_elsewhere).ok_or(Halt::Astray)?;
-    let _record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(coordinator));
+    if loser == participant {
+        return Err(Halt::Astray);
+    }
+    let _decisions = cluster.traps.stall(Point::before(Verb::Create, "/decision/").by(loser));
     let pay = async |from, delay| {
         cluster.sleep(delay).await;
         cluster.run(coordinator, &[from, near].map(list).map(Action::Append)).await
     };
     let cut = async {
         cluster.sleep(millis(450)).await;
-        cluster.bucket.set_reachable(coordinator, false);
+        cluster.bucket.set_reachable(loser, false);
         time_to_serve(cluster, participant, far).await
     };
     within(secs(2), join!(pay(other, millis(0)), pay(far, millis(150)), cut).2)
 }
 
-/// Two coordinators take turns on database 0, behind a record that is held for so long. Returns how
+/// A participant cannot read the term of a dead sequencer, so its database is stalled. Payments with
+/// that one could only abort, and must not keep a healthy database stalled too.
+pub async fn a_participant_cannot_read_a_term(cluster: &Cluster) -> Step {
+    let payment @ Payment { far, coordinator, participant, .. } = Payment::cast(cluster)?;
+    let third = 3 - coordinator - participant;
+    let healthy = cluster.databases().find(|&it| cluster.owner(it) == Some(third));
+    let healthy =
+        healthy.filter(|_| cluster.sequencer().is_ok_and(|it| it == coordinator)).ok_or(Halt::Astray)?;
+    let _listing = cluster.traps.stall(Point::before(Verb::List, "/decision/").by(participant));
+    let decision = cluster.hold_decisions()?;
+    let pay = async |number: u32| {
+        cluster.sleep(millis(50) * number).await;
+        cluster.run(third, &[far, healthy].map(list).map(Action::Append)).await
+    };
+    let write = async {
+        cluster.sleep(secs(3)).await;
+        time_to_serve(cluster, third, healthy).await
+    };
+    let meanwhile = async {
+        cluster.reach(&decision).await?;
+        cluster.kill(coordinator);
+        within(secs(1), join!(join_all((0..120).map(pay)), write).1)
+    };
+    join!(payment.send(cluster), meanwhile).1
+}
+
+/// The next object repeats it, so nobody waits for it.
+pub async fn one_decision_hangs_for_ever(cluster: &Cluster) -> Step {
+    let (payment, _decision, began) = (Payment::cast(cluster)?, hang_one(cluster), cluster.world.now());
+    payment.send(cluster).await;
+    within(millis(500), cluster.world.now() - began)
+}
+
+fn hang_one(cluster: &Cluster) -> Trap {
+    cluster.traps.stall_one_key(Point::before(Verb::Create, "/decision/"))
+}
+
+/// Seals hang too, so the chain can be neither committed nor aborted.
+fn hang_all(cluster: &Cluster) -> Trap {
+    cluster.traps.stall(Point::before(Verb::Create, "/decision/"))
+}
+
+/// Two coordinators take turns on database 0, behind a decision that is held for so long. Returns how
 /// long after its release the last payment ended.
-async fn hold_up_a_chain(cluster: &Cluster, links: u32, hold: Duration) -> Step<Duration> {
+async fn hold_up_a_chain(cluster: &Cluster, links: u32, trap: Trap, hold: Duration) -> Step<Duration> {
     let owner = |database| cluster.owner(database).ok_or(Halt::Astray);
     let owners = [owner(1)?, owner(2)?];
     if owners[0] == owners[1] {
         return Err(Halt::Astray);
     }
-    let record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/"));
     let pay = async |link: u32| {
         cluster.sleep(millis(24) * link).await;
         cluster.run(owners[link as usize % 2], &[0, 1 + link % 2].map(list).map(Action::Append)).await
     };
     let release = async {
         cluster.sleep(hold).await;
-        drop(record);
+        drop(trap);
         cluster.world.now()
     };
     let (_, released_at) = join!(join_all((0..links).map(pay)), release);

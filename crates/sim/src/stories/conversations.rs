@@ -111,7 +111,7 @@ async fn strike(cluster: &Cluster, gateway: usize, cancel_request: &[u8]) {
         (Verb::Send, "", 16),
         (Verb::Receive, "", 16),
         (Verb::Create, "/log/", 5),
-        (Verb::Create, "/record/", 1),
+        (Verb::Create, "/decision/", 1),
     ]);
     let point = if dice.chance(0.5) { Point::before(verb, about) } else { Point::after(verb, about) };
     let mut node = None;

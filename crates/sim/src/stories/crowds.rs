@@ -30,9 +30,9 @@ const RECOVERY: Duration = secs(5);
 const PROMPT: Duration = secs(1);
 /// More clients than this are refused a lock only if a convoy has formed on it.
 const CONVOY: u32 = 50;
-const FEW_RECORDS: u64 = 100;
+const FEW_READS: u64 = 100;
 const PILE_UP: Duration = secs(12);
-/// The crowd makes about 450 records a second, and must stop a few seconds into a stall.
+/// Transactions in doubt, summed over all nodes. The crowd must stop a few seconds into a stall.
 const LARGEST_PILE: usize = 3000;
 /// Requests a second, which is about what the crowd needs when all is well.
 const WEAK: u32 = 1500;
@@ -44,14 +44,14 @@ pub fn prepare(setup: &mut Setup) {
     (setup.cache_bytes, setup.memory_bytes) = (64 << 20, 1 << 30);
 }
 
-/// With a teller, as beyond 32 nodes.
-pub fn prepare_as_if_large(setup: &mut Setup) {
+/// As in one data centre.
+pub fn prepare_nearby(setup: &mut Setup) {
     prepare(setup);
-    setup.node.largest_audience = 0;
+    setup.network_latency = millis(1);
 }
 
 pub fn prepare_twenty(setup: &mut Setup) {
-    prepare_as_if_large(setup);
+    prepare(setup);
     (setup.running, setup.shape.nodes) = (20, 20);
 }
 
@@ -64,40 +64,43 @@ pub async fn a_wave_of_aborts_dies_out(cluster: &Cluster) -> Step {
     }
 }
 
-/// One record never arrives. Nearly every payment soon waits behind it, and few need to look for it.
+/// One decision never arrives, and few need to look for it.
 pub async fn few_go_to_the_bucket_for_a_stall(cluster: &Cluster) -> Step {
     let stall = async || {
-        let busiest = cluster.owner_of("m0").ok_or(Halt::Astray)?;
-        let _record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(busiest));
+        let _decision = cluster.traps.stall_one_key(Point::before(Verb::Create, "/decision/"));
         cluster.sleep(secs(2)).await;
         Ok(())
     };
     pay_through(cluster, RECOVERY, stall).await?;
-    read_at_most(cluster, "/record/", FEW_RECORDS)
+    read_at_most(cluster, "/decision/", FEW_READS)
 }
 
-/// Payments pile up behind a record that is held up. Then every node dies, and their successors find
+/// Payments pile up behind decisions that are held up. Then every node dies, and their successors find
 /// a bucket with little to spare: enough to read everything once, but not once each.
 pub async fn successors_share_a_weak_bucket(cluster: &Cluster) -> Step {
     let restart = async || {
-        let _record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/"));
+        let _decisions = cluster.traps.stall(Point::before(Verb::Create, "/decision/"));
         cluster.sleep(PILE_UP).await;
-        if let pile @ LARGEST_PILE.. = cluster.bucket.keys("/record/").len() {
-            return Err(Halt::Wrong(format!("{pile} records have piled up")));
+        let statuses = cluster.machines().filter_map(|node| cluster.status(node));
+        if let pile @ LARGEST_PILE.. = statuses.map(|status| status.in_doubt).sum() {
+            return Err(Halt::Wrong(format!("{pile} transactions have piled up")));
         }
         restart_all(cluster, WEAK);
         Ok(())
     };
     pay_through(cluster, PILE_UP + secs(29), restart).await?;
-    read_at_most(cluster, "/record/", 3 * LARGEST_PILE as u64)
+    read_at_most(cluster, "/decision/", 3 * LARGEST_PILE as u64)
 }
 
 /// With half as much bucket it takes longer, but the logs must not be read many times over.
 pub async fn successors_share_a_weaker_bucket(cluster: &Cluster) -> Step {
     let most = Cell::new(0);
     let restart = async || {
-        let _record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/"));
-        cluster.sleep(PILE_UP).await;
+        // Payments are refused as soon as decisions hang, so that alone would leave the logs short.
+        let _floors = cluster.traps.stall(Point::before(Verb::Create, "/floor/"));
+        cluster.sleep(PILE_UP / 3).await;
+        let _decisions = cluster.traps.stall(Point::before(Verb::Create, "/decision/"));
+        cluster.sleep(PILE_UP * 2 / 3).await;
         most.set(reads(cluster, "/log/") + 3 * cluster.bucket.keys("/log/").len() as u64);
         restart_all(cluster, 800);
         Ok(())

@@ -7,7 +7,7 @@ use futures::{future::join_all, join};
 use protocol::{Incarnation, Member, Roster, ShardId};
 
 use super::{LONGEST_STALL, Step, chains::within, crowds::pay_through};
-use crate::{Cluster, Halt, Point, Setup, Verb, aborts, delays, millis, secs};
+use crate::{Cluster, Halt, Point, Setup, Trap, Verb, aborts, delays, millis, secs};
 
 const PROMISE: Duration = secs(30);
 
@@ -39,22 +39,22 @@ pub fn many_on_a_slow_bucket(setup: &mut Setup) {
     setup.bucket_latency = Latency::millis(510, 600);
 }
 
-/// Small clusters seldom walk far enough to turn to the teller.
-pub fn refer_aborts(setup: &mut Setup) {
+/// Every abort ends a term, so that dependencies often cross from one to the next.
+pub fn aborts_end_terms(setup: &mut Setup) {
     aborts::prepare(setup);
-    setup.node.protocol.short_walk = 1;
+    setup.node.protocol.gaps_per_term = 0;
 }
 
-pub fn refer_delays(setup: &mut Setup) {
+pub fn delays_end_terms(setup: &mut Setup) {
     delays::prepare(setup);
-    setup.node.protocol.short_walk = 0;
+    setup.node.protocol.gaps_per_term = 0;
 }
 
-pub async fn aborts_of_referrals(cluster: &Cluster) -> Step {
+pub async fn aborts_across_terms(cluster: &Cluster) -> Step {
     aborts::storm_of_aborts(cluster).await
 }
 
-pub async fn delays_of_referrals(cluster: &Cluster) -> Step {
+pub async fn delays_across_terms(cluster: &Cluster) -> Step {
     delays::storm_of_delays(cluster).await
 }
 
@@ -92,6 +92,26 @@ pub async fn one_log_hangs_and_another_node_dies(cluster: &Cluster) -> Step {
     successors_serve(cluster, 1, 2).await
 }
 
+/// To a quiet executor, one key that hangs must not look like the loss of the bucket, or it would pass
+/// the log on to the next in line, and that one to the next.
+pub async fn one_key_of_a_dead_log_hangs(cluster: &Cluster) -> Step {
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let asker = (owner + 1) % cluster.machines().len();
+    cluster.commit(owner).await?;
+    let log = format!("/log/{}/", cluster.incarnation(owner)?);
+    let key = cluster.traps.stall_one_key(Point::before(Verb::Get, log));
+    cluster.kill(owner);
+    let count = async {
+        cluster.sleep(secs(4)).await;
+        drop(key);
+        cluster.bucket.census().get(&(Verb::List, "/log/")).copied().unwrap_or(0)
+    };
+    match join!(count, cluster.commit(asker)).0 {
+        ..=1 => Ok(()),
+        nodes => Err(Halt::Wrong(format!("{nodes} nodes began to read one log"))),
+    }
+}
+
 pub async fn an_owner_of_many_dies_on_a_slow_bucket(cluster: &Cluster) -> Step {
     successors_serve(cluster, 0, 1).await
 }
@@ -119,31 +139,31 @@ async fn outlast_a_stuck_executor(cluster: &Cluster, harm: impl FnOnce(usize)) -
     serves_within(cluster, PROMISE, executor).await
 }
 
-/// It stands aside in mid-walk, and turns to the next in line, who is still waiting for it.
-pub async fn a_teller_shuts_down_during_a_walk(cluster: &Cluster) -> Step {
-    harm_the_teller(cluster, 8, LONGEST_STALL, async |teller| {
+/// It stands aside while their successors are asking it for decisions.
+pub async fn a_sequencer_shuts_down_during_a_recovery(cluster: &Cluster) -> Step {
+    harm_the_sequencer(cluster, 8, LONGEST_STALL, async |sequencer| {
         cluster.sleep(millis(100)).await;
-        cluster.shut_down(teller).await;
+        cluster.shut_down(sequencer).await;
     })
     .await
 }
 
 /// One death is enough, if the others hear of its leaving late.
-pub async fn a_teller_is_slow_to_say_that_it_leaves(cluster: &Cluster) -> Step {
-    harm_the_teller(cluster, 1, LONGEST_STALL, async |teller| {
-        let mark = cluster.traps.stall(Point::before(Verb::Put, "-aside").by(teller));
+pub async fn a_sequencer_is_slow_to_say_that_it_leaves(cluster: &Cluster) -> Step {
+    harm_the_sequencer(cluster, 1, LONGEST_STALL, async |sequencer| {
+        let mark = cluster.traps.stall(Point::before(Verb::Put, "-aside").by(sequencer));
         let release = async {
             cluster.sleep(millis(600)).await;
             drop(mark);
         };
-        join!(cluster.shut_down(teller), release);
+        join!(cluster.shut_down(sequencer), release);
     })
     .await
 }
 
-/// It can still write, so it goes on saying that it has payments in hand. It need not be the teller.
-pub async fn a_coordinator_cannot_read(cluster: &Cluster) -> Step {
-    harm_the_teller(cluster, 1, LONGEST_STALL, async |node| {
+/// It can still write, so it goes on as sequencer, but it could not seal a term.
+pub async fn a_sequencer_cannot_read(cluster: &Cluster) -> Step {
+    harm_the_sequencer(cluster, 1, LONGEST_STALL, async |node| {
         let _reads =
             [Verb::Get, Verb::List].map(|verb| cluster.traps.stall(Point::before(verb, "").by(node)));
         cluster.sleep(secs(12)).await;
@@ -152,34 +172,34 @@ pub async fn a_coordinator_cannot_read(cluster: &Cluster) -> Step {
 }
 
 /// Its other reads are answered, so it cannot tell that the trouble is its own.
-pub async fn a_coordinator_cannot_read_records(cluster: &Cluster) -> Step {
-    harm_the_teller(cluster, 1, secs(10), async |node| {
-        let _reads = cluster.traps.stall(Point::before(Verb::Get, "/record/").by(node));
+pub async fn a_sequencer_cannot_read_decisions(cluster: &Cluster) -> Step {
+    harm_the_sequencer(cluster, 1, secs(10), async |node| {
+        let _reads = cluster.traps.stall(Point::before(Verb::Get, "/decision/").by(node));
         cluster.sleep(secs(20)).await;
     })
     .await
 }
 
-/// Busy owners die, one with a record held up, and the teller comes to `harm`. The other nodes'
+/// Busy owners die, while a decision is held up, and the sequencer comes to `harm`. The other nodes'
 /// merchants must not wait longer than `bar`.
-async fn harm_the_teller(
+async fn harm_the_sequencer(
     cluster: &Cluster,
     deaths: usize,
     bar: Duration,
     harm: impl AsyncFnOnce(usize),
 ) -> Step {
     let fault = async || {
-        let teller = cluster.first_in_line(|roster| roster.home(&ShardId("".into()), |_| true))?;
+        let sequencer = cluster.sequencer()?;
         let owner = |merchant: usize| cluster.owner_of(&format!("m{merchant}"));
-        let mut seen = BTreeSet::from([teller]);
+        let mut seen = BTreeSet::from([sequencer]);
         let victims: Vec<_> = (0..40).filter_map(owner).filter(|&it| seen.insert(it)).take(deaths).collect();
-        let is_healthy = |node| node != teller && !victims.contains(&node);
+        let is_healthy = |node| node != sequencer && !victims.contains(&node);
         let healthy: Vec<_> = (0..30).filter(|&it| owner(it).is_some_and(is_healthy)).collect();
-        let _record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(victims[0]));
+        let _decision = cluster.traps.stall_one_key(Point::before(Verb::Create, "/decision/"));
         cluster.sleep(millis(500)).await;
         victims.iter().for_each(|&node| cluster.kill(node));
         let stalls = join_all(healthy.iter().map(|&it| longest_stall(cluster, it, secs(12))));
-        within(bar, join!(harm(teller), stalls).1.into_iter().max().unwrap_or_default())
+        within(bar, join!(harm(sequencer), stalls).1.into_iter().max().unwrap_or_default())
     };
     pay_through(cluster, PROMISE, fault).await.map(drop)
 }
@@ -210,6 +230,22 @@ async fn longest_stall(cluster: &Cluster, merchant: usize, span: Duration) -> Du
 impl Cluster {
     fn life_of(&self, node: usize) -> Option<Incarnation> {
         Incarnation::parse(&self.status(node)?.incarnation)
+    }
+
+    /// The sequencer of the highest term in use, or else the node that would be asked for the first.
+    pub(super) fn sequencer(&self) -> Step<usize> {
+        match self.machines().filter_map(|node| self.status(node)?.term).max() {
+            Some((_, life)) => self
+                .machines()
+                .find(|&node| self.incarnation(node).is_ok_and(|it| it == life))
+                .ok_or(Halt::Astray),
+            None => self.first_in_line(|roster| roster.home(&ShardId("".into()), |_| true)),
+        }
+    }
+
+    /// Holds up all that the sequencer writes to its terms, so that another node will seal them.
+    pub(super) fn hold_decisions(&self) -> Step<Trap> {
+        Ok(self.traps.stall(Point::before(Verb::Create, "/decision/").by(self.sequencer()?)))
     }
 
     fn executor_of(&self, node: usize) -> Step<usize> {

@@ -62,18 +62,18 @@ pub async fn a_shard_arrives_at_a_node_that_is_leaving(cluster: &Cluster) -> Ste
 
 /// The giver hears that a payment has committed, but not yet that the one before it has. Its
 /// snapshot once stopped short of both, and lost them.
-pub async fn verdicts_arrive_out_of_order_at_a_handover(cluster: &Cluster) -> Step {
+pub async fn decisions_arrive_out_of_order_at_a_handover(cluster: &Cluster) -> Step {
     let [giver, first, second] = cluster.cast()?;
     let payment = |coordinator| {
         let near = cluster.databases().find(|&near| cluster.owner(near) == Some(coordinator));
         Ok([0, near.ok_or(Halt::Astray)?].map(|database| Action::Append(list(database))))
     };
     let (earlier, later) = (payment(first)?, payment(second)?);
-    let record = cluster.traps.stall(Point::before(Verb::Create, "/record/").by(first));
+    let decision = cluster.traps.stall(Point::before(Verb::Create, "/decision/"));
     let meanwhile = async {
-        cluster.reach(&record).await?;
+        cluster.reach(&decision).await?;
         cluster.wires.set_cut(first, giver, true);
-        drop(record);
+        drop(decision);
         Ok(cluster.run(second, &later).await)
     };
     join!(cluster.run(first, &earlier), meanwhile).1?;

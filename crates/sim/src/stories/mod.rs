@@ -16,6 +16,7 @@ mod handovers;
 mod listings;
 mod payments;
 mod sealing;
+mod sequencers;
 mod sequences;
 mod staging;
 mod tenants;
@@ -40,11 +41,11 @@ macro_rules! stories {
 
 pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
-    storm::storm_with_a_teller in |setup| setup.node.largest_audience = 0,
-    storm::storm_of_errands in |setup| setup.node.protocol.short_walk = 0,
+    storm::storm_of_short_terms in |setup| setup.node.protocol.gaps_per_term = 0,
+    storm::storm_of_errands in |_| {},
     storm::storm_of_large_transactions in staging::stage_everything,
-    errands::aborts_of_referrals in errands::refer_aborts,
-    errands::delays_of_referrals in errands::refer_delays,
+    errands::aborts_across_terms in errands::aborts_end_terms,
+    errands::delays_across_terms in errands::delays_end_terms,
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
     delays::storm_of_delays in delays::prepare,
     aborts::storm_of_aborts in aborts::prepare,
@@ -72,12 +73,17 @@ pub const STORIES: &[Story] = &stories![
     handovers::a_handover_is_slow_to_land in loner_and_spare,
     handovers::a_newcomer_is_told_who_holds_its_shards in loner_and_spare,
     handovers::a_shard_arrives_at_a_node_that_is_leaving in loner_and_spare,
-    handovers::verdicts_arrive_out_of_order_at_a_handover in trio,
+    handovers::decisions_arrive_out_of_order_at_a_handover in trio,
     handovers::a_mark_lands_after_it_was_taken_back in trio,
-    payments::a_record_comes_too_late in trio,
-    payments::a_record_lands_after_its_coordinator_is_collected in trio,
-    payments::participants_miss_their_verdicts in trio,
+    payments::a_decision_comes_too_late in trio,
+    payments::a_decision_lands_after_its_term_is_sealed in trio,
+    payments::a_decision_lands_after_its_sequencer_is_collected in trio,
+    payments::all_die_before_a_decision_lands in trio,
+    payments::a_sealer_sleeps_while_its_term_is_trimmed in trio,
+    payments::a_payment_expires_as_it_is_proposed in trio,
+    payments::participants_miss_their_decisions in trio,
     payments::an_abort_overtakes_a_vote in trio,
+    payments::an_abort_overtakes_an_early_vote in trio,
     payments::an_audit_sees_half_a_prepare in trio,
     payments::a_coordinator_sleeps_on_its_lock in trio,
     payments::a_duplicate_outlives_its_original in trio,
@@ -91,16 +97,27 @@ pub const STORIES: &[Story] = &stories![
     errands::an_owner_of_many_dies_on_a_slow_bucket in errands::many_on_a_slow_bucket,
     chains::a_long_chain_is_decided_at_once in distant_trio,
     chains::a_chain_outlasts_every_deadline in watched_trio,
-    chains::a_coordinator_loses_the_bucket_with_a_payment_in_hand in watched_trio,
+    chains::a_coordinator_loses_the_bucket_in_mid_payment in watched_trio,
+    chains::a_sequencer_loses_the_bucket_in_mid_payment in watched_trio,
+    chains::a_participant_cannot_read_a_term in watched_trio,
+    chains::one_decision_hangs_for_ever in watched_trio,
+    sequencers::the_sequencer_is_killed in crowds::prepare_nearby,
+    sequencers::the_sequencer_is_paused in crowds::prepare_nearby,
+    sequencers::the_sequencer_is_cut_from_its_peers in crowds::prepare_nearby,
+    sequencers::the_sequencer_is_cut_from_the_bucket in crowds::prepare_nearby,
+    sequencers::the_sequencer_shuts_down in crowds::prepare_nearby,
+    sequencers::the_busiest_coordinator_is_paused in crowds::prepare_nearby,
+    sequencers::the_cluster_splits_in_two in errands::eight,
     crowds::a_wave_of_aborts_dies_out in crowds::prepare,
-    crowds::few_go_to_the_bucket_for_a_stall in crowds::prepare_as_if_large,
+    crowds::few_go_to_the_bucket_for_a_stall in crowds::prepare,
     crowds::successors_share_a_weak_bucket in crowds::prepare_twenty,
+    errands::one_key_of_a_dead_log_hangs in errands::eight,
     errands::an_executor_is_stuck in errands::eight,
     errands::the_executor_of_a_sleeper_is_stuck in errands::eight,
-    errands::a_teller_shuts_down_during_a_walk in crowds::prepare_twenty,
-    errands::a_teller_is_slow_to_say_that_it_leaves in crowds::prepare_twenty,
-    errands::a_coordinator_cannot_read_records in crowds::prepare_twenty,
-    errands::a_coordinator_cannot_read in crowds::prepare_twenty,
+    errands::a_sequencer_shuts_down_during_a_recovery in crowds::prepare_twenty,
+    errands::a_sequencer_is_slow_to_say_that_it_leaves in crowds::prepare_twenty,
+    errands::a_sequencer_cannot_read_decisions in crowds::prepare_twenty,
+    errands::a_sequencer_cannot_read in crowds::prepare_twenty,
     crowds::successors_share_a_weaker_bucket in crowds::prepare_twenty,
     crowds::plain_writes_pass_three_way_payments in crowds::prepare,
     conversations::conversations_follow_the_model in trio,
@@ -156,7 +173,7 @@ fn trio(setup: &mut Setup) {
     (setup.bucket_latency, setup.network_latency) = (Latency::S3, micros(200));
     (setup.pages, setup.cache_bytes) = (pages::Tuning::tiny(), 48 << 10);
     setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
-    (setup.node.protocol.roll_up_every, setup.node.protocol.summarize_every) = (soon, soon);
+    (setup.node.protocol.roll_up_every, setup.node.protocol.trim_every) = (soon, soon);
     (setup.node.snapshot_after, setup.node.collect_estates_after) = (millis(500), soon);
 }
 
@@ -168,16 +185,15 @@ fn watched_trio(setup: &mut Setup) {
     setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
 }
 
-/// The stall outlasts a forced verdict, and another reservation after it.
+/// The stall outlasts a forced decision, and another reservation after it.
 fn stalling_trio(setup: &mut Setup) {
     trio(setup);
     setup.node.stall_after_reserving = Some(secs(3));
 }
 
-/// Far apart, and with a teller, as beyond 32 nodes.
 fn distant_trio(setup: &mut Setup) {
     watched_trio(setup);
-    (setup.network_latency, setup.node.largest_audience) = (millis(20), 0);
+    setup.network_latency = millis(20);
     setup.work_is_free = true;
 }
 

@@ -1,4 +1,4 @@
-//! Cross-shard transactions whose coordinator, record or messages are late.
+//! Cross-shard transactions whose coordinator, decision or messages are late.
 
 use futures::join;
 use lab::history::{Action, OPENING_CENTS, Outcome, Row, Table, database_name};
@@ -47,16 +47,16 @@ impl Payment {
     }
 }
 
-/// A second delivery, another payment and a local write are built on it before it is forced empty.
-pub async fn a_record_comes_too_late(cluster: &Cluster) -> Step {
+/// A second delivery, another payment and a local write are built on it before its term is sealed.
+pub async fn a_decision_comes_too_late(cluster: &Cluster) -> Step {
     let payment @ Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
-    let record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(coordinator));
+    let decision = cluster.hold_decisions()?;
     let follower = [Action::Append(list(near)), Action::Append(list(far))];
     let meanwhile = async {
-        cluster.reach(&record).await?;
+        cluster.reach(&decision).await?;
         join!(payment.send(cluster), cluster.run(coordinator, &follower), cluster.serves(participant, far));
         cluster.sleep(secs(1)).await;
-        drop(record);
+        drop(decision);
         Ok(())
     };
     join!(payment.send(cluster), meanwhile).1?;
@@ -67,32 +67,64 @@ pub async fn a_record_comes_too_late(cluster: &Cluster) -> Step {
     Ok(())
 }
 
-/// One side has long been told abort when the other wakes and looks for the record.
-pub async fn a_record_lands_after_its_coordinator_is_collected(cluster: &Cluster) -> Step {
+/// One side has long been told abort when the other's successor looks for the decision.
+pub async fn a_decision_lands_after_its_term_is_sealed(cluster: &Cluster) -> Step {
+    land_late(cluster, async |_| {
+        cluster.sleep(secs(1)).await;
+        Ok(())
+    })
+    .await
+}
+
+pub async fn a_decision_lands_after_its_sequencer_is_collected(cluster: &Cluster) -> Step {
+    land_late(cluster, async |sequencer| {
+        let marks = format!("nodes/{}", cluster.incarnation(sequencer)?);
+        cluster.kill(sequencer);
+        cluster.expect(async || cluster.bucket.keys(&marks).is_empty()).await
+    })
+    .await
+}
+
+/// Pauses one side of a payment, and holds its decision up until `meanwhile` has dealt with the sequencer.
+async fn land_late(cluster: &Cluster, meanwhile: impl AsyncFnOnce(usize) -> Step) -> Step {
     let payment @ Payment { coordinator, participant, .. } = Payment::cast(cluster)?;
-    let summaries = format!("/summary/{}/", cluster.incarnation(coordinator)?);
-    let record = cluster.traps.stall(Point::before(Verb::Create, "/record/").by(coordinator));
+    let (sequencer, decision) = (cluster.sequencer()?, cluster.hold_decisions()?);
+    let sleeper = if sequencer == participant { coordinator } else { participant };
     let meanwhile = async {
-        cluster.reach(&record).await?;
-        cluster.pause(participant);
-        cluster.kill(coordinator);
-        cluster.expect(async || !cluster.bucket.keys(&summaries).is_empty()).await?;
+        cluster.reach(&decision).await?;
+        cluster.pause(sleeper);
+        meanwhile(sequencer).await?;
         cluster.sleep(millis(500)).await;
-        drop(record);
+        drop(decision);
         cluster.sleep(millis(200)).await;
+        // Those who live would remember the abort.
+        cluster.machines().for_each(|node| cluster.kill(node));
         Ok(())
     };
     join!(payment.send(cluster), meanwhile).1
 }
 
-/// By the time that they ask the bucket, the records have been summarized and deleted.
-pub async fn participants_miss_their_verdicts(cluster: &Cluster) -> Step {
-    let payment @ Payment { far, coordinator, participant, .. } = Payment::cast(cluster)?;
-    let recorded = cluster.traps.freeze(Point::before(Verb::Create, "/record/").by(coordinator));
+/// Every node dies with the payment listed, before any log has noted a decision.
+pub async fn all_die_before_a_decision_lands(cluster: &Cluster) -> Step {
+    let (payment, decision) = (Payment::cast(cluster)?, cluster.hold_decisions()?);
     let meanwhile = async {
-        cluster.reach(&recorded).await?;
-        cluster.wires.set_cut(coordinator, participant, true);
-        cluster.wake(coordinator);
+        cluster.reach(&decision).await?;
+        cluster.sleep(millis(10)).await;
+        cluster.machines().for_each(|node| cluster.kill(node));
+        cluster.join(payment.participant).await;
+        cluster.expect(async || cluster.serves(payment.participant, payment.near).await).await
+    };
+    join!(payment.send(cluster), meanwhile).1
+}
+
+/// By the time that they ask the bucket, the term has been trimmed.
+pub async fn participants_miss_their_decisions(cluster: &Cluster) -> Step {
+    let payment @ Payment { far, coordinator, participant, .. } = Payment::cast(cluster)?;
+    let deciding = cluster.traps.freeze(Point::before(Verb::Create, "/decision/"));
+    let meanwhile = async {
+        let sequencer = cluster.reach(&deciding).await?;
+        [coordinator, sequencer].into_iter().for_each(|node| cluster.wires.set_cut(node, participant, true));
+        cluster.wake(sequencer);
         Ok(())
     };
     join!(payment.send(cluster), meanwhile).1?;
@@ -102,25 +134,80 @@ pub async fn participants_miss_their_verdicts(cluster: &Cluster) -> Step {
     Ok(())
 }
 
+/// A participant that hears no news lists the term. Its payment then commits, and the term goes on and is
+/// trimmed, so that the participant's seals all land in freed keys.
+pub async fn a_sealer_sleeps_while_its_term_is_trimmed(cluster: &Cluster) -> Step {
+    let payment @ Payment { near, coordinator, participant, .. } = Payment::cast(cluster)?;
+    let (sequencer, decision) = (cluster.sequencer()?, cluster.hold_decisions()?);
+    let other = (0..near).find(|&it| cluster.owner(it) != Some(participant)).ok_or(Halt::Astray)?;
+    let listing = cluster.traps.stall(Point::after(Verb::List, "/decision/").by(participant));
+    let meanwhile = async {
+        cluster.reach(&decision).await?;
+        [coordinator, sequencer].into_iter().for_each(|node| cluster.slow_clock(node));
+        cluster.set_isolated(participant, true);
+        cluster.reach(&listing).await?;
+        drop(decision);
+        [coordinator, sequencer]
+            .into_iter()
+            .for_each(|node| cluster.process(node, |it| it.set_clock_speed(100)));
+        for _ in 0..12 {
+            cluster.run(coordinator, &[near, other].map(list).map(Action::Append)).await;
+        }
+        drop(listing);
+        cluster.sleep(secs(1)).await;
+        Ok(())
+    };
+    join!(payment.send(cluster), meanwhile).1
+}
+
+/// A participant with a fast clock gives a payment up, either before the sequencer has listed it or after.
+pub async fn a_payment_expires_as_it_is_proposed(cluster: &Cluster) -> Step {
+    let payment @ Payment { participant, .. } = Payment::cast(cluster)?;
+    let step = cluster.dice.pick(&["/log/", "/decision/"]);
+    let held = cluster.traps.stall(Point::before(Verb::Create, step));
+    let meanwhile = async {
+        cluster.reach(&held).await?;
+        cluster.sleep(millis(20)).await;
+        cluster.process(participant, |process| process.jump_clocks(millis(700), 0));
+        cluster.sleep(millis(100)).await;
+        drop(held);
+        Ok(())
+    };
+    join!(payment.send(cluster), meanwhile).1
+}
+
 /// A second payment is prepared on the first, which aborts before that prepare is durable.
 pub async fn an_abort_overtakes_a_vote(cluster: &Cluster) -> Step {
     let payment @ Payment { near, far, coordinator, .. } = Payment::cast(cluster)?;
-    let record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(coordinator));
+    let votes = cluster.traps.stall(Point::before(Verb::Create, "/log/"));
     let follower = [Action::Append(list(near)), Action::Append(list(far))];
     let meanwhile = async {
-        cluster.expect(async || !cluster.bucket.keys("/record/").is_empty()).await?;
-        let news = cluster.traps.stall(Point::before(Verb::List, "/summary/"));
-        let votes = cluster.traps.stall(Point::before(Verb::Create, "/log/"));
-        drop(record);
+        cluster.reach(&votes).await?;
+        // Half of the time that the first has for its votes.
+        cluster.sleep(millis(300)).await;
         join!(cluster.run(coordinator, &follower), async {
-            cluster.sleep(millis(100)).await;
-            drop(news);
-            cluster.sleep(millis(250)).await;
+            cluster.sleep(millis(350)).await;
             drop(votes);
         });
         Ok(())
     };
     join!(payment.send(cluster), meanwhile).1
+}
+
+/// The same, but the second is prepared before the log has begun to lag, so its participants wait on.
+pub async fn an_abort_overtakes_an_early_vote(cluster: &Cluster) -> Step {
+    let payment @ Payment { near, far, coordinator, .. } = Payment::cast(cluster)?;
+    let votes = cluster.traps.stall(Point::before(Verb::Create, "/log/"));
+    let follower = async {
+        cluster.sleep(millis(60) + cluster.dice.up_to(millis(60))).await;
+        cluster.run(coordinator, &[near, far].map(list).map(Action::Append)).await
+    };
+    let first = async {
+        payment.send(cluster).await;
+        drop(votes);
+    };
+    join!(first, follower);
+    Ok(())
 }
 
 /// The audit sees a payment on one side, and reads a third database. A write to that one must not
@@ -184,12 +271,14 @@ async fn abort_under_a_lock(cluster: &Cluster, cast: &Payment, first: &[Action],
     let meanwhile = async {
         cluster.reach(&prepare).await?;
         // Half of the time that the first has for its votes.
-        cluster.sleep(millis(300)).await;
+        cluster.sleep(millis(300) + cluster.dice.up_to(millis(90))).await;
         cluster.wires.set_cut(participant, coordinator, true);
         let heal = async {
             let aborted = cluster.expect(async || is_decided()).await;
-            cluster.wires.set_cut(participant, coordinator, false);
             drop(prepare);
+            // A participant whose log still lags would give the second up.
+            cluster.sleep(cluster.dice.up_to(millis(80))).await;
+            cluster.wires.set_cut(participant, coordinator, false);
             aborted
         };
         join!(cluster.run(coordinator, second), heal).1

@@ -92,20 +92,20 @@ pub async fn a_rewound_reservation_finds_a_later_ceiling(cluster: &Cluster) -> S
     .await
 }
 
-/// Runs `draw` on a database where a payment is prepared and its record held up. The future that it
+/// Runs `draw` on a database where a payment is prepared and its decision held up. The future that it
 /// is given ends once that payment has been aborted.
 async fn on_a_doomed_payment<'a>(
     cluster: &'a Cluster,
     draw: impl AsyncFnOnce(Tickets<'a>, LocalBoxFuture<'a, ()>) -> Step,
 ) -> Step {
-    let payment @ Payment { far, coordinator, participant, .. } = Payment::cast(cluster)?;
+    let payment @ Payment { far, participant, .. } = Payment::cast(cluster)?;
     let tickets = Tickets::create(cluster, participant, far).await?;
-    let record = cluster.traps.stall_one_key(Point::before(Verb::Create, "/record/").by(coordinator));
+    let decision = cluster.hold_decisions()?;
     let meanwhile = async {
-        cluster.reach(&record).await?;
+        cluster.reach(&decision).await?;
         let abort = async move {
             cluster.sleep(secs(2)).await;
-            drop(record);
+            drop(decision);
         };
         draw(tickets, Box::pin(abort)).await
     };

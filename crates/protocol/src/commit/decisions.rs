@@ -1,0 +1,221 @@
+//! What one node knows of decisions, and which of them it is still waiting for.
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use bucket::Bucket;
+use host::{Host, Instant, Map};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce};
+
+use super::{Inquiry, Proposal, set::TxnSet};
+use crate::{Decision, Incarnation, Term, TxnId};
+
+/// Decisions are kept between one and two of these. After that, the bucket still has them.
+const REMEMBER: Duration = Duration::from_secs(10);
+pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
+
+/// How long a coordinator waits for votes: the gap before a batch, and a few resent PUTs. Every other
+/// wait for a decision is a fraction or a multiple of this.
+pub(super) fn vote_deadline(bucket: &Bucket) -> Duration {
+    // The gap also widens when we have lost the bucket, which is no reason to keep others waiting.
+    let gap = if bucket.silence() < 0.5 { bucket.batch_gap() } else { Duration::ZERO };
+    (bucket.round_trip() * 6 + gap * 3).clamp(Duration::from_millis(600), LONGEST_VOTE_DEADLINE)
+}
+
+/// A transaction's decision, now or later.
+#[derive(Clone)]
+pub struct Outcome(Arc<(TxnId, SetOnce<Decision>, Instant)>);
+
+impl Outcome {
+    pub fn txn(&self) -> TxnId {
+        self.0.0
+    }
+
+    pub fn get(&self) -> Option<Decision> {
+        self.0.1.get().copied()
+    }
+
+    /// When this node began to wait for it.
+    fn since(&self) -> Instant {
+        self.0.2
+    }
+
+    pub async fn wait(&self) -> Decision {
+        *self.0.1.wait().await
+    }
+}
+
+/// A coordinator's sole right to propose a transaction. Dropping it is an abort.
+pub struct Ballot<'a> {
+    outcome: Outcome,
+    /// Until it is used.
+    decisions: Option<&'a Decisions>,
+}
+
+impl Ballot<'_> {
+    pub fn outcome(&self) -> Outcome {
+        self.outcome.clone()
+    }
+
+    /// Every participant has voted, and these are the dependencies that they named.
+    pub fn propose(mut self, depends_on: Vec<TxnId>) -> Proposal {
+        self.decisions = None;
+        Proposal { txn: self.outcome.txn(), depends_on }
+    }
+}
+
+impl Drop for Ballot<'_> {
+    fn drop(&mut self) {
+        self.decisions.inspect(|decisions| decisions.learn(self.outcome.txn(), Decision::Abort));
+    }
+}
+
+struct InDoubt {
+    outcome: Outcome,
+    /// It has been in doubt for longer than we have known of it.
+    is_inherited: bool,
+}
+
+#[derive(Default)]
+struct Known {
+    decisions: Map<TxnId, Decision>,
+    sealed: Map<Term, Arc<TxnSet>>,
+}
+
+#[derive(Default)]
+struct State {
+    in_doubt: Map<TxnId, InDoubt>,
+    /// The newer generation first.
+    known: [Known; 2],
+    aged_at: Instant,
+    next_serial: u64,
+}
+
+impl State {
+    fn get(&self, txn: TxnId) -> Option<Decision> {
+        let told = self.known.iter().find_map(|known| known.decisions.get(&txn).copied());
+        told.or_else(|| Some(self.sealed(txn.term)?.decide(txn)))
+    }
+
+    fn sealed(&self, term: Term) -> Option<&Arc<TxnSet>> {
+        self.known.iter().find_map(|known| known.sealed.get(&term))
+    }
+}
+
+pub struct Decisions {
+    host: Host,
+    bucket: Bucket,
+    state: Mutex<State>,
+    doubt: Notify,
+}
+
+impl Decisions {
+    pub fn new(host: &Host, bucket: &Bucket) -> Arc<Self> {
+        let (host, bucket) = (host.clone(), bucket.clone());
+        Arc::new(Self { host, bucket, state: Mutex::default(), doubt: Notify::new() })
+    }
+
+    pub fn vote_deadline(&self) -> Duration {
+        vote_deadline(&self.bucket)
+    }
+
+    /// Whether there has been time to resolve it, twice over, and still it has no decision.
+    pub fn is_stalled(&self, outcome: &Outcome) -> bool {
+        outcome.get().is_none() && self.host.now() - outcome.since() > self.vote_deadline() * 14 / 5
+    }
+
+    /// Gives a transaction its id. `coordinator` is this node.
+    pub fn begin(&self, term: Term, coordinator: Incarnation) -> Ballot<'_> {
+        let serial = {
+            let mut state = self.state.lock();
+            state.next_serial += 1;
+            state.next_serial
+        };
+        Ballot { outcome: self.watch(TxnId { term, coordinator, serial }), decisions: Some(self) }
+    }
+
+    /// From now on, this transaction gets a decision even if nobody tells us one.
+    pub fn watch(&self, txn: TxnId) -> Outcome {
+        let mut state = self.state.lock();
+        if let Some(watched) = state.in_doubt.get(&txn) {
+            return watched.outcome.clone();
+        }
+        let known = state.get(txn);
+        let outcome = Outcome(Arc::new((txn, SetOnce::new_with(known), self.host.now())));
+        if known.is_none() {
+            state.in_doubt.insert(txn, InDoubt { outcome: outcome.clone(), is_inherited: false });
+            if state.in_doubt.len() == 1 {
+                self.doubt.notify_one();
+            }
+        }
+        outcome
+    }
+
+    /// As [`Decisions::watch`], for a prepare in a dead node's log. It is overdue at once.
+    pub fn inherit(&self, txn: TxnId) -> Outcome {
+        let outcome = self.watch(txn);
+        self.state.lock().in_doubt.entry(txn).and_modify(|watched| watched.is_inherited = true);
+        outcome
+    }
+
+    /// Records a decision that the bucket implies, or always will.
+    pub fn learn(&self, txn: TxnId, decision: Decision) {
+        let mut state = self.state.lock();
+        let before = state.known[0].decisions.insert(txn, decision);
+        assert!(before.is_none_or(|before| before == decision), "{txn:?} has two decisions");
+        let watched = state.in_doubt.remove(&txn);
+        drop(state);
+        if let Some(watched) = watched {
+            let _ = watched.outcome.0.1.set(decision);
+        }
+    }
+
+    /// Records all the decisions of a sealed term. Returns how many of them we were waiting for.
+    pub(super) fn learn_term(&self, term: Term, committed: Arc<TxnSet>) -> usize {
+        let mut state = self.state.lock();
+        state.known[0].sealed.insert(term, committed.clone());
+        let awaited: Vec<_> = state.in_doubt.keys().copied().filter(|txn| txn.term == term).collect();
+        drop(state);
+        awaited.iter().for_each(|&txn| self.learn(txn, committed.decide(txn)));
+        awaited.len()
+    }
+
+    pub fn get(&self, txn: TxnId) -> Option<Decision> {
+        self.state.lock().get(txn)
+    }
+
+    pub fn is_sealed(&self, term: Term) -> bool {
+        self.state.lock().sealed(term).is_some()
+    }
+
+    /// The transactions without a decision, and how long we have waited for each.
+    pub fn in_doubt(&self) -> Vec<(TxnId, Duration)> {
+        let (now, state) = (self.host.now(), self.state.lock());
+        state.in_doubt.iter().map(|(&txn, watched)| (txn, now - watched.outcome.since())).collect()
+    }
+
+    pub(super) async fn some_in_doubt(&self) {
+        if self.state.lock().in_doubt.is_empty() {
+            self.doubt.notified().await;
+        }
+    }
+
+    /// What to ask each term's sequencer. One that `is_gone` is not worth any wait.
+    pub(super) fn inquiries(&self, is_gone: impl Fn(Incarnation) -> bool) -> Vec<Inquiry> {
+        let (now, deadline, mut state) = (self.host.now(), self.vote_deadline(), self.state.lock());
+        if now - state.aged_at > REMEMBER {
+            (state.known[1], state.aged_at) = (mem::take(&mut state.known[0]), now);
+        }
+        let mut inquiries = BTreeMap::new();
+        for (&txn @ TxnId { term, .. }, InDoubt { outcome, is_inherited }) in &state.in_doubt {
+            let waited = now - outcome.since();
+            let is_overdue = waited > deadline || *is_inherited || is_gone(txn.coordinator);
+            if is_overdue || waited > deadline * 2 / 5 || is_gone(term.sequencer) {
+                let new = || Inquiry { term, late: Vec::new(), overdue: Vec::new() };
+                let inquiry = inquiries.entry(term).or_insert_with(new);
+                if is_overdue { &mut inquiry.overdue } else { &mut inquiry.late }.push(txn);
+            }
+        }
+        inquiries.into_values().collect()
+    }
+}

@@ -1,0 +1,115 @@
+//! A term's objects in the bucket, and how anyone seals and trims them.
+//!
+//! Unlike in a node's own log, an object counts as soon as it is stored, whatever is missing before
+//! it. One seal is therefore not enough. The sequencer sends a position only when one of the [`WINDOW`]
+//! before it is known to be stored, so that many seals in a row after the last object stop it for ever.
+//!
+//! Anything before a stored object may be deleted, because that object repeats it. A late PUT or a slow
+//! sealer can fill a freed key again, which is harmless: only the last object, and the seals after it,
+//! mean anything, and those are never deleted.
+
+use std::collections::BTreeMap;
+
+use bucket::{
+    Bucket, Listed,
+    envelope::{self, Corrupt},
+};
+use bytes::Bytes;
+use futures::future::join_all;
+use host::broken;
+
+use super::set::TxnSet;
+use crate::{Position, Term, keys};
+
+/// Part of the stored format. A PUT of 80 ms over a gap of 10 ms needs 8, and each costs a sealer a PUT.
+pub(super) const WINDOW: u64 = 8;
+/// A sequencer that is still at work moves on while we list, so each try reaches one window further.
+const FURTHEST_REACH: u64 = 4;
+
+pub(crate) fn encode(term: Term, position: Position, listed: &TxnSet) -> Bytes {
+    envelope::wrap(&Some((term, position, listed)))
+}
+
+/// A seal is shorter than any other object, so a listing shows which is which.
+pub(crate) fn encode_seal() -> Bytes {
+    envelope::wrap(&None::<()>)
+}
+
+/// What an object lists, or `None` if it is a seal.
+pub(crate) fn decode(term: Term, position: Position, body: &[u8]) -> Result<Option<TxnSet>, Corrupt> {
+    let key = keys::decision(term, position);
+    match envelope::unwrap::<Option<(Term, Position, TxnSet)>>(&key, body)? {
+        Some((its_term, at, listed)) if (its_term, at) == (term, position) => Ok(Some(listed)),
+        None if body == encode_seal() => Ok(None),
+        _ => Err(Corrupt::new(&key, "it belongs at another key")),
+    }
+}
+
+/// What a listing shows of one term.
+#[derive(Default)]
+struct Survey {
+    occupied: Vec<Position>,
+    last_object: Option<Position>,
+}
+
+async fn survey(bucket: &Bucket, prefix: &str) -> BTreeMap<Term, Survey> {
+    let (mut terms, seal_size) = (BTreeMap::<_, Survey>::new(), encode_seal().len() as u64);
+    for Listed { key, size, .. } in bucket.list(prefix, None).await {
+        let Some((term, position)) = keys::parse_decision(&key) else { continue };
+        let survey = terms.entry(term).or_default();
+        survey.occupied.push(position);
+        if size != seal_size {
+            survey.last_object = Some(position);
+        }
+    }
+    terms
+}
+
+/// Ends a term, unless it has ended already, and returns all that it has committed.
+///
+/// Only a listing can show that the term has ended. Our seals may have gone into positions that had
+/// been trimmed, and then there is an object beyond them.
+pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt> {
+    let window = if broken("one-seal") { 1 } else { WINDOW };
+    let (mut tries, mut read) = (0, None::<(Position, TxnSet)>);
+    loop {
+        let Survey { occupied, last_object } =
+            survey(bucket, &keys::term(term)).await.remove(&term).unwrap_or_default();
+        let first = last_object.map_or(0, |last| last.0 + 1);
+        let free =
+            |count| (first..first + count).map(Position).filter(|it| occupied.binary_search(it).is_err());
+        let has_ended = free(window).next().is_none();
+        tries = FURTHEST_REACH.min(tries + 1);
+
+        let seals = free(if has_ended { 0 } else { window * tries });
+        let seals =
+            seals.map(async |position| bucket.create(&keys::decision(term, position), encode_seal()).await);
+        // The last object is read meanwhile, since it will probably still be the last.
+        let unread = last_object.filter(|&last| read.as_ref().is_none_or(|(position, _)| *position != last));
+        let reading = async { Some((unread?, bucket.get(&keys::decision(term, unread?)).await?)) };
+        if let (_, Some((position, body))) = tokio::join!(biased; join_all(seals), reading) {
+            read = decode(term, position, &body)?.map(|listed| (position, listed));
+        }
+        if has_ended || broken("no-last-listing") {
+            match read.take_if(|(position, _)| Some(*position) == last_object) {
+                Some((_, listed)) => return Ok(listed),
+                None if last_object.is_none() => return Ok(TxnSet::default()),
+                None => {}
+            }
+        }
+    }
+}
+
+/// Deletes what comes before the last object of each term under `prefix`.
+pub(crate) async fn trim(bucket: &Bucket, prefix: &str) {
+    let mut garbage = Vec::new();
+    for (term, Survey { occupied, last_object }) in survey(bucket, prefix).await {
+        let is_garbage = |&position: &Position| match last_object {
+            Some(last) if position <= last => position < last || broken("delete-last-decisions"),
+            _ => broken("delete-term-seals"),
+        };
+        garbage
+            .extend(occupied.into_iter().filter(is_garbage).map(|position| keys::decision(term, position)));
+    }
+    bucket.delete(garbage).await;
+}

@@ -1,0 +1,62 @@
+//! Deciding transactions that span shards.
+//!
+//! Each shard appends a *prepare* to its owner's log and releases its lock at once, so the next
+//! transaction builds on a change that may yet abort. It then *depends on* that one. When its prepare
+//! is durable a shard votes, naming the nearest undecided prepare that it depends on, and the
+//! coordinator sends the votes to a *sequencer* as a proposal.
+//!
+//! A sequencer is any node that is asked to be one. It writes a decision log, and one such log is a
+//! *term*. A transaction names its term in its id, and so in every prepare. The rule is:
+//!
+//! > **A transaction commits when an object of its term that lists it is stored.** The sequencer lists
+//! > it once it has every vote, and all that it depends on is listed.
+//!
+//! Every object repeats all that the term has listed so far. So one atomic write decides a whole chain
+//! of dependent transactions, a slow write is overtaken by the next, and the last object is all that a
+//! reader needs.
+//!
+//! A transaction has aborted once it can never be listed. Four parties can know that:
+//!
+//! - Its coordinator, if it gives up before proposing ([`Ballot`]).
+//! - A participant, if something that it depends on has aborted.
+//! - Its sequencer, which lets it *expire* when asked, unless it is listed ([`Sequencer`]).
+//! - Anyone who has sealed its term, and finds it missing from the last object ([`Resolver`]).
+//!
+//! Terms need no lease, and are not elected. Several may be open at once, as when a sequencer has been
+//! replaced or the network has split, because a dependency never crosses from one to another: the vote
+//! [waits](dependency) for that decision instead. Waiting is slow on a busy shard, so terms are numbered
+//! and each node uses the highest that it has heard of. Clocks only say when to ask, and when to seal.
+//!
+//! The failure that shaped this: when each coordinator decided its own transactions, finding one
+//! decision meant following dependencies through every node's records, and when one node stalled, all
+//! the others did that at once. `models/` checks these rules, and `journal/one-decision-log.md` has
+//! the comparison.
+
+mod decisions;
+pub(crate) mod log;
+mod resolver;
+mod sequencer;
+pub(crate) mod set;
+
+pub use decisions::{Ballot, Decisions, Outcome};
+use host::broken;
+pub use resolver::{Resolver, Sequencers};
+pub use sequencer::{Inquiry, Proposal, Report, Sequencer};
+
+use crate::{Decision, TxnId};
+
+/// There is no vote, because the prepare was built on one that has aborted.
+#[derive(Debug)]
+pub struct Doomed;
+
+/// What a vote for `txn` names, given the nearest prepare in the version that it ran on.
+pub async fn dependency(txn: TxnId, nearest: Option<&Outcome>) -> Result<Option<TxnId>, Doomed> {
+    let Some(nearest) = nearest else { return Ok(None) };
+    let decision = match nearest.get() {
+        Some(decision) => decision,
+        None if nearest.txn().term == txn.term => return Ok(Some(nearest.txn())),
+        None if broken("ignore-other-terms") => return Ok(None),
+        None => nearest.wait().await,
+    };
+    if decision == Decision::Commit || broken("vote-skips-aborted") { Ok(None) } else { Err(Doomed) }
+}

@@ -1,0 +1,137 @@
+//! Resolving transactions that are in doubt: ask their sequencer, and failing that, seal its term.
+//!
+//! Nobody waits out a lease. Sealing a healthy term is safe, and only aborts what was in flight, so a
+//! sequencer gets a fraction of a second to answer. Whatever the number of transactions in doubt, and
+//! however they depend on each other, one object then decides them all.
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use bucket::{Bucket, Class, envelope::Corrupt};
+use host::{Host, Map, Set, broken};
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+
+use super::{Decisions, Inquiry, Report, log, set::TxnSet};
+use crate::{Decision, Incarnation, Term, TxnId};
+
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+/// A term that is corrupt is read again this often, in case someone has restored it.
+const REREAD_EVERY: Duration = Duration::from_secs(10);
+
+/// The other nodes, as far as they can spare us from sealing a term.
+pub trait Sequencers: Clone + Send + Sync + 'static {
+    fn is_gone(&self, node: Incarnation) -> bool;
+    /// `None` if the term's sequencer does not answer promptly.
+    fn ask(&self, inquiry: Inquiry) -> impl Future<Output = Option<Report>> + Send;
+}
+
+/// How many transactions we went to the bucket for, by cause and sequencer.
+type Forced = BTreeMap<(&'static str, Incarnation), u64>;
+
+/// All that a term has committed, once it is sealed.
+type Sealing = Arc<SetOnce<Result<Arc<TxnSet>, Corrupt>>>;
+
+#[derive(Default)]
+struct State {
+    asking: Set<Term>,
+    sealing: Map<Term, Sealing>,
+    forced: Forced,
+}
+
+pub struct Resolver {
+    host: Host,
+    bucket: Bucket,
+    pub decisions: Arc<Decisions>,
+    state: Mutex<State>,
+}
+
+impl Resolver {
+    pub fn new(host: &Host, bucket: &Bucket, decisions: &Arc<Decisions>) -> Arc<Self> {
+        let (host, bucket, decisions) = (host.clone(), bucket.for_class(Class::Recovery), decisions.clone());
+        Arc::new(Self { host, bucket, decisions, state: Mutex::default() })
+    }
+
+    /// Finds the decisions of `txns` from the bucket alone, sealing the terms of any that we do not know.
+    pub async fn resolve(self: &Arc<Self>, txns: Vec<TxnId>) -> Result<Map<TxnId, Decision>, Corrupt> {
+        let (mut found, mut unknown) = (Map::default(), BTreeMap::<_, Vec<_>>::new());
+        for txn in txns {
+            match self.decisions.get(txn) {
+                Some(decision) => drop(found.insert(txn, decision)),
+                None => unknown.entry(txn.term).or_default().push(txn),
+            }
+        }
+        let cause = "it is prepared in a dead node's log";
+        let sealings: Vec<_> = unknown.keys().map(|&term| self.seal(term, cause)).collect();
+        for (txns, sealing) in unknown.values().zip(sealings) {
+            let committed = sealing.wait().await.clone()?;
+            found.extend(txns.iter().map(|&txn| (txn, committed.decide(txn))));
+        }
+        Ok(found)
+    }
+
+    /// Resolves whatever this node has waited too long for.
+    pub async fn resolve_late(self: Arc<Self>, sequencers: impl Sequencers) {
+        loop {
+            self.decisions.some_in_doubt().await;
+            self.host.sleep(CHECK_EVERY).await;
+            for inquiry in self.decisions.inquiries(|node| sequencers.is_gone(node)) {
+                if self.state.lock().asking.insert(inquiry.term) {
+                    self.host.duty(self.clone().inquire(inquiry, sequencers.clone()));
+                }
+            }
+        }
+    }
+
+    async fn inquire(self: Arc<Self>, inquiry: Inquiry, sequencers: impl Sequencers) {
+        let (term, asked) = (inquiry.term, [&inquiry.late[..], &inquiry.overdue].concat());
+        let report = sequencers.ask(inquiry).await;
+        self.state.lock().asking.remove(&term);
+        let cause = match report {
+            Some(Report { decided, is_stuck }) => {
+                decided.into_iter().for_each(|(txn, decision)| self.decisions.learn(txn, decision));
+                if !is_stuck || broken("endless-trust") {
+                    return;
+                }
+                "its sequencer is stuck"
+            }
+            None if sequencers.is_gone(term.sequencer) => "its sequencer is gone",
+            None => "its sequencer is silent",
+        };
+        if asked.iter().any(|&txn| self.decisions.get(txn).is_none()) {
+            self.seal(term, cause);
+        }
+    }
+
+    /// All who want a term sealed share one attempt, which goes on though they stop waiting.
+    fn seal(self: &Arc<Self>, term: Term, cause: &'static str) -> Sealing {
+        let start = || {
+            let (resolver, sealing) = (self.clone(), Sealing::default());
+            let result = sealing.clone();
+            self.host.duty(async move {
+                let sealed = log::seal(&resolver.bucket, term).await.map(Arc::new);
+                let _ = result.set(sealed.clone());
+                match sealed {
+                    Ok(committed) => {
+                        let count = resolver.decisions.learn_term(term, committed) as u64;
+                        if count > 0 {
+                            *resolver.state.lock().forced.entry((cause, term.sequencer)).or_default() +=
+                                count;
+                        }
+                    }
+                    Err(error) => {
+                        tracing::error!(%error, "transactions stay in doubt");
+                        resolver.host.sleep(REREAD_EVERY).await;
+                    }
+                }
+                resolver.state.lock().sealing.remove(&term);
+            });
+            sealing
+        };
+        self.state.lock().sealing.entry(term).or_insert_with(start).clone()
+    }
+
+    /// What has been forced since the last call.
+    pub fn take_forced(&self) -> Forced {
+        mem::take(&mut self.state.lock().forced)
+    }
+}

@@ -1,0 +1,306 @@
+//! Listing proposals in a term's log, which is the only way for a transaction to commit.
+//!
+//! Nobody else writes a term's objects, and a term dies with its sequencer's memory. So a promise
+//! never to list a transaction is an abort, and needs no write to the bucket.
+
+use std::{collections::VecDeque, mem, sync::Arc};
+
+use bucket::{Bucket, Class, Created};
+use host::{Host, Instant, Map, broken};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use super::{
+    decisions::{LONGEST_VOTE_DEADLINE, vote_deadline},
+    log::{self, WINDOW},
+    set::TxnSet,
+};
+use crate::{Decision, Incarnation, Position, Term, Tuning, TxnId, keys, pacer::Pacer};
+
+/// The open term, and the one before it, whose last transactions may still be on their way.
+const TERMS_KEPT: usize = 2;
+/// Each takes about 20 bytes of every object, and every restart of a node makes a new one.
+const MOST_COORDINATORS: usize = 2048;
+
+/// Every prepare of `txn` is durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub txn: TxnId,
+    pub depends_on: Vec<TxnId>,
+}
+
+/// A question about transactions of one term whose decisions are late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inquiry {
+    pub term: Term,
+    pub late: Vec<TxnId>,
+    /// These are to expire, unless they are listed.
+    pub overdue: Vec<TxnId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub decided: Vec<(TxnId, Decision)>,
+    /// Only sealing the term will decide the rest.
+    pub is_stuck: bool,
+}
+
+type Announce = Box<dyn Fn(TxnId, Decision) + Send + Sync>;
+
+/// What a sequencer's terms share.
+struct Context {
+    host: Host,
+    bucket: Bucket,
+    tuning: Tuning,
+    announce: Announce,
+}
+
+pub struct Sequencer {
+    context: Arc<Context>,
+    me: Incarnation,
+    /// Oldest first.
+    terms: Mutex<VecDeque<Arc<TermWriter>>>,
+}
+
+impl Sequencer {
+    /// `announce` is given each decision, for the transaction's coordinator.
+    pub fn new(host: &Host, bucket: &Bucket, me: Incarnation, tuning: &Tuning, announce: Announce) -> Self {
+        let (host, bucket, tuning) = (host.clone(), bucket.for_class(Class::Commit), tuning.clone());
+        Self { context: Arc::new(Context { host, bucket, tuning, announce }), me, terms: Mutex::default() }
+    }
+
+    /// The term for new transactions, unless our writes are not getting through. Its number is at
+    /// least `least`, which is also how a caller tells us that a term has been sealed.
+    pub fn open_term(&self, least: u64) -> Option<Term> {
+        let mut terms = self.terms.lock();
+        if terms.iter().any(|writer| writer.is_lagging(&writer.state.lock())) {
+            return None;
+        }
+        let last = terms.back();
+        if let Some(writer) = last.filter(|writer| writer.has_room() && writer.term.number >= least) {
+            return Some(writer.term);
+        }
+        let unused = last.map_or(Some(0), |writer| writer.term.number.checked_add(1))?;
+        let term = Term { number: unused.max(least), sequencer: self.me };
+        terms.push_back(TermWriter::start(&self.context, term));
+        if terms.len() > TERMS_KEPT {
+            terms.pop_front().inspect(|oldest| oldest.end());
+        }
+        Some(term)
+    }
+
+    pub fn propose(&self, proposal: Proposal) {
+        self.writer(proposal.txn.term).inspect(|writer| writer.propose(proposal));
+    }
+
+    pub fn report(&self, inquiry: Inquiry) -> Report {
+        match self.writer(inquiry.term) {
+            Some(writer) => writer.report(inquiry),
+            None => Report { decided: Vec::new(), is_stuck: true },
+        }
+    }
+
+    /// Whether more proposals are likely, so that leaving now would abort some transactions.
+    pub fn is_in_use(&self) -> bool {
+        let since = |at| self.context.host.now() - at < vote_deadline(&self.context.bucket) / 2;
+        self.terms.lock().iter().any(|writer| writer.state.lock().sent_at.is_some_and(since))
+    }
+
+    fn writer(&self, term: Term) -> Option<Arc<TermWriter>> {
+        self.terms.lock().iter().find(|writer| writer.term == term).cloned()
+    }
+}
+
+/// A transaction that is listed, and not yet known to be in a stored object.
+struct Unstored {
+    txn: TxnId,
+    first_position: Position,
+    listed_at: Instant,
+}
+
+#[derive(Default)]
+struct State {
+    listed: TxnSet,
+    committed: TxnSet,
+    expired: TxnSet,
+    /// Oldest first.
+    unstored: VecDeque<Unstored>,
+    /// Proposals, each under one dependency that is not listed. The older generation is forgotten in time.
+    waiting: [Map<TxnId, Vec<Proposal>>; 2],
+    waiting_aged_at: Instant,
+    next: Position,
+    /// The position after the highest that is known to be stored.
+    stored_below: Position,
+    sent_at: Option<Instant>,
+    has_ended: bool,
+}
+
+impl State {
+    /// The commit rule. Lists a proposal if all that it depends on is listed, and then those that waited for it.
+    fn list(&mut self, proposal: Proposal, now: Instant) {
+        let mut proposals = vec![proposal];
+        while let Some(proposal @ Proposal { txn, .. }) = proposals.pop() {
+            if self.listed.contains(txn) || (self.expired.contains(txn) && !broken("list-expired")) {
+                continue;
+            }
+            let missing = proposal.depends_on.iter().find(|&&earlier| !self.listed.contains(earlier));
+            if let Some(&earlier) = missing.filter(|_| !broken("list-before-dependency")) {
+                self.waiting[0].entry(earlier).or_default().push(proposal);
+                continue;
+            }
+            self.listed.insert(txn);
+            self.unstored.push_back(Unstored { txn, first_position: self.next, listed_at: now });
+            proposals.extend(self.waiting.iter_mut().filter_map(|waiting| waiting.remove(&txn)).flatten());
+        }
+    }
+
+    fn decide(&mut self, txn: TxnId, is_overdue: bool) -> Option<Decision> {
+        if self.committed.contains(txn) {
+            return Some(Decision::Commit);
+        } else if self.listed.contains(txn) && !broken("expire-listed") {
+            return None;
+        } else if is_overdue || self.has_ended {
+            self.expired.insert(txn);
+        }
+        self.expired.contains(txn).then_some(Decision::Abort)
+    }
+}
+
+struct TermWriter {
+    context: Arc<Context>,
+    term: Term,
+    state: Mutex<State>,
+    work: Notify,
+    grew: Notify,
+}
+
+impl TermWriter {
+    fn start(context: &Arc<Context>, term: Term) -> Arc<Self> {
+        let (work, grew) = (Notify::new(), Notify::new());
+        let writer = Arc::new(Self { context: context.clone(), term, state: Mutex::default(), work, grew });
+        context.host.duty(writer.clone().write());
+        context.host.duty(writer.clone().trim());
+        writer
+    }
+
+    /// Each object carries every gap that an abort has left, so a term cannot go on for ever.
+    fn has_room(&self) -> bool {
+        let state = self.state.lock();
+        !state.has_ended
+            && state.listed.gaps() + state.expired.gaps() <= self.context.tuning.gaps_per_term
+            && state.listed.coordinators() <= MOST_COORDINATORS
+    }
+
+    fn is_lagging(&self, state: &State) -> bool {
+        let Context { host, bucket, .. } = &*self.context;
+        let oldest = state.unstored.front().filter(|_| !state.has_ended);
+        oldest.is_some_and(|oldest| host.now() - oldest.listed_at > vote_deadline(bucket) / 2)
+    }
+
+    fn end(&self) {
+        self.state.lock().has_ended = true;
+        self.work.notify_one();
+        self.grew.notify_one();
+    }
+
+    fn propose(&self, proposal: Proposal) {
+        let (now, txn, mut state) = (self.context.host.now(), proposal.txn, self.state.lock());
+        if state.has_ended {
+            let decision = state.decide(txn, true);
+            drop(state);
+            return decision.into_iter().for_each(|decision| (self.context.announce)(txn, decision));
+        }
+        if now - state.waiting_aged_at > LONGEST_VOTE_DEADLINE {
+            (state.waiting[1], state.waiting_aged_at) = (mem::take(&mut state.waiting[0]), now);
+        }
+        let was_idle = state.unstored.back().is_none_or(|last| last.first_position < state.next);
+        state.list(proposal, now);
+        if was_idle {
+            self.work.notify_one();
+        }
+    }
+
+    fn report(&self, Inquiry { late, overdue, .. }: Inquiry) -> Report {
+        let mut state = self.state.lock();
+        let asked =
+            late.into_iter().map(|txn| (txn, false)).chain(overdue.into_iter().map(|txn| (txn, true)));
+        let asked = asked.filter(|(txn, _)| txn.term == self.term);
+        let decided =
+            asked.filter_map(|(txn, is_overdue)| Some((txn, state.decide(txn, is_overdue)?))).collect();
+        Report { decided, is_stuck: state.has_ended || self.is_lagging(&state) }
+    }
+
+    async fn write(self: Arc<Self>) {
+        let Context { host, bucket, tuning, .. } = &*self.context;
+        let mut pacer = Pacer::new(tuning.batch_window);
+        loop {
+            let due = {
+                let state = self.state.lock();
+                if state.has_ended {
+                    return;
+                }
+                let in_window = state.next.0 < state.stored_below.0 + WINDOW;
+                state.unstored.back().filter(|_| in_window).map(|last| match state.sent_at {
+                    // There is nothing new, but another key may be quicker than one that hangs.
+                    Some(sent_at) if last.first_position < state.next => {
+                        pacer.next_send(bucket).max(sent_at + bucket.round_trip() * 3 / 2)
+                    }
+                    _ => pacer.next_send(bucket),
+                })
+            };
+            match (due, host.now()) {
+                (None, _) => self.work.notified().await,
+                (Some(due), now) if now < due => drop(host.timeout(due - now, self.work.notified()).await),
+                // These transactions are a tenth of the load, and wait twice for the bucket.
+                (Some(_), now) => pacer.sent(now, 3 * self.send(now)),
+            }
+        }
+    }
+
+    /// Starts the PUT of the next position. Returns how many transactions it is the first to list.
+    fn send(self: &Arc<Self>, now: Instant) -> usize {
+        let mut state = self.state.lock();
+        let position = state.next;
+        (state.next, state.sent_at) = (position.next(), Some(now));
+        let (writer, body) = (self.clone(), log::encode(self.term, position, &state.listed));
+        self.context.host.duty(async move {
+            if broken("listed-is-commit") {
+                writer.stored(position);
+            }
+            match writer.context.bucket.create(&keys::decision(writer.term, position), body).await {
+                Created::Ours => writer.stored(position),
+                Created::Taken(_) => writer.end(),
+            }
+        });
+        state.unstored.iter().rev().take_while(|it| it.first_position == position).count()
+    }
+
+    fn stored(&self, position: Position) {
+        let (mut state, mut committed) = (self.state.lock(), Vec::new());
+        state.stored_below = state.stored_below.max(position.next());
+        while let Some(Unstored { txn, .. }) = state.unstored.pop_front_if(|it| it.first_position <= position)
+        {
+            state.committed.insert(txn);
+            committed.push(txn);
+        }
+        drop(state);
+        committed.into_iter().for_each(|txn| (self.context.announce)(txn, Decision::Commit));
+        self.work.notify_one();
+        self.grew.notify_one();
+    }
+
+    /// Keeps the term short, so that a sealer can list it in one request.
+    async fn trim(self: Arc<Self>) {
+        let Context { host, bucket, tuning, .. } = &*self.context;
+        loop {
+            self.grew.notified().await;
+            host.sleep(tuning.trim_every).await;
+            let has_ended = self.state.lock().has_ended;
+            log::trim(&bucket.for_class(Class::Background), &keys::term(self.term)).await;
+            if has_ended {
+                return;
+            }
+        }
+    }
+}

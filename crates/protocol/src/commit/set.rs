@@ -1,0 +1,67 @@
+//! Sets of transactions that stay small however many they hold.
+//!
+//! A coordinator numbers its transactions in order, and nearly all of them commit. So a set is a few
+//! ranges for each coordinator, and grows only by the gaps that aborts leave.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Decision, Incarnation, TxnId};
+
+/// For each coordinator, disjoint ranges of serial numbers from start to end (exclusive).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TxnSet(BTreeMap<Incarnation, BTreeMap<u64, u64>>);
+
+impl TxnSet {
+    pub fn contains(&self, txn: TxnId) -> bool {
+        let range = self.0.get(&txn.coordinator).and_then(|ranges| ranges.range(..=txn.serial).next_back());
+        range.is_some_and(|(_, &end)| txn.serial < end)
+    }
+
+    pub fn insert(&mut self, txn: TxnId) {
+        let ranges = self.0.entry(txn.coordinator).or_default();
+        let (mut start, mut end) = (txn.serial, txn.serial.saturating_add(1));
+        while let Some((&touching, &its_end)) = ranges.range(..=end).next_back().filter(|(_, e)| **e >= start)
+        {
+            ranges.remove(&touching);
+            (start, end) = (start.min(touching), end.max(its_end));
+        }
+        ranges.insert(start, end);
+    }
+
+    /// What it takes to store, beyond one range for each coordinator.
+    pub fn gaps(&self) -> usize {
+        self.0.values().map(|ranges| ranges.len().saturating_sub(1)).sum()
+    }
+
+    pub fn coordinators(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The decision of `txn`, if this is what the last object of its sealed term lists.
+    pub fn decide(&self, txn: TxnId) -> Decision {
+        if self.contains(txn) { Decision::Commit } else { Decision::Abort }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::Term;
+
+    #[test]
+    fn it_agrees_with_a_plain_set() {
+        let term = Term { sequencer: Incarnation(9), number: 0 };
+        let txn = |number: u64| TxnId { term, coordinator: Incarnation(number % 2), serial: number / 2 };
+        let (mut set, mut plain) = (TxnSet::default(), BTreeSet::new());
+        for number in (0..200).map(|step| step * 73 % 200) {
+            set.insert(txn(number));
+            plain.insert(number);
+            assert!((0..210).all(|number| set.contains(txn(number)) == plain.contains(&number)));
+        }
+        assert_eq!(set.gaps(), 0);
+    }
+}
