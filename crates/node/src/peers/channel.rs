@@ -22,7 +22,7 @@ use super::large::Heading;
 use crate::message::{Bid, Notice, Patience, Request, Response, Task};
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
-const PREAMBLE: [u8; 8] = *b"BKBPEER\x07";
+const PREAMBLE: [u8; 8] = *b"BKBPEER\x08";
 /// Above the largest result and the largest pipeline.
 const LARGEST_FRAME: usize = 1 << 30;
 /// A buffer that has grown past this is not kept.
