@@ -2,6 +2,23 @@
 
 One entry for each decision: the problem, what we tried and measured, and what we got wrong.
 
+Entries keep the words of their day. The code has since taken the ones that database engineers already use:
+
+| In older entries | Now |
+|---|---|
+| estate; winding up; executor | sealed log; log recovery; recovery owner |
+| keeper; roll-up; floor; last floor | compactor; segment; truncation point; final truncation point |
+| verdict; follows | decision; depends on |
+| walk, force | in-doubt resolution |
+| inquiry | decision query |
+| stand aside; strike off | cordon; remove |
+| `Life` | incarnation |
+| errand | single-flight task |
+| teller, news | decision broadcast |
+| copy, twin; insist | hedged request; retry |
+| door; detour | admission queue; relay |
+| goes round the log | bypasses the log |
+
 ## Committing
 
 - [An answer waits for two things, and shards keep no lists of waiters](tickets.md)

@@ -16,7 +16,7 @@ use host::{Host, Map};
 use node::{ClusterKey, Inspector};
 use pages::{PAGE_SIZE, PageError, SnapshotName};
 use parking_lot::Mutex;
-use protocol::{Audit, Epoch, ShardId, SnapshotId, Trouble, keys};
+use protocol::{Audit, Damage, Epoch, ShardId, SnapshotId, keys};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
@@ -246,8 +246,8 @@ impl DatabaseChecker {
     /// Whether there is a database by this name.
     async fn check(&self, shard: &ShardId, file: PathBuf) -> anyhow::Result<bool> {
         let (image, version) = self.inspector.recover(shard).await.map_err(|trouble| match trouble {
-            Trouble::Missing(key) => PageError::Missing(key),
-            Trouble::Corrupt(corrupt) => PageError::Corrupt(corrupt),
+            Damage::Missing(key) => PageError::Missing(key),
+            Damage::Corrupt(corrupt) => PageError::Corrupt(corrupt),
         })?;
         self.audit.check_recovery(shard, version).map_err(PageError::Corrupt)?;
         if image.is_empty() {

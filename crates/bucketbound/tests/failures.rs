@@ -18,7 +18,7 @@ use lab::{
     history::{History, Outcome, Transaction, check, outages},
 };
 use node::Inspector;
-use protocol::{Decision, Entry, Incarnation, Member, Position, Roster, ShardId};
+use protocol::{Decision, Entry, IncarnationId, Member, Position, Roster, ShardId};
 use serde::Deserialize;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -152,8 +152,8 @@ async fn an_owner_paused_20_seconds_past_its_lease_serves_nothing_of_its_own() -
 async fn roster_at_rest(rig: &Rig) -> Result<Option<Roster>> {
     let well = "SELECT incarnation, node FROM pg_cluster.nodes WHERE trouble IS NULL";
     let member = |row: &Row| {
-        let member = Member { address: row.text(1)?.into(), aside: false, beat_at: Default::default() };
-        Some((Incarnation::parse(row.text(0)?)?, member))
+        let member = Member { address: row.text(1)?.into(), cordoned: false, beat_at: Default::default() };
+        Some((IncarnationId::parse(row.text(0)?)?, member))
     };
     let answers = insist(&mut connect(&rig.cluster, 0).await?, well).await?;
     let roster = Roster { live: answers[0].rows.iter().filter_map(member).collect(), ..Roster::default() };
@@ -161,12 +161,12 @@ async fn roster_at_rest(rig: &Rig) -> Result<Option<Roster>> {
     Ok((is_complete && rig.owners().await?[0] == Some(home(rig, &roster, "d0").0)).then_some(roster))
 }
 
-fn home(rig: &Rig, roster: &Roster, database: &str) -> (usize, Incarnation) {
+fn home(rig: &Rig, roster: &Roster, database: &str) -> (usize, IncarnationId) {
     let home = roster.home(&ShardId(database.into()), |_| true).expect("there are nodes");
     (machine_of(rig, roster, home), home)
 }
 
-fn machine_of(rig: &Rig, roster: &Roster, life: Incarnation) -> usize {
+fn machine_of(rig: &Rig, roster: &Roster, life: IncarnationId) -> usize {
     let is_there = |node: &usize| rig.wires.proxy_address(*node).to_string() == *roster.live[&life].address;
     rig.nodes().find(is_there).expect("it is one of ours")
 }
@@ -175,14 +175,14 @@ fn machine_of(rig: &Rig, roster: &Roster, life: Incarnation) -> usize {
 /// log, on `d0`, and in another, on `payee`, and implies `decision` for it. Gives its sequencer.
 async fn bucket_implies(
     rig: &Rig,
-    coordinator: Incarnation,
+    coordinator: IncarnationId,
     payee: &str,
     decision: Decision,
-) -> Result<Incarnation> {
+) -> Result<IncarnationId> {
     /// How a log object begins, unless it is a seal.
     #[derive(Deserialize)]
     enum Logged {
-        Batch { writer: Incarnation, _position: Position, entries: Vec<Entry> },
+        Batch { writer: IncarnationId, _position: Position, entries: Vec<Entry> },
     }
     let (host, store) = (Host::real(), Arc::new(rig.cluster.store()?));
     let bucket = Bucket::new(host.clone(), store.clone());

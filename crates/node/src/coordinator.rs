@@ -20,7 +20,7 @@ use futures::{
     stream,
 };
 use host::broken;
-use protocol::{Incarnation, Outcome, ShardId, TxnId};
+use protocol::{IncarnationId, Outcome, ShardId, TxnId};
 
 use crate::{
     life::Life,
@@ -60,7 +60,7 @@ impl Slowness {
 
 struct Locked {
     part: usize,
-    node: Incarnation,
+    node: IncarnationId,
     hold: Token,
     told: Told,
     /// How many of its statements come no later than the transaction's first error.

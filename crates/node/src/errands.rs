@@ -8,7 +8,7 @@ use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use host::{Instant, Map, Set, broken};
 use parking_lot::Mutex;
-use protocol::{Incarnation, keys};
+use protocol::{IncarnationId, keys};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -24,19 +24,19 @@ const PATIENCE: u32 = 10;
 
 /// The dead nodes whose logs peers are waiting for us to wind up, and how many times.
 #[derive(Default)]
-pub struct Errands(Mutex<Map<Incarnation, usize>>);
+pub struct Errands(Mutex<Map<IncarnationId, usize>>);
 
 impl Life {
     /// The reply of the first in line who can do it, unless that is us.
     async fn leave_to_others(
         self: &Arc<Self>,
-        dead: Incarnation,
-        mut passed_over: Set<Incarnation>,
+        dead: IncarnationId,
+        mut passed_over: Set<IncarnationId>,
     ) -> Option<Reply> {
         let mut patience = PATIENCE;
         let is_ours = || self.errands.0.lock().contains_key(&dead);
         loop {
-            let first = self.members.roster().executor(dead, |node| !passed_over.contains(&node));
+            let first = self.members.roster().recovery_owner(dead, |node| !passed_over.contains(&node));
             let node = first.filter(|&node| node != self.me && !is_ours())?;
             let began = self.host.now();
             let is_overdue = || self.is_overdue(began, patience);
@@ -60,7 +60,7 @@ impl Life {
     }
 
     /// Passes ourselves over as executor if we are stuck, since there may be nobody else waiting who would.
-    pub async fn call_for_help(self: &Arc<Self>, dead: Incarnation) -> Infallible {
+    pub async fn call_for_help(self: &Arc<Self>, dead: IncarnationId) -> Infallible {
         let began = self.host.now();
         self.unless(|| self.is_overdue(began, PATIENCE), pending::<()>()).await;
         self.leave_to_others(dead, Set::from_iter([self.me])).await;
@@ -68,7 +68,7 @@ impl Life {
     }
 
     /// Gives the number of the dead node's last floor, if another node has found it for us.
-    pub async fn delegate(self: &Arc<Self>, dead: Incarnation) -> Option<u64> {
+    pub async fn delegate(self: &Arc<Self>, dead: IncarnationId) -> Option<u64> {
         match self.leave_to_others(dead, Set::default()).await? {
             Reply::WoundUp { floor } => Some(floor),
             _ => None,
@@ -76,7 +76,7 @@ impl Life {
     }
 
     /// If an object is corrupt we reply `Done`, and the peer will find out why for itself.
-    pub async fn wind_up_for_peer(self: &Arc<Self>, dead: Incarnation) -> Result<Reply, Refusal> {
+    pub async fn wind_up_for_peer(self: &Arc<Self>, dead: IncarnationId) -> Result<Reply, Refusal> {
         if !self.bucket.is_answering() {
             return Err(Cause::BucketSlow.into());
         }
@@ -85,13 +85,13 @@ impl Life {
         self.host.duty(async move {
             *life.errands.0.lock().entry(dead).or_default() += 1;
             life.members.declare_gone(dead, "a peer says so");
-            let estate = life.estates.wind_up(dead, &Neighbourhood(&life)).await;
+            let estate = life.estates.recover(dead, &Neighbourhood(&life)).await;
             life.errands.0.lock().retain(|&errand, askers| {
                 *askers -= usize::from(errand == dead);
                 *askers > 0
             });
             let _ =
-                done.send(estate.map_or(Reply::Done, |estate| Reply::WoundUp { floor: estate.floor_number }));
+                done.send(estate.map_or(Reply::Done, |estate| Reply::WoundUp { floor: estate.point_number }));
         });
         let reply = self.unless(|| !self.bucket.is_answering(), reply).await.ok_or(Cause::BucketSlow)?;
         Ok(reply.map_err(|_| Cause::Fenced)?)

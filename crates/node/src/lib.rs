@@ -138,7 +138,7 @@ impl Node {
         mut config: Config,
     ) -> Arc<Self> {
         let budget = Budget::of(config.memory_bytes);
-        config.tuning.protocol.roll_up_bytes = budget.roll_up.min(config.tuning.protocol.roll_up_bytes);
+        config.tuning.protocol.compact_bytes = budget.roll_up.min(config.tuning.protocol.compact_bytes);
         // Some wait for pages. With more than this for each core, the rest would crowd the serving threads.
         config.front.long_runs = Some(budget.long_runs.min(4 * host.threads()));
         config.front.node = config.advertise.as_str().into();

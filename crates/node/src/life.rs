@@ -9,7 +9,9 @@ use bucket::Bucket;
 use front::Cancel;
 use futures::future::BoxFuture;
 use host::Host;
-use protocol::{Decisions, Estates, Incarnation, Keeper, Log, Members, Resolver, Sequencer, Ticket, TxnId};
+use protocol::{
+    Compactor, Decisions, IncarnationId, Log, LogRecovery, Members, Resolver, Sequencer, Ticket, TxnId,
+};
 
 use crate::{
     Shared,
@@ -30,14 +32,14 @@ pub struct Life {
     /// Stopped when the log ends, and all this life's duties with it.
     pub host: Host,
     pub bucket: Bucket,
-    pub me: Incarnation,
+    pub me: IncarnationId,
     pub log: Arc<Log>,
-    pub keeper: Arc<Keeper>,
+    pub keeper: Arc<Compactor>,
     pub members: Arc<Members>,
     pub decisions: Arc<Decisions>,
     pub resolver: Arc<Resolver>,
     pub sequencer: Sequencer,
-    pub estates: Estates,
+    pub estates: LogRecovery,
     pub peers: Peers,
     pub routes: Routes,
     pub owner: Owner,
@@ -51,7 +53,7 @@ impl Life {
     pub async fn begin(shared: &Arc<Shared>, aside: bool) -> Arc<Self> {
         let (host, bucket, tuning) =
             (shared.host.scope(), shared.bucket.clone(), &shared.config.tuning.protocol);
-        let me = Incarnation(host.random());
+        let me = IncarnationId(host.random());
         let log = Log::start(&host, &bucket, me, tuning);
         let members =
             Members::join(&host, &bucket, &log, shared.config.advertise.as_str().into(), aside).await;
@@ -64,9 +66,9 @@ impl Life {
             let resolver = Resolver::new(&host, &bucket, &decisions);
             Self {
                 shared: shared.clone(),
-                keeper: Keeper::start(&host, &bucket, &log, tuning),
+                keeper: Compactor::start(&host, &bucket, &log, tuning),
                 sequencer: Sequencer::new(&host, &bucket, me, tuning, announce),
-                estates: Estates::new(&host, &bucket, me, &resolver),
+                estates: LogRecovery::new(&host, &bucket, me, &resolver),
                 peers: Peers::default(),
                 routes: Routes::default(),
                 owner: Owner::new(&shared.budget),
@@ -103,7 +105,11 @@ impl Life {
         Token(self.host.random())
     }
 
-    pub async fn call(self: &Arc<Self>, node: Incarnation, request: Request) -> Result<Response, CallError> {
+    pub async fn call(
+        self: &Arc<Self>,
+        node: IncarnationId,
+        request: Request,
+    ) -> Result<Response, CallError> {
         match node == self.me {
             true => Ok(self.handle(request, None).await),
             false => self.call_peer(node, request).await,
@@ -114,7 +120,7 @@ impl Life {
     /// because only it knows whether a commit is already in flight.
     pub async fn call_cancellably(
         self: &Arc<Self>,
-        node: Incarnation,
+        node: IncarnationId,
         request: Request,
         cancel: &Cancel,
     ) -> Result<Response, CallError> {
@@ -124,7 +130,7 @@ impl Life {
         }
     }
 
-    pub fn tell(&self, node: Incarnation, notice: Notice) {
+    pub fn tell(&self, node: IncarnationId, notice: Notice) {
         if node == self.me { self.notice(notice) } else { self.peers.tell(node, notice) }
     }
 

@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use front::{Terms, tie_answers};
-use protocol::{Decision, Epoch, Incarnation, Inquiry, Proposal, Report, ShardId, Term, TxnId};
+use protocol::{
+    Decision, DecisionQuery, DecisionReport, Epoch, IncarnationId, Proposal, ShardId, Term, TxnId,
+};
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Drawn, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
@@ -45,7 +47,7 @@ pub struct Part {
     /// The interactive transaction that it belongs to.
     pub interactive: Option<Token>,
     /// The node that its client is connected to, if it leaves a pin that should go when that node does.
-    pub gateway: Option<Incarnation>,
+    pub gateway: Option<IncarnationId>,
 }
 
 impl Part {
@@ -146,7 +148,7 @@ pub struct Bid {
     pub may_run: Option<Duration>,
     /// Slow parts may run under this lock though its role may only read the shard, so it is lost if wanted.
     pub gives_way: bool,
-    pub coordinator: Incarnation,
+    pub coordinator: IncarnationId,
     /// The heat of the shard that will be locked last, unless that is this one.
     pub last: Option<Heat>,
 }
@@ -271,9 +273,9 @@ pub enum Request {
     Term {
         least: u64,
     },
-    Inquire(Inquiry),
+    Inquire(DecisionQuery),
     /// Wind this dead node's log up, for all of us.
-    WindUp(Incarnation),
+    WindUp(IncarnationId),
     Status {
         shards: usize,
     },
@@ -281,7 +283,7 @@ pub enum Request {
     /// Show that you reach the bucket.
     Confirm,
     /// These shards hash to you, and this node holds them. Not a notice, as a new link would drop that.
-    Holding(Incarnation, Vec<ShardId>),
+    Holding(IncarnationId, Vec<ShardId>),
 }
 
 impl Request {
@@ -354,7 +356,7 @@ pub enum Reply {
     Revision(u128),
     Sessions(front::Report),
     Term(Term),
-    Report(Report),
+    Report(DecisionReport),
     Snapshot(Epoch),
     WoundUp {
         floor: u64,
@@ -387,7 +389,7 @@ pub struct Response {
 /// Why there is no reply. Only after `Unknown` can anything have committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Refusal {
-    Elsewhere(Incarnation),
+    Elsewhere(IncarnationId),
     /// It has never had a lease.
     NoSuchShard(ShardId),
     /// It would have to wait for the bucket while its caller holds locks, or for its write rate.

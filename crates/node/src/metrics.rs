@@ -9,7 +9,7 @@ use std::{
 
 use bucket::ClassReport;
 use parking_lot::Mutex;
-use protocol::{Incarnation, ShardId};
+use protocol::{IncarnationId, ShardId};
 
 use crate::{
     Node,
@@ -54,7 +54,7 @@ struct Histogram {
 }
 
 /// A cause, and the node that it lies with.
-type Reason = (&'static str, Option<Incarnation>);
+type Reason = (&'static str, Option<IncarnationId>);
 
 #[derive(Default)]
 pub struct Metrics {
@@ -96,7 +96,7 @@ impl Metrics {
         *self.events.lock().entry((event, cause)).or_default() += times;
     }
 
-    pub fn took_over(&self, shard: &ShardId, cause: &'static str, from: Option<Incarnation>) {
+    pub fn took_over(&self, shard: &ShardId, cause: &'static str, from: Option<IncarnationId>) {
         self.takeovers.lock().entry((cause, from)).or_insert_with(|| (0, shard.clone())).0 += 1;
     }
 }

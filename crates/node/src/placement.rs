@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use host::{Instant, broken};
-use protocol::{Incarnation, Lease, Roster, ShardId};
+use protocol::{IncarnationId, Lease, Roster, ShardId};
 
 use crate::{
     life::Life,
@@ -79,7 +79,7 @@ impl Life {
     /// Tells each shard's new home that we hold it. Requests go there first from now on, and it would
     /// otherwise ask the bucket for each shard, at two round trips.
     pub fn tell_new_homes(self: &Arc<Self>, before: &Roster, after: &Roster) {
-        let mut strays: BTreeMap<Incarnation, Vec<ShardId>> = BTreeMap::new();
+        let mut strays: BTreeMap<IncarnationId, Vec<ShardId>> = BTreeMap::new();
         for shard in self.owner.shards.all() {
             let [old, new] = [before, after].map(|roster| roster.home(&shard.id, |_| true));
             if let Some(home) = new.filter(|&home| new != old && home != self.me) {
@@ -95,13 +95,13 @@ impl Life {
     }
 
     /// Never true of ourselves, as we have no link to ourselves.
-    fn can_take(&self, node: Incarnation) -> bool {
+    fn can_take(&self, node: IncarnationId) -> bool {
         self.peers.is_connected(node) && !self.is_silent(node)
     }
 
     /// The busiest shard whose move to a quiet node leaves that node quieter than us.
-    fn excess(&self, roster: &Roster, active: &[Active]) -> Option<(Arc<Shard>, Incarnation)> {
-        let others = roster.live.iter().filter(|(node, member)| !member.aside && self.can_take(**node));
+    fn excess(&self, roster: &Roster, active: &[Active]) -> Option<(Arc<Shard>, IncarnationId)> {
+        let others = roster.live.iter().filter(|(node, member)| !member.cordoned && self.can_take(**node));
         let mut loads: Vec<_> = others.map(|(&node, _)| (self.peers.load(node), node)).collect();
         let ours = self.owner.load() as f32;
         let mean =
@@ -123,7 +123,7 @@ impl Life {
     async fn hand_over(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
-        to: Incarnation,
+        to: IncarnationId,
         for_load: bool,
     ) -> Result<(), Refusal> {
         // A node that is cut off from the bucket still answers pings, and looks invitingly idle.
@@ -179,7 +179,7 @@ impl Life {
 
     /// Takes no more shards, and gives away those that are in use, busiest first.
     pub async fn hand_everything_over(self: &Arc<Self>) {
-        self.stand_aside(true).await;
+        self.cordon(true).await;
         let now = self.host.now();
         let mut shards = self.active_shards(now);
         shards.sort_by_key(|&(_, rate)| Reverse(rate as u32));

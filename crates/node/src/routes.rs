@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use front::{Cancel, no_room};
 use host::Map;
 use parking_lot::RwLock;
-use protocol::{Incarnation, ShardId};
+use protocol::{IncarnationId, ShardId};
 
 use crate::{
     life::Life,
@@ -23,7 +23,7 @@ const REDIRECTS: usize = 4;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Hint {
-    holder: Option<Incarnation>,
+    holder: Option<IncarnationId>,
     heat: Heat,
 }
 
@@ -46,7 +46,7 @@ impl Routes {
         }
     }
 
-    pub fn set_holder(&self, shard: &ShardId, holder: Option<Incarnation>) {
+    pub fn set_holder(&self, shard: &ShardId, holder: Option<IncarnationId>) {
         if self.hint(shard).holder != holder {
             self.update(shard, |hint| hint.holder = holder);
         }
@@ -64,7 +64,7 @@ impl Routes {
 }
 
 pub struct Route {
-    pub node: Incarnation,
+    pub node: IncarnationId,
     insist: bool,
 }
 
@@ -90,7 +90,7 @@ impl Life {
         task: Task,
         creates: bool,
         cancel: &Cancel,
-    ) -> Result<(Incarnation, Reply), Refusal> {
+    ) -> Result<(IncarnationId, Reply), Refusal> {
         let Route { mut node, mut insist } = self.route(shard);
         for _ in 0..REDIRECTS {
             let request = Request::Owner { shard: shard.clone(), task: task.clone(), creates, insist };

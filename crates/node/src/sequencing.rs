@@ -9,7 +9,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use host::{Instant, Set};
 use parking_lot::Mutex;
-use protocol::{Incarnation, Inquiry, Outcome, Report, Sequencers, ShardId, Term};
+use protocol::{DecisionQuery, DecisionReport, IncarnationId, Outcome, Sequencers, ShardId, Term};
 
 use crate::{
     life::Life,
@@ -27,7 +27,7 @@ pub struct Sequencing {
     highest: Mutex<Option<(Term, Instant)>>,
     renewing: Arc<tokio::sync::Mutex<()>>,
     /// The last sequencer that we gave up waiting for, and when.
-    unanswered: Mutex<Option<(Incarnation, Instant)>>,
+    unanswered: Mutex<Option<(IncarnationId, Instant)>>,
 }
 
 impl Sequencing {
@@ -88,7 +88,7 @@ impl Life {
                 |node| !passed_over.contains(&node) && self.peers.silent_for(node, now) < patience;
             let current = self.sequencing.term();
             let incumbent = current.map(|term| term.sequencer).filter(|&node| {
-                is_eligible(node) && roster.live.contains_key(&node) && !roster.stands_aside(node)
+                is_eligible(node) && roster.live.contains_key(&node) && !roster.is_cordoned(node)
             });
             // The first in line is where a shard without a name would be.
             let node = incumbent.or_else(|| roster.home(&ShardId("".into()), is_eligible)).unwrap_or(self.me);
@@ -121,7 +121,7 @@ impl Life {
     }
 
     /// A sequencer answers from memory, so it is not given long, and not that long twice running.
-    async fn ask_sequencer(self: &Arc<Self>, node: Incarnation, request: Request) -> Option<Reply> {
+    async fn ask_sequencer(self: &Arc<Self>, node: IncarnationId, request: Request) -> Option<Reply> {
         const ROUNDS: u32 = 4;
         let is_recent = |at| self.host.now() - at < self.decisions.vote_deadline();
         if self.sequencing.unanswered.lock().is_some_and(|(silent, at)| silent == node && is_recent(at)) {
@@ -141,7 +141,7 @@ impl Life {
     }
 
     /// Tells participants the decision of one of our transactions, however long after its client gave up.
-    pub fn proclaim(self: &Arc<Self>, outcome: Outcome, participants: Vec<Incarnation>) {
+    pub fn proclaim(self: &Arc<Self>, outcome: Outcome, participants: Vec<IncarnationId>) {
         let Some(decision) = outcome.get() else {
             let life = self.clone();
             return self.host.duty(async move {
@@ -160,11 +160,11 @@ impl Life {
 pub struct PeerSequencers(pub Arc<Life>);
 
 impl Sequencers for PeerSequencers {
-    fn is_gone(&self, node: Incarnation) -> bool {
+    fn is_gone(&self, node: IncarnationId) -> bool {
         self.0.members.roster().gone.contains(&node)
     }
 
-    async fn ask(&self, inquiry: Inquiry) -> Option<Report> {
+    async fn ask(&self, inquiry: DecisionQuery) -> Option<DecisionReport> {
         match self.0.ask_sequencer(inquiry.term.sequencer, Request::Inquire(inquiry)).await? {
             Reply::Report(report) => Some(report),
             _ => None,

@@ -55,7 +55,7 @@ pub struct Doubt {
 
 impl Life {
     pub fn trouble(&self) -> Option<String> {
-        let aside = self.members.roster().stands_aside(self.me);
+        let aside = self.members.roster().is_cordoned(self.me);
         let aside = aside.then(|| "it is shutting down, or cut off from its peers".into());
         self.check_health().err().map(|cause| cause.to_string()).or(aside)
     }

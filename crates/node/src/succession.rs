@@ -6,7 +6,7 @@ use front::Cancel;
 use futures::{StreamExt, future::join_all, stream};
 use host::{Instant, Set};
 use parking_lot::Mutex;
-use protocol::{Epoch, Incarnation, Neighbours, Rights, Roster, ShardId, TxnId};
+use protocol::{Epoch, IncarnationId, RecoveryPeers, Rights, Roster, ShardId, TxnId};
 
 use crate::{
     life::Life,
@@ -23,8 +23,8 @@ const PATIENCE_PER_NODE: Duration = Duration::from_millis(40);
 /// Our peers, as winding up and taking over see them.
 pub struct Neighbourhood<'a>(pub &'a Arc<Life>);
 
-impl Neighbours for Neighbourhood<'_> {
-    async fn delegate(&self, dead: Incarnation) -> Option<u64> {
+impl RecoveryPeers for Neighbourhood<'_> {
+    async fn delegate(&self, dead: IncarnationId) -> Option<u64> {
         // One that is no longer listed was wound up long ago.
         if self.0.members.roster().gone.contains(&dead) { self.0.delegate(dead).await } else { None }
     }
@@ -36,7 +36,7 @@ impl Neighbours for Neighbourhood<'_> {
 }
 
 impl Rights for Neighbourhood<'_> {
-    async fn is_gone(&self, holder: Incarnation) -> bool {
+    async fn is_gone(&self, holder: IncarnationId) -> bool {
         self.0.members.is_gone(holder).await
     }
 }
@@ -70,16 +70,16 @@ impl Life {
         }
     }
 
-    fn is_executor(&self, dead: Incarnation) -> bool {
-        self.members.roster().executor(dead, |_| true) == Some(self.me)
+    fn is_executor(&self, dead: IncarnationId) -> bool {
+        self.members.roster().recovery_owner(dead, |_| true) == Some(self.me)
     }
 
-    async fn execute_estate(self: &Arc<Self>, dead: Incarnation) -> Result<(), bucket::envelope::Corrupt> {
+    async fn execute_estate(self: &Arc<Self>, dead: IncarnationId) -> Result<(), bucket::envelope::Corrupt> {
         let neighbours = Neighbourhood(self);
         let wind_up = async {
             tokio::select! {
                 biased;
-                estate = self.estates.wind_up(dead, &neighbours) => estate,
+                estate = self.estates.recover(dead, &neighbours) => estate,
                 never = self.call_for_help(dead) => match never {},
             }
         };
@@ -103,7 +103,7 @@ impl Life {
             }
         }
         self.estates.collect(&estate).await?;
-        self.members.strike_off(dead).await;
+        self.members.remove(dead).await;
         tracing::info!(%dead, "collected a dead node's estate");
         Ok(())
     }
@@ -119,7 +119,7 @@ impl Life {
     /// A node on the smaller side of a partition gives its shards up, by ending its own log. It
     /// comes back standing aside, and takes no clients until it reaches most of its peers again.
     pub async fn watch_isolation(self: Arc<Self>) {
-        let mut cut_off = self.members.roster().stands_aside(self.me);
+        let mut cut_off = self.members.roster().is_cordoned(self.me);
         let mut in_majority_at = self.host.now();
         loop {
             self.host.sleep(Duration::from_millis(500)).await;
@@ -134,7 +134,7 @@ impl Life {
             if cut_off && with_us.len() > beyond.len() {
                 cut_off = false;
                 self.shared.front.reopen();
-                self.stand_aside(false).await;
+                self.cordon(false).await;
             } else if !cut_off && now - in_majority_at > patience {
                 return self.log.end(CUT_OFF);
             }
@@ -143,9 +143,15 @@ impl Life {
 
     /// The nodes that we reach, ourselves included, and those that live beyond our reach. One that is
     /// silent in the bucket too may simply be dead, so it counts against us only once we are `cut_off`.
-    fn sides(&self, roster: &Roster, now: Instant, cut_off: bool) -> (Vec<Incarnation>, Vec<Incarnation>) {
+    fn sides(
+        &self,
+        roster: &Roster,
+        now: Instant,
+        cut_off: bool,
+    ) -> (Vec<IncarnationId>, Vec<IncarnationId>) {
         let (mut with_us, mut beyond) = (vec![self.me], Vec::new());
-        for (&node, member) in roster.live.iter().filter(|(node, member)| **node != self.me && !member.aside)
+        for (&node, member) in
+            roster.live.iter().filter(|(node, member)| **node != self.me && !member.cordoned)
         {
             let silent_for = self.peers.silent_for(node, now);
             if silent_for < STILL_BEATING && self.peers.is_connected(node) {

@@ -13,11 +13,11 @@ use bytes::Bytes;
 use host::{Map, Set};
 
 use crate::{
-    Decision, Entry, Epoch, Incarnation, Lease, Position, ShardId, SnapshotId, Term, TxnId, Version,
     commit::{self, set::TxnSet},
-    entry::LogObject,
-    floor::Floor,
-    keys, rollup,
+    keys,
+    names::{Decision, Epoch, IncarnationId, Position, ShardId, Term, TxnId, Version},
+    ownership::{Lease, SnapshotId},
+    wal::{Entry, entry::LogObject, segment, truncation::TruncationPoint},
 };
 
 /// What one incarnation has left in the bucket.
@@ -25,17 +25,17 @@ use crate::{
 struct Trace {
     /// Whether each position holds a seal.
     positions: BTreeMap<Position, bool>,
-    newest_floor: Option<Floor>,
-    has_rollups: bool,
+    newest_point: Option<TruncationPoint>,
+    has_segments: bool,
 }
 
 #[derive(Default)]
 struct Tenures {
     leases: BTreeMap<Epoch, Lease>,
     /// The incarnations that have written entries, by epoch.
-    writers: BTreeMap<Epoch, Incarnation>,
+    writers: BTreeMap<Epoch, IncarnationId>,
     /// The newest version that an entry says had settled, and whose log that is in.
-    settled: Option<(Version, Incarnation)>,
+    settled: Option<(Version, IncarnationId)>,
     has_pages: bool,
 }
 
@@ -44,7 +44,7 @@ struct Tenures {
 pub struct Audit {
     /// The keys shown, sound or not.
     keys: Set<String>,
-    traces: BTreeMap<Incarnation, Trace>,
+    traces: BTreeMap<IncarnationId, Trace>,
     shards: BTreeMap<ShardId, Tenures>,
     /// Every prepare, with its decision if a log has noted it.
     prepares: Map<TxnId, Option<Decision>>,
@@ -91,14 +91,14 @@ impl Audit {
                         .extend(batch.decisions.iter().map(|&(txn, decision)| (txn, Some(decision))));
                 }
             }
-            "rollup" => {
-                trace.has_rollups = true;
-                self.note_entries(owner, &rollup::decode(key, number, body)?, Some(Decision::Commit));
+            "segment" => {
+                trace.has_segments = true;
+                self.note_entries(owner, &segment::decode(key, number, body)?, Some(Decision::Commit));
             }
-            "floor" => {
-                let floor = Floor::decode(key, body)?;
-                if trace.newest_floor.as_ref().is_none_or(|newest| newest.number < number) {
-                    trace.newest_floor = Some(floor);
+            "truncation" => {
+                let point = TruncationPoint::decode(key, body)?;
+                if trace.newest_point.as_ref().is_none_or(|newest| newest.number < number) {
+                    trace.newest_point = Some(point);
                 }
             }
             _ => return Ok(false),
@@ -106,7 +106,7 @@ impl Audit {
         Ok(true)
     }
 
-    fn note_entries(&mut self, writer: Incarnation, entries: &[Entry], decision: Option<Decision>) {
+    fn note_entries(&mut self, writer: IncarnationId, entries: &[Entry], decision: Option<Decision>) {
         for entry in entries {
             let tenures = self.shards.entry(entry.shard.clone()).or_default();
             tenures.writers.insert(entry.version.epoch, writer);
@@ -158,17 +158,23 @@ impl Audit {
         gaps.into_iter().chain(contradictions).map(|(key, problem)| Corrupt { key, problem }).collect()
     }
 
-    fn check_trace(&self, owner: Incarnation, trace: &Trace, need: &mut impl FnMut(String, &str)) {
-        if let Some(floor) = &trace.newest_floor {
-            floor.rollups.iter().for_each(|name| need(keys::rollup(owner, name.id), "a floor names it"));
-            if floor.estate.is_some() {
-                need(keys::position(owner, floor.position), "a floor says that it is the log's seal");
+    fn check_trace(&self, owner: IncarnationId, trace: &Trace, need: &mut impl FnMut(String, &str)) {
+        if let Some(point) = &trace.newest_point {
+            point
+                .segments
+                .iter()
+                .for_each(|name| need(keys::segment(owner, name.id), "a truncation point names it"));
+            if point.sealed_index.is_some() {
+                need(
+                    keys::position(owner, point.position),
+                    "a truncation point says that it is the log's seal",
+                );
             }
         } else if !self.keys.contains(&keys::position(owner, Position(0)))
-            && (trace.has_rollups || trace.positions.values().any(|&is_seal| is_seal))
-            && !self.keys.iter().any(|key| key.starts_with(&keys::floors(owner)))
+            && (trace.has_segments || trace.positions.values().any(|&is_seal| is_seal))
+            && !self.keys.iter().any(|key| key.starts_with(&keys::truncation_points(owner)))
         {
-            need(keys::floors(owner), "the start of the log has been deleted");
+            need(keys::truncation_points(owner), "the start of the log has been deleted");
         }
     }
 
@@ -225,9 +231,9 @@ impl Audit {
             return Ok(());
         };
         let trace = &self.traces[&writer];
-        let floor = trace.newest_floor.as_ref().map_or(0, |floor| floor.position.0);
-        let held = trace.positions.keys().filter(|position| position.0 >= floor);
-        let hole = (floor..=u64::MAX).zip(held).find(|(expected, found)| found.0 != *expected);
+        let point = trace.newest_point.as_ref().map_or(0, |point| point.position.0);
+        let held = trace.positions.keys().filter(|position| position.0 >= point);
+        let hole = (point..=u64::MAX).zip(held).find(|(expected, found)| found.0 != *expected);
         let key =
             hole.map_or_else(|| keys::snapshots(shard), |(hole, _)| keys::position(writer, Position(hole)));
         let (epoch, counter) = (settled.epoch.0, settled.counter);
@@ -243,10 +249,10 @@ mod tests {
     use super::*;
     use crate::commit::log::{encode, encode_seal};
 
-    const TERM: Term = Term { sequencer: Incarnation(1), number: 0 };
+    const TERM: Term = Term { sequencer: IncarnationId(1), number: 0 };
 
     fn txn(serial: u64) -> TxnId {
-        TxnId { term: TERM, coordinator: Incarnation(2), serial }
+        TxnId { term: TERM, coordinator: IncarnationId(2), serial }
     }
 
     /// The keys that are blamed, if the object at position n lists transactions 0 to n, and 2 is a seal.

@@ -7,8 +7,8 @@
 //! <hash>/db/<shard>/lease/<epoch>       newest first
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/log/<incarnation>/<position>   batches and seals
-//! <hash>/floor/<incarnation>/<number>
-//! <hash>/rollup/<incarnation>/<id>
+//! <hash>/truncation/<incarnation>/<number>
+//! <hash>/segment/<incarnation>/<id>
 //! <hash>/decision/<incarnation>/<term>/<position>   decisions and seals
 //! <hash>/probe/...                      for a moment, while a starting node tests the bucket
 //! ```
@@ -17,14 +17,14 @@ use std::fmt::Write;
 
 use bucket::spread;
 
-use crate::{Epoch, Incarnation, Position, ShardId, Term};
+use crate::names::{Epoch, IncarnationId, Position, ShardId, Term};
 
 pub const NODES: &str = "nodes/";
 const LAST_EPOCH: u64 = 9_999_999_999;
 /// A takeover reads one chunk per shard from each roll-up, so they lie under several prefixes.
-pub(crate) const ROLLUP_PREFIXES: u64 = 4;
+pub(crate) const SEGMENT_PREFIXES: u64 = 4;
 
-fn folder(kind: &str, owner: Incarnation, variant: u64) -> String {
+fn folder(kind: &str, owner: IncarnationId, variant: u64) -> String {
     format!("{}/{kind}/{owner}/", spread(format!("{kind}{owner}{variant}")))
 }
 
@@ -38,38 +38,38 @@ pub(crate) fn number(key: &str) -> Option<u64> {
 }
 
 /// The kind, owner and number in a key that is in one of an incarnation's folders.
-pub(crate) fn parse(key: &str) -> Option<(&str, Incarnation, u64)> {
+pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let [_, kind, owner, name] = key.split('/').collect::<Vec<_>>()[..] else { return None };
-    let radix = if kind == "rollup" { 16 } else { 10 };
-    Some((kind, Incarnation::parse(owner)?, u64::from_str_radix(name, radix).ok()?))
+    let radix = if kind == "segment" { 16 } else { 10 };
+    Some((kind, IncarnationId::parse(owner)?, u64::from_str_radix(name, radix).ok()?))
 }
 
-pub(crate) fn log(writer: Incarnation) -> String {
+pub(crate) fn log(writer: IncarnationId) -> String {
     folder("log", writer, 0)
 }
 
-pub(crate) fn position(writer: Incarnation, position: Position) -> String {
+pub(crate) fn position(writer: IncarnationId, position: Position) -> String {
     numbered(log(writer), position.0)
 }
 
-pub(crate) fn floors(writer: Incarnation) -> String {
-    folder("floor", writer, 0)
+pub(crate) fn truncation_points(writer: IncarnationId) -> String {
+    folder("truncation", writer, 0)
 }
 
-pub(crate) fn floor(writer: Incarnation, number: u64) -> String {
-    numbered(floors(writer), number)
+pub(crate) fn truncation_point(writer: IncarnationId, number: u64) -> String {
+    numbered(truncation_points(writer), number)
 }
 
-pub(crate) fn rollups(writer: Incarnation, variant: u64) -> String {
-    folder("rollup", writer, variant)
+pub(crate) fn segments(writer: IncarnationId, variant: u64) -> String {
+    folder("segment", writer, variant)
 }
 
-pub(crate) fn rollup(writer: Incarnation, id: u64) -> String {
-    format!("{}{id:016x}", rollups(writer, id % ROLLUP_PREFIXES))
+pub(crate) fn segment(writer: IncarnationId, id: u64) -> String {
+    format!("{}{id:016x}", segments(writer, id % SEGMENT_PREFIXES))
 }
 
 /// Holds all of a sequencer's terms.
-pub(crate) fn terms(sequencer: Incarnation) -> String {
+pub(crate) fn terms(sequencer: IncarnationId) -> String {
     folder("decision", sequencer, 0)
 }
 

@@ -1,52 +1,43 @@
-//! Logs, leases, decisions, settling, recovery and deletion: everything that makes the bucket the
-//! only referee. Nothing here knows SQL, sockets or the real clock, and a change is opaque bytes.
+//! The rules that make the bucket the only source of truth: logging, commit, recovery and ownership.
+//! Nothing here knows SQL, sockets or the real clock, and a change to a shard is opaque bytes.
 //!
-//! In the order a write meets them:
+//! Each folder opens with a lesson in its `mod.rs`. Read them in this order:
 //!
-//! - [`History`] holds a shard's versions, and says when one may be shown to a client.
-//! - [`Log`] makes entries durable, for all of an incarnation's shards together.
-//! - [`Sequencer`] decides cross-shard transactions. [`Decisions`] learns what it has decided, and
-//!   [`Resolver`] finds out when that is late. `commit/mod.rs` has the rule.
-//! - [`Keeper`] rolls the log up and deletes it, so that a takeover reads little.
-//! - [`Members`] watches heartbeats, [`Estates`] ends the logs of those that stop, and
-//!   [`Takeover`] claims and recovers their shards.
-//! - [`Audit`] checks a stopped cluster's objects against each other.
+//! - `wal/` makes changes durable ([`Log`]), says when a version may be shown to a client
+//!   ([`History`]), and keeps the log short ([`Compactor`]).
+//! - `commit/` decides transactions that span shards ([`Sequencer`]), and resolves those that are in
+//!   doubt ([`Resolver`]).
+//! - `recovery/` fences a dead node by sealing its log, and indexes what it left ([`LogRecovery`]).
+//! - `ownership/` moves a shard to a new owner, and rebuilds its state there ([`Takeover`]).
+//! - `membership/` guesses from heartbeats which nodes are dead ([`Members`]).
+//!
+//! Imports run one way: `ownership` uses `recovery`, which uses `wal`, which uses `commit`.
+//! `membership` uses only `wal`, and no other folder uses it, because safety never depends on its guesses.
+//! [`keys`] lists every object in the bucket, and [`Audit`] checks a stopped cluster's objects against
+//! each other.
+//!
+//! Assertions guard this node's own bookkeeping, and stay on in release builds: a node that stops costs
+//! seconds, and one that guesses can cost a payment. A damaged object is reported as an error instead.
 
 mod audit;
-mod beat;
 mod commit;
-mod entry;
-mod estate;
-mod floor;
-mod gate;
-mod history;
-mod keeper;
 pub mod keys;
-mod lease;
-mod log;
-mod members;
+mod membership;
 mod names;
+mod ownership;
 mod pacer;
-mod rollup;
-mod roster;
-mod seal;
-mod takeover;
+mod recovery;
 mod tuning;
+mod wal;
 
 pub use audit::Audit;
 pub use commit::{
-    Ballot, Decisions, Doomed, Inquiry, Outcome, Proposal, Report, Resolver, Sequencer, Sequencers,
-    dependency,
+    Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, Outcome, Proposal, Resolver, Sequencer,
+    Sequencers, dependency,
 };
-pub use entry::Entry;
-pub use estate::{Estate, Estates, Neighbours};
-pub use gate::{Durability, Gate};
-pub use history::{History, Rewound, Settlement, Ticket, Tip};
-pub use keeper::Keeper;
-pub use lease::{Lease, SnapshotId};
-pub use log::Log;
-pub use members::Members;
-pub use names::{Decision, Epoch, Incarnation, Position, ShardId, Term, TxnId, Version};
-pub use roster::{Member, Roster};
-pub use takeover::{Acquired, NotAcquired, Opened, Rights, Snapshots, Takeover, Trouble};
+pub use membership::{Member, Members, Roster};
+pub use names::{Decision, Epoch, IncarnationId, Position, ShardId, Term, TxnId, Version};
+pub use ownership::{Acquired, Lease, NotAcquired, Opened, Rights, SnapshotId, Snapshots, Takeover};
+pub use recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog};
 pub use tuning::Tuning;
+pub use wal::{Compactor, Durability, Entry, Gate, History, Log, Rewound, Settlement, Ticket, Tip};

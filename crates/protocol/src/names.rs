@@ -7,21 +7,21 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// One life of a node. Drawn at random, and so never reused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Incarnation(pub u64);
+pub struct IncarnationId(pub u64);
 
-impl Incarnation {
+impl IncarnationId {
     pub fn parse(text: &str) -> Option<Self> {
         u64::from_str_radix(text, 16).ok().map(Self)
     }
 }
 
-impl fmt::Display for Incarnation {
+impl fmt::Display for IncarnationId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
     }
 }
 
-impl fmt::Debug for Incarnation {
+impl fmt::Debug for IncarnationId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }
@@ -75,14 +75,14 @@ pub struct Version {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Term {
     pub number: u64,
-    pub sequencer: Incarnation,
+    pub sequencer: IncarnationId,
 }
 
 /// One attempt at a cross-shard transaction, naming the term that decides it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId {
     pub term: Term,
-    pub coordinator: Incarnation,
+    pub coordinator: IncarnationId,
     /// Counts all of the coordinator's transactions, so that decisions pack into ranges.
     pub serial: u64,
 }

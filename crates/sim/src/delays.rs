@@ -14,7 +14,7 @@ pub fn prepare(setup: &mut Setup) {
     setup.shape.pause = setup.shape.pause.clamp(millis(60), millis(250));
     (setup.pages, setup.cache_bytes) = (pages::Tuning::tiny(), 48 << 10);
     let (node, soon) = (&mut setup.node, millis(400));
-    node.protocol.roll_up_every = node.protocol.roll_up_every.min(soon);
+    node.protocol.compact_every = node.protocol.compact_every.min(soon);
     node.protocol.trim_every = node.protocol.trim_every.min(soon);
     node.collect_estates_after = node.collect_estates_after.min(soon);
     node.snapshot_after = node.snapshot_after.min(secs(1));

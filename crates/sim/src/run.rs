@@ -12,7 +12,7 @@ use crate::{Census, Cluster, Executor, STORIES, Setup, Weather, millis, secs};
 
 /// Promise 5.
 pub const RECOVERY_LIMIT: Duration = secs(30);
-/// A late write, a lease, and two attempts to collect an estate at the default pace.
+/// A late write, a lease, and two attempts to collect a sealed log at the default pace.
 const TIDYING_LIMIT: Duration = secs(180);
 
 /// What happens to a cluster. The seed decides everything that the story leaves open.
@@ -162,7 +162,7 @@ async fn calm(cluster: &Cluster) -> Result<(), String> {
     Ok(())
 }
 
-/// In the end every dead node's estate is collected, and no living node still stands aside.
+/// In the end every dead node's sealed log is collected, and no living node is still cordoned.
 pub async fn tidy(cluster: &Cluster) -> Result<(), String> {
     let left_over = || {
         let living = cluster.machines().filter_map(|node| cluster.status(node));

@@ -67,7 +67,7 @@ fn tuning(dice: &Dice) -> node::Tuning {
     let mut tuning = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
     if dice.chance(0.85) {
         let soon = || dice.any_scale(millis(50), secs(2));
-        tuning.protocol.roll_up_every = soon();
+        tuning.protocol.compact_every = soon();
         tuning.protocol.trim_every = soon();
         tuning.protocol.batch_window = millis(dice.pick(&[1, 10, 10, 40]));
         tuning.protocol.positions_in_flight = dice.pick(&[1, 3, 64, 64]);

@@ -58,7 +58,7 @@ pub type Census = BTreeMap<(Verb, &'static str), u64>;
 
 /// Parts of keys that tell the kinds of object apart.
 pub const KINDS: [&str; 8] =
-    ["/log/", "/floor/", "/rollup/", "/decision/", "/lease/", "/image/", "nodes/", "/db/"];
+    ["/log/", "/truncation/", "/segment/", "/decision/", "/lease/", "/image/", "nodes/", "/db/"];
 
 #[derive(Default)]
 struct Conditions {

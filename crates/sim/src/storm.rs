@@ -233,29 +233,29 @@ fn any_point(cluster: &Cluster) -> Point {
         0 => (Verb::Send, ""),
         1 => (Verb::Receive, ""),
         2..5 => (Verb::Create, dice.pick(&["/log/", "/decision/"])),
-        5..7 => (Verb::Create, dice.pick(&["/floor/", "/decision/", "/lease/", "/image/"])),
-        7 => (Verb::Put, dice.pick(&["/rollup/", "/db/", "nodes/"])),
+        5..7 => (Verb::Create, dice.pick(&["/truncation/", "/decision/", "/lease/", "/image/"])),
+        7 => (Verb::Put, dice.pick(&["/segment/", "/db/", "nodes/"])),
         8 => (Verb::Delete, dice.pick(&KINDS)),
         _ => (dice.pick(&[Verb::Get, Verb::List]), dice.pick(&KINDS)),
     };
     Point { side: dice.pick(&[Side::Before, Side::After]), ..Point::before(verb, about) }
 }
 
-/// Either side of a step of winding up a log, or of taking a shard over.
+/// Either side of a step of recovering a log, or of taking a shard over.
 pub fn recovery_point(cluster: &Cluster) -> Point {
     let (verb, about) = cluster.dice.pick(&[
-        (Verb::List, "/floor/"),
-        (Verb::Get, "/floor/"),
+        (Verb::List, "/truncation/"),
+        (Verb::Get, "/truncation/"),
         (Verb::List, "/log/"),
         (Verb::Get, "/log/"),
         (Verb::Get, "/decision/"),
         (Verb::List, "/decision/"),
-        (Verb::Create, "/floor/"),
+        (Verb::Create, "/truncation/"),
         (Verb::List, "/db/"),
         (Verb::Get, "/lease/"),
         (Verb::Create, "/lease/"),
         (Verb::Get, "/image/"),
-        (Verb::Get, "/rollup/"),
+        (Verb::Get, "/segment/"),
     ]);
     Point { side: cluster.dice.pick(&[Side::Before, Side::After]), ..Point::before(verb, about) }
 }

@@ -30,15 +30,15 @@ pub const VARIANTS: &[Variant] = &variants![
         storm_of_large_transactions;
     "trust-own-seal": "step over others' seals, to the first position that was free",
         a_write_lands_after_its_log_is_collected;
-    "no-floor-recheck": "trust our last floor without looking for a newer one",
-        a_sealer_sleeps_while_the_floor_rises;
-    "no-second-listing": "trust a last floor because its key was the newest when listed",
-        a_void_floor_takes_a_freed_key;
-    "snapshot-before-floor": "choose the snapshot first, then read the floors",
-        the_floor_rises_behind_a_listing;
-    "missing-is-end": "take a missing roll-up for the end of the log",
-        an_estate_is_collected_before_its_roll_up_is_read;
-    "floor-past-seal": "raise a dead log's floor over its seal, and delete all below",
+    "no-point-recheck": "trust our final truncation point without looking for a newer one",
+        a_sealer_sleeps_while_the_log_is_truncated;
+    "no-second-listing": "trust a final truncation point because its key was the newest when listed",
+        a_void_truncation_point_takes_a_freed_key;
+    "snapshot-before-point": "choose the snapshot first, then read the truncation points",
+        the_log_is_truncated_behind_a_listing;
+    "missing-is-end": "take a missing segment for the end of the log",
+        a_sealed_log_is_collected_before_its_segment_is_read;
+    "truncate-past-seal": "truncate a dead log past its seal, and delete all below",
         a_write_lands_after_its_log_is_collected;
     "delete-seal": "delete a seal with the rest of its log",
         a_write_lands_after_its_log_is_collected;
@@ -50,10 +50,10 @@ pub const VARIANTS: &[Variant] = &variants![
         two_successors_claim;
     "last-log-only": "replay only the previous epoch",
         storm;
-    "one-floor-first": "read only the previous holder's floor before choosing the snapshot",
-        an_estate_is_collected_before_its_floor_is_read;
-    "unnamed-rollups": "delete roll-ups before publishing the floor that no longer names them",
-        the_owner_dies_before_its_next_floor;
+    "one-point-first": "read only the previous holder's truncation point before choosing the snapshot",
+        a_sealed_log_is_collected_before_its_truncation_point_is_read;
+    "unnamed-segments": "delete segments before publishing the truncation point that no longer names them",
+        the_owner_dies_before_its_next_truncation;
     "no-confirm": "delete pages without confirming",
         a_deposed_owner_collects_under_its_successor;
     "confirm-then-list": "confirm before the snapshot that fixes the list of garbage",

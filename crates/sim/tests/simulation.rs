@@ -34,7 +34,7 @@ fn holds(story: Story, seeds: Range<u64>) -> Census {
 fn the_promises_hold_in_a_storm() {
     let census = holds(storm(), 0..1000);
     // Or the rules for deleting would not have been tested.
-    for kind in ["/log/", "/floor/", "/rollup/", "/decision/", "/image/", "/db/", "nodes/"] {
+    for kind in ["/log/", "/truncation/", "/segment/", "/decision/", "/image/", "/db/", "nodes/"] {
         assert!(census.contains_key(&(Verb::Delete, kind)), "nothing under {kind} was ever deleted");
     }
     assert!(census.contains_key(&(Verb::Get, "/decision/")), "no sealed term was ever read");

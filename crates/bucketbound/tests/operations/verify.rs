@@ -42,10 +42,10 @@ async fn wreck(dir: &Path) -> Result<Cluster> {
     rig.kill(2).await;
     rig.await_service().await;
     sleep(6 * SECOND).await;
-    // With no new floors, the logs grow long tails.
+    // With no new truncation points, the logs grow long tails.
     let silence = Faults { outage: Some(Outage::Silent), ..Faults::default() };
     for node in 0..2 {
-        rig.cluster.set_faults_on(node, "/floor/", silence).await?;
+        rig.cluster.set_faults_on(node, "/truncation/", silence).await?;
     }
     sleep(3 * SECOND).await;
     join_all(rig.nodes().map(|node| rig.kill(node))).await;
@@ -95,7 +95,8 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
     logs.sort_by_key(Vec::len);
     let (sealed, longest) = (&logs[0], &logs[2]);
 
-    let kinds = ["/log/", "/rollup/", "/floor/", "/decision/", "/lease/", "/image/", "/pages/", "nodes/"];
+    let kinds =
+        ["/log/", "/segment/", "/truncation/", "/decision/", "/lease/", "/image/", "/pages/", "nodes/"];
     for key in kinds.map(|kind| keys(kind).remove(0)).iter().chain([&sealed[0], &"cluster/key".into()]) {
         let sound = bucket.get(key).await.unwrap();
         let mut flipped = sound.to_vec();
@@ -108,14 +109,14 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
         bucket.put(key, sound).await;
     }
 
-    let floors_of_sealed = keys(&format!("/floor/{}/", sealed[0].split('/').nth(2).unwrap()));
-    // Beyond the floor, and with two seconds of log after it.
+    let points_of_sealed = keys(&format!("/truncation/{}/", sealed[0].split('/').nth(2).unwrap()));
+    // Beyond the truncation point, and with two seconds of log after it.
     let in_the_tail = longest[longest.len() / 2].clone();
     let losses = [
         (vec![in_the_tail.clone()], in_the_tail),
         (sealed.clone(), folder(&sealed[0])),
-        (floors_of_sealed.clone(), folder(&floors_of_sealed[0])),
-        (keys("/rollup/"), "/rollup/".into()),
+        (points_of_sealed.clone(), folder(&points_of_sealed[0])),
+        (keys("/segment/"), "/segment/".into()),
         (keys("/decision/"), "/decision/".into()),
         (keys("/db/large/lease/"), "/db/large/lease/".into()),
         (keys("/db/large/image/"), "/db/large/".into()),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Stats;
 
 /// Keys that fit none of these count as `other`.
-const KINDS: [&str; 8] = ["nodes", "log", "floor", "rollup", "decision", "lease", "image", "pages"];
+const KINDS: [&str; 8] = ["nodes", "log", "truncation", "segment", "decision", "lease", "image", "pages"];
 
 /// The answer to `GET /_census`.
 pub type Census = BTreeMap<String, Stats>;

@@ -58,7 +58,7 @@ impl Cold {
         for commits in [false, true].into_iter().cycle().take(2 * self.samples) {
             site::restart_all_empty(&cluster).await?;
             let pool = site::connect(&cluster, databases.len()).await?;
-            // Meanwhile they wind up their predecessors' logs, which is the takeover case's to time.
+            // Meanwhile they recover their predecessors' logs, which is the takeover case's to time.
             sleep(Duration::from_millis(600)).await;
             let firsts =
                 try_join_all(databases.iter().map(|database| first(&pool, database, commits))).await?;

@@ -55,8 +55,8 @@ impl Idle {
             1.0,
         );
         let leftovers =
-            ["log", "rollup"].iter().filter_map(|kind| idle.get(*kind)).map(|stats| stats.objects);
-        findings.note("log objects and roll-ups left", leftovers.sum::<u64>() as f64, "");
+            ["log", "segment"].iter().filter_map(|kind| idle.get(*kind)).map(|stats| stats.objects);
+        findings.note("log objects and segments left", leftovers.sum::<u64>() as f64, "");
         findings.note("peak resident memory of a node", site::peak_resident_bytes(cluster)? / MIB, "MiB");
         audit(&bench).await
     }

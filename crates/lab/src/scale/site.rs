@@ -140,11 +140,11 @@ pub async fn census_since(cluster: &Cluster, before: &Census) -> Result<Census> 
 pub async fn await_collection(cluster: &Cluster) -> Result<()> {
     for _ in 0..120 {
         sleep(Duration::from_secs(5)).await;
-        if census(cluster).await?.get("rollup").is_none_or(|rollups| rollups.objects == 0) {
+        if census(cluster).await?.get("segment").is_none_or(|segments| segments.objects == 0) {
             return Ok(());
         }
     }
-    bail!("some roll-ups are still there after ten minutes")
+    bail!("some segments are still there after ten minutes")
 }
 
 /// Of the node that has had the most.

@@ -48,7 +48,7 @@ pub struct Soak {
 /// What might grow, in the order of [`NAMES`].
 type Sample = [f64; 5];
 const NAMES: [(&str, &str); 5] = [
-    ("log objects and roll-ups", ""),
+    ("log objects and segments", ""),
     ("decisions", ""),
     ("all objects", ""),
     ("bucket bytes", "MiB"),
@@ -68,7 +68,7 @@ impl Soak {
         let pool = site::connect(&cluster, self.rate as usize).await?;
         let traffic = Traffic { pool, databases, rate: self.rate, reads: 0.0, skew: 0.0 };
 
-        // Long enough for the first takeover to find snapshots and roll-ups of every age.
+        // Long enough for the first takeover to find snapshots and segments of every age.
         traffic.run(self.duration / 10).await?;
         let first = take_over(&cluster, &traffic, 0).await?;
         findings.note("longest wait in a takeover at the start", first, "s");
@@ -123,7 +123,7 @@ async fn watch(cluster: &Cluster, duration: Duration) -> Result<Vec<Sample>> {
         for node in cluster.nodes() {
             resident = node.usage()?.resident_bytes.max(resident);
         }
-        let logs = objects("log") + objects("rollup");
+        let logs = objects("log") + objects("segment");
         let sample =
             [logs, objects("decision"), all.objects as f64, all.bytes as f64 / MIB, resident as f64 / MIB];
         if number % 12 == 0 {

@@ -6,8 +6,8 @@ use bucket::{Bucket, Rehearsal, Store};
 use host::Host;
 use pages::{CacheConfig, Image, PageStore};
 use protocol::{
-    Decisions, Estates, Incarnation, Neighbours, NotAcquired, Resolver, Rights, ShardId, Takeover, Trouble,
-    TxnId, Version, keys,
+    Damage, Decisions, IncarnationId, LogRecovery, NotAcquired, RecoveryPeers, Resolver, Rights, ShardId,
+    Takeover, TxnId, Version, keys,
 };
 use tracing::Instrument;
 
@@ -19,7 +19,7 @@ const CACHE_BYTES: usize = 256 << 20;
 pub struct Inspector {
     bucket: Bucket,
     pages: Arc<PageStore>,
-    estates: Estates,
+    estates: LogRecovery,
     /// What we seal here is sealed in memory only.
     pub resolver: Arc<Resolver>,
 }
@@ -27,15 +27,15 @@ pub struct Inspector {
 /// Takes every node for dead.
 struct Alone;
 
-impl Neighbours for Alone {
-    async fn delegate(&self, _: Incarnation) -> Option<u64> {
+impl RecoveryPeers for Alone {
+    async fn delegate(&self, _: IncarnationId) -> Option<u64> {
         None
     }
     async fn consult(&self, _: &[TxnId]) {}
 }
 
 impl Rights for Alone {
-    async fn is_gone(&self, _: Incarnation) -> bool {
+    async fn is_gone(&self, _: IncarnationId) -> bool {
         true
     }
 }
@@ -47,16 +47,16 @@ impl Inspector {
         let caches = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
         Self {
             pages: PageStore::new(host.clone(), bucket.clone(), caches),
-            estates: Estates::new(host, &bucket, Incarnation(host.random()), &resolver),
+            estates: LogRecovery::new(host, &bucket, IncarnationId(host.random()), &resolver),
             bucket,
             resolver,
         }
     }
 
     /// What the shard's next owner would serve. A name that has never had a lease is empty.
-    pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Trouble> {
+    pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Damage> {
         let (estates, snapshots) = (&self.estates, &Snapshotted(&self.pages));
-        match (Takeover { bucket: self.bucket.clone(), estates, snapshots, rights: &Alone, shard })
+        match (Takeover { bucket: self.bucket.clone(), recovery: estates, snapshots, rights: &Alone, shard })
             .inspect()
             .instrument(tracing::info_span!("in_memory_only"))
             .await
@@ -70,7 +70,7 @@ impl Inspector {
             Err(NotAcquired::Unreadable(trouble)) => Err(trouble),
             // No listing agreed with the leases.
             Err(NotAcquired::Contended | NotAcquired::Held(_)) => {
-                Err(Trouble::Missing(format!("{}, a lease or a snapshot,", keys::shard(shard))))
+                Err(Damage::Missing(format!("{}, a lease or a snapshot,", keys::shard(shard))))
             }
         }
     }

@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use bucket::Bucket;
 use futures::future::join_all;
 use host::{Host, Network};
-use protocol::{Incarnation, Members, ShardId};
+use protocol::{IncarnationId, Members, ShardId};
 use values::SqlError;
 
 use crate::{
@@ -37,7 +37,7 @@ pub struct Loan {
 }
 
 /// Its incarnation and address.
-type Node = (Incarnation, Arc<str>);
+type Node = (IncarnationId, Arc<str>);
 
 impl Visitor {
     pub fn new(host: &Host, bucket: &Bucket, network: Arc<dyn Network>) -> Self {

@@ -8,8 +8,8 @@ use host::{Map, broken};
 use pages::{Archive, Image, PageError, PageStore, SnapshotName};
 use parking_lot::RwLock;
 use protocol::{
-    Acquired, Epoch, History, NotAcquired, Opened, ShardId, SnapshotId, Snapshots, Takeover, Trouble,
-    Version, keys,
+    Acquired, Damage, Epoch, History, NotAcquired, Opened, ShardId, SnapshotId, Snapshots, Takeover, Version,
+    keys,
 };
 use tokio::sync::SetOnce;
 use values::SqlState;
@@ -123,7 +123,7 @@ impl Life {
     async fn acquire(self: &Arc<Self>, id: &ShardId, creates: bool) -> Result<Arc<Shard>, Refusal> {
         let takeover = Takeover {
             bucket: self.bucket.for_task(Class::Takeover),
-            estates: &self.estates,
+            recovery: &self.estates,
             snapshots: &Snapshotted(&self.shared.pages),
             rights: &Neighbourhood(self),
             shard: id,
@@ -203,14 +203,14 @@ impl Snapshots for Snapshotted<'_> {
         shard: &ShardId,
         listed: &[Listed],
         epoch: Epoch,
-    ) -> Result<Opened<Self::State>, Trouble> {
+    ) -> Result<Opened<Self::State>, Damage> {
         let prefix = keys::shard(shard);
         let (archive, image, note) = self.0.open(&prefix, listed, epoch.0).await.map_err(trouble)?;
         let version = note.map_or(Ok(Version::default()), |note| envelope::unwrap(&prefix, &note))?;
         Ok(Opened { id: archive.newest().map(Self::id), state: (archive, image), version })
     }
 
-    async fn unstage(&self, shard: &ShardId, logged: Bytes) -> Result<Bytes, Trouble> {
+    async fn unstage(&self, shard: &ShardId, logged: Bytes) -> Result<Bytes, Damage> {
         match pages::is_staged(&logged) {
             true => Box::pin(self.0.unstage(&keys::shard(shard), logged)).await.map_err(trouble),
             false => Ok(logged),
@@ -218,9 +218,9 @@ impl Snapshots for Snapshotted<'_> {
     }
 }
 
-fn trouble(error: PageError) -> Trouble {
+fn trouble(error: PageError) -> Damage {
     match error {
-        PageError::Missing(key) => Trouble::Missing(key),
+        PageError::Missing(key) => Damage::Missing(key),
         PageError::Corrupt(corrupt) => corrupt.into(),
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use host::{Instant, Map, broken};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::{Decision, Durability, Gate, Incarnation, Outcome, Tip, TxnId};
+use protocol::{Decision, Durability, Gate, IncarnationId, Outcome, Tip, TxnId};
 use values::{SqlError, SqlState};
 
 use super::{
@@ -51,7 +51,7 @@ pub struct Hold {
 pub struct Holds {
     held: Mutex<Map<Token, Hold>>,
     /// When each coordinator last let a lock lapse.
-    lapsed_at: Mutex<Map<Incarnation, Instant>>,
+    lapsed_at: Mutex<Map<IncarnationId, Instant>>,
 }
 
 impl Holds {

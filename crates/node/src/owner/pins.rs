@@ -10,7 +10,7 @@ use futures::FutureExt;
 use host::{Instant, Map};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::{Epoch, Incarnation, Outcome, Tip};
+use protocol::{Epoch, IncarnationId, Outcome, Tip};
 use sql::{Engine, RunOptions, Statement, Stop, schema_fingerprint};
 
 use super::{
@@ -37,7 +37,7 @@ pub struct Pin {
     pub basis: Basis,
     pub used_at: Instant,
     pub readers: Arc<Readers>,
-    pub gateway: Option<Incarnation>,
+    pub gateway: Option<IncarnationId>,
 }
 
 /// What shows that a pinned version is settled and confirmed.

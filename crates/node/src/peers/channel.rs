@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use front::UNCOUNTED_BYTES;
 use host::{Host, Instant};
 use parking_lot::Mutex;
-use protocol::Incarnation;
+use protocol::IncarnationId;
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -33,7 +33,7 @@ const TRICKLE: usize = 256;
 /// How a node introduces itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Card {
-    pub node: Incarnation,
+    pub node: IncarnationId,
     pub address: Arc<str>,
     pub aside: bool,
 }
@@ -41,9 +41,9 @@ pub struct Card {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame {
     /// From the caller, naming whom it expects. Sent again when its card changes.
-    Hello(Card, Incarnation),
+    Hello(Card, IncarnationId),
     /// From the callee, first and in answer to each ping, with its transactions per second.
-    Here(Incarnation, u32),
+    Here(IncarnationId, u32),
     Ping,
     /// With the time that the caller has left for it.
     Call(u64, Request, Option<Duration>),

@@ -6,7 +6,7 @@
 use std::{io, sync::Arc};
 
 use host::Stream;
-use protocol::Incarnation;
+use protocol::IncarnationId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
 
 use super::channel::Inbox;
@@ -17,7 +17,7 @@ pub const OPENING: [u8; 8] = *b"BKBRELAY";
 
 impl Life {
     /// A stream that leads to `peer`, or else soon ends. It goes through any node that we reach.
-    pub(super) async fn detour(&self, peer: Incarnation) -> Option<Box<dyn Stream>> {
+    pub(super) async fn detour(&self, peer: IncarnationId) -> Option<Box<dyn Stream>> {
         let roster = self.members.roster();
         let reached: Vec<_> = roster.live.keys().filter_map(|&node| self.direct_address(node)).collect();
         let relay = &reached[(self.host.random() as usize).checked_rem(reached.len())?];
@@ -30,7 +30,7 @@ impl Life {
 
     /// Serves a caller that has sent [`OPENING`], until either end hangs up.
     pub(super) async fn relay(&self, mut caller: Box<dyn Stream>) -> io::Result<()> {
-        let peer = Incarnation(caller.read_u64().await?);
+        let peer = IncarnationId(caller.read_u64().await?);
         let address = self.direct_address(peer).ok_or(io::ErrorKind::HostUnreachable)?;
         let callee = self.shared.network.connect(&address).await.or(Err(io::ErrorKind::HostUnreachable))?;
         let (mut from_caller, mut to_caller) = split(caller);
@@ -43,7 +43,7 @@ impl Life {
     }
 
     /// The address of a peer that is answering us without a detour.
-    fn direct_address(&self, node: Incarnation) -> Option<Arc<str>> {
+    fn direct_address(&self, node: IncarnationId) -> Option<Arc<str>> {
         let is_direct = self.peers.links.read().get(&node)?.is_direct();
         let address = self.members.roster().live.get(&node)?.address.clone();
         (is_direct && !self.is_silent(node)).then_some(address)

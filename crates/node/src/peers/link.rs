@@ -10,7 +10,7 @@ use std::{io, sync::Arc, time::Duration};
 use front::Cancel;
 use host::{ConnectError, Instant, Map, Stream, excused};
 use parking_lot::Mutex;
-use protocol::Incarnation;
+use protocol::IncarnationId;
 use tokio::sync::{Notify, oneshot};
 
 use super::{
@@ -196,7 +196,7 @@ impl Link {
     }
 
     /// Keeps the link up until the peer is gone.
-    pub async fn maintain(&self, life: &Life, peer: Incarnation, address: &str) {
+    pub async fn maintain(&self, life: &Life, peer: IncarnationId, address: &str) {
         let _closing = Closing { link: self, life, for_good: true };
         if let Err(cause) = self.stay_connected(life, peer, address).await {
             life.members.declare_gone(peer, cause);
@@ -205,7 +205,7 @@ impl Link {
 
     /// `Ok` once the peer has been given up for some other cause. A detour is dropped, with the calls
     /// on it, as soon as there is a direct way.
-    async fn stay_connected(&self, life: &Life, peer: Incarnation, address: &str) -> Result<(), Gone> {
+    async fn stay_connected(&self, life: &Life, peer: IncarnationId, address: &str) -> Result<(), Gone> {
         let mut next_dial = life.host.now();
         loop {
             let dialed = tokio::select! {
@@ -218,7 +218,7 @@ impl Link {
         }
     }
 
-    async fn take_detours(&self, life: &Life, peer: Incarnation, address: &str) -> Result<(), Gone> {
+    async fn take_detours(&self, life: &Life, peer: IncarnationId, address: &str) -> Result<(), Gone> {
         loop {
             life.host.sleep(HANG_UP_AFTER).await;
             if let Some(stream) = life.host.timeout(HANG_UP_AFTER, life.detour(peer)).await.flatten() {
@@ -230,7 +230,7 @@ impl Link {
     async fn hold(
         &self,
         life: &Life,
-        peer: Incarnation,
+        peer: IncarnationId,
         address: &str,
         stream: Box<dyn Stream>,
         path: Path,
@@ -249,7 +249,7 @@ impl Link {
     async fn converse(
         &self,
         life: &Life,
-        peer: Incarnation,
+        peer: IncarnationId,
         stream: Box<dyn Stream>,
         path: Path,
     ) -> io::Result<()> {
@@ -333,7 +333,7 @@ impl Link {
 /// so that one which ends at once is not dialed any faster than one which fails.
 async fn dial(
     life: &Life,
-    peer: Incarnation,
+    peer: IncarnationId,
     address: &str,
     next_dial: &mut Instant,
 ) -> Result<Option<Box<dyn Stream>>, Gone> {

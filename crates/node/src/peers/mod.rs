@@ -16,7 +16,7 @@ use incoming::Incoming;
 use large::Assembly;
 use link::Link;
 use parking_lot::RwLock;
-use protocol::{Decision, Incarnation};
+use protocol::{Decision, IncarnationId};
 use tokio::io::AsyncReadExt;
 
 use crate::{
@@ -41,11 +41,11 @@ pub enum CallError {
 
 #[derive(Default)]
 pub struct Peers {
-    links: RwLock<BTreeMap<Incarnation, Arc<Link>>>,
+    links: RwLock<BTreeMap<IncarnationId, Arc<Link>>>,
 }
 
 impl Peers {
-    pub fn tell(&self, node: Incarnation, notice: Notice) {
+    pub fn tell(&self, node: IncarnationId, notice: Notice) {
         let haste = match notice {
             Notice::Decided(_, Decision::Commit) | Notice::Propose(_) => Haste::Patient,
             _ => Haste::Urgent,
@@ -53,28 +53,28 @@ impl Peers {
         self.links.read().get(&node).inspect(|link| link.send_with(haste, &Frame::Notice(notice)));
     }
 
-    pub fn silent_for(&self, node: Incarnation, now: Instant) -> Duration {
+    pub fn silent_for(&self, node: IncarnationId, now: Instant) -> Duration {
         self.links.read().get(&node).map_or(Duration::ZERO, |link| link.silent_for(now))
     }
 
     /// A peer's transactions per second, when it last said.
-    pub fn load(&self, node: Incarnation) -> u32 {
+    pub fn load(&self, node: IncarnationId) -> u32 {
         self.links.read().get(&node).map_or(0, |link| link.load())
     }
 
-    pub fn is_connected(&self, node: Incarnation) -> bool {
+    pub fn is_connected(&self, node: IncarnationId) -> bool {
         self.links.read().get(&node).is_some_and(|link| link.is_connected())
     }
 }
 
 impl Life {
-    pub fn is_silent(&self, node: Incarnation) -> bool {
+    pub fn is_silent(&self, node: IncarnationId) -> bool {
         self.peers.silent_for(node, self.host.now()) >= link::SILENT_AFTER
     }
 
     pub async fn call_peer(
         self: &Arc<Self>,
-        node: Incarnation,
+        node: IncarnationId,
         request: Request,
     ) -> Result<Response, CallError> {
         self.call_peer_with(node, request, None).await
@@ -82,7 +82,7 @@ impl Life {
 
     pub async fn call_peer_with(
         self: &Arc<Self>,
-        node: Incarnation,
+        node: IncarnationId,
         request: Request,
         cancel: Option<&Cancel>,
     ) -> Result<Response, CallError> {
@@ -90,12 +90,12 @@ impl Life {
     }
 
     /// Starts keeping a link to a peer before anyone needs it.
-    pub fn dial(self: &Arc<Self>, node: Incarnation) {
+    pub fn dial(self: &Arc<Self>, node: IncarnationId) {
         self.link(node);
     }
 
     /// The link to a live peer, dialing it if this is the first we need of it.
-    fn link(self: &Arc<Self>, node: Incarnation) -> Option<Arc<Link>> {
+    fn link(self: &Arc<Self>, node: IncarnationId) -> Option<Arc<Link>> {
         if let Some(link) = self.peers.links.read().get(&node) {
             return Some(link.clone());
         }
@@ -114,7 +114,7 @@ impl Life {
 
     /// Waits a little for each peer to answer or refuse, so that our first routes are good.
     pub async fn greet_peers(self: &Arc<Self>) {
-        let settled = |node: &Incarnation| *node == self.me || self.peers.is_connected(*node);
+        let settled = |node: &IncarnationId| *node == self.me || self.peers.is_connected(*node);
         let deadline = self.host.now() + Duration::from_secs(1);
         while self.host.now() < deadline && !self.members.roster().live.keys().all(settled) {
             self.host.sleep(Duration::from_millis(10)).await;
@@ -127,13 +127,13 @@ impl Life {
     }
 
     fn card(&self) -> Card {
-        let aside = self.members.roster().stands_aside(self.me);
+        let aside = self.members.roster().is_cordoned(self.me);
         Card { node: self.me, address: self.shared.config.advertise.as_str().into(), aside }
     }
 
     /// Says whether we want shards, in the bucket and, sooner, to each peer.
-    pub async fn stand_aside(&self, aside: bool) {
-        self.members.stand_aside(aside).await;
+    pub async fn cordon(&self, aside: bool) {
+        self.members.cordon(aside).await;
         self.peers.links.read().iter().for_each(|(&peer, link)| link.send(&Frame::Hello(self.card(), peer)));
     }
 

@@ -18,7 +18,8 @@ use crate::{
 
 type Objects = BTreeMap<String, Bytes>;
 
-const KINDS: [&str; 7] = ["/log/", "/rollup/", "/floor/", "/decision/", "/lease/", "/image/", "/pages/"];
+const KINDS: [&str; 7] =
+    ["/log/", "/segment/", "/truncation/", "/decision/", "/lease/", "/image/", "/pages/"];
 const ENVELOPE_HEADER: usize = 12;
 const FRAME_BYTES: usize = 32 << 10;
 
@@ -44,7 +45,7 @@ fn reseal(envelope: &mut [u8]) {
     envelope[4..ENVELOPE_HEADER].copy_from_slice(&checksum.to_le_bytes());
 }
 
-/// A roll-up's index and frames, each an envelope after the length of the next.
+/// A segment's index and frames, each an envelope after the length of the next.
 fn envelopes(body: &[u8]) -> Vec<Range<usize>> {
     let starts: Vec<_> = (0..body.len()).filter(|&at| body[at..].starts_with(&body[..4])).collect();
     let ends = starts[1..].iter().map(|start| start - 4).chain([body.len()]);
@@ -53,7 +54,7 @@ fn envelopes(body: &[u8]) -> Vec<Range<usize>> {
 
 fn forge(key: &str, body: &[u8], random: &mut SmallRng) -> Bytes {
     let mut body = body.to_vec();
-    if key.contains("/rollup/") {
+    if key.contains("/segment/") {
         // In place and compressed, or no offset would lead to it.
         let span = envelopes(&body).choose(random).unwrap().clone();
         nudge(&mut body[span.start + ENVELOPE_HEADER..span.end], random);

@@ -7,8 +7,11 @@ use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
-use super::{Inquiry, Proposal, set::TxnSet};
-use crate::{Decision, Incarnation, Term, TxnId};
+use super::{
+    message::{DecisionQuery, Proposal},
+    set::TxnSet,
+};
+use crate::names::{Decision, IncarnationId, Term, TxnId};
 
 /// Decisions are kept between one and two of these. After that, the bucket still has them.
 const REMEMBER: Duration = Duration::from_secs(10);
@@ -125,7 +128,7 @@ impl Decisions {
     }
 
     /// Gives a transaction its id. `coordinator` is this node.
-    pub fn begin(&self, term: Term, coordinator: Incarnation) -> Ballot<'_> {
+    pub fn begin(&self, term: Term, coordinator: IncarnationId) -> Ballot<'_> {
         let serial = {
             let mut state = self.state.lock();
             state.next_serial += 1;
@@ -201,21 +204,21 @@ impl Decisions {
     }
 
     /// What to ask each term's sequencer. One that `is_gone` is not worth any wait.
-    pub(super) fn inquiries(&self, is_gone: impl Fn(Incarnation) -> bool) -> Vec<Inquiry> {
+    pub(super) fn queries(&self, is_gone: impl Fn(IncarnationId) -> bool) -> Vec<DecisionQuery> {
         let (now, deadline, mut state) = (self.host.now(), self.vote_deadline(), self.state.lock());
         if now - state.aged_at > REMEMBER {
             (state.known[1], state.aged_at) = (mem::take(&mut state.known[0]), now);
         }
-        let mut inquiries = BTreeMap::new();
+        let mut queries = BTreeMap::new();
         for (&txn @ TxnId { term, .. }, InDoubt { outcome, is_inherited }) in &state.in_doubt {
             let waited = now - outcome.since();
             let is_overdue = waited > deadline || *is_inherited || is_gone(txn.coordinator);
             if is_overdue || waited > deadline * 2 / 5 || is_gone(term.sequencer) {
-                let new = || Inquiry { term, late: Vec::new(), overdue: Vec::new() };
-                let inquiry = inquiries.entry(term).or_insert_with(new);
-                if is_overdue { &mut inquiry.overdue } else { &mut inquiry.late }.push(txn);
+                let new = || DecisionQuery { term, late: Vec::new(), overdue: Vec::new() };
+                let query = queries.entry(term).or_insert_with(new);
+                if is_overdue { &mut query.overdue } else { &mut query.late }.push(txn);
             }
         }
-        inquiries.into_values().collect()
+        queries.into_values().collect()
     }
 }

@@ -19,7 +19,10 @@ use futures::future::join_all;
 use host::broken;
 
 use super::set::TxnSet;
-use crate::{Position, Term, keys};
+use crate::{
+    keys,
+    names::{Position, Term},
+};
 
 /// Part of the stored format. A PUT of 80 ms over a gap of 10 ms needs 8, and each costs a sealer a PUT.
 pub(super) const WINDOW: u64 = 8;

@@ -34,29 +34,14 @@
 
 mod decisions;
 pub(crate) mod log;
+mod message;
 mod resolver;
 mod sequencer;
 pub(crate) mod set;
+mod vote;
 
 pub use decisions::{Ballot, Decisions, Outcome};
-use host::broken;
+pub use message::{DecisionQuery, DecisionReport, Proposal};
 pub use resolver::{Resolver, Sequencers};
-pub use sequencer::{Inquiry, Proposal, Report, Sequencer};
-
-use crate::{Decision, TxnId};
-
-/// There is no vote, because the prepare was built on one that has aborted.
-#[derive(Debug)]
-pub struct Doomed;
-
-/// What a vote for `txn` names, given the nearest prepare in the version that it ran on.
-pub async fn dependency(txn: TxnId, nearest: Option<&Outcome>) -> Result<Option<TxnId>, Doomed> {
-    let Some(nearest) = nearest else { return Ok(None) };
-    let decision = match nearest.get() {
-        Some(decision) => decision,
-        None if nearest.txn().term == txn.term => return Ok(Some(nearest.txn())),
-        None if broken("ignore-other-terms") => return Ok(None),
-        None => nearest.wait().await,
-    };
-    if decision == Decision::Commit || broken("vote-skips-aborted") { Ok(None) } else { Err(Doomed) }
-}
+pub use sequencer::Sequencer;
+pub use vote::{Doomed, dependency};

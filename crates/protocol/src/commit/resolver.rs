@@ -11,8 +11,13 @@ use host::{Host, Map, Set, broken};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
-use super::{Decisions, Inquiry, Report, log, set::TxnSet};
-use crate::{Decision, Incarnation, Term, TxnId};
+use super::{
+    decisions::Decisions,
+    log,
+    message::{DecisionQuery, DecisionReport},
+    set::TxnSet,
+};
+use crate::names::{Decision, IncarnationId, Term, TxnId};
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// A term that is corrupt is read again this often, in case someone has restored it.
@@ -20,13 +25,13 @@ const REREAD_EVERY: Duration = Duration::from_secs(10);
 
 /// The other nodes, as far as they can spare us from sealing a term.
 pub trait Sequencers: Clone + Send + Sync + 'static {
-    fn is_gone(&self, node: Incarnation) -> bool;
+    fn is_gone(&self, node: IncarnationId) -> bool;
     /// `None` if the term's sequencer does not answer promptly.
-    fn ask(&self, inquiry: Inquiry) -> impl Future<Output = Option<Report>> + Send;
+    fn ask(&self, query: DecisionQuery) -> impl Future<Output = Option<DecisionReport>> + Send;
 }
 
 /// How many transactions we went to the bucket for, by cause and sequencer.
-type Forced = BTreeMap<(&'static str, Incarnation), u64>;
+type ResolvedBySealing = BTreeMap<(&'static str, IncarnationId), u64>;
 
 /// All that a term has committed, once it is sealed.
 type Sealing = Arc<SetOnce<Result<Arc<TxnSet>, Corrupt>>>;
@@ -35,7 +40,7 @@ type Sealing = Arc<SetOnce<Result<Arc<TxnSet>, Corrupt>>>;
 struct State {
     asking: Set<Term>,
     sealing: Map<Term, Sealing>,
-    forced: Forced,
+    resolved_by_sealing: ResolvedBySealing,
 }
 
 pub struct Resolver {
@@ -74,20 +79,20 @@ impl Resolver {
         loop {
             self.decisions.some_in_doubt().await;
             self.host.sleep(CHECK_EVERY).await;
-            for inquiry in self.decisions.inquiries(|node| sequencers.is_gone(node)) {
-                if self.state.lock().asking.insert(inquiry.term) {
-                    self.host.duty(self.clone().inquire(inquiry, sequencers.clone()));
+            for query in self.decisions.queries(|node| sequencers.is_gone(node)) {
+                if self.state.lock().asking.insert(query.term) {
+                    self.host.duty(self.clone().query(query, sequencers.clone()));
                 }
             }
         }
     }
 
-    async fn inquire(self: Arc<Self>, inquiry: Inquiry, sequencers: impl Sequencers) {
-        let (term, asked) = (inquiry.term, [&inquiry.late[..], &inquiry.overdue].concat());
-        let report = sequencers.ask(inquiry).await;
+    async fn query(self: Arc<Self>, query: DecisionQuery, sequencers: impl Sequencers) {
+        let (term, asked) = (query.term, [&query.late[..], &query.overdue].concat());
+        let report = sequencers.ask(query).await;
         self.state.lock().asking.remove(&term);
         let cause = match report {
-            Some(Report { decided, is_stuck }) => {
+            Some(DecisionReport { decided, is_stuck }) => {
                 decided.into_iter().for_each(|(txn, decision)| self.decisions.learn(txn, decision));
                 if !is_stuck || broken("endless-trust") {
                     return;
@@ -114,8 +119,12 @@ impl Resolver {
                     Ok(committed) => {
                         let count = resolver.decisions.learn_term(term, committed) as u64;
                         if count > 0 {
-                            *resolver.state.lock().forced.entry((cause, term.sequencer)).or_default() +=
-                                count;
+                            *resolver
+                                .state
+                                .lock()
+                                .resolved_by_sealing
+                                .entry((cause, term.sequencer))
+                                .or_default() += count;
                         }
                     }
                     Err(error) => {
@@ -131,7 +140,7 @@ impl Resolver {
     }
 
     /// What has been forced since the last call.
-    pub fn take_forced(&self) -> Forced {
-        mem::take(&mut self.state.lock().forced)
+    pub fn take_forced(&self) -> ResolvedBySealing {
+        mem::take(&mut self.state.lock().resolved_by_sealing)
     }
 }

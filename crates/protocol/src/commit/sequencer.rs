@@ -8,43 +8,25 @@ use std::{collections::VecDeque, mem, sync::Arc};
 use bucket::{Bucket, Class, Created};
 use host::{Host, Instant, Map, broken};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::{
     decisions::{LONGEST_VOTE_DEADLINE, vote_deadline},
     log::{self, WINDOW},
+    message::{DecisionQuery, DecisionReport, Proposal},
     set::TxnSet,
 };
-use crate::{Decision, Incarnation, Position, Term, Tuning, TxnId, keys, pacer::Pacer};
+use crate::{
+    keys,
+    names::{Decision, IncarnationId, Position, Term, TxnId},
+    pacer::Pacer,
+    tuning::Tuning,
+};
 
 /// The open term, and the one before it, whose last transactions may still be on their way.
 const TERMS_KEPT: usize = 2;
 /// Each takes about 20 bytes of every object, and every restart of a node makes a new one.
 const MOST_COORDINATORS: usize = 2048;
-
-/// Every prepare of `txn` is durable.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Proposal {
-    pub txn: TxnId,
-    pub depends_on: Vec<TxnId>,
-}
-
-/// A question about transactions of one term whose decisions are late.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Inquiry {
-    pub term: Term,
-    pub late: Vec<TxnId>,
-    /// These are to expire, unless they are listed.
-    pub overdue: Vec<TxnId>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Report {
-    pub decided: Vec<(TxnId, Decision)>,
-    /// Only sealing the term will decide the rest.
-    pub is_stuck: bool,
-}
 
 type Announce = Box<dyn Fn(TxnId, Decision) + Send + Sync>;
 
@@ -58,14 +40,14 @@ struct Context {
 
 pub struct Sequencer {
     context: Arc<Context>,
-    me: Incarnation,
+    me: IncarnationId,
     /// Oldest first.
     terms: Mutex<VecDeque<Arc<TermWriter>>>,
 }
 
 impl Sequencer {
     /// `announce` is given each decision, for the transaction's coordinator.
-    pub fn new(host: &Host, bucket: &Bucket, me: Incarnation, tuning: &Tuning, announce: Announce) -> Self {
+    pub fn new(host: &Host, bucket: &Bucket, me: IncarnationId, tuning: &Tuning, announce: Announce) -> Self {
         let (host, bucket, tuning) = (host.clone(), bucket.for_class(Class::Commit), tuning.clone());
         Self { context: Arc::new(Context { host, bucket, tuning, announce }), me, terms: Mutex::default() }
     }
@@ -94,10 +76,10 @@ impl Sequencer {
         self.writer(proposal.txn.term).inspect(|writer| writer.propose(proposal));
     }
 
-    pub fn report(&self, inquiry: Inquiry) -> Report {
-        match self.writer(inquiry.term) {
-            Some(writer) => writer.report(inquiry),
-            None => Report { decided: Vec::new(), is_stuck: true },
+    pub fn report(&self, query: DecisionQuery) -> DecisionReport {
+        match self.writer(query.term) {
+            Some(writer) => writer.report(query),
+            None => DecisionReport { decided: Vec::new(), is_stuck: true },
         }
     }
 
@@ -221,14 +203,14 @@ impl TermWriter {
         }
     }
 
-    fn report(&self, Inquiry { late, overdue, .. }: Inquiry) -> Report {
+    fn report(&self, DecisionQuery { late, overdue, .. }: DecisionQuery) -> DecisionReport {
         let mut state = self.state.lock();
         let asked =
             late.into_iter().map(|txn| (txn, false)).chain(overdue.into_iter().map(|txn| (txn, true)));
         let asked = asked.filter(|(txn, _)| txn.term == self.term);
         let decided =
             asked.filter_map(|(txn, is_overdue)| Some((txn, state.decide(txn, is_overdue)?))).collect();
-        Report { decided, is_stuck: state.has_ended || self.is_lagging(&state) }
+        DecisionReport { decided, is_stuck: state.has_ended || self.is_lagging(&state) }
     }
 
     async fn write(self: Arc<Self>) {

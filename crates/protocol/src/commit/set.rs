@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Decision, Incarnation, TxnId};
+use crate::names::{Decision, IncarnationId, TxnId};
 
 /// For each coordinator, disjoint ranges of serial numbers from start to end (exclusive).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct TxnSet(BTreeMap<Incarnation, BTreeMap<u64, u64>>);
+pub(crate) struct TxnSet(BTreeMap<IncarnationId, BTreeMap<u64, u64>>);
 
 impl TxnSet {
     pub fn contains(&self, txn: TxnId) -> bool {
@@ -50,12 +50,12 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::Term;
+    use crate::names::Term;
 
     #[test]
     fn it_agrees_with_a_plain_set() {
-        let term = Term { sequencer: Incarnation(9), number: 0 };
-        let txn = |number: u64| TxnId { term, coordinator: Incarnation(number % 2), serial: number / 2 };
+        let term = Term { sequencer: IncarnationId(9), number: 0 };
+        let txn = |number: u64| TxnId { term, coordinator: IncarnationId(number % 2), serial: number / 2 };
         let (mut set, mut plain) = (TxnSet::default(), BTreeSet::new());
         for number in (0..200).map(|step| step * 73 % 200) {
             set.insert(txn(number));

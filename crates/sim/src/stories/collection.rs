@@ -8,30 +8,30 @@ use crate::{Cluster, Point, Verb, cluster::list, millis, secs};
 
 /// A successor lists the snapshots. The old owner then publishes a newer one, and drops from its
 /// log what that holds.
-pub async fn the_floor_rises_behind_a_listing(cluster: &Cluster) -> Step {
+pub async fn the_log_is_truncated_behind_a_listing(cluster: &Cluster) -> Step {
     let [owner, other, _] = cluster.cast()?;
-    let floor_read = cluster.traps.stall(Point::before(Verb::List, "/floor/"));
+    let point_read = cluster.traps.stall(Point::before(Verb::List, "/truncation/"));
     let _old_snapshot_stays = cluster.traps.stall(Point::before(Verb::Delete, "/db/").by(owner));
     let _ignorance = cluster.make_zombie(owner);
     cluster.sleep(millis(500)).await;
     cluster.read(other, 0).await;
     cluster.commit(owner).await?;
     cluster.sleep(secs(2)).await;
-    drop(floor_read);
+    drop(point_read);
     cluster.commit(other).await
 }
 
-pub async fn an_estate_is_collected_before_its_floor_is_read(cluster: &Cluster) -> Step {
-    an_estate_is_collected_before(cluster, Verb::List, "floor").await
+pub async fn a_sealed_log_is_collected_before_its_truncation_point_is_read(cluster: &Cluster) -> Step {
+    a_sealed_log_is_collected_before(cluster, Verb::List, "truncation").await
 }
 
-pub async fn an_estate_is_collected_before_its_roll_up_is_read(cluster: &Cluster) -> Step {
-    an_estate_is_collected_before(cluster, Verb::Get, "rollup").await
+pub async fn a_sealed_log_is_collected_before_its_segment_is_read(cluster: &Cluster) -> Step {
+    a_sealed_log_is_collected_before(cluster, Verb::Get, "segment").await
 }
 
 /// The third owner chooses a snapshot that needs the first owner's log. The second, deposed but
 /// unaware, then publishes a newer one and collects that log.
-async fn an_estate_is_collected_before(cluster: &Cluster, verb: Verb, kind: &str) -> Step {
+async fn a_sealed_log_is_collected_before(cluster: &Cluster, verb: Verb, kind: &str) -> Step {
     let ([first, ..], traps) = (cluster.cast()?, &cluster.traps);
     let (second, third, dead) = (1 - first, 2, cluster.incarnation(first)?);
     cluster.commit(first).await?;
@@ -46,16 +46,16 @@ async fn an_estate_is_collected_before(cluster: &Cluster, verb: Verb, kind: &str
     cluster.read(third, 0).await;
     cluster.reach(&reading).await?;
     drop(publishing);
-    cluster.expect(async || cluster.bucket.keys(&format!("/rollup/{dead}/")).is_empty()).await?;
+    cluster.expect(async || cluster.bucket.keys(&format!("/segment/{dead}/")).is_empty()).await?;
     drop(reading);
     cluster.await_service(third).await
 }
 
-/// Whatever its last floor names must still be there.
-pub async fn the_owner_dies_before_its_next_floor(cluster: &Cluster) -> Step {
+/// Whatever its final truncation point names must still be there.
+pub async fn the_owner_dies_before_its_next_truncation(cluster: &Cluster) -> Step {
     cluster.warm_up().await;
     let [owner, other, _] = cluster.cast()?;
-    let raising = cluster.traps.freeze(Point::before(Verb::Create, "/floor/").by(owner));
+    let raising = cluster.traps.freeze(Point::before(Verb::Create, "/truncation/").by(owner));
     cluster.reach(&raising).await?;
     cluster.kill(owner);
     cluster.commit(other).await

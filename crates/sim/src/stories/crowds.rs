@@ -97,7 +97,7 @@ pub async fn successors_share_a_weaker_bucket(cluster: &Cluster) -> Step {
     let most = Cell::new(0);
     let restart = async || {
         // Payments are refused as soon as decisions hang, so that alone would leave the logs short.
-        let _floors = cluster.traps.stall(Point::before(Verb::Create, "/floor/"));
+        let _points = cluster.traps.stall(Point::before(Verb::Create, "/truncation/"));
         cluster.sleep(PILE_UP / 3).await;
         let _decisions = cluster.traps.stall(Point::before(Verb::Create, "/decision/"));
         cluster.sleep(PILE_UP * 2 / 3).await;

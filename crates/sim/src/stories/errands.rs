@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bucket::Latency;
 use futures::{future::join_all, join};
-use protocol::{Incarnation, Member, Roster, ShardId};
+use protocol::{IncarnationId, Member, Roster, ShardId};
 
 use super::{LONGEST_STALL, Step, chains::within, crowds::pay_through};
 use crate::{Cluster, Halt, Point, Setup, Trap, Verb, aborts, delays, millis, secs};
@@ -58,28 +58,28 @@ pub async fn delays_across_terms(cluster: &Cluster) -> Step {
     delays::storm_of_delays(cluster).await
 }
 
-/// It answers its peers, and the bucket answers all but its write of the last floor.
-pub async fn an_executor_is_stuck(cluster: &Cluster) -> Step {
-    outlast_a_stuck_executor(cluster, |owner| cluster.kill(owner)).await
+/// It answers its peers, and the bucket answers all but its write of the final truncation point.
+pub async fn a_recovery_owner_is_stuck(cluster: &Cluster) -> Step {
+    outlast_a_stuck_recovery_owner(cluster, |owner| cluster.kill(owner)).await
 }
 
-pub async fn the_executor_of_a_sleeper_is_stuck(cluster: &Cluster) -> Step {
-    outlast_a_stuck_executor(cluster, |owner| cluster.pause(owner)).await
+pub async fn the_recovery_owner_of_a_sleeper_is_stuck(cluster: &Cluster) -> Step {
+    outlast_a_stuck_recovery_owner(cluster, |owner| cluster.pause(owner)).await
 }
 
-pub async fn an_executor_is_stuck_on_a_distant_bucket(cluster: &Cluster) -> Step {
-    an_executor_is_stuck(cluster).await
+pub async fn a_recovery_owner_is_stuck_on_a_distant_bucket(cluster: &Cluster) -> Step {
+    a_recovery_owner_is_stuck(cluster).await
 }
 
-/// Another node winds the log up, and the executor must still get to read the result.
-pub async fn an_executor_cannot_read_a_log(cluster: &Cluster) -> Step {
+/// Another node recovers the log, and the recovery owner must still get to read the result.
+pub async fn a_recovery_owner_cannot_read_a_log(cluster: &Cluster) -> Step {
     cluster.warm_up().await;
     cluster.sleep(cluster.dice.up_to(secs(4))).await;
     let owner = cluster.owner(0).ok_or(Halt::Astray)?;
-    let executor = cluster.executor_of(owner)?;
+    let recovery_owner = cluster.recovery_owner_of(owner)?;
     let log = format!("/log/{}/", cluster.incarnation(owner)?);
-    let _log = cluster.traps.stall(Point::before(Verb::Get, log).by(executor));
-    successors_serve(cluster, owner, executor).await
+    let _log = cluster.traps.stall(Point::before(Verb::Get, log).by(recovery_owner));
+    successors_serve(cluster, owner, recovery_owner).await
 }
 
 /// Nobody can read one dead node's log. The databases of the next to die have no need of it.
@@ -92,7 +92,7 @@ pub async fn one_log_hangs_and_another_node_dies(cluster: &Cluster) -> Step {
     successors_serve(cluster, 1, 2).await
 }
 
-/// To a quiet executor, one key that hangs must not look like the loss of the bucket, or it would pass
+/// To a quiet recovery owner, one key that hangs must not look like the loss of the bucket, or it would pass
 /// the log on to the next in line, and that one to the next.
 pub async fn one_key_of_a_dead_log_hangs(cluster: &Cluster) -> Step {
     let owner = cluster.owner(0).ok_or(Halt::Astray)?;
@@ -129,17 +129,17 @@ async fn successors_serve(cluster: &Cluster, owner: usize, node: usize) -> Step 
     within(PROMISE, join!(served, cluster.workload.stop()).0)
 }
 
-async fn outlast_a_stuck_executor(cluster: &Cluster, harm: impl FnOnce(usize)) -> Step {
+async fn outlast_a_stuck_recovery_owner(cluster: &Cluster, harm: impl FnOnce(usize)) -> Step {
     cluster.warm_up().await;
     let owner = cluster.owner(0).ok_or(Halt::Astray)?;
-    let executor = cluster.executor_of(owner)?;
-    let floors = format!("/floor/{}/", cluster.incarnation(owner)?);
-    let _floor = cluster.traps.stall(Point::before(Verb::Create, floors).by(executor));
+    let recovery_owner = cluster.recovery_owner_of(owner)?;
+    let points = format!("/truncation/{}/", cluster.incarnation(owner)?);
+    let _point = cluster.traps.stall(Point::before(Verb::Create, points).by(recovery_owner));
     harm(owner);
-    serves_within(cluster, PROMISE, executor).await
+    serves_within(cluster, PROMISE, recovery_owner).await
 }
 
-/// It stands aside while their successors are asking it for decisions.
+/// It cordons itself while their successors are asking it for decisions.
 pub async fn a_sequencer_shuts_down_during_a_recovery(cluster: &Cluster) -> Step {
     harm_the_sequencer(cluster, 8, LONGEST_STALL, async |sequencer| {
         cluster.sleep(millis(100)).await;
@@ -151,7 +151,7 @@ pub async fn a_sequencer_shuts_down_during_a_recovery(cluster: &Cluster) -> Step
 /// One death is enough, if the others hear of its leaving late.
 pub async fn a_sequencer_is_slow_to_say_that_it_leaves(cluster: &Cluster) -> Step {
     harm_the_sequencer(cluster, 1, LONGEST_STALL, async |sequencer| {
-        let mark = cluster.traps.stall(Point::before(Verb::Put, "-aside").by(sequencer));
+        let mark = cluster.traps.stall(Point::before(Verb::Put, "-cordoned").by(sequencer));
         let release = async {
             cluster.sleep(millis(600)).await;
             drop(mark);
@@ -228,8 +228,8 @@ async fn longest_stall(cluster: &Cluster, merchant: usize, span: Duration) -> Du
 }
 
 impl Cluster {
-    fn life_of(&self, node: usize) -> Option<Incarnation> {
-        Incarnation::parse(&self.status(node)?.incarnation)
+    fn life_of(&self, node: usize) -> Option<IncarnationId> {
+        IncarnationId::parse(&self.status(node)?.incarnation)
     }
 
     /// The sequencer of the highest term in use, or else the node that would be asked for the first.
@@ -248,12 +248,12 @@ impl Cluster {
         Ok(self.traps.stall(Point::before(Verb::Create, "/decision/").by(self.sequencer()?)))
     }
 
-    fn executor_of(&self, node: usize) -> Step<usize> {
-        self.first_in_line(|roster| roster.executor(self.life_of(node)?, |_| true))
+    fn recovery_owner_of(&self, node: usize) -> Step<usize> {
+        self.first_in_line(|roster| roster.recovery_owner(self.life_of(node)?, |_| true))
     }
 
-    fn first_in_line(&self, choose: impl FnOnce(&Roster) -> Option<Incarnation>) -> Step<usize> {
-        let member = Member { address: "".into(), aside: false, beat_at: self.world.now() };
+    fn first_in_line(&self, choose: impl FnOnce(&Roster) -> Option<IncarnationId>) -> Step<usize> {
+        let member = Member { address: "".into(), cordoned: false, beat_at: self.world.now() };
         let live = self.machines().filter_map(|node| Some((self.life_of(node)?, member.clone()))).collect();
         let first = choose(&Roster { live, ..Roster::default() }).ok_or(Halt::Astray)?;
         self.machines().find(|&node| self.life_of(node) == Some(first)).ok_or(Halt::Astray)

@@ -60,14 +60,14 @@ pub const STORIES: &[Story] = &stories![
     sealing::a_deposed_owner_goes_on_serving in trio,
     sealing::an_old_write_is_answered_after_the_seal in trio,
     sealing::a_write_lands_after_its_log_is_collected in trio,
-    sealing::a_sealer_sleeps_while_the_floor_rises in trio,
-    sealing::a_void_floor_takes_a_freed_key in trio,
+    sealing::a_sealer_sleeps_while_the_log_is_truncated in trio,
+    sealing::a_void_truncation_point_takes_a_freed_key in trio,
     sealing::two_successors_claim in trio,
     sealing::only_one_peer_gives_a_node_up in trio,
-    collection::the_floor_rises_behind_a_listing in trio,
-    collection::an_estate_is_collected_before_its_floor_is_read in pair_and_spare,
-    collection::an_estate_is_collected_before_its_roll_up_is_read in pair_and_spare,
-    collection::the_owner_dies_before_its_next_floor in trio,
+    collection::the_log_is_truncated_behind_a_listing in trio,
+    collection::a_sealed_log_is_collected_before_its_truncation_point_is_read in pair_and_spare,
+    collection::a_sealed_log_is_collected_before_its_segment_is_read in pair_and_spare,
+    collection::the_owner_dies_before_its_next_truncation in trio,
     collection::a_deposed_owner_publishes_a_snapshot in trio,
     collection::a_deposed_owner_collects_under_its_successor in trio,
     handovers::a_handover_is_slow_to_land in loner_and_spare,
@@ -91,9 +91,9 @@ pub const STORIES: &[Story] = &stories![
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
     payments::each_part_is_larger_than_the_cache in trio,
     chains::connections_are_reset_under_a_chain in distant_trio,
-    errands::an_executor_cannot_read_a_log in errands::busy,
+    errands::a_recovery_owner_cannot_read_a_log in errands::busy,
     errands::one_log_hangs_and_another_node_dies in errands::busy_four,
-    errands::an_executor_is_stuck_on_a_distant_bucket in errands::distant_eight,
+    errands::a_recovery_owner_is_stuck_on_a_distant_bucket in errands::distant_eight,
     errands::an_owner_of_many_dies_on_a_slow_bucket in errands::many_on_a_slow_bucket,
     chains::a_long_chain_is_decided_at_once in distant_trio,
     chains::a_chain_outlasts_every_deadline in watched_trio,
@@ -112,8 +112,8 @@ pub const STORIES: &[Story] = &stories![
     crowds::few_go_to_the_bucket_for_a_stall in crowds::prepare,
     crowds::successors_share_a_weak_bucket in crowds::prepare_twenty,
     errands::one_key_of_a_dead_log_hangs in errands::eight,
-    errands::an_executor_is_stuck in errands::eight,
-    errands::the_executor_of_a_sleeper_is_stuck in errands::eight,
+    errands::a_recovery_owner_is_stuck in errands::eight,
+    errands::the_recovery_owner_of_a_sleeper_is_stuck in errands::eight,
     errands::a_sequencer_shuts_down_during_a_recovery in crowds::prepare_twenty,
     errands::a_sequencer_is_slow_to_say_that_it_leaves in crowds::prepare_twenty,
     errands::a_sequencer_cannot_read_decisions in crowds::prepare_twenty,
@@ -173,7 +173,7 @@ fn trio(setup: &mut Setup) {
     (setup.bucket_latency, setup.network_latency) = (Latency::S3, micros(200));
     (setup.pages, setup.cache_bytes) = (pages::Tuning::tiny(), 48 << 10);
     setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
-    (setup.node.protocol.roll_up_every, setup.node.protocol.trim_every) = (soon, soon);
+    (setup.node.protocol.compact_every, setup.node.protocol.trim_every) = (soon, soon);
     (setup.node.snapshot_after, setup.node.collect_estates_after) = (millis(500), soon);
 }
 

@@ -65,8 +65,8 @@ pub async fn a_write_lands_after_its_log_is_collected(cluster: &Cluster) -> Step
     join!(cluster.serves(owner, 0), meanwhile).1
 }
 
-/// It wakes to seal a position that has been deleted, and to take a floor's freed number.
-pub async fn a_sealer_sleeps_while_the_floor_rises(cluster: &Cluster) -> Step {
+/// It wakes to seal a position that has been deleted, and to take a truncation point's freed number.
+pub async fn a_sealer_sleeps_while_the_log_is_truncated(cluster: &Cluster) -> Step {
     let [owner, other, _] = cluster.cast()?;
     let sealing = cluster.traps.stall(Point::before(Verb::List, "/log/"));
     let _ignorance = cluster.make_zombie(owner);
@@ -79,15 +79,15 @@ pub async fn a_sealer_sleeps_while_the_floor_rises(cluster: &Cluster) -> Step {
     cluster.commit(other).await
 }
 
-/// A second sealer lists floor n + 1. Before it reads that key, the writer has deleted its own
-/// floor there, and the first sealer has put a last floor with a void seal in its place.
-pub async fn a_void_floor_takes_a_freed_key(cluster: &Cluster) -> Step {
+/// A second sealer lists truncation point n + 1. Before it reads that key, the writer has deleted its own
+/// truncation point there, and the first sealer has put a final truncation point with a void seal in its place.
+pub async fn a_void_truncation_point_takes_a_freed_key(cluster: &Cluster) -> Step {
     let ([owner, ..], Cluster { traps, bucket, .. }) = (cluster.cast()?, cluster);
     cluster.sleep(secs(2)).await;
-    let floors = format!("/floor/{}/", cluster.incarnation(owner)?);
-    let newest = bucket.keys(&floors).pop().and_then(|key| key.rsplit('/').next()?.parse::<u64>().ok());
-    let floor = |ahead| Ok(format!("{floors}{:012}", newest.ok_or(Halt::Astray)? + ahead));
-    let (current, next, after_next) = (floor(0)?, floor(1)?, floor(2)?);
+    let points = format!("/truncation/{}/", cluster.incarnation(owner)?);
+    let newest = bucket.keys(&points).pop().and_then(|key| key.rsplit('/').next()?.parse::<u64>().ok());
+    let point = |ahead| Ok(format!("{points}{:012}", newest.ok_or(Halt::Astray)? + ahead));
+    let (current, next, after_next) = (point(0)?, point(1)?, point(2)?);
 
     let sealing = traps.stall(Point::before(Verb::List, "/log/"));
     let rising = traps.stall(Point::before(Verb::Create, after_next).by(owner));
@@ -97,15 +97,15 @@ pub async fn a_void_floor_takes_a_freed_key(cluster: &Cluster) -> Step {
     cluster.expect(async || bucket.keys(&current).is_empty()).await?;
     cluster.commit(owner).await?;
 
-    let void_floor = traps.stall(Point::before(Verb::Create, &next).by(first_sealer));
+    let void_point = traps.stall(Point::before(Verb::Create, &next).by(first_sealer));
     drop(sealing);
-    cluster.reach(&void_floor).await?;
+    cluster.reach(&void_point).await?;
     let reading = traps.stall(Point::before(Verb::Get, &next));
     cluster.kill(first_sealer);
     let second_sealer = cluster.reach(&reading).await?;
     drop(rising);
     cluster.expect(async || bucket.keys(&next).is_empty()).await?;
-    drop(void_floor);
+    drop(void_point);
     cluster.sleep(millis(200)).await;
     drop(reading);
     cluster.commit(second_sealer).await
@@ -125,7 +125,7 @@ pub async fn two_successors_claim(cluster: &Cluster) -> Step {
     cluster.commit(rival).await
 }
 
-/// The other peer, which may be the executor, sees nothing wrong. The first once went on refusing
+/// The other peer, which may be the recovery owner, sees nothing wrong. The first once went on refusing
 /// its clients for ever.
 pub async fn only_one_peer_gives_a_node_up(cluster: &Cluster) -> Step {
     let [owner, doubter, _] = cluster.cast()?;

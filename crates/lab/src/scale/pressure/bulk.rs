@@ -115,7 +115,7 @@ impl Bulk {
 /// Says whether the logs came to hold next to nothing of the load, so that snapshots must have it.
 async fn await_snapshots(cluster: &Cluster, loaded_bytes: f64, patience: Duration) -> Result<bool> {
     let logged = |census: Census| {
-        ["log", "rollup"].iter().filter_map(|kind| census.get(*kind)).map(|it| it.bytes).sum::<u64>()
+        ["log", "segment"].iter().filter_map(|kind| census.get(*kind)).map(|it| it.bytes).sum::<u64>()
     };
     let deadline = Instant::now() + patience;
     loop {

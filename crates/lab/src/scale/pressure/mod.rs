@@ -24,7 +24,7 @@ const MB: f64 = 1e6;
 /// Too wide to matter. But a bucket that starts with a link gives its sockets a link's small buffers.
 const WIDE_LINK: u64 = 10_000_000_000;
 /// For the nodes to finish rewriting what has just been loaded.
-const ROLL_UP_TIME: Duration = Duration::from_millis(2500);
+const COMPACTION_TIME: Duration = Duration::from_millis(2500);
 /// Open-loop clients that give up soon, so that the backlog which is measured is not their own.
 const IMPATIENT: &str = "--retries 0 --patience 2s";
 
@@ -54,7 +54,7 @@ impl Common {
         let roomy = site.resized(Capacity { bandwidth, ..Capacity::default() });
         let more = self.bench_flags.as_deref().unwrap_or_default();
         let bench = roomy.month_end(&format!("--merchants {} {flags} {more}", self.merchants)).await?;
-        sleep(ROLL_UP_TIME).await;
+        sleep(COMPACTION_TIME).await;
         cluster_of(&bench)?.control()?.set_capacity(site.capacity()).await?;
         Ok(bench)
     }

@@ -20,11 +20,16 @@ use host::{Host, Instant, Set, broken};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
+use super::{
+    entry::{Batch, Entry, LogObject},
+    gate::{Durability, Fate, Gate},
+};
 use crate::{
-    Decision, Durability, Entry, Gate, Incarnation, Outcome, Position, Tuning, TxnId,
-    entry::{Batch, LogObject},
-    gate::Fate,
+    commit::Outcome,
+    keys,
+    names::{Decision, IncarnationId, Position, TxnId},
     pacer::Pacer,
+    tuning::Tuning,
 };
 
 /// A batch this large is sent without waiting for its window, and encoded on another thread.
@@ -75,7 +80,7 @@ struct State {
 pub struct Log {
     host: Host,
     bucket: Bucket,
-    writer: Incarnation,
+    writer: IncarnationId,
     state: Mutex<State>,
     /// The size of the deltas in `state.durable`.
     durable_bytes: AtomicUsize,
@@ -87,7 +92,7 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn start(host: &Host, bucket: &Bucket, writer: Incarnation, tuning: &Tuning) -> Arc<Self> {
+    pub fn start(host: &Host, bucket: &Bucket, writer: IncarnationId, tuning: &Tuning) -> Arc<Self> {
         let log = Arc::new(Self {
             host: host.clone(),
             bucket: bucket.for_class(Class::Commit),
@@ -103,7 +108,7 @@ impl Log {
         log
     }
 
-    pub fn writer(&self) -> Incarnation {
+    pub fn writer(&self) -> IncarnationId {
         self.writer
     }
 
@@ -241,7 +246,7 @@ impl Log {
         self.host.duty(async move {
             let encode = move || envelope::wrap(&LogObject::Batch(batch));
             let body = if bytes >= LARGE_BATCH { log.host.offload(encode).await } else { encode() };
-            match log.bucket.create(&crate::keys::position(log.writer, position), body).await {
+            match log.bucket.create(&keys::position(log.writer, position), body).await {
                 Created::Ours => log.stored(position),
                 Created::Taken(_) if broken("taken-is-ours") => log.stored(position),
                 Created::Taken(_) => log.end("a successor sealed our log"),

@@ -11,10 +11,14 @@ use host::{Host, Instant};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
+use super::{
+    heartbeat::{self, Beat},
+    roster::{Member, Roster},
+};
 use crate::{
-    Durability, Incarnation, Log, Member, Roster,
-    beat::{self, Beat},
     keys,
+    names::IncarnationId,
+    wal::{Durability, Log},
 };
 
 const LEASE_TERM: Duration = Duration::from_secs(15);
@@ -44,14 +48,14 @@ impl Watched {
 
 #[derive(Default)]
 struct State {
-    watched: BTreeMap<Incarnation, Watched>,
+    watched: BTreeMap<IncarnationId, Watched>,
     beats: u64,
     listings_begun: u64,
     listed_at: Option<Instant>,
     /// When we sent the last heartbeat that arrived. A slow reply must not lengthen the term.
     renewed_at: Instant,
     /// Whether we stand aside, if the bucket says otherwise: a late copy can undo either mark.
-    misstated: Option<bool>,
+    cordon_to_publish: Option<bool>,
 }
 
 pub struct Members {
@@ -73,7 +77,7 @@ impl Members {
         bucket: &Bucket,
         log: &Arc<Log>,
         address: Arc<str>,
-        aside: bool,
+        cordoned: bool,
     ) -> Arc<Self> {
         let members = Arc::new(Self {
             host: host.clone(),
@@ -86,8 +90,8 @@ impl Members {
             changed: Notify::new(),
         });
         members.beat().await;
-        if aside {
-            members.stand_aside(true).await;
+        if cordoned {
+            members.cordon(true).await;
         }
         members.refresh().await;
         host.duty(members.clone().renew());
@@ -96,7 +100,7 @@ impl Members {
     }
 
     /// The cluster as someone who is not part of it sees it.
-    pub async fn survey(bucket: &Bucket) -> Vec<(Incarnation, Arc<str>)> {
+    pub async fn survey(bucket: &Bucket) -> Vec<(IncarnationId, Arc<str>)> {
         let marks = read_marks(bucket.list(keys::NODES, None).await);
         marks
             .into_iter()
@@ -120,7 +124,7 @@ impl Members {
     }
 
     /// Whether a lease's holder is dead. One that we do not know may only be new, so we look again.
-    pub async fn is_gone(&self, node: Incarnation) -> bool {
+    pub async fn is_gone(&self, node: IncarnationId) -> bool {
         if !self.state.lock().watched.contains_key(&node) {
             self.refresh().await;
         }
@@ -128,17 +132,17 @@ impl Members {
     }
 
     /// A peer has introduced itself, sooner than a listing would.
-    pub fn meet(&self, node: Incarnation, address: Arc<str>, aside: bool) {
+    pub fn meet(&self, node: IncarnationId, address: Arc<str>, cordoned: bool) {
         let mut state = self.state.lock();
-        let member = Member { address, aside, beat_at: self.host.now() };
+        let member = Member { address, cordoned, beat_at: self.host.now() };
         let met_at = state.listings_begun;
         let watched = state.watched.entry(node).or_insert_with(|| Watched::new(member, met_at));
-        (watched.member.aside, watched.met_at) = (aside, met_at);
+        (watched.member.cordoned, watched.met_at) = (cordoned, met_at);
         self.publish(&state);
     }
 
     /// Stops waiting for a node. There is no way back: it must start a new incarnation.
-    pub fn declare_gone(&self, node: Incarnation, cause: &str) {
+    pub fn declare_gone(&self, node: IncarnationId, cause: &str) {
         let mut state = self.state.lock();
         if let Some(watched) = state.watched.get_mut(&node) {
             self.give_up(node, watched, cause);
@@ -146,7 +150,7 @@ impl Members {
         }
     }
 
-    fn give_up(&self, node: Incarnation, watched: &mut Watched, cause: &str) {
+    fn give_up(&self, node: IncarnationId, watched: &mut Watched, cause: &str) {
         if node == self.log.writer() {
             self.log.end("our peers have given us up");
         } else if !std::mem::replace(&mut watched.gone, true) {
@@ -155,33 +159,33 @@ impl Members {
     }
 
     /// Tells everyone, the node itself included, that it is gone.
-    pub async fn announce_gone(&self, node: Incarnation) {
+    pub async fn announce_gone(&self, node: IncarnationId) {
         self.bucket.put(&mark(node, "gone"), envelope::wrap(&self.log.writer())).await;
     }
 
     /// Removes the last traces of a node whose estate has been collected.
-    pub async fn strike_off(&self, node: Incarnation) {
+    pub async fn remove(&self, node: IncarnationId) {
         let marks = self.bucket.list(&mark(node, ""), None).await;
         self.bucket.delete(marks.into_iter().map(|object| object.key).collect()).await;
     }
 
-    pub async fn stand_aside(&self, aside: bool) {
-        self.meet(self.log.writer(), self.address.clone(), aside);
-        self.mark_aside(aside).await;
+    pub async fn cordon(&self, cordoned: bool) {
+        self.meet(self.log.writer(), self.address.clone(), cordoned);
+        self.publish_cordon(cordoned).await;
     }
 
-    async fn mark_aside(&self, aside: bool) {
+    async fn publish_cordon(&self, cordoned: bool) {
         let me = self.log.writer();
-        match aside {
-            true => self.bucket.put(&mark(me, "aside"), envelope::wrap(&me)).await,
-            false => self.bucket.delete(vec![mark(me, "aside")]).await,
+        match cordoned {
+            true => self.bucket.put(&mark(me, "cordoned"), envelope::wrap(&me)).await,
+            false => self.bucket.delete(vec![mark(me, "cordoned")]).await,
         }
     }
 
     async fn beat(&self) {
         let sent_at = self.host.now();
         let key = mark(self.log.writer(), &format!("at-{}", keys::escape(&self.address)));
-        let body = beat::body(self.state.lock().beats, self.host.random());
+        let body = heartbeat::body(self.state.lock().beats, self.host.random());
         self.bucket.put(&key, body).await;
         let mut state = self.state.lock();
         (state.renewed_at, state.beats) = (sent_at, state.beats + 1);
@@ -220,9 +224,9 @@ impl Members {
                     self.announce_gone(node).await;
                 }
             }
-            let misstated = self.state.lock().misstated.take();
-            if let Some(aside) = misstated {
-                self.mark_aside(aside).await;
+            let cordon_to_publish = self.state.lock().cordon_to_publish.take();
+            if let Some(cordoned) = cordon_to_publish {
+                self.publish_cordon(cordoned).await;
             }
         }
     }
@@ -243,25 +247,26 @@ impl Members {
         *completed = number;
     }
 
-    fn observe(&self, listing: u64, seen: BTreeMap<Incarnation, Marks>) {
+    fn observe(&self, listing: u64, seen: BTreeMap<IncarnationId, Marks>) {
         let (now, me, mut state) = (self.host.now(), self.log.writer(), self.state.lock());
         // A longer gap means that we were paused or cut off ourselves, which is not their fault.
         let watched_for =
             state.listed_at.replace(now).map_or(Duration::ZERO, |last| (now - last).min(2 * WATCH_EVERY));
         if !seen.contains_key(&me) {
-            self.log.end("our peers have struck us off");
+            self.log.end("our peers have removed us");
         }
         state.watched.retain(|node, watched| seen.contains_key(node) || watched.met_at >= listing);
-        let mut misstated = None;
+        let mut cordon_to_publish = None;
         for (node, marks) in seen {
             let (address, beat) = marks.beat.unwrap_or_default();
-            let member = Member { address, aside: marks.aside, beat_at: now };
+            let member = Member { address, cordoned: marks.cordoned, beat_at: now };
             let watched = state.watched.entry(node).or_insert_with(|| Watched::new(member, 0));
             watched.announced = marks.gone;
             if node == me {
-                misstated = Some(watched.member.aside).filter(|&aside| aside != marks.aside);
+                cordon_to_publish =
+                    Some(watched.member.cordoned).filter(|&cordoned| cordoned != marks.cordoned);
             } else if watched.met_at < listing {
-                watched.member.aside = marks.aside;
+                watched.member.cordoned = marks.cordoned;
             }
             if watched.beat.as_ref().is_some_and(|last| !beat.is_news_after(last)) && node != me {
                 watched.still_for += watched_for;
@@ -274,7 +279,7 @@ impl Members {
                 self.give_up(node, watched, "its heartbeat has expired");
             }
         }
-        state.misstated = misstated;
+        state.cordon_to_publish = cordon_to_publish;
         self.publish(&state);
     }
 
@@ -283,7 +288,7 @@ impl Members {
         let live: BTreeMap<_, _> =
             live.into_iter().map(|(&node, watched)| (node, watched.member.clone())).collect();
         let mut roster = self.roster.write();
-        let standing = |(node, member): (&Incarnation, &Member)| (*node, member.aside);
+        let standing = |(node, member): (&IncarnationId, &Member)| (*node, member.cordoned);
         let same = live.iter().map(standing).eq(roster.live.iter().map(standing));
         let changed_at = if same { roster.changed_at } else { self.host.now() };
         *roster =
@@ -292,7 +297,7 @@ impl Members {
     }
 }
 
-fn mark(node: Incarnation, kind: &str) -> String {
+fn mark(node: IncarnationId, kind: &str) -> String {
     format!("{}{node}-{kind}", keys::NODES)
 }
 
@@ -301,20 +306,20 @@ fn mark(node: Incarnation, kind: &str) -> String {
 struct Marks {
     /// With its address.
     beat: Option<(Arc<str>, Beat)>,
-    aside: bool,
+    cordoned: bool,
     gone: bool,
 }
 
-fn read_marks(listed: Vec<Listed>) -> BTreeMap<Incarnation, Marks> {
-    let mut seen: BTreeMap<Incarnation, Marks> = BTreeMap::new();
+fn read_marks(listed: Vec<Listed>) -> BTreeMap<IncarnationId, Marks> {
+    let mut seen: BTreeMap<IncarnationId, Marks> = BTreeMap::new();
     for Listed { key, etag, size } in listed {
         let Some((node, kind)) = key[keys::NODES.len()..].split_once('-') else { continue };
-        let Some(marks) = Incarnation::parse(node).map(|node| seen.entry(node).or_default()) else {
+        let Some(marks) = IncarnationId::parse(node).map(|node| seen.entry(node).or_default()) else {
             continue;
         };
         match kind.strip_prefix("at-").and_then(keys::unescape) {
             Some(address) => marks.beat = Some((address.into(), Beat { etag, size })),
-            None if kind == "aside" => marks.aside = true,
+            None if kind == "cordoned" => marks.cordoned = true,
             None if kind == "gone" => marks.gone = true,
             None => {}
         }

@@ -9,7 +9,10 @@ use bucket::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Incarnation, ShardId, keys};
+use crate::{
+    keys,
+    names::{Epoch, IncarnationId, ShardId},
+};
 
 /// Snapshots are ordered by their writer's epoch, then by its own count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,7 +23,7 @@ pub struct SnapshotId {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
-    pub holder: Incarnation,
+    pub holder: IncarnationId,
     /// Set if the previous holder created this lease. Its epoch ended at this snapshot, and its
     /// log, which may be alive, is never read.
     pub handed_over_at: Option<SnapshotId>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Decision, Incarnation, Position, ShardId, TxnId, Version};
+use crate::names::{Decision, IncarnationId, Position, ShardId, TxnId, Version};
 
 /// One new version of one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct Entry {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Batch {
     /// With the position, this makes the bytes ours alone, so that a resend can recognise them.
-    pub writer: Incarnation,
+    pub writer: IncarnationId,
     pub position: Position,
     pub entries: Vec<Entry>,
     /// Decisions of this log's earlier prepares, which spare a successor from asking for them.
@@ -34,5 +34,5 @@ pub(crate) struct Batch {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum LogObject {
     Batch(Arc<Batch>),
-    Seal { by: Incarnation },
+    Seal { by: IncarnationId },
 }

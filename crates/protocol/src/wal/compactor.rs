@@ -12,19 +12,23 @@ use host::{Host, Map, Set, broken};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{
-    Log, Position, ShardId, Tuning, TxnId, Version,
+use super::{
     entry::Batch,
-    floor::Floor,
+    log::Log,
+    segment::{self, Frames, SegmentName},
+    truncation::TruncationPoint,
+};
+use crate::{
     keys,
-    rollup::{self, Frames, RollUpName},
+    names::{Position, ShardId, TxnId, Version},
+    tuning::Tuning,
 };
 
 const MERGE: usize = 4;
 const TOP_LEVEL: u8 = 2;
 
-struct RollUp {
-    name: RollUpName,
+struct Segment {
+    name: SegmentName,
     level: u8,
     /// The newest version of each shard in it that no snapshot is known to cover.
     needed_for: Vec<(ShardId, Version)>,
@@ -32,7 +36,7 @@ struct RollUp {
     frames: Frames,
 }
 
-pub struct Keeper {
+pub struct Compactor {
     host: Host,
     bucket: Bucket,
     log: Arc<Log>,
@@ -40,9 +44,9 @@ pub struct Keeper {
     coverage_grew: Notify,
 }
 
-impl Keeper {
+impl Compactor {
     pub fn start(host: &Host, bucket: &Bucket, log: &Arc<Log>, tuning: &Tuning) -> Arc<Self> {
-        let keeper = Arc::new(Self {
+        let compactor = Arc::new(Self {
             host: host.clone(),
             // It goes before any snapshot, since it bounds what a takeover reads.
             bucket: bucket.for_task(Class::Bulk),
@@ -50,8 +54,8 @@ impl Keeper {
             covered: Mutex::default(),
             coverage_grew: Notify::new(),
         });
-        host.duty(keeper.clone().keep(tuning.roll_up_every, tuning.roll_up_bytes));
-        keeper
+        host.duty(compactor.clone().run(tuning.compact_every, tuning.compact_bytes));
+        compactor
     }
 
     /// A published snapshot makes the shard's entries up to `through` unnecessary.
@@ -60,9 +64,9 @@ impl Keeper {
         self.coverage_grew.notify_one();
     }
 
-    async fn keep(self: Arc<Self>, every: Duration, bytes: usize) {
+    async fn run(self: Arc<Self>, every: Duration, bytes: usize) {
         let writer = self.log.writer();
-        let (mut floor, mut rollups) = (Floor::default(), Vec::<RollUp>::new());
+        let (mut point, mut segments) = (TruncationPoint::default(), Vec::<Segment>::new());
         loop {
             tokio::select! {
                 biased;
@@ -72,70 +76,72 @@ impl Keeper {
             // Nodes that start together would otherwise make their large merges together.
             self.host.timeout(every / 2 + self.host.jitter(every / 2), self.log.grown_to(bytes)).await;
             let (batches, aborted) = self.log.take_decided();
-            let position = batches.last().map_or(floor.position, |last| last.position.next());
+            let position = batches.last().map_or(point.position, |last| last.position.next());
             let (id, covered) = (self.host.random(), self.covered.lock().clone());
             let upload;
-            (rollups, upload) =
-                self.host.offload(move || roll_up(rollups, batches, &aborted, &covered, id, bytes)).await;
-            let names: Vec<_> = rollups.iter().map(|rollup| rollup.name).collect();
-            if position == floor.position && names == floor.rollups {
+            (segments, upload) =
+                self.host.offload(move || compact(segments, batches, &aborted, &covered, id, bytes)).await;
+            let names: Vec<_> = segments.iter().map(|segment| segment.name).collect();
+            if position == point.position && names == point.segments {
                 continue;
             }
             if let Some(body) = upload {
-                self.bucket.put(&keys::rollup(writer, id), body).await;
+                self.bucket.put(&keys::segment(writer, id), body).await;
             }
 
-            let next = Floor { number: floor.number + 1, position, rollups: names, estate: None };
-            let dropped = floor.rollups.iter().filter(|name| !next.rollups.contains(name));
-            let dropped: Vec<_> = dropped.map(|name| keys::rollup(writer, name.id)).collect();
-            if broken("unnamed-rollups") {
+            let next =
+                TruncationPoint { number: point.number + 1, position, segments: names, sealed_index: None };
+            let dropped = point.segments.iter().filter(|name| !next.segments.contains(name));
+            let dropped: Vec<_> = dropped.map(|name| keys::segment(writer, name.id)).collect();
+            if broken("unnamed-segments") {
                 self.bucket.delete(dropped.clone()).await;
             }
-            if self.bucket.create(&keys::floor(writer, next.number), envelope::wrap(&next)).await
+            if self.bucket.create(&keys::truncation_point(writer, next.number), envelope::wrap(&next)).await
                 != Created::Ours
             {
-                return self.log.end("a successor wound up our log");
+                return self.log.end("a successor recovered our log");
             }
             let passed =
-                (floor.position.0..position.0).map(|passed| keys::position(writer, Position(passed)));
+                (point.position.0..position.0).map(|passed| keys::position(writer, Position(passed)));
             let mut garbage: Vec<_> = passed.chain(dropped).collect();
-            garbage.extend((floor.number > 0).then(|| keys::floor(writer, floor.number)));
+            garbage.extend((point.number > 0).then(|| keys::truncation_point(writer, point.number)));
             self.bucket.delete(garbage).await;
-            floor = next;
+            point = next;
         }
     }
 }
 
 /// The roll-ups that the next floor needs, and the body of the last one if it is new.
-fn roll_up(
-    mut rollups: Vec<RollUp>,
+fn compact(
+    mut segments: Vec<Segment>,
     batches: Vec<Arc<Batch>>,
     aborted: &Set<TxnId>,
     covered: &Map<ShardId, Version>,
     id: u64,
     most_kept_bytes: usize,
-) -> (Vec<RollUp>, Option<bytes::Bytes>) {
+) -> (Vec<Segment>, Option<bytes::Bytes>) {
     let needed =
         |shard: &ShardId, version: Version| covered.get(shard).is_none_or(|&through| version > through);
-    rollups.retain_mut(|rollup| {
-        rollup.needed_for.retain(|(shard, last)| needed(shard, *last));
-        !rollup.needed_for.is_empty()
+    segments.retain_mut(|segment| {
+        segment.needed_for.retain(|(shard, last)| needed(shard, *last));
+        !segment.needed_for.is_empty()
     });
-    let mut frames = rollup::frames(&batches, |entry| {
+    let mut frames = segment::frames(&batches, |entry| {
         needed(&entry.shard, entry.version) && entry.prepare.is_none_or(|txn| !aborted.contains(&txn))
     });
     drop(batches);
     if frames.is_empty() {
-        return (rollups, None);
+        return (segments, None);
     }
 
-    let kept = rollups.iter().map(|rollup| &rollup.frames).chain([&frames]);
-    let is_large = kept.map(rollup::size).sum::<usize>() > most_kept_bytes;
+    let kept = segments.iter().map(|segment| &segment.frames).chain([&frames]);
+    let is_large = kept.map(segment::size).sum::<usize>() > most_kept_bytes;
     let mut level = 0;
     while level < TOP_LEVEL
-        && (is_large || rollups.iter().rev().take_while(|rollup| rollup.level == level).count() >= MERGE - 1)
+        && (is_large
+            || segments.iter().rev().take_while(|segment| segment.level == level).count() >= MERGE - 1)
     {
-        while let Some(older) = rollups.pop_if(|rollup| rollup.level == level) {
+        while let Some(older) = segments.pop_if(|segment| segment.level == level) {
             for (shard, mut earlier) in older.frames {
                 earlier.retain(|frame| needed(&shard, frame.last));
                 if !earlier.is_empty() {
@@ -145,11 +151,11 @@ fn roll_up(
         }
         level += 1;
     }
-    let (name, index, body) = rollup::encode(id, &frames);
+    let (name, index, body) = segment::encode(id, &frames);
     if level == TOP_LEVEL {
         frames.clear();
     }
     let needed_for = index.into_iter().map(|(shard, chunk)| (shard, chunk.last)).collect();
-    rollups.push(RollUp { name, level, needed_for, frames });
-    (rollups, Some(body))
+    segments.push(Segment { name, level, needed_for, frames });
+    (segments, Some(body))
 }

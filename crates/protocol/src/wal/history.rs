@@ -13,7 +13,15 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use host::broken;
 
-use crate::{Decision, Durability, Entry, Epoch, Gate, Log, Outcome, ShardId, Version};
+use super::{
+    entry::Entry,
+    gate::{Durability, Gate},
+    log::Log,
+};
+use crate::{
+    commit::Outcome,
+    names::{Decision, Epoch, ShardId, Version},
+};
 
 /// A version to run on. `S` is its content.
 #[derive(Clone)]

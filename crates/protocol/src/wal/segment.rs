@@ -13,10 +13,14 @@ use bucket::{
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Incarnation, ShardId, Version, entry::Batch, keys};
+use super::entry::{Batch, Entry};
+use crate::{
+    keys,
+    names::{IncarnationId, ShardId, Version},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RollUpName {
+pub(crate) struct SegmentName {
     /// Random, because a log's writer and those who wind it up must never pick the same.
     pub id: u64,
     index_length: u64,
@@ -25,7 +29,7 @@ pub(crate) struct RollUpName {
 /// Where one shard's entries are in one roll-up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Chunk {
-    pub rollup: u64,
+    pub segment: u64,
     offset: u64,
     length: u64,
     pub last: Version,
@@ -64,12 +68,12 @@ pub(crate) fn size(frames: &Frames) -> usize {
     frames.values().flatten().map(|frame| frame.bytes.len()).sum()
 }
 
-pub(crate) fn encode(id: u64, frames: &Frames) -> (RollUpName, Index, Bytes) {
+pub(crate) fn encode(id: u64, frames: &Frames) -> (SegmentName, Index, Bytes) {
     let mut end = 0;
     let mut place = |frames: &[Frame]| {
         let (offset, length) = (end, frames.iter().map(|frame| 4 + frame.bytes.len() as u64).sum());
         end += length;
-        Chunk { rollup: id, offset, length, last: frames[frames.len() - 1].last }
+        Chunk { segment: id, offset, length, last: frames[frames.len() - 1].last }
     };
     let index: Index = frames.iter().map(|(shard, frames)| (shard.clone(), place(frames))).collect();
     let head = envelope::wrap(&index);
@@ -79,12 +83,12 @@ pub(crate) fn encode(id: u64, frames: &Frames) -> (RollUpName, Index, Bytes) {
         body.put_u32_le(frame.bytes.len() as u32);
         body.put_slice(&frame.bytes);
     }
-    let name = RollUpName { id, index_length: head.len() as u64 };
+    let name = SegmentName { id, index_length: head.len() as u64 };
     (name, locate(name, index), body.into())
 }
 
 /// The stored index counts offsets from its own end.
-fn locate(name: RollUpName, mut index: Index) -> Index {
+fn locate(name: SegmentName, mut index: Index) -> Index {
     index.iter_mut().for_each(|(_, chunk)| chunk.offset = chunk.offset.saturating_add(name.index_length));
     index
 }
@@ -92,10 +96,10 @@ fn locate(name: RollUpName, mut index: Index) -> Index {
 /// `None` if the roll-up has been deleted.
 pub(crate) async fn read_index(
     bucket: &Bucket,
-    writer: Incarnation,
-    name: RollUpName,
+    writer: IncarnationId,
+    name: SegmentName,
 ) -> Result<Option<Index>, Corrupt> {
-    let key = keys::rollup(writer, name.id);
+    let key = keys::segment(writer, name.id);
     let Some(head) = bucket.get_range(&key, 0..name.index_length).await else { return Ok(None) };
     Ok(Some(locate(name, envelope::unwrap(&key, &head)?)))
 }
@@ -103,10 +107,10 @@ pub(crate) async fn read_index(
 /// `None` if the roll-up has been deleted.
 pub(crate) async fn read_chunk(
     bucket: &Bucket,
-    writer: Incarnation,
+    writer: IncarnationId,
     chunk: &Chunk,
 ) -> Result<Option<Vec<Entry>>, Corrupt> {
-    let key = keys::rollup(writer, chunk.rollup);
+    let key = keys::segment(writer, chunk.segment);
     let found = bucket.get_range(&key, chunk.range()).await;
     found.map(|bytes| decode_chunk(&key, chunk, bytes)).transpose()
 }
@@ -120,9 +124,9 @@ pub(crate) fn decode(key: &str, id: u64, body: &Bytes) -> Result<Vec<Entry>, Cor
     let found = frame_starts.take(16).find_map(read);
     let (index_length, index) = found.ok_or_else(|| Corrupt::new(key, "its index is damaged"))?;
     let (mut entries, mut end) = (Vec::new(), index_length);
-    for (_, chunk) in locate(RollUpName { id, index_length }, index) {
+    for (_, chunk) in locate(SegmentName { id, index_length }, index) {
         let range = chunk.range();
-        if (chunk.rollup, range.start) != (id, end) || range.end > body.len() as u64 {
+        if (chunk.segment, range.start) != (id, end) || range.end > body.len() as u64 {
             return Err(Corrupt::new(key, "it is cut short, or belongs at another key"));
         }
         end = range.end;
@@ -149,7 +153,7 @@ fn decode_chunk(key: &str, chunk: &Chunk, mut rest: Bytes) -> Result<Vec<Entry>,
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Epoch, Position};
+    use crate::names::{Epoch, Position};
 
     #[test]
     fn no_bit_can_change_unnoticed() {
@@ -165,7 +169,7 @@ mod tests {
             }
         };
         let entries = vec![entry("one"), entry("other")];
-        let batch = Batch { writer: Incarnation(1), position: Position(0), entries, decisions: Vec::new() };
+        let batch = Batch { writer: IncarnationId(1), position: Position(0), entries, decisions: Vec::new() };
         let (_, _, body) = encode(7, &frames(&[Arc::new(batch)], |_| true));
         assert_eq!(decode("key", 7, &body).unwrap().len(), 2);
         for bit in 0..body.len() * 8 {

@@ -6,13 +6,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use host::Instant;
 
-use crate::{Incarnation, ShardId};
+use crate::names::{IncarnationId, ShardId};
 
 #[derive(Clone, Debug)]
 pub struct Member {
     pub address: Arc<str>,
     /// Leaving, or cut off from its peers: it keeps what it holds, and is given nothing more.
-    pub aside: bool,
+    pub cordoned: bool,
     /// When we last saw its heartbeat change.
     pub beat_at: Instant,
 }
@@ -20,35 +20,39 @@ pub struct Member {
 /// One moment's view of the cluster.
 #[derive(Clone, Default)]
 pub struct Roster {
-    pub live: BTreeMap<Incarnation, Member>,
+    pub live: BTreeMap<IncarnationId, Member>,
     /// Dead, with an estate that has not been collected.
-    pub gone: Vec<Incarnation>,
+    pub gone: Vec<IncarnationId>,
     /// When the set of nodes that may be given shards last changed.
     pub changed_at: Instant,
 }
 
 impl Roster {
     /// The node that should claim a shard, among those that `eligible` allows.
-    pub fn home(&self, shard: &ShardId, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
+    pub fn home(&self, shard: &ShardId, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
         self.rendezvous(shard.digest(), eligible)
     }
 
-    pub fn stands_aside(&self, node: Incarnation) -> bool {
-        self.live.get(&node).is_some_and(|member| member.aside)
+    pub fn is_cordoned(&self, node: IncarnationId) -> bool {
+        self.live.get(&node).is_some_and(|member| member.cordoned)
     }
 
     /// The node that should wind up and collect a dead one.
-    pub fn executor(&self, dead: Incarnation, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
+    pub fn recovery_owner(
+        &self,
+        dead: IncarnationId,
+        eligible: impl Fn(IncarnationId) -> bool,
+    ) -> Option<IncarnationId> {
         self.rendezvous(dead.0, |node| node != dead && eligible(node))
     }
 
     /// The candidate that weighs most for `subject`, so a node that comes or goes moves only its own share.
-    fn rendezvous(&self, subject: u64, eligible: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
-        let weight = |node: &Incarnation| {
+    fn rendezvous(&self, subject: u64, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
+        let weight = |node: &IncarnationId| {
             let product = u128::from(node.0 ^ subject) * 0x9e37_79b9_7f4a_7c15;
             ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9)
         };
-        let candidates = self.live.iter().filter(|(node, member)| !member.aside && eligible(**node));
+        let candidates = self.live.iter().filter(|(node, member)| !member.cordoned && eligible(**node));
         candidates.map(|(&node, _)| node).max_by_key(weight)
     }
 }

@@ -11,21 +11,16 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use host::broken;
 
+use super::lease::{Lease, SnapshotId, Survey};
 use crate::{
-    Entry, Epoch, Estate, Estates, Incarnation, Lease, Neighbours, ShardId, SnapshotId, Version, keys,
-    lease::Survey,
+    keys,
+    names::{Epoch, IncarnationId, ShardId, Version},
+    recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog},
+    wal::Entry,
 };
 
 /// Objects vanish only when someone makes progress, so this many in a row means that one is lost.
 const ATTEMPTS: usize = 8;
-
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum Trouble {
-    #[error("object {0} is missing")]
-    Missing(String),
-    #[error(transparent)]
-    Corrupt(#[from] Corrupt),
-}
 
 /// A snapshot's content, or the empty shard.
 pub struct Opened<S> {
@@ -44,22 +39,22 @@ pub trait Snapshots: Sync {
         shard: &ShardId,
         listed: &[Listed],
         epoch: Epoch,
-    ) -> impl Future<Output = Result<Opened<Self::State>, Trouble>> + Send;
+    ) -> impl Future<Output = Result<Opened<Self::State>, Damage>> + Send;
 
     /// The delta that an entry's stands for. That of a large change only names the objects that hold it.
-    fn unstage(&self, shard: &ShardId, logged: Bytes) -> impl Future<Output = Result<Bytes, Trouble>> + Send;
+    fn unstage(&self, shard: &ShardId, logged: Bytes) -> impl Future<Output = Result<Bytes, Damage>> + Send;
 }
 
 /// Decides when to claim. Safety does not depend on it.
-pub trait Rights: Neighbours {
-    fn is_gone(&self, holder: Incarnation) -> impl Future<Output = bool> + Send;
+pub trait Rights: RecoveryPeers {
+    fn is_gone(&self, holder: IncarnationId) -> impl Future<Output = bool> + Send;
 }
 
 pub struct Acquired<S> {
     pub epoch: Epoch,
     pub lease: Lease,
     /// The dead holder that we claimed it from, if we did.
-    pub from: Option<Incarnation>,
+    pub from: Option<IncarnationId>,
     pub snapshot: Opened<S>,
     /// To be applied to the snapshot, in order, giving `version`.
     pub deltas: Vec<Bytes>,
@@ -70,10 +65,10 @@ pub struct Acquired<S> {
 pub enum NotAcquired {
     /// It has never had a lease.
     NoSuchShard,
-    Held(Incarnation),
+    Held(IncarnationId),
     /// Others kept claiming it first.
     Contended,
-    Unreadable(Trouble),
+    Unreadable(Damage),
 }
 
 impl From<Corrupt> for NotAcquired {
@@ -84,7 +79,7 @@ impl From<Corrupt> for NotAcquired {
 
 pub struct Takeover<'a, S, R> {
     pub bucket: Bucket,
-    pub estates: &'a Estates,
+    pub recovery: &'a LogRecovery,
     pub snapshots: &'a S,
     pub rights: &'a R,
     pub shard: &'a ShardId,
@@ -92,7 +87,7 @@ pub struct Takeover<'a, S, R> {
 
 struct DatedSurvey {
     survey: Survey,
-    /// By [`Estates::moment`].
+    /// By [`LogRecovery::moment`].
     began_at: u64,
 }
 
@@ -103,7 +98,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     /// caller must not be serving the shard or handing it over, so that such a lease is a new one.
     pub async fn acquire(
         &self,
-        me: Incarnation,
+        me: IncarnationId,
         may_create: bool,
     ) -> Result<Acquired<S::State>, NotAcquired> {
         let ours = Lease { holder: me, handed_over_at: None, for_load: false };
@@ -124,14 +119,14 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             let from = previous.as_ref().map(|previous| previous.holder);
             let claim = async {
                 if let Some(holder) = from {
-                    self.estates.wind_up(holder, self.rights).await?;
+                    self.recovery.recover(holder, self.rights).await?;
                 }
                 Ok::<_, Corrupt>(adopted || lease.create(&self.bucket, self.shard, epoch).await)
             };
             // Recovery only reads, so a first try need not wait to hear that the claim was ours.
             let known: Vec<_> = previous.into_iter().chain([lease.clone()]).collect();
             let first_try = async {
-                if broken("one-floor-first") {
+                if broken("one-point-first") {
                     Ok(None)
                 } else {
                     self.recover_from(&listing, epoch, &known).await
@@ -164,7 +159,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     }
 
     async fn list(&self) -> DatedSurvey {
-        let began_at = self.estates.moment();
+        let began_at = self.recovery.moment();
         DatedSurvey { survey: Survey::take(&self.bucket, self.shard).await, began_at }
     }
 
@@ -179,7 +174,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             match self.recover_from(&listing, epoch, known).await {
                 Ok(Some(recovered)) => return Ok(recovered),
                 Ok(None) => {}
-                Err(missing @ Trouble::Missing(_)) => failure = NotAcquired::Unreadable(missing),
+                Err(missing @ Damage::Missing(_)) => failure = NotAcquired::Unreadable(missing),
                 Err(corrupt) => return Err(NotAcquired::Unreadable(corrupt)),
             }
         }
@@ -192,7 +187,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         DatedSurvey { survey, began_at }: &DatedSurvey,
         epoch: Epoch,
         known: &[Lease],
-    ) -> Result<Option<Recovered<S::State>>, Trouble> {
+    ) -> Result<Option<Recovered<S::State>>, Damage> {
         let snapshot = self.snapshots.open(self.shard, &survey.snapshots, epoch).await?;
         let first = snapshot.id.map_or(0, |id| id.epoch.0);
         if snapshot.id.is_some() && first >= epoch.0 && !broken("adopt-again") {
@@ -205,7 +200,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         };
         let leases = try_join_all((first..=epoch.0).map(lease)).await?;
         if leases.iter().any(|lease| lease.handed_over_at > snapshot.id) {
-            return Err(Trouble::Missing(keys::snapshots(self.shard)));
+            return Err(Damage::Missing(keys::snapshots(self.shard)));
         }
 
         let taken_over = (first..)
@@ -213,31 +208,31 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             .filter(|(_, pair)| pair[1].handed_over_at.is_none() || broken("replay-handed-epoch"))
             .filter(|(number, _)| number + 1 == epoch.0 || !broken("last-log-only"));
         let taken_over: Vec<_> = taken_over.map(|(number, pair)| (Epoch(number), pair[0].holder)).collect();
-        let estates =
-            try_join_all(taken_over.iter().map(|&(_, holder)| self.estates.wind_up(holder, self.rights)))
+        let logs =
+            try_join_all(taken_over.iter().map(|&(_, holder)| self.recovery.recover(holder, self.rights)))
                 .await?;
-        let is_stale = estates.iter().any(|estate| estate.read_at > *began_at);
-        let is_stale = is_stale && !broken("one-floor-first") && !broken("snapshot-before-floor");
+        let is_stale = logs.iter().any(|sealed| sealed.read_at > *began_at);
+        let is_stale = is_stale && !broken("one-point-first") && !broken("snapshot-before-point");
         let still_chosen = async { !is_stale || self.list().await.survey.snapshots == survey.snapshots };
 
-        let read = taken_over.iter().zip(&estates);
-        let read = read.map(|(&(epoch, _), estate)| self.entries(estate, epoch, snapshot.version));
+        let read = taken_over.iter().zip(&logs);
+        let read = read.map(|(&(epoch, _), sealed)| self.entries(sealed, epoch, snapshot.version));
         let (true, entries) = tokio::join!(biased; still_chosen, try_join_all(read.collect::<Vec<_>>()))
         else {
             return Ok(None);
         };
         let (deltas, version) = replay(snapshot.version, entries?.into_iter().flatten()).map_err(|lost| {
-            Trouble::Missing(format!("{}, the log entry for {lost:?},", keys::shard(self.shard)))
+            Damage::Missing(format!("{}, the log entry for {lost:?},", keys::shard(self.shard)))
         })?;
         let deltas =
             try_join_all(deltas.into_iter().map(|logged| self.snapshots.unstage(self.shard, logged)));
         Ok(Some((snapshot, deltas.await?, version)))
     }
 
-    async fn entries(&self, estate: &Estate, epoch: Epoch, after: Version) -> Result<Vec<Entry>, Trouble> {
-        let entries = estate.entries(&self.bucket, self.shard, epoch, after).await;
-        if let Err(Trouble::Missing(_)) = entries {
-            self.estates.forget(estate.writer);
+    async fn entries(&self, sealed: &SealedLog, epoch: Epoch, after: Version) -> Result<Vec<Entry>, Damage> {
+        let entries = sealed.entries(&self.bucket, self.shard, epoch, after).await;
+        if let Err(Damage::Missing(_)) = entries {
+            self.recovery.forget(sealed.writer);
         }
         entries
     }

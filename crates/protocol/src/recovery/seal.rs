@@ -14,9 +14,9 @@ use futures::{StreamExt, stream};
 use host::{Map, broken};
 
 use crate::{
-    Incarnation, Position,
-    entry::{Batch, LogObject},
     keys,
+    names::{IncarnationId, Position},
+    wal::entry::{Batch, LogObject},
 };
 
 const READS_AT_ONCE: usize = 256;
@@ -27,17 +27,17 @@ const LEAP: u64 = 32;
 /// `floor` was the newest throughout: below a newer one, we may have sealed a deleted position.
 pub(crate) async fn seal(
     bucket: &Bucket,
-    writer: Incarnation,
-    floor: Position,
-    by: Incarnation,
+    writer: IncarnationId,
+    point: Position,
+    by: IncarnationId,
 ) -> Result<(Vec<Arc<Batch>>, Position), Corrupt> {
-    let after = floor.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
+    let after = point.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
     let listed = bucket.list(&keys::log(writer), after.as_deref()).await;
     let sizes: Map<u64, u64> =
         listed.iter().filter_map(|it| Some((keys::number(&it.key)?, it.size))).collect();
-    let first_free = (floor.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
+    let first_free = (point.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
 
-    let (mut batches, mut reach) = (Vec::new(), floor.0..first_free + 1);
+    let (mut batches, mut reach) = (Vec::new(), point.0..first_free + 1);
     loop {
         let mut occupants = stream::iter(reach.clone())
             .map(|position| occupy(bucket, writer, Position(position), by, sizes.get(&position).copied()))
@@ -57,9 +57,9 @@ pub(crate) async fn seal(
 /// The batch at `position`, or `None` if a seal is there, as it will be if it was free.
 async fn occupy(
     bucket: &Bucket,
-    writer: Incarnation,
+    writer: IncarnationId,
     position: Position,
-    by: Incarnation,
+    by: IncarnationId,
     listed_size: Option<u64>,
 ) -> Result<Option<Arc<Batch>>, Corrupt> {
     let key = keys::position(writer, position);

@@ -1,0 +1,24 @@
+//! Cluster membership: which nodes seem to be alive, judged from heartbeats in the bucket.
+//!
+//! Each node rewrites one small object every few seconds, and one LIST shows every node's address and
+//! whether its object has changed. [`Members`] declares a node *gone* after watching its heartbeat stand
+//! still for a lease term. It measures that on its own clock, so clocks need not agree. Being gone is
+//! final: a node that learns that it is gone must start a new incarnation.
+//!
+//! A node that is shutting down, or is cut off from its peers, *cordons* itself. It keeps the shards
+//! that it holds, and is given no new ones.
+//!
+//! The [`Roster`] is one node's view of all this. It assigns each shard, and each dead node's log, to a
+//! live node by rendezvous hashing, so nodes with the same view agree without exchanging messages.
+//!
+//! > **Membership decides only when to take over, and who should. Safety comes from the seal.**
+//!
+//! Views may differ, and a live node may be declared gone by mistake. That costs time, and never a
+//! wrong answer.
+
+mod heartbeat;
+mod members;
+mod roster;
+
+pub use members::Members;
+pub use roster::{Member, Roster};

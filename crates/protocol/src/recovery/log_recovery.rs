@@ -1,0 +1,239 @@
+//! What a dead incarnation leaves behind, and how it is wound up and collected.
+//!
+//! Winding up seals the log, reads its tail, gets a decision for every prepare there, rolls the tail
+//! up, and publishes a last floor that indexes all the roll-ups. One node does that for everyone:
+//! with 200 successors, each reading the tail would be millions of requests. But the result depends
+//! on the bucket alone, so anyone may, and those who race agree.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bucket::{
+    Bucket, Class, Created,
+    envelope::{self, Corrupt},
+};
+use futures::future::try_join_all;
+use host::{Host, Instant, Map, broken};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::{seal::seal, sealed_log::SealedLog};
+use crate::{
+    commit::{self, Resolver},
+    keys,
+    names::{Decision, IncarnationId, ShardId, TxnId},
+    wal::{
+        Entry,
+        entry::Batch,
+        segment::{self, Chunk},
+        truncation::{self, TruncationPoint},
+    },
+};
+
+const FORGET_AFTER: Duration = Duration::from_secs(120);
+const LOOK_UP_EVERY: Duration = Duration::from_secs(3);
+
+/// Who else can help to wind a log up. They only save time, and may do nothing.
+pub trait RecoveryPeers: Send + Sync {
+    /// Asks the node that `writer` hashes to, unless that is us, and waits while it is at work.
+    /// Gives the [number](Estate::point_number) of the estate's floor, if that node has it.
+    fn delegate(&self, writer: IncarnationId) -> impl Future<Output = Option<u64>> + Send;
+    /// Gives living sequencers time to decide these, so that we need not seal their terms.
+    fn consult(&self, txns: &[TxnId]) -> impl Future<Output = ()> + Send;
+}
+
+type Slot = Arc<OnceCell<Arc<SealedLog>>>;
+
+pub struct LogRecovery {
+    host: Host,
+    bucket: Bucket,
+    me: IncarnationId,
+    resolver: Arc<Resolver>,
+    known: Mutex<Map<IncarnationId, (Slot, Instant)>>,
+    moments: AtomicU64,
+}
+
+impl LogRecovery {
+    pub fn new(host: &Host, bucket: &Bucket, me: IncarnationId, resolver: &Arc<Resolver>) -> Self {
+        let (host, bucket, resolver) = (host.clone(), bucket.for_class(Class::Recovery), resolver.clone());
+        Self { host, bucket, me, resolver, known: Mutex::default(), moments: AtomicU64::new(0) }
+    }
+
+    /// Orders floor reads against listings of snapshots, without trusting a clock.
+    pub(crate) fn moment(&self) -> u64 {
+        self.moments.fetch_add(1, Ordering::SeqCst)
+    }
+
+    /// Ends `writer`'s log, unless it has ended already. After this its leases are not current.
+    pub async fn recover(
+        &self,
+        writer: IncarnationId,
+        peers: &impl RecoveryPeers,
+    ) -> Result<Arc<SealedLog>, Corrupt> {
+        let slot = {
+            let (now, mut known) = (self.host.now(), self.known.lock());
+            if !known.contains_key(&writer) {
+                known.retain(|_, (_, used_at)| now - *used_at < FORGET_AFTER);
+            }
+            let (slot, used_at) = known.entry(writer).or_default();
+            *used_at = now;
+            slot.clone()
+        };
+        slot.get_or_try_init(|| self.reach_final_point(writer, peers)).await.cloned()
+    }
+
+    /// Closes the log from its newest floor, again and again, until the newest is a last floor.
+    async fn reach_final_point(
+        &self,
+        writer: IncarnationId,
+        peers: &impl RecoveryPeers,
+    ) -> Result<Arc<SealedLog>, Corrupt> {
+        let named = match peers.delegate(writer).await {
+            Some(number) => truncation::read(&self.bucket, &keys::truncation_point(writer, number)).await?,
+            None => None,
+        };
+        let mut point = match named {
+            Some(point) => point,
+            None => truncation::newest(&self.bucket, writer).await?,
+        };
+        // A roll-up that was not there, and the number of the floor that named it.
+        let mut missing: Option<(String, u64)> = None;
+        loop {
+            if let Some(chunks) = point.sealed_index {
+                let (point_number, seal, read_at) = (point.number, point.position, self.moment());
+                return Ok(Arc::new(SealedLog { writer, point_number, seal, chunks, read_at }));
+            }
+            // Only a newer floor could explain that.
+            if let Some((key, _)) = missing.filter(|(_, named_by)| *named_by == point.number) {
+                return Err(Corrupt::new(&key, "it is missing"));
+            }
+            missing = tokio::select! {
+                biased;
+                closed = self.close(writer, &point, peers) => closed?.map(|key| (key, point.number)),
+                overtaken = self.overtaken(writer) => overtaken.map(|()| None)?,
+            };
+            point = if broken("no-point-recheck") {
+                truncation::read(&self.bucket, &keys::truncation_point(writer, point.number + 1))
+                    .await?
+                    .unwrap_or(point)
+            } else {
+                truncation::newest(&self.bucket, writer).await?
+            };
+        }
+    }
+
+    /// Returns once someone else has published a last floor. If we are slow or stuck, someone will.
+    async fn overtaken(&self, writer: IncarnationId) -> Result<(), Corrupt> {
+        loop {
+            self.host.sleep(LOOK_UP_EVERY).await;
+            if truncation::newest(&self.bucket, writer).await?.sealed_index.is_some() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Reads the floor afresh next time, because something that it named is missing.
+    pub(crate) fn forget(&self, writer: IncarnationId) {
+        self.known.lock().remove(&writer);
+    }
+
+    /// Tries to publish the last floor after `floor`. The caller then reads the newest floor: if
+    /// `floor` was stale, our seal may be void, and ours is not the newest. Returns the key of a
+    /// roll-up that was missing, if one was.
+    async fn close(
+        &self,
+        writer: IncarnationId,
+        point: &TruncationPoint,
+        peers: &impl RecoveryPeers,
+    ) -> Result<Option<String>, Corrupt> {
+        let indexes =
+            try_join_all(point.segments.iter().map(|&name| segment::read_index(&self.bucket, writer, name)));
+        let ((batches, seal), read) =
+            tokio::try_join!(biased; seal(&self.bucket, writer, point.position, self.me), indexes)?;
+        let (mut segments, mut indexes) = (point.segments.clone(), Vec::new());
+        for (name, index) in segments.iter().zip(read) {
+            let Some(index) = index else { return Ok(Some(keys::segment(writer, name.id))) };
+            indexes.push(index);
+        }
+
+        let decisions = self.decide(&batches, peers).await?;
+        let id = self.host.random();
+        let compact = move || {
+            let counts = |entry: &Entry| entry.prepare.is_none_or(|txn| decisions[&txn] == Decision::Commit);
+            let frames = segment::frames(&batches, counts);
+            (!frames.is_empty()).then(|| segment::encode(id, &frames))
+        };
+        if let Some((name, index, body)) = self.host.offload(compact).await {
+            self.bucket.put(&keys::segment(writer, id), body).await;
+            segments.push(name);
+            indexes.push(index);
+        }
+
+        let mut chunks: BTreeMap<ShardId, Vec<Chunk>> = BTreeMap::new();
+        indexes.into_iter().flatten().for_each(|(shard, chunk)| chunks.entry(shard).or_default().push(chunk));
+        let last = TruncationPoint {
+            number: point.number + 1,
+            position: seal,
+            segments,
+            sealed_index: Some(chunks),
+        };
+        if self.bucket.create(&keys::truncation_point(writer, last.number), envelope::wrap(&last)).await
+            == Created::Ours
+        {
+            tracing::info!(%writer, seal = seal.0, tail = seal.0 - point.position.0, "recovered a log");
+        }
+        Ok(None)
+    }
+
+    async fn decide(
+        &self,
+        batches: &[Arc<Batch>],
+        peers: &impl RecoveryPeers,
+    ) -> Result<Map<TxnId, Decision>, Corrupt> {
+        let decisions = &self.resolver.decisions;
+        batches
+            .iter()
+            .flat_map(|batch| &batch.decisions)
+            .for_each(|&(txn, decision)| decisions.learn(txn, decision));
+        let prepares: Vec<_> =
+            batches.iter().flat_map(|batch| &batch.entries).filter_map(|entry| entry.prepare).collect();
+        let in_doubt: Vec<_> = prepares.iter().copied().filter(|&txn| decisions.get(txn).is_none()).collect();
+        peers.consult(&in_doubt).await;
+        self.resolver.resolve(prepares).await
+    }
+
+    /// Deletes a dead incarnation's log, and trims its terms. Every one of the estate's
+    /// [shards](Estate::shards) must have a snapshot from a later epoch.
+    pub async fn collect(&self, sealed: &SealedLog) -> Result<(), Corrupt> {
+        let (bucket, writer) = (&self.bucket.for_class(Class::Background), sealed.writer);
+        let position = if broken("truncate-past-seal") { sealed.seal.next() } else { sealed.seal };
+        if !sealed.chunks.is_empty() {
+            let number = sealed.point_number + 1;
+            let bare = TruncationPoint {
+                number,
+                position,
+                segments: Vec::new(),
+                sealed_index: Some(BTreeMap::new()),
+            };
+            // Whoever else took this number wrote the same.
+            bucket.create(&keys::truncation_point(writer, number), envelope::wrap(&bare)).await;
+        }
+        let the_seal = keys::position(writer, position);
+        for folder in (0..keys::SEGMENT_PREFIXES)
+            .map(|variant| keys::segments(writer, variant))
+            .chain([keys::log(writer)])
+        {
+            let listed = bucket.list(&folder, None).await.into_iter().map(|object| object.key);
+            bucket.delete(listed.filter(|key| *key != the_seal || broken("delete-seal")).collect()).await;
+        }
+        self.forget(writer);
+        commit::log::trim(bucket, &keys::terms(writer)).await;
+        Ok(())
+    }
+}

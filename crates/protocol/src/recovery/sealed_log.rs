@@ -1,0 +1,65 @@
+//! The result of log recovery: an index from each shard to its entries in a dead node's segments.
+
+use std::collections::BTreeMap;
+
+use bucket::{Bucket, envelope::Corrupt};
+use futures::future::try_join_all;
+use host::broken;
+
+use crate::{
+    keys,
+    names::{Epoch, IncarnationId, Position, ShardId, Version},
+    wal::{
+        Entry,
+        segment::{self, Chunk},
+    },
+};
+
+/// An object that recovery needs is absent or unreadable.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Damage {
+    #[error("object {0} is missing")]
+    Missing(String),
+    #[error(transparent)]
+    Corrupt(#[from] Corrupt),
+}
+
+/// A sealed log, as its last floor describes it.
+pub struct SealedLog {
+    pub(crate) writer: IncarnationId,
+    /// That floor was once the newest, so it is not void, and it stays for ever. Whoever is told its
+    /// number need not list: a later floor can only hold less.
+    pub point_number: u64,
+    pub(super) seal: Position,
+    pub(super) chunks: BTreeMap<ShardId, Vec<Chunk>>,
+    /// When we read that floor, by [`LogRecovery::moment`].
+    pub(crate) read_at: u64,
+}
+
+impl SealedLog {
+    /// The shards with entries here, and the last epoch in which each wrote some.
+    pub fn shards(&self) -> impl Iterator<Item = (&ShardId, Epoch)> {
+        self.chunks.iter().filter_map(|(shard, chunks)| Some((shard, chunks.last()?.last.epoch)))
+    }
+
+    /// A shard's entries in one epoch, but none that are surely at or before `after`.
+    pub(crate) async fn entries(
+        &self,
+        bucket: &Bucket,
+        shard: &ShardId,
+        epoch: Epoch,
+        after: Version,
+    ) -> Result<Vec<Entry>, Damage> {
+        let chunks = self.chunks.get(shard).into_iter().flatten();
+        let chunks: Vec<_> = chunks.filter(|chunk| chunk.last > after && chunk.last.epoch >= epoch).collect();
+        let read =
+            try_join_all(chunks.iter().map(|chunk| segment::read_chunk(bucket, self.writer, chunk))).await?;
+        let mut entries = Vec::new();
+        for (chunk, read) in chunks.iter().zip(read) {
+            let read = read.or_else(|| broken("missing-is-end").then(Vec::new));
+            let read = read.ok_or_else(|| Damage::Missing(keys::segment(self.writer, chunk.segment)))?;
+            entries.extend(read.into_iter().filter(|entry| entry.version.epoch == epoch));
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,37 @@
+//! The write-ahead log: how a change becomes durable, and when a client may see it.
+//!
+//! Each incarnation (one run of a node) writes one log for all the shards that it owns. The [`Log`]
+//! gathers entries into batches, and stores each batch at the next numbered *position* with a
+//! create-if-absent write. Many positions are in flight at once, so the rule is:
+//!
+//! > **A position is durable when it and every earlier position are known to hold our own batches.**
+//!
+//! The same rule fences a zombie, which is a node that was given up for dead and is still running. Its
+//! successor puts a *seal* in the first free position before serving anything. The zombie's create at
+//! that position fails, so nothing from there on becomes durable and no client is told of it. A batch
+//! may still land beyond the seal, but every reader stops at the seal. No clock is involved.
+//!
+//! Transactions do not wait for the bucket while they hold a shard's lock. They build on the newest
+//! version in memory, the *tip*, and only their answers wait. [`History`] holds those versions, and
+//! gives each answer a [`Ticket`] to wait on. A read waits too, for a position first sent after it
+//! ran, which *confirms* that the log had not been sealed at the time.
+//!
+//! A log of small batches is slow to recover, so the [`Compactor`] regroups it by shard into *segments*,
+//! publishes a *truncation point* that says where the log now begins, and only then deletes what lies
+//! below. The order matters because deleting frees a key, and a create succeeds on any free key. A slow
+//! successor can therefore put its seal in a deleted position, where it fences nobody. It finds that
+//! out from the newer truncation point.
+
+mod compactor;
+pub(crate) mod entry;
+mod gate;
+mod history;
+mod log;
+pub(crate) mod segment;
+pub(crate) mod truncation;
+
+pub use compactor::Compactor;
+pub use entry::Entry;
+pub use gate::{Durability, Gate};
+pub use history::{History, Rewound, Settlement, Ticket, Tip};
+pub use log::Log;
