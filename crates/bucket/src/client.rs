@@ -1,4 +1,5 @@
-//! A store that answers in the end, and at a pace that the bucket can bear.
+//! [`Bucket`], the handle that the rest of a node uses. Each method is one logical request, which is
+//! scheduled, retried and hedged until it has an answer.
 
 use std::{
     ops::Range,
@@ -49,7 +50,7 @@ impl Bucket {
         Self { host, store, scheduler, shared: Arc::default(), class: Class::Read, rank: u64::MAX }
     }
 
-    /// Without resends, a request is repeated only when it fails or is silent for a second.
+    /// Turns hedging on or off. Without it, a request is sent again only when it fails or is silent for a second.
     pub fn with_resends(self, resends: bool) -> Self {
         self.scheduler.state().hedges = resends;
         self
@@ -85,19 +86,21 @@ impl Bucket {
     /// is only large, so say what a listing showed.
     pub async fn get_sized(&self, key: &str, expected_bytes: u64) -> Option<Bytes> {
         let request = self.request(Verb::Get, expected_bytes.min(MOST_RANGE_BYTES) as usize, 0);
-        self.insist(key, request, || self.store.get(key, None)).await
+        self.with_retries(key, request, || self.store.get(key, None)).await
     }
 
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
         let bytes = range.end.saturating_sub(range.start).min(MOST_RANGE_BYTES) as usize;
-        self.insist(key, self.request(Verb::Get, bytes, 0), || self.store.get(key, Some(range.clone()))).await
+        self.with_retries(key, self.request(Verb::Get, bytes, 0), || self.store.get(key, Some(range.clone())))
+            .await
     }
 
     pub async fn put(&self, key: &str, body: Bytes) {
-        self.insist(key, self.request(Verb::Put, body.len(), 0), || self.store.put(key, body.clone())).await
+        self.with_retries(key, self.request(Verb::Put, body.len(), 0), || self.store.put(key, body.clone()))
+            .await
     }
 
-    /// Sends the same bytes until the key is occupied, and copies of a request that is overdue.
+    /// Sends the same bytes until the key is occupied, by us or by someone else.
     pub async fn create(&self, key: &str, body: Bytes) -> Created {
         let (request, mut conflicts) = (self.request(Verb::Put, body.len(), 0), 0);
         while let Some(found) = self.create_or_read(key, request, &body).await {
@@ -116,7 +119,7 @@ impl Bucket {
     pub async fn delete(&self, keys: Vec<String>) {
         for batch in keys.chunks(KEYS_PER_DELETE) {
             let send = || self.store.delete(batch.to_vec());
-            self.insist(&batch[0], self.request(Verb::Delete, 0, batch.len()), send).await;
+            self.with_retries(&batch[0], self.request(Verb::Delete, 0, batch.len()), send).await;
         }
     }
 
@@ -132,7 +135,7 @@ impl Bucket {
             let after = found.last().map(|last| last.key.as_str()).or(after);
             let wanted = KEYS_PER_REQUEST.min(limit - found.len());
             let send = || self.store.list(prefix, after, wanted);
-            let page = self.insist(prefix, self.request(Verb::List, 0, wanted), send).await;
+            let page = self.with_retries(prefix, self.request(Verb::List, 0, wanted), send).await;
             let is_last = page.len() < wanted;
             found.extend(page);
             if is_last {

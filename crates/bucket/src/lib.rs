@@ -1,19 +1,19 @@
-//! Object storage: keys, the three outcomes of a write, retries, resends and request counts.
+//! Object storage: keys, the three outcomes of a write, retries, hedged requests and request counts.
 //!
 //! A [`Store`] makes one request, which may fail without saying whether it took effect. A
-//! [`Bucket`] repeats requests until the outcome is known, so its callers see no errors, only
-//! time passing. Every request waits for its turn in one scheduler (`flow`), which learns how much
-//! the bucket can carry. Nothing here knows what an object means.
+//! [`Bucket`] retries requests until the outcome is known, so its callers see no errors, only
+//! time passing. Every request passes one scheduler (`flow`), which learns how much the bucket can
+//! carry. Nothing here knows what an object means.
 
 mod client;
 pub mod envelope;
 mod flow;
 mod format;
-mod insist;
 mod latency;
 mod memory;
 mod probe;
 mod rehearsal;
+mod retry;
 mod s3;
 mod striped;
 
@@ -59,7 +59,7 @@ pub struct Listed {
     pub etag: String,
 }
 
-/// What one request comes to.
+/// The outcome of one request.
 pub type Reply<T> = BoxFuture<'static, Result<T, Fault>>;
 
 /// Single requests, never retried. Keys are relative to the cluster's prefix.
@@ -78,19 +78,19 @@ pub trait Store: Send + Sync + 'static {
 /// Who holds a key after [`Bucket::create`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Created {
-    /// It holds our bytes, from this request or an earlier copy of it.
+    /// It holds our bytes, from this request or an earlier attempt at it.
     Ours,
     Taken(Bytes),
 }
 
-/// Requests sent so far, resends included.
+/// Requests sent so far, retries and hedges included.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Counts {
     pub get: u64,
     pub put: u64,
     pub list: u64,
     pub delete: u64,
-    /// Copies of overdue requests.
+    /// Hedged requests: extra attempts at one that was overdue.
     pub resent: u64,
     pub throttled: u64,
     pub failed: u64,

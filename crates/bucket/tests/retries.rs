@@ -133,7 +133,7 @@ async fn a_conflict_that_stored_nothing_is_sent_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn hanging_copies_do_not_block_later_ones() {
+async fn hanging_hedges_do_not_block_later_ones() {
     let (host, bucket, _) = scripted(|number, _| if number < 6 { Cue::Hang } else { Cue::Answer });
     assert!(write(&host, &bucket, 1, 1).await[0] < millis(700));
 }
@@ -180,7 +180,7 @@ async fn a_recovery_fills_a_strong_bucket_and_spares_a_weak_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_healthy_bucket_is_hardly_ever_sent_a_copy() {
+async fn a_healthy_bucket_is_hardly_ever_sent_a_hedge() {
     let (host, bucket, _) = scripted(|_, _| Cue::Answer);
     write(&host, &bucket, 8, 2500).await;
     println!("{:?}, round trip {:?}", bucket.counts(), bucket.round_trip());

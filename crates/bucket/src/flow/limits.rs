@@ -1,4 +1,4 @@
-//! The limits that a node learns from the bucket's answers, and the budget for repeats.
+//! The congestion windows and the rate limit that a node learns from the bucket's answers, and the retry budget.
 
 use std::time::Duration;
 
@@ -94,30 +94,30 @@ impl Rate {
     }
 }
 
-/// An answer earns one credit, so repeats add at most a fifth to the traffic, after a burst of 32.
-const REPEAT_PRICE: usize = 5;
-const MOST_CREDIT: usize = 32 * REPEAT_PRICE;
+/// An answer earns one credit, so retries add at most a fifth to the traffic, after a burst of 32.
+const RETRY_PRICE: usize = 5;
+const MOST_CREDIT: usize = 32 * RETRY_PRICE;
 
 /// The one budget for retries and hedges. An outage brings no answers, and so no credit.
-pub struct Budget {
+pub struct RetryBudget {
     credit: usize,
 }
 
-impl Default for Budget {
+impl Default for RetryBudget {
     fn default() -> Self {
         Self { credit: MOST_CREDIT }
     }
 }
 
-impl Budget {
+impl RetryBudget {
     pub fn earn(&mut self) {
         self.credit = MOST_CREDIT.min(self.credit + 1);
     }
 
-    /// Pays for a repeat that costs as much as `requests` small ones. The last half is kept for urgent ones.
+    /// Pays for a retry that costs as much as `requests` small ones. The last half is kept for urgent ones.
     pub fn buy(&mut self, requests: usize, is_urgent: bool) -> bool {
         let kept = if is_urgent { 0 } else { MOST_CREDIT / 2 };
-        let left = self.credit.checked_sub(requests * REPEAT_PRICE).filter(|&left| left >= kept);
+        let left = self.credit.checked_sub(requests * RETRY_PRICE).filter(|&left| left >= kept);
         self.credit = left.unwrap_or(self.credit);
         left.is_some()
     }

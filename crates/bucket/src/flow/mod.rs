@@ -7,7 +7,7 @@
 //!
 //! - Requests wait in a [queue] by [`Class`], and go when the [limits] have room: requests a second,
 //!   requests in flight, and bytes in flight each way. All are learnt from answers.
-//! - A request is repeated only [on evidence](State::may_repeat) that it, and not the bucket, is slow.
+//! - A request is retried or hedged only [on evidence](State::may_retry) that it, and not the bucket, is slow.
 //! - Those who make the load read the limits back: logs write larger batches less often, and writers
 //!   wait before they run.
 //!
@@ -27,7 +27,7 @@ use parking_lot::{Mutex, MutexGuard};
 use queue::Waiter;
 pub use report::{Allowance, ClassReport, Limit, Report};
 pub use request::{Class, Request, SMALL_BYTES, Verb};
-pub use state::{Cause, Sent, State};
+pub use state::{RetryReason, Sent, State};
 pub use timing::{SLOWEST, backoff, time_limit};
 use tokio::sync::oneshot;
 
@@ -36,11 +36,11 @@ pub struct Scheduler {
     state: Mutex<State>,
 }
 
-/// Leave to send one attempt.
-pub struct Turn {
+/// Permission to send one attempt.
+pub struct Permit {
     pub sent: Sent,
     pub connection: Connection,
-    pub room: Option<Room>,
+    pub slot: Option<Slot>,
 }
 
 /// Held for as long as an attempt is in flight.
@@ -48,7 +48,7 @@ pub struct Connection(Arc<Scheduler>, Class);
 
 /// A request's place in the windows. It is held across retries, until the request is answered or
 /// turns out to be stuck for a reason of its own.
-pub struct Room(Arc<Scheduler>, Request, Sent);
+pub struct Slot(Arc<Scheduler>, Request, Sent);
 
 impl Drop for Connection {
     fn drop(&mut self) {
@@ -56,10 +56,10 @@ impl Drop for Connection {
     }
 }
 
-impl Drop for Room {
+impl Drop for Slot {
     fn drop(&mut self) {
         let now = self.0.host.now();
-        self.0.change(|state| state.vacate(&self.1, self.2, now));
+        self.0.change(|state| state.release_slot(&self.1, self.2, now));
     }
 }
 
@@ -72,13 +72,13 @@ impl Scheduler {
         self.state.lock()
     }
 
-    pub async fn turn(self: &Arc<Self>, request: Request, needs_room: bool) -> Turn {
-        let (granted, turn) = oneshot::channel();
-        self.change(|state| state.queue.push(Waiter { request, needs_room, granted }));
-        turn.await.expect("a waiter is dropped only after its caller")
+    pub async fn acquire(self: &Arc<Self>, request: Request, needs_slot: bool) -> Permit {
+        let (granted, permit) = oneshot::channel();
+        self.change(|state| state.queue.push(Waiter { request, needs_slot, granted }));
+        permit.await.expect("a waiter is dropped only after its caller")
     }
 
-    /// Changes the state, and then lets everyone go for whom there is room.
+    /// Changes the state, and then admits every waiting request that now fits the limits.
     fn change(self: &Arc<Self>, change: impl FnOnce(&mut State)) {
         let (now, mut state) = (self.host.now(), self.state.lock());
         change(&mut state);
@@ -86,16 +86,16 @@ impl Scheduler {
         let alarm = state.set_alarm(now);
         drop(state);
 
-        for (Waiter { request, needs_room, granted }, sent) in admitted {
-            let room = needs_room.then(|| Room(self.clone(), request, sent));
-            drop(granted.send(Turn { sent, connection: Connection(self.clone(), request.class), room }));
+        for (Waiter { request, needs_slot, granted }, sent) in admitted {
+            let slot = needs_slot.then(|| Slot(self.clone(), request, sent));
+            drop(granted.send(Permit { sent, connection: Connection(self.clone(), request.class), slot }));
         }
         if let Some(alarm) = alarm {
             self.wake_after(alarm, alarm - now);
         }
     }
 
-    /// Every other limit gets room from an answer, but the rate gets it from time passing.
+    /// Answers free the other limits, but only time passing frees the rate limit, so it needs a timer.
     fn wake_after(self: &Arc<Self>, alarm: Instant, wait: Duration) {
         let scheduler = self.clone();
         self.host.spawn(async move {

@@ -1,23 +1,23 @@
-//! The requests that wait for their turn, and whose turn is next.
+//! The requests that wait to be sent, and which of them goes next.
 //!
-//! Classes share turns by weight (stride scheduling): each turn moves a class's clock on by the
-//! inverse of its weight, and the class whose next turn would end first goes first. So an urgent
-//! request passes a crowd at once, yet the crowd never starves.
+//! Classes share the bucket by weight (stride scheduling). Sending a request moves its class's virtual
+//! clock on by the inverse of the class's weight, and the class with the earliest virtual finish time
+//! goes first. So an urgent request passes a backlog at once, yet the backlog never starves.
 
 use std::collections::BTreeMap;
 
 use tokio::sync::oneshot;
 
-use super::{Class, Request, Turn};
+use super::{Class, Permit, Request};
 
 /// The highest weight, so that every stride is a whole number.
 const STRIDES: u64 = 256;
 
 pub struct Waiter {
     pub request: Request,
-    /// Whether it needs room in the windows. A repeat has had its room already.
-    pub needs_room: bool,
-    pub granted: oneshot::Sender<Turn>,
+    /// Whether it needs a slot in the windows. A retry or a hedge uses the slot of its first attempt.
+    pub needs_slot: bool,
+    pub granted: oneshot::Sender<Permit>,
 }
 
 /// Waiters by rank and then by arrival.
@@ -25,7 +25,7 @@ type Lane = BTreeMap<(u64, u64), Waiter>;
 
 #[derive(Default)]
 struct Lanes {
-    /// Repeats, small requests and transfers, first for reads and then for writes. They wait for
+    /// Retries, small requests and transfers, first for reads and then for writes. They wait for
     /// different things, so none may block another.
     lanes: [Lane; 6],
     clock: u64,
@@ -49,7 +49,7 @@ impl Queue {
 
     pub fn push(&mut self, waiter: Waiter) {
         let Request { class, rank, .. } = waiter.request;
-        let (lane, rank) = match (waiter.needs_room, waiter.request.is_transfer()) {
+        let (lane, rank) = match (waiter.needs_slot, waiter.request.is_transfer()) {
             (false, _) => (0, 0),
             (true, false) => (1, rank),
             (true, true) => (2, rank),

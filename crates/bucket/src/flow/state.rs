@@ -1,4 +1,4 @@
-//! The scheduler's rules. They are handed the time, and neither wait nor send.
+//! The scheduler's rules, as plain functions. They are given the time, and never wait or send anything.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -6,7 +6,7 @@ use host::Instant;
 
 use super::{
     Allowance, Class, ClassReport, Limit, Report, Request, SLOWEST, SMALL_BYTES, Verb,
-    limits::{Budget, Rate, Window},
+    limits::{Rate, RetryBudget, Window},
     queue::{Queue, Waiter},
     request::Direction,
     timing::Timing,
@@ -33,14 +33,14 @@ pub struct Sent {
 
 /// Why a request wants another attempt.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Cause {
+pub enum RetryReason {
     Silence,
     Failure,
 }
 
 /// What has been heard from the bucket in one direction.
 #[derive(Default)]
-struct Heard {
+struct Responses {
     /// The latest-sent attempt that has been answered: of all, of those that were not overdue, and of transfers.
     newest: u64,
     newest_prompt: u64,
@@ -81,7 +81,7 @@ impl Limits {
     }
 
     /// The limit that has no room for a waiter, leaving the rate aside.
-    fn blocking(&self, Waiter { request, needs_room, .. }: &Waiter) -> Option<Limit> {
+    fn blocking(&self, Waiter { request, needs_slot, .. }: &Waiter) -> Option<Limit> {
         let (usage, direction) = (&self.classes[request.class as usize], request.direction() as usize);
         let reserve = request.class.reserve();
         let connections: usize = self.classes.iter().map(|usage| usage.report.in_flight).sum();
@@ -90,9 +90,9 @@ impl Limits {
             request.is_transfer() && !request.class.is_urgent() && usage.transfers[direction] > 0;
         if connections >= self.connections && usage.report.in_flight >= reserve {
             Some(Limit::Connections)
-        } else if *needs_room && self.requests.is_full() && usage.requests[direction] >= reserve {
+        } else if *needs_slot && self.requests.is_full() && usage.requests[direction] >= reserve {
             Some(Limit::RequestsInFlight)
-        } else if *needs_room && waits_for_bytes && self.bytes[direction].is_full() {
+        } else if *needs_slot && waits_for_bytes && self.bytes[direction].is_full() {
             Some([Limit::DownloadBytes, Limit::UploadBytes][direction])
         } else {
             None
@@ -105,9 +105,9 @@ pub struct State {
     limits: Limits,
     rate: Rate,
     alarm: Option<Instant>,
-    budget: Budget,
+    budget: RetryBudget,
     pub timing: Timing,
-    heard: [Heard; 2],
+    responses: [Responses; 2],
     serials: u64,
     /// When each PUT that has room in the windows was first sent, by class and serial number.
     outstanding: BTreeMap<(Class, u64), Instant>,
@@ -126,8 +126,21 @@ impl Default for State {
             connections: usize::MAX,
             classes: Default::default(),
         };
-        let (queue, rate, alarm, budget, timing, heard, serials, outstanding, counts) = Default::default();
-        Self { queue, limits, rate, alarm, budget, timing, heard, serials, outstanding, hedges: true, counts }
+        let (queue, rate, alarm, budget, timing, responses, serials, outstanding, counts) =
+            Default::default();
+        Self {
+            queue,
+            limits,
+            rate,
+            alarm,
+            budget,
+            timing,
+            responses,
+            serials,
+            outstanding,
+            hedges: true,
+            counts,
+        }
     }
 }
 
@@ -146,7 +159,7 @@ impl State {
         let usage = &mut self.limits.classes[request.class as usize];
         usage.report.in_flight += 1;
         usage.report.bytes_sent += if request.verb == Verb::Put { request.bytes as u64 } else { 0 };
-        if waiter.needs_room {
+        if waiter.needs_slot {
             usage.requests[direction] += 1;
             usage.transfers[direction] += usize::from(request.is_transfer());
             self.limits.requests.used += 1;
@@ -160,9 +173,9 @@ impl State {
             Verb::Delete => delete,
         } += 1;
         self.rate.send(now);
-        self.heard[direction].awaited_since.get_or_insert(now);
+        self.responses[direction].awaited_since.get_or_insert(now);
         self.serials += 1;
-        if waiter.needs_room && request.verb == Verb::Put {
+        if waiter.needs_slot && request.verb == Verb::Put {
             self.outstanding.insert((request.class, self.serials), now);
         }
         Some((waiter, Sent { at: now, serial: self.serials }))
@@ -172,7 +185,7 @@ impl State {
         self.limits.classes[class as usize].report.in_flight -= 1;
     }
 
-    pub(super) fn vacate(&mut self, request: &Request, sent: Sent, now: Instant) {
+    pub(super) fn release_slot(&mut self, request: &Request, sent: Sent, now: Instant) {
         if request.is_transfer() && request.class == Class::Bulk && request.verb == Verb::Put {
             self.timing.note_at_least(request, now - sent.at);
         }
@@ -200,14 +213,15 @@ impl State {
     /// `request` has the size that the answer turned out to have.
     pub fn answered(&mut self, request: &Request, sent: Sent, now: Instant) {
         let (took, direction) = (now - sent.at, request.direction() as usize);
-        let heard = &mut self.heard[direction];
-        (heard.newest, heard.answered_at, heard.awaited_since) = (heard.newest.max(sent.serial), now, None);
+        let responses = &mut self.responses[direction];
+        (responses.newest, responses.answered_at, responses.awaited_since) =
+            (responses.newest.max(sent.serial), now, None);
         if took <= self.timing.overdue_after(request) {
-            heard.newest_prompt = heard.newest_prompt.max(sent.serial);
+            responses.newest_prompt = responses.newest_prompt.max(sent.serial);
         }
         if request.is_transfer() {
-            heard.newest_transfer = heard.newest_transfer.max(sent.serial);
-            (heard.transferred_at, heard.transfer_probes) = (now, 0);
+            responses.newest_transfer = responses.newest_transfer.max(sent.serial);
+            (responses.transferred_at, responses.transfer_probes) = (now, 0);
         }
         self.budget.earn();
         self.rate.note(false, now);
@@ -267,47 +281,49 @@ impl State {
 
     /// Whether it is overdue although one that was sent later was not. Then it is slow, and the bucket is not.
     pub fn is_straggler(&self, request: &Request, sent: Sent, now: Instant) -> bool {
-        self.heard[request.direction() as usize].newest_prompt > sent.serial
+        self.responses[request.direction() as usize].newest_prompt > sent.serial
             && now - sent.at >= self.timing.overdue_after(request)
     }
 
     /// Whether a request may be sent again now, its `last` attempt having failed or being overdue.
     /// `pending` is how many of its attempts are in flight. If it may, the repeat has been paid for.
-    pub fn may_repeat(
+    pub fn may_retry(
         &mut self,
         request: &Request,
-        cause: Cause,
+        reason: RetryReason,
         last: Sent,
         pending: usize,
         now: Instant,
     ) -> bool {
-        let is_overtaken = self.heard[request.direction() as usize].newest > last.serial;
+        let is_overtaken = self.responses[request.direction() as usize].newest > last.serial;
         let is_straggler = self.is_straggler(request, last, now);
         let is_lost = now - last.at >= self.timing.lost_after(request);
         let is_worth_hedging = self.is_worth_hedging(request, now);
-        let may = match cause {
+        let may = match reason {
             // The node stands still until an urgent one is through, and a retry adds nothing in flight.
-            Cause::Failure if is_overtaken => self.buy(request) || request.class.is_urgent() || is_lost,
-            Cause::Failure => self.buy(request) || self.may_probe(request, now),
-            Cause::Silence if is_straggler && is_worth_hedging && self.buy(request) => true,
-            Cause::Silence if request.is_transfer() => self.is_transfer_lost(request, last, pending, now),
-            Cause::Silence if is_overtaken => is_lost,
-            Cause::Silence => (is_lost || is_worth_hedging) && self.may_probe(request, now),
+            RetryReason::Failure if is_overtaken => self.buy(request) || request.class.is_urgent() || is_lost,
+            RetryReason::Failure => self.buy(request) || self.may_probe(request, now),
+            RetryReason::Silence if is_straggler && is_worth_hedging && self.buy(request) => true,
+            RetryReason::Silence if request.is_transfer() => {
+                self.is_transfer_lost(request, last, pending, now)
+            }
+            RetryReason::Silence if is_overtaken => is_lost,
+            RetryReason::Silence => (is_lost || is_worth_hedging) && self.may_probe(request, now),
         };
-        self.count_repeat(request, cause, may)
+        self.count_retry(request, reason, may)
     }
 
     /// A small request's first hedge goes with a second: whoever waits is late already, and gets the faster of two.
-    pub fn may_double(&mut self, request: &Request, now: Instant) -> bool {
+    pub fn may_hedge_twice(&mut self, request: &Request, now: Instant) -> bool {
         let may =
             request.bytes <= 4 * SMALL_BYTES && self.is_worth_hedging(request, now) && self.buy(request);
-        self.count_repeat(request, Cause::Silence, may)
+        self.count_retry(request, RetryReason::Silence, may)
     }
 
-    fn count_repeat(&mut self, request: &Request, cause: Cause, is_repeated: bool) -> bool {
-        self.limits.classes[request.class as usize].report.repeated += u64::from(is_repeated);
-        self.counts.resent += u64::from(is_repeated && cause == Cause::Silence);
-        is_repeated
+    fn count_retry(&mut self, request: &Request, reason: RetryReason, is_retried: bool) -> bool {
+        self.limits.classes[request.class as usize].report.repeated += u64::from(is_retried);
+        self.counts.resent += u64::from(is_retried && reason == RetryReason::Silence);
+        is_retried
     }
 
     fn buy(&mut self, request: &Request) -> bool {
@@ -326,11 +342,11 @@ impl State {
     /// may have slowed by any amount. Then the node repeats just one, and waits twice as long for the next.
     fn is_transfer_lost(&mut self, request: &Request, last: Sent, pending: usize, now: Instant) -> bool {
         let direction = request.direction() as usize;
-        let heard = &mut self.heard[direction];
+        let responses = &mut self.responses[direction];
         let all = Request { bytes: self.limits.bytes[direction].used.max(request.bytes), ..*request };
         // A few transfers that were slow for reasons of their own must not make us wait for minutes.
         let longest = 4 * SLOWEST + SLOWEST.mul_f64(all.bytes as f64 / NARROWEST_LINK);
-        if heard.newest_transfer > last.serial {
+        if responses.newest_transfer > last.serial {
             let patience = self.timing.lost_after(request) * (1 << pending.saturating_sub(1));
             return now - last.at >= patience.min(longest);
         }
@@ -338,10 +354,10 @@ impl State {
             true => self.timing.lost_after(request),
             false => self.timing.lost_after(&all).max(3 * self.timing.overdue_after(&all)),
         };
-        let is_lost = now - heard.transferred_at.max(last.at)
-            >= longest.min(patience * (1 << heard.transfer_probes.min(3)));
+        let is_lost = now - responses.transferred_at.max(last.at)
+            >= longest.min(patience * (1 << responses.transfer_probes.min(3)));
         if is_lost {
-            (heard.transferred_at, heard.transfer_probes) = (now, heard.transfer_probes + 1);
+            (responses.transferred_at, responses.transfer_probes) = (now, responses.transfer_probes + 1);
         }
         is_lost
     }
@@ -349,11 +365,11 @@ impl State {
     /// While nothing at all is answered there is no evidence, so each class sends one repeat now and
     /// then to get some. The first that is answered has overtaken all the others.
     fn may_probe(&mut self, request: &Request, now: Instant) -> bool {
-        let heard = &self.heard[request.direction() as usize];
-        let silence = heard.awaited_since.map_or(Duration::ZERO, |since| now - since);
+        let responses = &self.responses[request.direction() as usize];
+        let silence = responses.awaited_since.map_or(Duration::ZERO, |since| now - since);
         let gap = (silence / 8).min(SLOWEST / 2).max(self.timing.round_trip());
         let probed_at = &mut self.limits.classes[request.class as usize].probed_at;
-        let may = now - heard.answered_at.max(*probed_at) >= gap;
+        let may = now - responses.answered_at.max(*probed_at) >= gap;
         *probed_at = if may { now } else { *probed_at };
         may
     }
@@ -386,7 +402,7 @@ impl State {
 
     /// How long we have gone without an answer in either direction, since asking for one.
     pub fn silence(&self, now: Instant) -> Duration {
-        let since = self.heard.iter().filter_map(|heard| heard.awaited_since).min();
+        let since = self.responses.iter().filter_map(|responses| responses.awaited_since).min();
         since.map_or(Duration::ZERO, |since| now - since)
     }
 

@@ -1,4 +1,4 @@
-//! How long requests have been taking, and so how long one should.
+//! Estimates of latency and throughput from recent requests, and the timeouts that follow from them.
 
 use std::{collections::VecDeque, time::Duration};
 

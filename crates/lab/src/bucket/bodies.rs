@@ -24,34 +24,34 @@ const BUDGET_BYTES: usize = 256 << 20;
 /// A body this small needs no room in the budget: it is no larger than its connection's buffers.
 const PIECE_BYTES: u64 = 32 << 10;
 
-pub struct Budget(Arc<Semaphore>);
+pub struct BodyMemory(Arc<Semaphore>);
 
 /// Memory set aside for one body, until this is dropped.
 #[derive(Default)]
-pub struct Room {
+pub struct Reserved {
     _permit: Option<OwnedSemaphorePermit>,
 }
 
-impl Default for Budget {
+impl Default for BodyMemory {
     fn default() -> Self {
         Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
     }
 }
 
-impl Budget {
-    pub fn reserve(&self, bytes: u64) -> Option<Room> {
+impl BodyMemory {
+    pub fn reserve(&self, bytes: u64) -> Option<Reserved> {
         if bytes <= PIECE_BYTES {
-            return Some(Room::default());
+            return Some(Reserved::default());
         }
         let permit = self.0.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()?;
-        Some(Room { _permit: Some(permit) })
+        Some(Reserved { _permit: Some(permit) })
     }
 }
 
-impl Room {
+impl Reserved {
     /// Keeps the room until the last of `bytes` has been sent.
     pub fn fill(self, bytes: Bytes) -> Bytes {
-        struct Held(Bytes, #[expect(dead_code, reason = "it is only dropped")] Room);
+        struct Held(Bytes, #[expect(dead_code, reason = "it is only dropped")] Reserved);
         impl AsRef<[u8]> for Held {
             fn as_ref(&self) -> &[u8] {
                 &self.0
@@ -69,14 +69,14 @@ pub struct Upload {
 
 enum Place {
     /// Left in pieces: joining those of a large body would hold up this thread's other requests.
-    Memory { pieces: Vec<Bytes>, _room: Room },
+    Memory { pieces: Vec<Bytes>, _room: Reserved },
     /// It has no name, so it goes with the upload or with the process.
     File(File),
 }
 
 impl Upload {
     /// Without room in memory, it goes to a file in `dir`.
-    pub fn new(room: Option<Room>, dir: &Path) -> io::Result<Self> {
+    pub fn new(room: Option<Reserved>, dir: &Path) -> io::Result<Self> {
         let place = match room {
             Some(_room) => Place::Memory { pieces: Vec::new(), _room },
             None => Place::File(tempfile::tempfile_in(dir)?),
@@ -126,7 +126,7 @@ impl<T: Into<Bytes>> From<T> for Upload {
         let bytes = bytes.into();
         Self {
             size: bytes.len() as u64,
-            place: Place::Memory { pieces: vec![bytes], _room: Room::default() },
+            place: Place::Memory { pieces: vec![bytes], _room: Reserved::default() },
         }
     }
 }

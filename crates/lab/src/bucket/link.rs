@@ -102,23 +102,23 @@ impl Direction {
         (rate > 0).then(|| (rate / 10_000).clamp(1_500, 64 << 10) as usize)
     }
 
-    fn book(&self, bytes: usize) -> Turn {
+    fn book(&self, bytes: usize) -> Booking {
         let (mut booked_until, now) = (self.booked_until.lock(), Instant::now());
         let rate = self.bytes_per_second.load(Relaxed);
         if rate == 0 {
-            return Turn(None);
+            return Booking(None);
         }
         let start = booked_until.unwrap_or(now).max(now - CATCH_UP);
         let end = *booked_until.insert(start + Duration::from_secs_f64(bytes as f64 / rate as f64));
-        Turn((end > now).then(|| Box::pin(timeout_at(end, self.resized.clone().notified_owned()))))
+        Booking((end > now).then(|| Box::pin(timeout_at(end, self.resized.clone().notified_owned()))))
     }
 }
 
 /// The wait until some bytes have crossed the link.
 #[derive(Default)]
-struct Turn(Option<Pin<Box<Timeout<OwnedNotified>>>>);
+struct Booking(Option<Pin<Box<Timeout<OwnedNotified>>>>);
 
-impl Turn {
+impl Booking {
     fn poll(&mut self, context: &mut Context) -> Poll<()> {
         if let Some(wait) = &mut self.0 {
             let _ = ready!(wait.as_mut().poll(context));
@@ -134,10 +134,10 @@ pub struct Connection {
     link: Arc<Link>,
     /// Taken from the socket, and ours once `reading` is over.
     arriving: Bytes,
-    reading: Turn,
+    reading: Booking,
     /// How many bytes we may write once `writing` is over.
     writable: usize,
-    writing: Turn,
+    writing: Booking,
 }
 
 impl Drop for Connection {

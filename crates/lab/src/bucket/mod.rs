@@ -35,7 +35,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::task::JoinSet;
 
 use self::{
-    bodies::Budget,
+    bodies::BodyMemory,
     faults::Switchboard,
     limits::{Limits, RequestLimit},
     link::Link,
@@ -100,7 +100,7 @@ struct State {
     capacity: Capacity,
     link: Arc<Link>,
     request_limit: RequestLimit,
-    budget: Budget,
+    budget: BodyMemory,
     faults: RwLock<Switchboard>,
     prefix_depth: usize,
     /// By kind of object.
@@ -146,7 +146,7 @@ impl Server {
             capacity,
             link: Arc::default(),
             request_limit: RequestLimit::default(),
-            budget: Budget::default(),
+            budget: BodyMemory::default(),
             faults: RwLock::default(),
             prefix_depth,
             requests: Mutex::default(),

@@ -1,8 +1,9 @@
-//! Repeats a request until its outcome is known.
+//! Retries and hedged requests: sends attempts at one request until its outcome is known.
 //!
-//! A request that failed or went quiet may still take effect, at any later time, and so may a hedge
-//! that lost the race. Every repeat therefore carries the same bytes, and callers must be ready
-//! for a write to land again after it has been answered.
+//! A *retry* follows an attempt that failed. A *hedge* is sent beside an attempt that is overdue, and
+//! the first answer wins. An attempt that failed, went quiet or lost such a race may still take effect
+//! at any later time. Every attempt therefore carries the same bytes, and callers must be ready for a
+//! write to land again after it has been answered.
 
 use std::task::Poll;
 
@@ -12,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Bucket, Fault, Listed, Reply,
-    flow::{self, Cause, Connection, Request, Room, Sent, Turn},
+    flow::{self, Connection, Permit, Request, RetryReason, Sent, Slot},
 };
 
 /// Attempts at one request that may be in flight together.
@@ -24,7 +25,7 @@ struct Attempt<T> {
     connection: Connection,
 }
 
-/// What a request comes to, if it is answered.
+/// The successful result of a request.
 pub trait Answer: Send + 'static {
     /// A download's size is known only once it is over.
     fn resize(&self, request: Request) -> Request {
@@ -48,18 +49,19 @@ impl Answer for Option<Bytes> {
 }
 
 impl Bucket {
-    pub(crate) async fn insist<T: Answer>(
+    pub(crate) async fn with_retries<T: Answer>(
         &self,
         key: &str,
         request: Request,
         send: impl Fn() -> Reply<T>,
     ) -> T {
         let (answer, losers) = self.race(key, request, send).await;
-        self.linger(&request, losers);
+        self.drain_losers(&request, losers);
         answer
     }
 
-    /// What occupies a key after a create, unless an attempt of ours is known to have stored it.
+    /// Creates `key`. Returns `None` if an attempt of ours is known to have stored it, and otherwise
+    /// what a read of the key then found.
     pub(crate) async fn create_or_read(
         &self,
         key: &str,
@@ -75,7 +77,7 @@ impl Bucket {
             found = self.get_sized(key, body.len() as u64), if !is_stored => Some(found),
             else => None,
         };
-        self.linger(&request, losers);
+        self.drain_losers(&request, losers);
         found
     }
 
@@ -86,25 +88,25 @@ impl Bucket {
         request: Request,
         send: impl Fn() -> Reply<T>,
     ) -> (T, Vec<Attempt<T>>) {
-        let (room, mut attempts, mut failures) = (Mutex::new(None), Vec::<Attempt<T>>::new(), 0);
-        let mut next = self.scheduler.turn(request, true).boxed();
+        let (slot, mut attempts, mut failures) = (Mutex::new(None), Vec::<Attempt<T>>::new(), 0);
+        let mut next = self.scheduler.acquire(request, true).boxed();
         loop {
             let (Attempt { sent, .. }, reply) = tokio::select! {
                 biased;
                 ended = first_to_end(&mut attempts) => ended,
-                Turn { sent, connection, room: granted } = &mut next => {
+                Permit { sent, connection, slot: granted } = &mut next => {
                     if granted.is_some() {
-                        *room.lock() = granted;
+                        *slot.lock() = granted;
                     }
                     if attempts.len() == MOST_ATTEMPTS {
-                        // The oldest stays, or a request that is merely slow would never finish.
+                        // The oldest attempt is kept, or a request that is merely slow would never finish.
                         attempts.remove(1);
                     }
                     attempts.push(Attempt { sent, reply: self.in_time(&request, send()), connection });
                     let is_first_hedge = attempts.len() == 2 && failures == 0;
-                    next = match is_first_hedge && self.scheduler.state().may_double(&request, sent.at) {
-                        true => self.scheduler.turn(request, false).boxed(),
-                        false => self.repeat(request, Cause::Silence, sent, attempts.len(), &room).boxed(),
+                    next = match is_first_hedge && self.scheduler.state().may_hedge_twice(&request, sent.at) {
+                        true => self.scheduler.acquire(request, false).boxed(),
+                        false => self.next_attempt(request, RetryReason::Silence, sent, attempts.len(), &slot).boxed(),
                     };
                     continue;
                 }
@@ -118,7 +120,7 @@ impl Bucket {
                     self.scheduler.state().failed(&request, &fault, failures == 0, self.host.now());
                     self.note_fault(key, fault);
                     let pause = self.host.sleep(self.host.jitter(flow::backoff(failures)));
-                    let retry = self.repeat(request, Cause::Failure, sent, attempts.len(), &room);
+                    let retry = self.next_attempt(request, RetryReason::Failure, sent, attempts.len(), &slot);
                     next = pause.then(|()| retry).boxed();
                     failures += 1;
                 }
@@ -127,34 +129,35 @@ impl Bucket {
     }
 
     /// Waits until the scheduler allows another attempt.
-    async fn repeat(
+    async fn next_attempt(
         &self,
         request: Request,
-        cause: Cause,
+        reason: RetryReason,
         last: Sent,
         pending: usize,
-        room: &Mutex<Option<Room>>,
-    ) -> Turn {
+        slot: &Mutex<Option<Slot>>,
+    ) -> Permit {
         let due_in = || {
             self.scheduler.state().timing.overdue_after(&request).saturating_sub(self.host.now() - last.at)
         };
         loop {
-            // The estimate moves while we sleep, and a hedge that is a moment early must not miss its turn.
-            while cause == Cause::Silence && !due_in().is_zero() {
+            // The estimate moves while we sleep, and a hedge that is a moment early must not be refused.
+            while reason == RetryReason::Silence && !due_in().is_zero() {
                 self.host.sleep(due_in()).await;
             }
-            let (is_stuck, may_repeat) = {
+            let (is_stuck, may_retry) = {
                 let (now, mut state) = (self.host.now(), self.scheduler.state());
                 let is_stuck = !request.is_transfer() && state.is_straggler(&request, last, now);
-                (is_stuck, state.may_repeat(&request, cause, last, pending, now))
+                (is_stuck, state.may_retry(&request, reason, last, pending, now))
             };
-            // A few sick keys must not fill the window.
+            // A straggler gives up its slot, so that a few keys that hang cannot fill the window.
             if is_stuck {
-                *room.lock() = None;
+                *slot.lock() = None;
             }
-            // It waits for no more room, which other lost requests may be holding.
-            if may_repeat {
-                return self.scheduler.turn(request, false).await;
+            // A retry skips the concurrency limit. Otherwise lost requests could hold every slot and
+            // block their own retries.
+            if may_retry {
+                return self.scheduler.acquire(request, false).await;
             }
             self.host.sleep(self.host.jitter(self.round_trip() / 2)).await;
         }
@@ -168,7 +171,7 @@ impl Bucket {
 
     /// Lets small attempts that have lost their race run on for a moment. HTTP/1 can abandon a request only
     /// by closing its connection, whose port then rests for a minute, and a machine can run out of ports.
-    fn linger<T: Answer>(&self, request: &Request, losers: Vec<Attempt<T>>) {
+    fn drain_losers<T: Answer>(&self, request: &Request, losers: Vec<Attempt<T>>) {
         for Attempt { reply, connection, .. } in losers.into_iter().filter(|_| !request.is_transfer()) {
             let host = self.host.clone();
             self.host.spawn(async move {
