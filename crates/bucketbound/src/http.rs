@@ -7,10 +7,10 @@ use std::{
     time::Duration,
 };
 
+use host::Usage;
 use http_body_util::Full;
 use hyper::{Request, Response, StatusCode, body::Bytes, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
-use lab::cluster::Usage;
 use node::Node;
 use tokio::{
     net::TcpListener,

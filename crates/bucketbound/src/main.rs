@@ -1,7 +1,13 @@
 //! The command line: one module per command, and what every command needs from its process.
+//!
+//! The `lab` feature, which is on by default, adds the commands that try a cluster out. Without it the
+//! binary has only `node`, `status`, `verify` and `export`, and no fault can be injected into it.
 
+#[cfg(feature = "lab")]
 mod bench;
+#[cfg(feature = "lab")]
 mod demo;
+#[cfg(feature = "lab")]
 mod dev;
 mod export;
 mod http;
@@ -30,8 +36,10 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Run month-end billing on a local cluster, kill a node, and show that the books balance
+    #[cfg(feature = "lab")]
     Demo(demo::Args),
     /// Start a local bucket and several nodes
+    #[cfg(feature = "lab")]
     Dev(dev::Args),
     /// Run one node
     Node(Box<node::Args>),
@@ -42,15 +50,20 @@ enum Command {
     /// Write one database as a plain SQLite file, from a running cluster or a stopped one
     Export(export::Args),
     /// Serve a local S3-compatible bucket, with S3's latency and limits
+    #[cfg(feature = "lab")]
     Bucket(lab::bucket::Args),
     /// Load and run the month-end workload, and check every answer
     #[command(args_override_self = true)]
+    #[cfg(feature = "lab")]
     Bench(Box<bench::Args>),
     /// Run the benchmark cases, and write their tables and plots into docs/performance.md
+    #[cfg(feature = "lab")]
     Suite(lab::suite::Args),
     /// Measure what must not depend on the size of a database, their number, or the cluster's age
+    #[cfg(feature = "lab")]
     Scale(lab::scale::Args),
     /// Kill, pause and cut off nodes under load, and check what clients saw against each promise
+    #[cfg(feature = "lab")]
     Chaos(lab::chaos::Args),
 }
 
@@ -61,15 +74,22 @@ impl Command {
             Self::Status(args) => status::run(args).await,
             Self::Verify(args) => verify::run(args).await,
             Self::Export(args) => export::run(args).await,
+            #[cfg(feature = "lab")]
             Self::Dev(args) => dev::run(args).await,
+            #[cfg(feature = "lab")]
             Self::Bench(args) => bench::run(*args).await,
+            #[cfg(feature = "lab")]
             Self::Demo(args) => demo::run(args).await,
+            #[cfg(feature = "lab")]
             Self::Suite(args) => lab::suite::run(args).await,
+            #[cfg(feature = "lab")]
             Self::Scale(args) => lab::scale::run(args).await,
+            #[cfg(feature = "lab")]
             Self::Bucket(args) => {
                 process::tune_allocator(process::Prefer::Speed);
                 lab::bucket::run(args).await
             }
+            #[cfg(feature = "lab")]
             Self::Chaos(args) => lab::chaos::run(args).await,
         }
     }

@@ -8,8 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use bucket::Bucket;
-use host::{Host, RealMachine, Tcp};
-use lab::{chaos::FaultyClock, units};
+use host::{Host, Tcp, units};
 use node::{ClusterKey, Config, Node, SecureNetwork, Tuning};
 use tokio::net::TcpListener;
 
@@ -64,7 +63,7 @@ pub struct Args {
     /// The shortest gap between log writes. Doubling it halves the bill, and adds about that much latency
     #[arg(long, env = "BUCKETBOUND_BATCH_WINDOW", default_value = "10ms", value_parser = units::duration)]
     batch_window: Duration,
-    /// Send no copies of overdue bucket requests, for measuring what they buy
+    /// Do not hedge overdue bucket requests, for measuring what hedging buys
     #[arg(long, hide = true, env = "BUCKETBOUND_NO_RESENDS")]
     no_resends: bool,
     /// Log writes in flight at once
@@ -74,6 +73,7 @@ pub struct Args {
     #[arg(long, hide = true, env = "BUCKETBOUND_COLLECT_EAGERLY")]
     collect_eagerly: bool,
     /// Let this file make the clock jump, drift or stand still, as `chaos` does
+    #[cfg(feature = "lab")]
     #[arg(long, hide = true, env = "BUCKETBOUND_CLOCK_FILE")]
     clock_file: Option<PathBuf>,
 }
@@ -106,7 +106,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
-    let tuning = args.tuning();
+    let (host, tuning) = (args.host(), args.tuning());
     let password = args.password.filter(|password| !password.is_empty());
     let tls = args.tls_cert.zip(args.tls_key).map(|(chain, key)| read_tls(&chain, &key)).transpose()?;
     let address = tokio::net::lookup_host(&args.listen).await.ok().and_then(|mut found| found.next());
@@ -126,10 +126,6 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         args.peer_listen
     );
 
-    let host = match args.clock_file {
-        Some(file) => Host::new(Arc::new(FaultyClock::new(Arc::new(RealMachine::new()), file))),
-        None => Host::real(),
-    };
     let bucket = args.location.open(&host)?.with_resends(!args.no_resends);
     let key = adopt(&bucket).await.context("refusing this bucket")?;
     let config = Config {
@@ -164,6 +160,17 @@ fn seats(asked: Option<usize>) -> usize {
 }
 
 impl Args {
+    fn host(&self) -> Host {
+        #[cfg(feature = "lab")]
+        if let Some(file) = self.clock_file.clone() {
+            return Host::new(Arc::new(lab::chaos::FaultyClock::new(
+                Arc::new(host::RealMachine::new()),
+                file,
+            )));
+        }
+        Host::real()
+    }
+
     fn tuning(&self) -> Tuning {
         let mut tuning = if self.collect_eagerly { Tuning::eager() } else { Tuning::default() };
         tuning.protocol.batch_window = self.batch_window;

@@ -85,6 +85,7 @@ impl Args {
 
 pub enum Prefer {
     Memory,
+    #[cfg(feature = "lab")]
     Speed,
 }
 
@@ -93,6 +94,7 @@ pub fn tune_allocator(preference: Prefer) {
     let settings = match preference {
         Prefer::Memory => [("MIMALLOC_PURGE_DELAY", "0"), ("MIMALLOC_ALLOW_THP", "0")],
         // Memory that is given back is soon faulted in again. So wait a minute, and split no huge page.
+        #[cfg(feature = "lab")]
         Prefer::Speed => [("MIMALLOC_PURGE_DELAY", "60000"), ("MIMALLOC_MINIMAL_PURGE_SIZE", "2048")],
     };
     let unset: Vec<_> = settings.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()).collect();

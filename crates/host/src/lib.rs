@@ -11,6 +11,8 @@ mod paused;
 mod real;
 mod time;
 mod timers;
+pub mod units;
+mod usage;
 mod waits;
 
 use std::{sync::Arc, time::Duration};
@@ -22,6 +24,7 @@ pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind};
 pub use real::RealMachine;
 pub use time::Instant;
 use tokio::sync::{SetOnce, oneshot};
+pub use usage::Usage;
 pub use waits::{Trail, excused, waiting_here};
 
 pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;

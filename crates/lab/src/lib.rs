@@ -12,4 +12,5 @@ pub mod plot;
 pub mod postgres;
 pub mod scale;
 pub mod suite;
-pub mod units;
+
+pub use host::units;

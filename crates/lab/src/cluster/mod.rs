@@ -22,10 +22,11 @@ use std::{
 use ::bucket::S3Store;
 use anyhow::{Context, anyhow};
 use futures::future::{join_all, try_join_all};
+pub use host::Usage;
 pub use manifest::{BucketEntry, Manifest, NodeEntry};
 use parking_lot::Mutex;
 pub use port::Port;
-pub use process::{Launch, Process, Usage};
+pub use process::{Launch, Process};
 pub use storage::Storage;
 
 use self::{process::Family, storage::OpenStorage};

@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, bail};
+use host::Usage;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, setpriority_process, waitid};
 use tokio::{
@@ -161,7 +162,7 @@ impl Process {
 
     /// Of its latest life, which must not have ended.
     pub fn usage(&self) -> anyhow::Result<Usage> {
-        Usage::of(self.pid())
+        Ok(Usage::of(self.pid())?)
     }
 
     /// The most memory that its latest life, which must not have ended, has had resident.
@@ -200,30 +201,5 @@ impl Launch {
         let exit = life.exit.clone();
         tokio::spawn(async move { exit.set(child.wait().await.expect("it is our child")) });
         Ok(life)
-    }
-}
-
-/// What a process has used, read from Linux's `/proc`.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Usage {
-    /// User and system time, over all its threads.
-    pub cpu: Duration,
-    pub resident_bytes: u64,
-}
-
-impl Usage {
-    pub fn of(pid: u32) -> anyhow::Result<Self> {
-        let stat = fs::read_to_string(format!("/proc/{pid}/stat"));
-        let stat = stat.with_context(|| format!("cannot read the usage of process {pid}"))?;
-        // Numbered as in proc(5), where the second field is a name that may have spaces in it.
-        let field = |number: usize| {
-            let text = stat.rsplit_once(") ").and_then(|(_, fields)| fields.split(' ').nth(number - 3));
-            text.and_then(|text| text.parse::<u64>().ok()).context("/proc has an unknown format")
-        };
-        Ok(Self {
-            cpu: Duration::from_secs(field(14)? + field(15)?)
-                / rustix::param::clock_ticks_per_second() as u32,
-            resident_bytes: field(24)? * rustix::param::page_size() as u64,
-        })
     }
 }
