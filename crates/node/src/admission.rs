@@ -6,16 +6,16 @@
 //! out, and under lasting overload the excess is refused promptly. Nothing estimates a rate, so
 //! nothing is held back from an idle thread.
 //!
-//! There are two doors, served in turn. A node that is swamped by one of its shards must still
+//! There are two admission queues, served in turn. A node that is swamped by one of its shards must still
 //! forward its own clients' work, and one that is swamped by clients must still serve its shards.
 
 use std::{collections::VecDeque, sync::Arc, task::Poll, time::Duration};
 
-use host::Instant;
+use host::{Host, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use crate::{life::Life, message::Cause};
+use crate::rpc::refusal::Cause;
 
 /// Tasks per thread. Every log write wakes a crowd, which is not yet a queue.
 const BEHIND: usize = 32;
@@ -30,13 +30,13 @@ const SHORT_WAIT: Duration = Duration::from_millis(20);
 const EARLY_REFUSALS: usize = AT_ONCE / 2;
 
 #[derive(Clone, Copy)]
-pub enum Door {
+pub enum Stage {
     Clients,
     Shards,
 }
 
-impl Door {
-    /// Work that reaches a shard's door has already been read and routed, so it is the dearer to refuse.
+impl Stage {
+    /// Work that reaches a shard's queue has already been read and routed, so it is the dearer to refuse.
     fn batch(self) -> usize {
         match self {
             Self::Clients => AT_ONCE,
@@ -69,13 +69,13 @@ impl Queue {
     }
 
     /// Refuses the oldest if they are overdue, and lets in the next few. Returns whether any still wait.
-    fn serve(&mut self, door: Door, is_behind: bool, now: Instant) -> bool {
-        self.refuse(now, door.longest_wait(), usize::MAX);
+    fn serve(&mut self, stage: Stage, is_behind: bool, now: Instant) -> bool {
+        self.refuse(now, stage.longest_wait(), usize::MAX);
         if !is_behind {
             if now - self.formed_at > BURST {
                 self.refuse(now, SHORT_WAIT, EARLY_REFUSALS);
             }
-            let count = self.waiters.len().min(door.batch());
+            let count = self.waiters.len().min(stage.batch());
             self.waiters.drain(..count).for_each(|(_, admit)| _ = admit.send(()));
         }
         !self.waiters.is_empty()
@@ -92,11 +92,11 @@ impl Admission {
     /// `None` to go straight in.
     fn enter(
         &self,
-        door: Door,
+        stage: Stage,
         is_behind: bool,
         now: impl FnOnce() -> Instant,
     ) -> Option<oneshot::Receiver<()>> {
-        let mut queue = self.queues[door as usize].lock();
+        let mut queue = self.queues[stage as usize].lock();
         (is_behind || !queue.waiters.is_empty()).then(|| {
             let (now, (admit, admitted)) = (now(), oneshot::channel());
             if queue.waiters.is_empty() {
@@ -109,27 +109,27 @@ impl Admission {
     }
 
     fn serve(&self, is_behind: bool, now: Instant) -> bool {
-        let serve = |door: Door| self.queues[door as usize].lock().serve(door, is_behind, now);
-        [Door::Clients, Door::Shards].map(serve).contains(&true)
+        let serve = |stage: Stage| self.queues[stage as usize].lock().serve(stage, is_behind, now);
+        [Stage::Clients, Stage::Shards].map(serve).contains(&true)
     }
 }
 
-impl Life {
-    pub async fn admit(&self, door: Door) -> Result<(), Cause> {
-        let is_behind = self.host.backlog() > BEHIND;
-        let Some(admitted) = self.admission.enter(door, is_behind, || self.host.now()) else { return Ok(()) };
-        // The queue bounds the wait for as long as this life lasts, so it needs no timer.
+impl Admission {
+    pub async fn admit(&self, host: &Host, stage: Stage) -> Result<(), Cause> {
+        let is_behind = host.backlog() > BEHIND;
+        let Some(admitted) = self.enter(stage, is_behind, || host.now()) else { return Ok(()) };
+        // The queue bounds the wait for as long as this incarnation lasts, so it needs no timer.
         tokio::select! {
             biased;
             admitted = admitted => admitted.map_err(|_| Cause::Overloaded),
-            () = self.host.stopped() => Err(Cause::Fenced),
+            () = host.stopped() => Err(Cause::Fenced),
         }
     }
 
-    pub async fn keep_doors(self: Arc<Self>) {
+    pub async fn serve_queues(self: Arc<Self>, host: Host) {
         loop {
-            self.admission.knocked.notified().await;
-            while self.admission.serve(self.host.backlog() > BEHIND, self.host.now()) {
+            self.knocked.notified().await;
+            while self.serve(host.backlog() > BEHIND, host.now()) {
                 go_to_the_back().await;
             }
         }
@@ -156,27 +156,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_crowd_at_one_door_does_not_block_the_other_and_is_refused_in_the_end() {
+    fn a_crowd_in_one_queue_does_not_block_the_other_and_is_refused_in_the_end() {
         let (admission, start) = (Admission::default(), Instant::default());
-        assert!(admission.enter(Door::Shards, false, || start).is_none());
-        let wait = |door| admission.enter(door, true, || start).expect("we are behind");
+        assert!(admission.enter(Stage::Shards, false, || start).is_none());
+        let wait = |stage| admission.enter(stage, true, || start).expect("we are behind");
         let (mut crowd, mut client) =
-            (Vec::from_iter((0..100).map(|_| wait(Door::Shards))), wait(Door::Clients));
+            (Vec::from_iter((0..100).map(|_| wait(Stage::Shards))), wait(Stage::Clients));
 
         assert!(admission.serve(true, start));
         assert_eq!(client.try_recv(), Err(TryRecvError::Empty));
         assert!(admission.serve(false, start));
         assert_eq!((client.try_recv(), crowd[0].try_recv()), (Ok(()), Ok(())));
-        assert!(admission.enter(Door::Shards, false, || start).is_some(), "nobody jumps the queue");
+        assert!(admission.enter(Stage::Shards, false, || start).is_some(), "nobody jumps the queue");
 
         assert!(!admission.serve(false, start + 2 * BURST));
-        assert_eq!(crowd[Door::Shards.batch()].try_recv(), Err(TryRecvError::Closed));
+        assert_eq!(crowd[Stage::Shards.batch()].try_recv(), Err(TryRecvError::Closed));
     }
 
     #[test]
     fn refusing_clients_does_not_become_all_that_a_node_does() {
         let (admission, start) = (Admission::default(), Instant::default());
-        let mut client = admission.enter(Door::Clients, true, || start).expect("we are behind");
+        let mut client = admission.enter(Stage::Clients, true, || start).expect("we are behind");
         assert!(admission.serve(true, start + 2 * BURST));
         assert_eq!(client.try_recv(), Err(TryRecvError::Empty), "it would come back and keep us behind");
         assert!(!admission.serve(true, start + 5 * BURST));
@@ -186,7 +186,7 @@ mod tests {
     #[test]
     fn only_a_queue_that_stands_refuses_early_and_then_only_a_few_for_each_batch() {
         let (admission, start) = (Admission::default(), Instant::default());
-        let crowd = |at| Vec::from_iter((0..100).filter_map(|_| admission.enter(Door::Shards, true, || at)));
+        let crowd = |at| Vec::from_iter((0..100).filter_map(|_| admission.enter(Stage::Shards, true, || at)));
         let refused = |crowd: &mut [oneshot::Receiver<()>]| {
             crowd
                 .iter_mut()

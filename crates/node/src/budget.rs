@@ -1,7 +1,7 @@
 //! How a node's memory is shared out.
 //!
 //! The shares are of what we can count, and leave room for what follows from each: a dirty page
-//! takes a third more than its size, and a roll-up exists as entries, as frames and as a body. With
+//! takes a third more than its size, and a segment exists as entries, as frames and as a body. With
 //! everything at its limit they come to about the whole, which leaves the allocator its quarter.
 //!
 //! The pools for tenants' work (`statements`, `transit` and `old_versions`) are usually empty, so they have
@@ -19,10 +19,10 @@ pub struct Budget {
     pub most_dirty: usize,
     /// The dirty pages of the snapshots being written.
     pub uploads: usize,
-    /// With this much in the log, it is rolled up early.
-    pub roll_up: usize,
+    /// With this much in the log, it is compacted early.
+    pub compaction: usize,
     /// With more than this, writers wait.
-    pub most_unrolled: usize,
+    pub most_uncompacted: usize,
     /// Large requests and results, between their clients and their owners.
     pub transit: usize,
     /// Changes that a snapshot has freed, and that a long statement or an open transaction still reads.
@@ -42,8 +42,8 @@ impl Budget {
             dirty: bytes / 6,
             most_dirty: bytes / 4,
             uploads: (bytes / 12).max(1),
-            roll_up: bytes / 48,
-            most_unrolled: bytes / 16,
+            compaction: bytes / 48,
+            most_uncompacted: bytes / 16,
             transit: (memory_bytes / 8).max(192 << 20),
             old_versions: (bytes / 12).max(16 << 20),
             statements: (memory_bytes / 4).max(192 << 20),

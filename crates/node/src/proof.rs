@@ -4,19 +4,24 @@
 //! replaced without knowing. So whatever it finds in its memory is only a guess until that version
 //! is *settled*, and the owner is *confirmed* to have been the owner when it looked.
 //!
-//! Every [`Reply`](crate::message::Reply) that carries an answer to a client wraps it in [`Proven`],
+//! Every [`Reply`](crate::rpc::message::Reply) that carries an answer to a client wraps it in [`Proven`],
 //! and only this file can build one. A new kind of answer therefore does not compile until it has
 //! waited. The few things that a client may hear sooner have replies of their own, whose comments
 //! say why, and `docs/guarantees.md` lists them.
 
-use protocol::{Decision, Outcome, Settlement, Ticket};
+use std::sync::Arc;
+
+use protocol::{Decision, Log, Outcome, Settlement, Ticket};
 use serde::{Deserialize, Serialize};
 use sql::Answer;
 
 use crate::{
-    client::Observed,
-    life::Life,
-    message::{Cause, Refusal, Told},
+    health::Health,
+    rpc::{
+        plan::Results,
+        refusal::{Cause, Refusal},
+    },
+    shared::Context,
 };
 
 /// Some version is settled and confirmed. It stays so, and the holder may keep this beside that version.
@@ -51,7 +56,8 @@ impl<T> Proven<T> {
     }
 
     /// What the nodes say of themselves in `pg_cluster`. It comes from no database, and is in no order.
-    pub fn observation(_: Observed, answer: T) -> Self {
+    /// A lint refuses every other use.
+    pub fn observation(answer: T) -> Self {
         Self(answer)
     }
 
@@ -61,10 +67,10 @@ impl<T> Proven<T> {
     }
 }
 
-impl Proven<Told> {
+impl Proven<Results> {
     /// What no statements give.
     pub fn silence() -> Self {
-        Self(Told::default())
+        Self(Results::default())
     }
 
     pub fn tie(&mut self, reservation: sql::Reservation) {
@@ -75,31 +81,46 @@ impl Proven<Told> {
 /// Row counts of writes, none of them zero. An interactive transaction's client may hear these at once:
 /// they promise nothing until COMMIT has run the writes again and found the same.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Counts(Told);
+pub struct Counts(Results);
 
 impl Counts {
     /// Gives the answers back if they say anything more.
-    pub fn of(told: Told) -> Result<Self, Box<Told>> {
-        match told.error.is_none() && told.answers.iter().all(Answer::is_nonzero_count) {
-            true => Ok(Self(told)),
-            false => Err(Box::new(told)),
+    pub fn of(results: Results) -> Result<Self, Box<Results>> {
+        match results.error.is_none() && results.answers.iter().all(Answer::is_nonzero_count) {
+            true => Ok(Self(results)),
+            false => Err(Box::new(results)),
         }
     }
 
-    pub fn into_inner(self) -> Told {
+    pub fn into_inner(self) -> Results {
         self.0
     }
 }
 
-impl Life {
+/// Waits until answers may be given.
+pub struct Prover {
+    log: Arc<Log>,
+    health: Arc<Health>,
+}
+
+impl Prover {
+    pub fn new(cx: &Context, health: &Arc<Health>) -> Arc<Self> {
+        Arc::new(Self { log: cx.log.clone(), health: health.clone() })
+    }
+
+    /// Waits for a log write first sent after now, which shows that we reach the bucket and are not fenced.
+    pub async fn confirm(&self) -> Result<(), Refusal> {
+        self.settle(Ticket { gate: self.log.confirm(), depends_on: None }, false).await.map(drop)
+    }
+
     /// Waits until an answer may be given. If it `appended` an entry, giving up is an unknown outcome.
     pub async fn settle(&self, ticket: Ticket, appended: bool) -> Result<Proof, Refusal> {
         let settlement = async {
             if ticket.gate.is_deferred() {
                 // Until it is durable, since its entry shares the link with the uploads that came after.
-                Box::pin(self.await_uploads(async { _ = ticket.gate.wait().await })).await?;
+                Box::pin(self.health.await_uploads(async { _ = ticket.gate.wait().await })).await?;
             }
-            self.within_deadline(ticket.wait()).await
+            self.health.within_deadline(ticket.wait()).await
         };
         let doubt = match settlement.await {
             Ok(Settlement::Settled) => return Ok(Proof(())),

@@ -16,7 +16,7 @@ pub fn prepare(setup: &mut Setup) {
     let (node, soon) = (&mut setup.node, millis(400));
     node.protocol.compact_every = node.protocol.compact_every.min(soon);
     node.protocol.trim_every = node.protocol.trim_every.min(soon);
-    node.collect_estates_after = node.collect_estates_after.min(soon);
+    node.clean_up_after = node.clean_up_after.min(soon);
     node.snapshot_after = node.snapshot_after.min(secs(1));
 }
 

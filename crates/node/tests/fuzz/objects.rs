@@ -25,7 +25,7 @@ const FRAME_BYTES: usize = 32 << 10;
 
 /// What is left after a handover, a death, and then the death of the rest.
 async fn wreck(world: &Arc<World>) -> Result<Objects, String> {
-    let tuning = Tuning { snapshot_after: 3 * SECOND, collect_estates_after: 60 * SECOND, ..Tuning::eager() };
+    let tuning = Tuning { snapshot_after: 3 * SECOND, clean_up_after: 60 * SECOND, ..Tuning::eager() };
     let (store, mut nodes) = (world.store(), Vec::new());
     nodes.push(world.start(&store, "a", tuning.clone()).await);
     for database in 0..DATABASES {

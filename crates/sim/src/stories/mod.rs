@@ -174,7 +174,7 @@ fn trio(setup: &mut Setup) {
     (setup.pages, setup.cache_bytes) = (pages::Tuning::tiny(), 48 << 10);
     setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
     (setup.node.protocol.compact_every, setup.node.protocol.trim_every) = (soon, soon);
-    (setup.node.snapshot_after, setup.node.collect_estates_after) = (millis(500), soon);
+    (setup.node.snapshot_after, setup.node.clean_up_after) = (millis(500), soon);
 }
 
 /// Default settings, and every database asked often enough to time its outages.

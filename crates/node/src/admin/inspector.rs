@@ -1,0 +1,84 @@
+//! Recovering shards as a successor would, over a store that keeps our writes to itself.
+
+use std::sync::Arc;
+
+use bucket::{Bucket, Rehearsal, Store};
+use host::Host;
+use pages::{CacheConfig, Image, PageStore};
+use protocol::{
+    Damage, Decisions, IncarnationId, LogRecovery, NotAcquired, RecoveryPeers, Resolver, Rights, ShardId,
+    Takeover, TxnId, Version, keys,
+};
+use tracing::Instrument;
+
+use crate::shard::storage::Snapshotted;
+
+/// Pages are read once and in order, so this is mostly for indexes.
+const CACHE_BYTES: usize = 256 << 20;
+
+pub struct Inspector {
+    bucket: Bucket,
+    pages: Arc<PageStore>,
+    recovery: LogRecovery,
+    /// What we seal here is sealed in memory only.
+    pub resolver: Arc<Resolver>,
+}
+
+/// Takes every node for dead.
+struct Alone;
+
+impl RecoveryPeers for Alone {
+    async fn delegate(&self, _: IncarnationId) -> Option<u64> {
+        None
+    }
+    async fn consult(&self, _: &[TxnId]) {}
+}
+
+impl Rights for Alone {
+    async fn is_gone(&self, _: IncarnationId) -> bool {
+        true
+    }
+}
+
+impl Inspector {
+    pub fn new(host: &Host, store: Arc<dyn Store>) -> Self {
+        let bucket = Bucket::new(host.clone(), Arc::new(Rehearsal::new(host, store)));
+        let resolver = Resolver::new(host, &bucket, &Decisions::new(host, &bucket));
+        let caches = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
+        Self {
+            pages: PageStore::new(host.clone(), bucket.clone(), caches),
+            recovery: LogRecovery::new(host, &bucket, IncarnationId(host.random()), &resolver),
+            bucket,
+            resolver,
+        }
+    }
+
+    /// What the shard's next owner would serve. A name that has never had a lease is empty.
+    pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Damage> {
+        let (recovery, snapshots) = (&self.recovery, &Snapshotted(&self.pages));
+        match (Takeover { bucket: self.bucket.clone(), recovery, snapshots, rights: &Alone, shard })
+            .inspect()
+            .instrument(tracing::info_span!("in_memory_only"))
+            .await
+        {
+            Ok(acquired) => {
+                let (_, mut image) = acquired.snapshot.state;
+                acquired.deltas.iter().try_for_each(|delta| image.apply(delta))?;
+                Ok((image, acquired.version))
+            }
+            Err(NotAcquired::NoSuchShard) => Ok((Image::empty(), Version::default())),
+            Err(NotAcquired::Unreadable(trouble)) => Err(trouble),
+            // No listing agreed with the leases.
+            Err(NotAcquired::Contended | NotAcquired::Held(_)) => {
+                Err(Damage::Missing(format!("{}, a lease or a snapshot,", keys::shard(shard))))
+            }
+        }
+    }
+
+    /// The newest snapshot, without what logs add to it.
+    pub async fn newest_snapshot(&self, shard: &ShardId) -> Result<Image, pages::PageError> {
+        let prefix = keys::shard(shard);
+        let listed = self.bucket.list(&keys::snapshots(shard), None).await;
+        Ok(self.pages.open(&prefix, &listed, u64::MAX).await?.1)
+    }
+}

@@ -1,0 +1,174 @@
+//! Calls to running nodes, each on a connection of its own.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bucket::Bucket;
+use futures::future::join_all;
+use host::{Host, Network};
+use protocol::{IncarnationId, Members, ShardId};
+use values::SqlError;
+
+use crate::rpc::{
+    channel::{Frame, Inbox, Outbox},
+    message::{Footing, Notice, Reply, Request, Reveal, Task},
+    plan::{Part, Token},
+    refusal::{Cause, Refusal},
+    status::NodeStatus,
+};
+
+const STATUS_PATIENCE: Duration = Duration::from_secs(2);
+/// A snapshot may have much to upload.
+const TASK_PATIENCE: Duration = Duration::from_secs(20);
+/// Twice as long as a shard may be between owners.
+const RETRY_FOR: Duration = Duration::from_secs(60);
+const RETRY_EVERY: Duration = Duration::from_millis(250);
+/// Far within a pin's term.
+const RENEW_EVERY: Duration = Duration::from_secs(60);
+
+pub struct Visitor {
+    host: Host,
+    bucket: Bucket,
+    network: Arc<dyn Network>,
+}
+
+/// An owner's word that it will spare the objects of a snapshot, for as long as it is the owner.
+pub struct Loan {
+    shard: ShardId,
+    owner: Node,
+    pin: Token,
+}
+
+/// Its incarnation and address.
+type Node = (IncarnationId, Arc<str>);
+
+impl Visitor {
+    pub fn new(host: &Host, bucket: &Bucket, network: Arc<dyn Network>) -> Self {
+        Self { host: host.clone(), bucket: bucket.clone(), network }
+    }
+
+    /// Asks every node that has a heartbeat, for at most `most_shards` of its shards. Gives each
+    /// one's address, and its status if it answered.
+    pub async fn statuses(&self, most_shards: usize) -> Vec<(String, Option<NodeStatus>)> {
+        let ask = async |node: Node| (node.1.to_string(), self.status(&node, most_shards).await);
+        join_all(Members::survey(&self.bucket).await.into_iter().map(ask)).await
+    }
+
+    async fn status(&self, node: &Node, shards: usize) -> Option<NodeStatus> {
+        match self.host.timeout(STATUS_PATIENCE, self.call(node, None, Request::Status { shards })).await? {
+            Ok(Reply::Status(status)) => Some(*status),
+            _ => None,
+        }
+    }
+
+    /// Has the shard's owner publish a snapshot that holds every commit so far, and spare it.
+    /// `None` if no node is running.
+    pub async fn borrow_snapshot(&self, shard: &ShardId) -> Result<Option<Loan>, SqlError> {
+        let began = self.host.now();
+        loop {
+            let nodes = Members::survey(&self.bucket).await;
+            let answers = join_all(nodes.iter().map(|node| self.status(node, 0))).await;
+            let running: Vec<_> =
+                nodes.into_iter().zip(answers).filter_map(|(node, it)| it.map(|_| node)).collect();
+            if running.is_empty() {
+                return Ok(None);
+            }
+            match self.borrow_from(&running, shard).await {
+                Ok(loan) => return Ok(Some(loan)),
+                Err(Refusal::Retry(_)) if self.host.now() - began < RETRY_FOR => {
+                    self.host.sleep(RETRY_EVERY).await
+                }
+                Err(refusal) => return Err(refusal.into_error()),
+            }
+        }
+    }
+
+    async fn borrow_from(&self, running: &[Node], shard: &ShardId) -> Result<Loan, Refusal> {
+        let mut owner = &running[self.host.random() as usize % running.len()];
+        // Any node knows the shard's home, and the home knows its holder.
+        for resolve in [false, true, true] {
+            match self.ask(owner, shard, Task::Snapshot { fresh: true }, resolve).await {
+                Err(Refusal::Elsewhere(holder)) => {
+                    owner = running.iter().find(|node| node.0 == holder).ok_or(Cause::Unreachable)?;
+                }
+                Err(refusal) => return Err(refusal),
+                Ok(_) => {
+                    let loan =
+                        Loan { shard: shard.clone(), owner: owner.clone(), pin: Token(self.host.random()) };
+                    // Without the pin, the snapshot may still last long enough.
+                    let _ = self.pin(&loan, Footing::Tip).await;
+                    return Ok(loan);
+                }
+            }
+        }
+        Err(Cause::Moving.into())
+    }
+
+    /// Runs `work`, and only then lets the owner collect the snapshot.
+    pub async fn holding<T>(&self, loan: Loan, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        let renew = async {
+            loop {
+                self.host.sleep(RENEW_EVERY).await;
+                let _ = self.pin(&loan, Footing::Pinned).await;
+            }
+        };
+        let done = tokio::select! {
+            biased;
+            done = &mut work => done,
+            never = renew => never,
+        };
+        // A notice has no reply, so a call follows it.
+        let unpin =
+            self.call(&loan.owner, Some(Notice::Unpin(loan.pin, None)), Request::Status { shards: 0 });
+        self.host.timeout(STATUS_PATIENCE, unpin).await;
+        done
+    }
+
+    /// To the owner this is an interactive transaction that has yet to run a statement.
+    async fn pin(&self, Loan { shard, owner, pin }: &Loan, footing: Footing) -> Result<Reply, Refusal> {
+        let part = Arc::new(Part::new(shard.clone()));
+        let reveal = Reveal { early_counts: true, when_settled: false };
+        self.ask(owner, shard, Task::Step { part, pin: *pin, footing, reveal }, false).await
+    }
+
+    async fn ask(&self, node: &Node, shard: &ShardId, task: Task, resolve: bool) -> Result<Reply, Refusal> {
+        let request = Request::Owner { shard: shard.clone(), task, creates: false, resolve };
+        self.host.timeout(TASK_PATIENCE, self.call(node, None, request)).await.ok_or(Cause::Unreachable)?
+    }
+
+    async fn call(
+        &self,
+        (node, address): &Node,
+        first: Option<Notice>,
+        request: Request,
+    ) -> Result<Reply, Refusal> {
+        let stream = self.network.connect(address).await.map_err(|_| Cause::Unreachable)?;
+        let (reader, writer) = tokio::io::split(stream);
+        let (mut inbox, outbox) = (Inbox::new(reader), Outbox::new());
+        let listen = async {
+            if !matches!(inbox.next(|| {}).await?, Frame::Here(answering, _) if answering == *node) {
+                return Err(io::ErrorKind::NotFound.into());
+            }
+            first.into_iter().for_each(|notice| outbox.send(&Frame::Notice(notice)));
+            outbox.send(&Frame::Call(0, request, None));
+            loop {
+                match inbox.next(|| {}).await? {
+                    Frame::Working(_) => {}
+                    Frame::Return(_, response) => return Ok(response.result),
+                    _ => return Err(io::ErrorKind::InvalidData.into()),
+                }
+            }
+        };
+        let ended = tokio::select! {
+            biased;
+            Err(error) = outbox.pump(writer, &self.host, Duration::ZERO) => Err(error),
+            result = listen => result,
+        };
+        ended.unwrap_or_else(|error: io::Error| {
+            if error.kind() == io::ErrorKind::InvalidData {
+                tracing::warn!(%address, %error, "refusing a node");
+            }
+            Err(Cause::Unreachable.into())
+        })
+    }
+}

@@ -1,0 +1,103 @@
+//! Cleaning up after a dead node: recovering its log, and deleting that once its shards have snapshots.
+
+use std::{sync::Arc, time::Duration};
+
+use front::Cancel;
+use futures::{StreamExt, stream};
+use host::{Host, Set};
+use parking_lot::Mutex;
+use protocol::{Epoch, IncarnationId, Members, Roster, ShardId};
+
+use super::{recovery::Recovery, routes::Router};
+use crate::{
+    rpc::message::{Reply, Task},
+    shared::{Context, Shared},
+};
+
+/// Cleans up after the dead nodes whose recovery we own.
+pub struct Cleanup {
+    shared: Arc<Shared>,
+    host: Host,
+    me: IncarnationId,
+    members: Arc<Members>,
+    router: Arc<Router>,
+    recovery: Arc<Recovery>,
+    in_progress: Mutex<Set<IncarnationId>>,
+}
+
+impl Cleanup {
+    pub fn new(cx: &Context, router: &Arc<Router>, recovery: &Arc<Recovery>) -> Arc<Self> {
+        Arc::new(Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            me: cx.me,
+            members: cx.members.clone(),
+            router: router.clone(),
+            recovery: recovery.clone(),
+            in_progress: Mutex::default(),
+        })
+    }
+
+    /// Starts on each dead node that hashes to us, unless we are already at work on it.
+    pub fn follow(self: &Arc<Self>, roster: &Roster) {
+        for &dead in roster.gone.iter().filter(|&&dead| self.is_recovery_owner(dead)) {
+            if self.in_progress.lock().insert(dead) {
+                let this = self.clone();
+                self.host.duty(async move {
+                    if let Err(error) = this.clean_up(dead).await {
+                        tracing::error!(%dead, %error, "cannot clean up after a dead node");
+                    }
+                    // This is long enough for a listing to show that the node has been removed.
+                    this.host.sleep(Duration::from_secs(10)).await;
+                    this.in_progress.lock().remove(&dead);
+                });
+            }
+        }
+    }
+
+    fn is_recovery_owner(&self, dead: IncarnationId) -> bool {
+        self.members.roster().recovery_owner(dead, |_| true) == Some(self.me)
+    }
+
+    async fn clean_up(self: &Arc<Self>, dead: IncarnationId) -> Result<(), bucket::envelope::Corrupt> {
+        let wind_up = async {
+            tokio::select! {
+                biased;
+                sealed = self.recovery.logs.recover(dead, &*self.recovery) => sealed,
+                never = self.recovery.call_for_help(dead) => match never {},
+            }
+        };
+        let (sealed, ()) = tokio::join!(biased; wind_up, self.members.announce_gone(dead));
+        let sealed = sealed?;
+        let mut waiting: Vec<_> = sealed.shards().map(|(shard, epoch)| (shard.clone(), epoch)).collect();
+        loop {
+            self.host.sleep(self.host.jitter(self.shared.config.tuning.clean_up_after)).await;
+            // If a node has joined that the dead one hashes to, it is doing the same.
+            if !self.is_recovery_owner(dead) {
+                return Ok(());
+            }
+            // A few at a time, so that the shards that clients are waiting for go first.
+            let at_once = 1 + waiting.len() / 1000;
+            let secured = stream::iter(waiting)
+                .map(|(shard, epoch)| self.secure(shard, epoch))
+                .buffer_unordered(at_once);
+            waiting = secured.filter_map(std::future::ready).collect().await;
+            if waiting.is_empty() {
+                break;
+            }
+        }
+        self.recovery.logs.collect(&sealed).await?;
+        self.members.remove(dead).await;
+        tracing::info!(%dead, "cleaned up after a dead node");
+        Ok(())
+    }
+
+    /// Has a shard taken over and snapshotted in an epoch after `epoch`, or gives it back to try later.
+    async fn secure(self: &Arc<Self>, shard: ShardId, epoch: Epoch) -> Option<(ShardId, Epoch)> {
+        match self.router.ask_owner(&shard, Task::Snapshot { fresh: false }, false, &Cancel::default()).await
+        {
+            Ok((_, Reply::Snapshot(snapshotted))) if snapshotted > epoch => None,
+            _ => Some((shard, epoch)),
+        }
+    }
+}

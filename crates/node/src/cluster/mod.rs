@@ -1,0 +1,9 @@
+//! The node among its peers: where a shard is, and what to do when a peer dies or we are cut off.
+//!
+//! Every choice made here is only a guess about who should act. A wrong guess costs a redirect or repeated
+//! work, because the bucket decides who owns a shard.
+
+pub mod cleanup;
+pub mod isolation;
+pub mod recovery;
+pub mod routes;

@@ -1,0 +1,59 @@
+//! What a node is started with.
+
+use std::{path::PathBuf, time::Duration};
+
+#[derive(Clone)]
+pub struct Config {
+    /// Where peers reach us.
+    pub advertise: String,
+    pub memory_bytes: usize,
+    pub disk_cache: Option<(PathBuf, u64)>,
+    pub front: front::Config,
+    pub tuning: Tuning,
+}
+
+/// When things are done. No setting here can change an answer.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    pub protocol: protocol::Tuning,
+    /// A changed shard gets a snapshot about this long afterwards. With 40,000 shards that is
+    /// 270 PUTs a second, and the segments that wait for them stay near a dozen.
+    pub snapshot_after: Duration,
+    /// Or as soon as it has this much in the log, which bounds what its successor replays.
+    pub snapshot_bytes: usize,
+    /// How long a dead node's sealed log is left before we clean it up, so that clients' takeovers go first.
+    pub clean_up_after: Duration,
+    /// A run that needs more steps than this starts again on a thread of its own. The default is about 2 ms.
+    pub inline_steps: u64,
+    /// Whether long statements may block their thread on a page miss. A simulation has one thread.
+    pub threads_may_block: bool,
+    /// For a simulation, whose one thread is never held up between two awaits as a real one can be.
+    pub stall_after_reserving: Option<Duration>,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            protocol: protocol::Tuning::default(),
+            snapshot_after: Duration::from_secs(150),
+            snapshot_bytes: 8 << 20,
+            clean_up_after: Duration::from_secs(30),
+            inline_steps: 100_000,
+            threads_may_block: true,
+            stall_after_reserving: None,
+        }
+    }
+}
+
+impl Tuning {
+    /// Snapshots and deletes as early as the rules allow, which is the hardest case for them.
+    pub fn eager() -> Self {
+        let soon = Duration::from_millis(1500);
+        Self {
+            protocol: protocol::Tuning::eager(),
+            snapshot_after: soon,
+            clean_up_after: soon,
+            ..Self::default()
+        }
+    }
+}

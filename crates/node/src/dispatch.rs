@@ -1,0 +1,126 @@
+//! Hands each request and notice to the part of the incarnation that serves it.
+
+use front::Cancel;
+use futures::future::BoxFuture;
+use protocol::ShardId;
+
+use crate::{
+    admission::Stage,
+    incarnation::Incarnation,
+    rpc::{
+        message::{Bid, Handler, Notice, Patience, Reply, Request, Response, Task},
+        refusal::Refusal,
+    },
+};
+
+impl Handler for Incarnation {
+    fn handle(&self, request: Request, cancel: Option<Cancel>) -> BoxFuture<'_, Response> {
+        let plain = |result| Response { result, heat: None };
+        match request {
+            Request::Owner { shard, task, creates, resolve } => {
+                Box::pin(self.as_owner(shard, task, creates, resolve, cancel.unwrap_or_default()))
+            }
+            Request::Prepare { hold, txn, goal, reached } => {
+                Box::pin(async move { plain(self.participant.prepare(hold, txn, goal, reached).await) })
+            }
+            Request::Term { least } => Box::pin(async move { plain(self.sequencing.offer_term(least)) }),
+            Request::Inquire(inquiry) => {
+                Box::pin(async move { plain(Ok(Reply::Report(self.sequencing.sequencer.report(inquiry)))) })
+            }
+            Request::Confirm => {
+                Box::pin(async move { plain(self.prover.confirm().await.map(|()| Reply::Done)) })
+            }
+            Request::Holding(holder, shards) => {
+                shards.iter().for_each(|shard| self.router.set_holder(shard, Some(holder)));
+                Box::pin(std::future::ready(plain(Ok(Reply::Done))))
+            }
+            Request::Sessions(inquiry) => {
+                Box::pin(async move { plain(Ok(Reply::Sessions(self.shared.front.answer(&inquiry)))) })
+            }
+            Request::RecoverLog(dead) => {
+                Box::pin(async move { plain(self.recovery.recover_for_peer(dead).await) })
+            }
+            Request::Status { shards } => {
+                Box::pin(async move { plain(Ok(Reply::Status(Box::new(self.status(shards))))) })
+            }
+        }
+    }
+
+    fn notice(&self, notice: Notice) {
+        match notice {
+            Notice::Renew(hold) => self.participant.holds.renew(hold, self.host.now()),
+            Notice::Release(hold) => drop(self.participant.holds.take(hold)),
+            Notice::Unpin(pin, ended) => {
+                self.pins.remove(pin);
+                ended.inspect(|&transaction| self.turns.waste(transaction));
+            }
+            Notice::Decided(txn, decision) => self.decisions.learn(txn, decision),
+            Notice::Propose(proposal) => self.sequencing.sequencer.propose(proposal),
+        }
+    }
+
+    fn load(&self) -> u32 {
+        self.placement.load()
+    }
+}
+
+impl Incarnation {
+    async fn as_owner(
+        &self,
+        shard: ShardId,
+        task: Task,
+        creates: bool,
+        resolve: bool,
+        cancel: Cancel,
+    ) -> Response {
+        // Opening it would cost bucket requests, and whoever changes it will have done that.
+        if matches!(task, Task::Revision) && !resolve && self.shards.is_home_of_closed(&shard) {
+            return Response { result: Ok(Reply::Revision(1 << 127 | u128::from(self.me.0))), heat: None };
+        }
+        let cancel = &cancel;
+        let may_wait = !matches!(task, Task::Lock(Bid { patience: Patience::Holding { .. }, .. }));
+        let admitted = async {
+            let shard = self.shards.open(&shard, creates, resolve, may_wait).await?;
+            if task.begins_transaction() {
+                self.admission.admit(&self.host, Stage::Shards).await?;
+            }
+            Ok(shard)
+        };
+        let shard = match self.health.unless_canceled(cancel, admitted).await {
+            Ok(shard) => shard,
+            Err(refusal) => return Response { result: Err(refusal), heat: None },
+        };
+        // All but the commonest task are boxed, to keep its future small.
+        let result = match task {
+            Task::Run(part, goal) => self.local.run_alone(&shard, part, goal, cancel).await,
+            Task::Coordinate(plan) => Box::pin(self.coordinator.coordinate(&plan, cancel)).await,
+            // Requests that a cut held up arrive long after their caller left, and nobody would release these locks.
+            Task::Lock(_) if cancel.is_due(&self.host) => Err(Refusal::Canceled),
+            Task::Lock(bid) => {
+                Box::pin(self.health.unless_canceled(cancel, self.participant.lock(&shard, bid))).await
+            }
+            Task::Warm(part) => {
+                Box::pin(self.health.unless_canceled(cancel, self.local.warm(&shard, &part))).await
+            }
+            Task::Step { part, pin, footing, reveal } => {
+                Box::pin(self.overlays.step(&shard, &part, pin, footing, reveal, cancel)).await
+            }
+            Task::Reserve(part, shortage) => {
+                Box::pin(self.sequences.reserve(&shard, &part, &shortage, cancel)).await
+            }
+            Task::Describe { statement, terms, pin, early } => {
+                Box::pin(
+                    self.health.unless_canceled(
+                        cancel,
+                        self.overlays.describe(&shard, &statement, &terms, pin, early),
+                    ),
+                )
+                .await
+            }
+            Task::Revision => Ok(Reply::Revision(shard.revision())),
+            Task::Exists => Box::pin(self.local.exists(&shard)).await,
+            Task::Snapshot { fresh } => Box::pin(self.snapshotter.snapshot_on_request(&shard, fresh)).await,
+        };
+        Response { result, heat: Some(shard.heat()) }
+    }
+}

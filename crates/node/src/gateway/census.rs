@@ -1,0 +1,87 @@
+//! Asking databases whether they exist. No object lists them, so that creating one touches nothing shared:
+//! the bucket says which names have ever had a lease, and each one's owner whether it exists now.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use front::Cancel;
+use futures::{StreamExt, TryStreamExt, stream};
+use protocol::{ShardId, keys};
+
+use super::client::Client;
+use crate::rpc::{
+    message::{Existence, Reply, Task},
+    plan::Part,
+    refusal::Refusal,
+};
+
+/// For requests that go to the bucket, or may make an owner do so.
+const AT_ONCE: usize = 128;
+/// For those that only wait for a log write, which serves them all.
+const QUESTIONS_AT_ONCE: usize = 8192;
+const PAGE: usize = 1000;
+
+/// Each entry was true at a moment of its own. It leaves out the shards that have never held a database.
+pub type Census = BTreeMap<ShardId, Existence>;
+
+impl Client {
+    pub(super) async fn existence(&self, shard: &ShardId, cancel: &Cancel) -> Result<Existence, Refusal> {
+        match self.ask(shard, Task::Exists, false, cancel).await {
+            Ok(Reply::Exists(existence)) => Ok(existence.into_inner()),
+            Ok(reply) => Err(Refusal::unexpected(reply)),
+            Err(Refusal::NoSuchShard(_)) => Ok(Existence::default()),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// Asks these shards, or with `None` all. The `first` census also opens those that are idle.
+    pub(super) async fn census(
+        &self,
+        among: Option<&BTreeSet<ShardId>>,
+        first: bool,
+        cancel: &Cancel,
+    ) -> Result<Census, Refusal> {
+        let shards: Vec<ShardId> = match among {
+            Some(among) => among.iter().cloned().collect(),
+            None => {
+                let folders = stream::iter(keys::shard_folders()).map(|folder| self.shards_in(folder));
+                folders.buffered(AT_ONCE).try_concat().await?
+            }
+        };
+        if first && shards.len() > AT_ONCE {
+            let open = |shard: ShardId| async move {
+                let task = Task::Warm(Arc::new(Part::new(shard.clone())));
+                match self.ask(&shard, task, false, cancel).await {
+                    Ok(_) | Err(Refusal::NoSuchShard(_)) => Ok(()),
+                    Err(refusal) => Err(refusal),
+                }
+            };
+            stream::iter(shards.clone()).map(open).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        }
+        let ask = |shard| async move { self.existence(&shard, cancel).await.map(|found| (shard, found)) };
+        let mut census: Census =
+            stream::iter(shards).map(ask).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?;
+        census.retain(|_, existence| *existence != Existence::default());
+        Ok(census)
+    }
+
+    async fn shards_in(&self, folder: String) -> Result<Vec<ShardId>, Refusal> {
+        let (incarnation, mut shards) = (self.node.current(), Vec::new());
+        loop {
+            // Past every key of the last shard, however many it has.
+            let after = shards.last().map(|last| keys::shard(last) + "~");
+            let page = incarnation
+                .health
+                .within_deadline(incarnation.bucket.list_page(&folder, after.as_deref(), PAGE))
+                .await?;
+            let known = shards.len();
+            shards.extend(page.iter().filter_map(|listed| keys::shard_of(&listed.key)));
+            shards.dedup();
+            if page.len() < PAGE || shards.len() == known {
+                return Ok(shards);
+            }
+        }
+    }
+}

@@ -1,0 +1,350 @@
+//! A client connection's side of a transaction: split it by shard, send it on, and try again when
+//! that is both safe and likely to help.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed};
+use host::Host;
+use pages::Image;
+use parking_lot::Mutex;
+use protocol::ShardId;
+use sql::{ALWAYS_THERE, Description, RunOptions};
+use values::SqlError;
+
+use super::interactive::Interactive;
+use crate::{
+    admin::views::is_for_views,
+    admission::Stage,
+    incarnation::Incarnations,
+    proof::Proven,
+    rpc::{
+        message::{Footing, Reply, Request, Task},
+        overdue::Label,
+        plan::{Goal, Part, Plan, Results, Token},
+        refusal::{Cause, Refusal},
+    },
+    shared::Shared,
+};
+
+/// We retry for this long before we leave it to the client. It outlasts a handover.
+const RETRY_FOR: Duration = Duration::from_millis(1000);
+const PEER_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Client {
+    pub node: Arc<Incarnations>,
+    /// The shards that the last interactive attempt read, if it failed.
+    pub failed_on: Arc<Mutex<Vec<ShardId>>>,
+}
+
+/// A transaction being put together.
+#[derive(Default)]
+pub struct Draft {
+    pub parts: Vec<Part>,
+    pub order: Vec<usize>,
+}
+
+impl Draft {
+    pub fn part(&mut self, shard: ShardId) -> usize {
+        self.parts.iter().rposition(|part| part.shard == shard).unwrap_or_else(|| {
+            self.parts.push(new_part(shard));
+            self.parts.len() - 1
+        })
+    }
+
+    pub fn add(&mut self, statements: impl IntoIterator<Item = Routed>) {
+        for Routed { database, statement, terms } in statements {
+            let index = self.part(ShardId(database));
+            self.parts[index].terms = terms;
+            self.parts[index].creates |= statement.creates_database();
+            self.parts[index].statements.push(statement);
+            self.order.push(index);
+        }
+    }
+
+    pub fn plan(self, goal: Goal) -> Arc<Plan> {
+        Arc::new(Plan { parts: self.parts.into_iter().map(Arc::new).collect(), order: self.order, goal })
+    }
+}
+
+impl Client {
+    pub(super) fn token(&self) -> Token {
+        Token::new(&self.node.shared.host)
+    }
+
+    pub(crate) fn new(node: Arc<Incarnations>) -> Self {
+        Self { node, failed_on: Arc::default() }
+    }
+
+    /// Asks a shard's owner until it replies, or there is no point, or time is up. Cancelling only stops
+    /// work that has appended nothing, and the reply says whether it did, so a commit in flight is
+    /// never reported as a failure.
+    pub async fn ask(
+        &self,
+        shard: &ShardId,
+        task: Task,
+        creates: bool,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
+        let label = Label::of_task(shard, &task);
+        self.node.shared.watch(label, pin!(self.retry(shard, task, creates, cancel)), || {}).await?
+    }
+
+    async fn retry(
+        &self,
+        shard: &ShardId,
+        task: Task,
+        creates: bool,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
+        if is_for_views(shard, &task) {
+            let incarnation = self.node.current();
+            let consulted =
+                Box::pin(incarnation.health.unless_canceled(cancel, incarnation.views.consult(task))).await;
+            return match consulted {
+                Err(Refusal::Canceled) => Err(Box::pin(why_canceled(&incarnation.host, cancel)).await),
+                consulted => consulted,
+            };
+        }
+        let host = &self.node.shared.host;
+        if task.begins_transaction() {
+            let incarnation = self.node.current();
+            incarnation.admission.admit(&incarnation.host, Stage::Clients).await?;
+        }
+        let (began, mut pause) = (host.now(), Duration::from_millis(2));
+        let mut losses = 0;
+        loop {
+            let incarnation = self.node.current();
+            let (shard, creates) = match &task {
+                // The last attempt may have shown another of its shards to be the busiest.
+                Task::Coordinate(plan) => {
+                    let busiest = incarnation.coordinator.busiest(plan);
+                    (&busiest.shard, busiest.creates)
+                }
+                _ => (shard, creates),
+            };
+            let cause = match incarnation.router.ask_owner(shard, task.clone(), creates, cancel).await {
+                Err(Refusal::Retry(cause)) => cause,
+                Err(Refusal::Canceled) => break,
+                result => return result.map(|(_, reply)| reply),
+            };
+            losses += u32::from(cause == Cause::Lost);
+            let limit = match cause {
+                Cause::Rewound if matches!(task, Task::Step { footing, .. } if footing != Footing::Tip) => {
+                    Duration::ZERO
+                }
+                Cause::Rewound | Cause::Moving | Cause::LockBusy | Cause::GaveWay => RETRY_FOR,
+                // A step whose reply was lost may have changed its overlay, or may yet.
+                Cause::Unreachable | Cause::Lost if matches!(task, Task::Step { .. }) => Duration::ZERO,
+                Cause::Lost if !task.is_repeatable() => Duration::ZERO,
+                // Nothing can commit, but the entry that keeps its `setval` may be in the bucket.
+                Cause::Fenced if task.sets_sequence() => Duration::ZERO,
+                // It may be the request that kills them, and it must not be taken to every node in turn.
+                Cause::Lost if losses > 1 => Duration::ZERO,
+                // Long enough to find that a process has died, and not to wait out one that is paused.
+                Cause::Unreachable | Cause::Lost | Cause::Fenced => Duration::from_millis(20),
+                Cause::Conflict | Cause::BucketSlow | Cause::PinLost | Cause::Overloaded | Cause::Overdue => {
+                    Duration::ZERO
+                }
+            };
+            if host.now() - began >= limit {
+                return Err(cause.into());
+            } else if cancel.initialized() {
+                break;
+            }
+            host.sleep(host.jitter(pause)).await;
+            pause = (pause * 2).min(Duration::from_millis(50));
+        }
+        Err(Box::pin(why_canceled(host, cancel)).await)
+    }
+
+    pub async fn ask_cancellably(&self, part: &Part, task: Task, cancel: &Cancel) -> Result<Reply, Refusal> {
+        self.ask(&part.shard, task, part.creates, cancel).await
+    }
+
+    pub async fn submit(&self, plan: &Arc<Plan>, cancel: &Cancel) -> Result<Reply, Refusal> {
+        match &plan.parts[..] {
+            [] => Ok(Reply::Results(Proven::silence())),
+            [only] if plan.goal != Goal::Pin => {
+                self.ask_cancellably(only, Task::Run(only.clone(), plan.goal), cancel).await
+            }
+            [first, ..] => self.ask_cancellably(first, Task::Coordinate(plan.clone()), cancel).await,
+        }
+    }
+
+    /// Runs a transaction to its end.
+    pub async fn finish(&self, plan: Arc<Plan>, cancel: &Cancel) -> Result<Results, Refusal> {
+        let Shared { host, metrics, .. } = &*self.node.shared;
+        let began = host.now();
+        let result = self.see_through(&plan, cancel).await;
+        metrics.time(&plan, &result, host.now() - began);
+        result
+    }
+
+    async fn see_through(&self, whole: &Arc<Plan>, cancel: &Cancel) -> Result<Results, Refusal> {
+        let (mut plan, mut missing) = (whole.clone(), None);
+        loop {
+            match self.submit(&plan, cancel).await {
+                Ok(Reply::Results(results)) => {
+                    let results = results.into_inner();
+                    let Some((shard, error)) = missing.take().filter(|_| results.error.is_none()) else {
+                        return Ok(results);
+                    };
+                    // The answers are newer than the error, which must be true of their moment too.
+                    if results.answers.is_empty() || Box::pin(self.has_no_lease(&shard)).await? {
+                        return Ok(Results { error: Some(error), ..results });
+                    } else if plan.parts.iter().any(|part| part.sets_sequence()) {
+                        return Err(Cause::Conflict.into());
+                    }
+                    plan = whole.clone();
+                }
+                Ok(reply) => return Err(Refusal::unexpected(reply)),
+                Err(Refusal::NoSuchShard(shard)) => {
+                    let error;
+                    (plan, error) = self.without(&plan, &shard)?;
+                    missing = error.map(|error| (shard, error)).or(missing);
+                }
+                Err(refusal) => return Err(refusal),
+            }
+        }
+    }
+
+    async fn has_no_lease(&self, shard: &ShardId) -> Result<bool, Refusal> {
+        match self.ask(shard, Task::Exists, false, &Cancel::default()).await {
+            Err(Refusal::NoSuchShard(_)) => Ok(true),
+            reply => reply.map(|_| false),
+        }
+    }
+
+    /// What is left to do when a shard has never existed: the statements before its first, which
+    /// fails. A mistyped name must not leave a lease behind for ever. If that statement does not
+    /// mind (DROP DATABASE IF EXISTS), the shard is claimed after all.
+    fn without(&self, plan: &Plan, shard: &ShardId) -> Result<(Arc<Plan>, Option<SqlError>), Refusal> {
+        let mut draft = Draft {
+            parts: plan.parts.iter().map(|part| Part::clone(part)).collect(),
+            order: plan.order.clone(),
+        };
+        let index =
+            draft.parts.iter().position(|part| part.shard == *shard && !part.creates).ok_or(Cause::Moving)?;
+        let Some(error) = self.refusal_of_absent(&draft.parts[index]) else {
+            draft.parts[index].creates = true;
+            return Ok((draft.plan(plan.goal), None));
+        };
+        draft.order.truncate(draft.order.iter().position(|&part| part == index).ok_or(Cause::Conflict)?);
+        draft.parts.remove(index);
+        draft.order.iter_mut().for_each(|part| *part -= usize::from(*part > index));
+        for (index, part) in draft.parts.iter_mut().enumerate() {
+            part.statements.truncate(draft.order.iter().filter(|&&owner| owner == index).count());
+        }
+        Ok((draft.plan(Goal::Rollback), Some(error)))
+    }
+
+    /// The error that a part's first statement gets from a database that does not exist.
+    pub fn refusal_of_absent(&self, part: &Part) -> Option<SqlError> {
+        let options = on_nothing(&part.shard);
+        let first: Vec<_> = part.statements.iter().take(1).collect();
+        self.node.shared.engine.run(&Image::empty(), &first, &options).ok()?.result.err()
+    }
+
+    pub async fn describe_on(
+        &self,
+        routed: Routed,
+        pin: Option<Token>,
+        early: bool,
+        cancel: &Cancel,
+    ) -> Result<Description, SqlError> {
+        let (shard, statement) = (ShardId(routed.database), Arc::new(routed.statement));
+        let task = Task::Describe { statement: statement.clone(), terms: routed.terms, pin, early };
+        match self.ask(&shard, task, *shard.0 == *ALWAYS_THERE, cancel).await {
+            Ok(Reply::Described(described)) => {
+                described.into_inner().map(|it| Description { may_be_outdated: pin.is_some(), ..it })
+            }
+            Ok(Reply::Forecast(description)) if early => {
+                Ok(Description { may_be_outdated: true, ..description })
+            }
+            Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
+            Err(Refusal::NoSuchShard(shard)) => {
+                let options = on_nothing(&shard);
+                let described = self.node.shared.engine.describe(&Image::empty(), &statement, &options);
+                described.unwrap_or_else(|_| Err(Refusal::NoSuchShard(shard.clone()).into_error()))
+            }
+            Err(refusal) => Err(refusal.into_error()),
+        }
+    }
+}
+
+impl Backend for Client {
+    type Transaction = Interactive;
+
+    async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
+        let mut draft = Draft::default();
+        draft.add(statements);
+        let goal = if ending == Ending::Commit { Goal::Commit } else { Goal::Rollback };
+        outcome(self.finish(draft.plan(goal), cancel).await)
+    }
+
+    fn begin(&mut self) -> Interactive {
+        Interactive::new(self.clone())
+    }
+
+    async fn describe(&mut self, statement: Routed, cancel: &Cancel) -> Result<Description, SqlError> {
+        self.describe_on(statement, None, false, cancel).await
+    }
+
+    async fn exists(&mut self, database: &str) -> Result<bool, SqlError> {
+        if database == ALWAYS_THERE {
+            return Ok(true);
+        }
+        let existence = self.existence(&ShardId(database.into()), &Cancel::default()).await;
+        existence.map(|existence| existence.exists).map_err(Refusal::into_error)
+    }
+
+    async fn revision(&mut self, database: &str) -> Result<Option<u128>, SqlError> {
+        match self.ask(&ShardId(database.into()), Task::Revision, false, &Cancel::default()).await {
+            Ok(Reply::Revision(revision)) => Ok(Some(revision)),
+            Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
+            Err(Refusal::NoSuchShard(_)) => Ok(Some(u128::MAX)),
+            Err(refusal) => Err(refusal.into_error()),
+        }
+    }
+
+    async fn ask_peers(&mut self, inquiry: &Inquiry) -> Vec<Option<Report>> {
+        let incarnation = &self.node.current();
+        let roster = incarnation.members.roster();
+        let ask = async |&node| {
+            let call = incarnation.peers.call(node, Request::Sessions(inquiry.clone()));
+            // A login may be waiting, so there is no waiting for a node that is known to be silent.
+            let patience = if incarnation.peers.is_silent(node) { Duration::ZERO } else { PEER_PATIENCE };
+            match incarnation.host.timeout(patience, call).await?.ok()?.result {
+                Ok(Reply::Sessions(report)) => Some(report),
+                _ => None,
+            }
+        };
+        futures::future::join_all(roster.live.keys().filter(|&&node| node != incarnation.me).map(ask)).await
+    }
+}
+
+/// For a statement on a database that does not exist, which fails before it has done much.
+fn on_nothing(shard: &ShardId) -> RunOptions<'_> {
+    RunOptions { last: false, budget: Some(100_000), ..RunOptions::new(&shard.0) }
+}
+
+/// Only the session knows, and its timer may be a moment behind. If it has not given up at all, then a
+/// clock has jumped, or the owner took us for gone.
+async fn why_canceled(host: &Host, cancel: &Cancel) -> Refusal {
+    match host.timeout(Duration::from_millis(100), cancel.wait()).await {
+        Some(error) => Refusal::Failed(Box::new(error.clone())),
+        None => Cause::Unreachable.into(),
+    }
+}
+
+pub fn new_part(shard: ShardId) -> Part {
+    Part { creates: *shard.0 == *ALWAYS_THERE, ..Part::new(shard) }
+}
+
+pub fn outcome(result: Result<Results, Refusal>) -> Outcome {
+    match result {
+        Ok(Results { answers, error, .. }) => Outcome { answers, error },
+        Err(refusal) => Outcome { answers: Vec::new(), error: Some(refusal.into_error()) },
+    }
+}

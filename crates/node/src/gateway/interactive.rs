@@ -1,0 +1,458 @@
+//! A transaction that arrives a statement at a time.
+//!
+//! It holds no lock while its client thinks. Each statement runs on a private overlay at its
+//! shard's owner, and we keep it with a digest of its answer. COMMIT sends them all down the usual
+//! path, to be run again and compared. So `balance = balance + 1` never conflicts, and all locks
+//! are known before the first is taken.
+//!
+//! Even a transaction that ends in ROLLBACK must not read half a payment. Before its answers
+//! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
+
+mod listing;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use front::{Cancel, Outcome, Routed, Terms, Transaction};
+use protocol::ShardId;
+use sql::{Description, Drawn, Reservation, Shortage, Statement};
+use values::{SqlError, SqlState};
+
+use super::client::{Client, Draft, new_part, outcome};
+use crate::rpc::{
+    message::{Footing, Notice, Reply, Reveal, Task},
+    plan::{Goal, Part, Results, Step, Token, digests},
+    refusal::{Cause, Refusal},
+};
+
+/// What the transaction has done on one shard.
+struct Touched {
+    shard: ShardId,
+    steps: Vec<Step>,
+    /// The steps stay here until the transaction ends, so their tenant is charged for them.
+    step_bytes: usize,
+    reservation: Option<Reservation>,
+    /// The indexes of the steps that have not been undone.
+    standing: Vec<usize>,
+    /// What the standing steps did to sequences that this transaction made, by their places in `standing`.
+    drawn: Vec<Drawn>,
+    /// The depth of the last rollback, and how many steps there were after it.
+    rolled_back: Option<(usize, usize)>,
+    pin: Token,
+    footing: Footing,
+    /// Whether the client has seen more of it than counts.
+    revealed: bool,
+    creates: bool,
+    /// Those of its latest statement.
+    terms: Terms,
+}
+
+impl Touched {
+    fn push(&mut self, statement: Statement, digest: [u8; 16]) {
+        self.steps.push(Step { statement, depth: self.standing.len(), digest });
+        self.standing.push(self.steps.len() - 1);
+    }
+
+    /// Undoes all but the first `depth` steps. What the others drew from sequences that these made stays
+    /// drawn, by steps that stand in their place.
+    fn roll_back(&mut self, depth: usize) {
+        if self.rolled_back == Some((depth, self.steps.len())) {
+            return;
+        }
+        self.standing.truncate(depth);
+        self.footing = Footing::Pinned;
+        let undone = self.drawn.split_off(self.drawn.partition_point(|drawn| drawn.statement < depth));
+        let remaining: BTreeSet<_> = self.drawn.iter().map(|drawn| drawn.life).collect();
+        for drawn in Drawn::latest(&undone).filter(|drawn| remaining.contains(&drawn.life)) {
+            self.drawn.push(drawn.at(self.standing.len()));
+            self.push(drawn.restoration(), Drawn::restored().digest());
+            self.step_bytes += size_of::<Step>();
+        }
+        self.rolled_back = Some((depth, self.steps.len()));
+    }
+}
+
+pub struct Interactive {
+    client: Client,
+    token: Token,
+    touched: Vec<Touched>,
+    /// For each savepoint, how many steps stood on each shard.
+    savepoints: Vec<Vec<usize>>,
+    /// The shards that the last attempt failed on. If we read one, we snapshot them all at once:
+    /// otherwise an audit of busy shards would fail at its second shard every time.
+    expected: Vec<ShardId>,
+    /// What it has been told of which databases exist, until steps stand for that.
+    listing: Option<listing::Listing>,
+    /// Its pins may be of a later moment than its listing.
+    is_outdated: bool,
+}
+
+impl Interactive {
+    pub fn new(client: Client) -> Self {
+        let expected = std::mem::take(&mut *client.failed_on.lock());
+        Self {
+            token: client.token(),
+            client,
+            touched: Vec::new(),
+            savepoints: Vec::new(),
+            expected,
+            listing: None,
+            is_outdated: false,
+        }
+    }
+
+    fn touch(&mut self, shard: &ShardId) -> usize {
+        self.touched.iter().position(|touched| touched.shard == *shard).unwrap_or_else(|| {
+            self.touched.push(Touched {
+                shard: shard.clone(),
+                steps: Vec::new(),
+                step_bytes: 0,
+                reservation: None,
+                standing: Vec::new(),
+                drawn: Vec::new(),
+                rolled_back: None,
+                pin: self.client.token(),
+                footing: Footing::Tip,
+                revealed: false,
+                creates: false,
+                terms: Terms::default(),
+            });
+            self.touched.len() - 1
+        })
+    }
+
+    fn has_written(&self) -> bool {
+        self.touched.iter().flat_map(|touched| &touched.steps).any(|step| step.statement.may_write())
+    }
+
+    /// Runs statements on one shard, and keeps them with their answers.
+    async fn run_on(
+        &mut self,
+        shard: ShardId,
+        mut statements: Vec<Statement>,
+        early_counts: bool,
+        cancel: &Cancel,
+    ) -> Result<Results, Refusal> {
+        let index = self.touch(&shard);
+        self.make_room(index, &statements)?;
+        statements.iter_mut().for_each(|statement| statement.draw_only_grants(self.token.0));
+        self.touched[index].creates |= statements.iter().any(Statement::creates_database);
+        let results = loop {
+            match self.answer(index, &statements, early_counts, cancel).await {
+                Ok(results) => break results,
+                // A `setval` is never undone, so its argument must come from a version that is proven.
+                Err(Refusal::Short(_, shortage)) if shortage.sets() && !self.touched[index].revealed => {
+                    if let Err(refusal) = self.snapshot_jointly(index, &[], cancel).await {
+                        return Err(self.fail(index, refusal));
+                    }
+                }
+                Err(Refusal::Short(at, shortage)) if at < statements.len() => {
+                    self.reserve(index, &shortage, &mut statements[at], cancel).await?;
+                }
+                Err(Refusal::NoSuchShard(absent)) if absent == shard && !self.touched[index].creates => {
+                    match self.client.refusal_of_absent(&self.part(index, Vec::new(), &statements)) {
+                        Some(error) if self.savepoints.is_empty() => {
+                            return Err(Refusal::Failed(Box::new(error)));
+                        }
+                        // After ROLLBACK TO the error must stay true, so it has to come from an owner.
+                        _ => self.touched[index].creates = true,
+                    }
+                }
+                Err(refusal) => return Err(self.fail(index, refusal)),
+            }
+        };
+        let touched = &mut self.touched[index];
+        touched.footing = if results.error.is_some() { Footing::Pinned } else { Footing::Overlay };
+        let depth = touched.standing.len();
+        touched
+            .drawn
+            .extend(results.drawn.iter().map(|drawn| drawn.at(depth.saturating_add(drawn.statement))));
+        for (statement, results) in
+            statements.into_iter().zip(digests(&results.answers, results.error.as_ref()))
+        {
+            touched.push(statement, results);
+        }
+        Ok(results)
+    }
+
+    fn make_room(&mut self, index: usize, statements: &[Statement]) -> Result<(), Refusal> {
+        let Touched { shard, step_bytes, reservation, terms, .. } = &mut self.touched[index];
+        let size = |it: &Statement| size_of::<Step>() + it.size_in_bytes();
+        let bytes = *step_bytes + statements.iter().map(size).sum::<usize>();
+        let covered =
+            self.client.node.shared.engine.pool().cover(reservation, terms.tenant_or(&shard.0), bytes);
+        covered.map(|()| *step_bytes = bytes).map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))
+    }
+
+    fn fail(&mut self, index: usize, refusal: Refusal) -> Refusal {
+        if let Refusal::Retry(Cause::Conflict) = refusal {
+            *self.client.failed_on.lock() =
+                self.touched.iter().map(|touched| touched.shard.clone()).collect();
+        }
+        // The step may still run, so after ROLLBACK TO its pin could not be trusted.
+        if let Refusal::Retry(Cause::Unreachable | Cause::Lost | Cause::Overloaded | Cause::Overdue) = refusal
+        {
+            self.touched[index].pin = self.client.token();
+        }
+        refusal
+    }
+
+    async fn answer(
+        &mut self,
+        index: usize,
+        statements: &[Statement],
+        early_counts: bool,
+        cancel: &Cancel,
+    ) -> Result<Results, Refusal> {
+        let touched = &self.touched[index];
+        let alone = self.touched.iter().all(|other| !other.revealed)
+            && !(self.expected.len() > 1 && self.expected.contains(&touched.shard));
+        let reveal = Reveal { early_counts, when_settled: touched.revealed || alone };
+        if reveal.when_settled || (early_counts && statements.iter().all(Statement::may_write)) {
+            match self.step(index, statements, reveal, cancel).await? {
+                Reply::Early(counts) => return Ok(perhaps_outdated(counts.into_inner())),
+                Reply::Results(results) => {
+                    let (touched, results) = (&mut self.touched[index], results.into_inner());
+                    touched.revealed = true;
+                    return Ok(if touched.footing == Footing::Tip {
+                        results
+                    } else {
+                        perhaps_outdated(results)
+                    });
+                }
+                Reply::Withheld => {}
+                reply => return Err(Refusal::unexpected(reply)),
+            }
+        }
+        self.snapshot_jointly(index, statements, cancel).await
+    }
+
+    async fn step(
+        &mut self,
+        index: usize,
+        statements: &[Statement],
+        reveal: Reveal,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
+        let touched = &self.touched[index];
+        // Until its first read the client has had only counts, so that read may as well be of the
+        // newest version. It is then less likely to conflict, and can wait its turn.
+        let is_first_read =
+            !touched.revealed && reveal.when_settled && !statements.iter().all(Statement::may_write);
+        let footing = if is_first_read { Footing::Tip } else { touched.footing };
+        let earlier = match footing {
+            Footing::Overlay => Vec::new(),
+            Footing::Tip | Footing::Pinned => {
+                touched.standing.iter().map(|&step| touched.steps[step].clone()).collect()
+            }
+        };
+        let part = Arc::new(self.part(index, earlier, statements));
+        let task = Task::Step { part: part.clone(), pin: touched.pin, footing, reveal };
+        self.client.ask_cancellably(&part, task, cancel).await
+    }
+
+    fn part(&self, index: usize, earlier: Vec<Step>, statements: &[Statement]) -> Part {
+        let touched = &self.touched[index];
+        let part = new_part(touched.shard.clone());
+        Part {
+            depth: earlier.len(),
+            earlier,
+            statements: statements.to_vec(),
+            creates: part.creates || touched.creates,
+            interactive: Some(self.token),
+            gateway: Some(self.client.node.current().me),
+            terms: touched.terms.clone(),
+            ..part
+        }
+    }
+
+    /// The steps on these shards, as the parts of a transaction.
+    fn draft(&self, indexes: impl IntoIterator<Item = usize>) -> Draft {
+        let mut draft = Draft::default();
+        for touched in indexes.into_iter().map(|index| &self.touched[index]) {
+            let index = draft.part(touched.shard.clone());
+            let part = &mut draft.parts[index];
+            (part.earlier, part.depth) = (touched.steps.clone(), touched.standing.len());
+            part.creates |= touched.creates;
+            (part.interactive, part.terms) = (Some(self.token), touched.terms.clone());
+            part.gateway = Some(self.client.node.current().me);
+        }
+        draft
+    }
+
+    /// Moves every revealed shard, and this one, to one moment, and runs `statements` there.
+    async fn snapshot_jointly(
+        &mut self,
+        index: usize,
+        statements: &[Statement],
+        cancel: &Cancel,
+    ) -> Result<Results, Refusal> {
+        let mut indexes = vec![index];
+        if self.expected.contains(&self.touched[index].shard) {
+            indexes.extend(std::mem::take(&mut self.expected).iter().map(|shard| self.touch(shard)));
+        }
+        let Touched { shard, terms, .. } = &self.touched[index];
+        let routed = |statement| Routed { database: shard.0.clone(), statement, terms: terms.clone() };
+        let statements = statements.iter().cloned().map(routed).collect();
+        self.pin_jointly(indexes, statements, cancel).await
+    }
+
+    async fn pin_jointly(
+        &mut self,
+        mut indexes: Vec<usize>,
+        statements: Vec<Routed>,
+        cancel: &Cancel,
+    ) -> Result<Results, Refusal> {
+        indexes.extend((0..self.touched.len()).filter(|&index| self.touched[index].revealed));
+        indexes.sort_unstable();
+        indexes.dedup();
+        let mut draft = self.draft(indexes.iter().copied());
+        draft.add(statements);
+        match self.client.submit(&draft.plan(Goal::Pin), cancel).await? {
+            Reply::Pinned(results, pins) if pins.len() == indexes.len() => {
+                for (index, pin) in indexes.into_iter().zip(pins) {
+                    self.unpin(&self.touched[index], None);
+                    let touched = &mut self.touched[index];
+                    (touched.pin, touched.footing, touched.revealed) = (pin, Footing::Overlay, true);
+                }
+                Ok(results.into_inner())
+            }
+            reply => Err(Refusal::unexpected(reply)),
+        }
+    }
+
+    /// Sequence values are taken in a transaction of their own, so that nobody else ever gets them,
+    /// and a replay draws the same ones.
+    async fn reserve(
+        &self,
+        index: usize,
+        shortage: &Shortage,
+        statement: &mut Statement,
+        cancel: &Cancel,
+    ) -> Result<(), Refusal> {
+        let mut part = self.part(index, Vec::new(), &[shortage.reservation(self.client.token().0)]);
+        // It writes a few bytes. The transaction waits for its write rate when it commits.
+        part.terms.write_rate = None;
+        let part = Arc::new(part);
+        let task = Task::Reserve(part.clone(), Box::new(shortage.clone()));
+        match self.client.ask_cancellably(&part, task, cancel).await? {
+            Reply::Reserved(reserved) => Ok(statement.grant(shortage, &reserved).ok_or(Cause::Conflict)?),
+            Reply::Results(results) => match results.into_inner().error {
+                Some(error) if error.state == SqlState::SEQUENCE_EXHAUSTED => {
+                    Err(Refusal::Failed(Box::new(error)))
+                }
+                // Any other error says that the sequence has gone, which is not true of our moment.
+                _ => Err(Cause::Conflict.into()),
+            },
+            reply => Err(Refusal::unexpected(reply)),
+        }
+    }
+
+    fn unpin(&self, touched: &Touched, ended: Option<Token>) {
+        if touched.footing != Footing::Tip {
+            let incarnation = self.client.node.current();
+            incarnation
+                .peers
+                .tell(incarnation.router.route(&touched.shard).node, Notice::Unpin(touched.pin, ended));
+        }
+    }
+}
+
+fn perhaps_outdated(mut results: Results) -> Results {
+    results.answers.iter_mut().for_each(|answer| answer.may_be_outdated = true);
+    results
+}
+
+impl Transaction for Interactive {
+    async fn run(&mut self, statements: Vec<Routed>, early_counts: bool, cancel: &Cancel) -> Outcome {
+        let (mut statements, mut all) = (statements.into_iter().peekable(), Results::default());
+        while let Some(first) = statements.next().filter(|_| all.error.is_none()) {
+            let mut group = vec![first.statement];
+            while let Some(next) = statements.next_if(|next| next.database == first.database) {
+                group.push(next.statement);
+            }
+            let shard = ShardId(first.database);
+            let index = self.touch(&shard);
+            self.touched[index].terms = first.terms;
+            let results =
+                match self.keep_listing(&shard, group.iter().any(Statement::may_write), cancel).await {
+                    Ok(()) => self.run_on(shard, group, early_counts, cancel).await,
+                    Err(refusal) => Err(refusal),
+                };
+            match results {
+                Ok(Results { answers, error, .. }) => {
+                    all.answers.extend(answers);
+                    all.error = error;
+                }
+                Err(Refusal::Failed(error)) if error.state != SqlState::CANCELED => all.error = Some(*error),
+                Err(refusal) => return outcome(Err(refusal)),
+            }
+        }
+        outcome(Ok(all))
+    }
+
+    async fn describe(&mut self, routed: Routed, cancel: &Cancel) -> Result<Description, SqlError> {
+        let has_written = |touched: &Touched| {
+            touched.standing.iter().any(|&step| touched.steps[step].statement.may_write())
+        };
+        let written = self
+            .touched
+            .iter()
+            .position(|touched| touched.shard.0 == routed.database && has_written(touched));
+        if let Some(index) = written.filter(|&index| self.touched[index].footing == Footing::Pinned) {
+            let reveal = Reveal { early_counts: true, when_settled: false };
+            let stepped = self.step(index, &[], reveal, cancel).await;
+            stepped.map_err(|refusal| self.fail(index, refusal).into_error())?;
+            self.touched[index].footing = Footing::Overlay;
+        }
+        self.client.describe_on(routed, written.map(|index| self.touched[index].pin), true, cancel).await
+    }
+
+    async fn databases(
+        &mut self,
+        among: Option<Vec<Arc<str>>>,
+        beside: &Arc<str>,
+        cancel: &Cancel,
+    ) -> Result<Vec<String>, SqlError> {
+        self.list(among, &ShardId(beside.clone()), cancel).await.map_err(Refusal::into_error)
+    }
+
+    fn savepoint(&mut self) -> usize {
+        self.savepoints.push(self.touched.iter().map(|touched| touched.standing.len()).collect());
+        self.savepoints.len() - 1
+    }
+
+    fn rollback_to(&mut self, savepoint: usize) {
+        for (index, touched) in self.touched.iter_mut().enumerate() {
+            let depth = self.savepoints[savepoint].get(index).copied().unwrap_or(0);
+            if depth < touched.standing.len() {
+                touched.roll_back(depth);
+            }
+        }
+    }
+
+    async fn commit(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        match statements.iter().find(|routed| routed.statement.may_write()) {
+            // All its answers are true of one moment, so it commits there.
+            None if !self.has_written() && (statements.is_empty() || self.listing.is_some()) => {
+                return self.run(statements, false, cancel).await;
+            }
+            None => {}
+            Some(write) => {
+                if let Err(refusal) = self.keep_listing(&ShardId(write.database.clone()), true, cancel).await
+                {
+                    return outcome(Err(refusal));
+                }
+            }
+        }
+        let mut draft =
+            self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.is_empty()));
+        draft.add(statements);
+        outcome(self.client.finish(draft.plan(Goal::Commit), cancel).await)
+    }
+}
+
+impl Drop for Interactive {
+    fn drop(&mut self) {
+        self.touched.iter().for_each(|touched| self.unpin(touched, Some(self.token)));
+    }
+}

@@ -1,0 +1,179 @@
+//! Which databases exist, as one of a transaction's answers.
+//!
+//! The list must be true of the same moment as the rest, and there may be 40,000 databases, too many to
+//! lock. So we take a [census](super::super::census), then a joint snapshot of what the transaction has
+//! read, and then another census. A database that did not change between the two was so at the snapshot.
+//! One that did joins the next snapshot, and is *probed* there. All this is done again whenever the
+//! transaction moves to a later moment.
+//!
+//! A write takes effect at a moment when locks are held, and no census can be taken under a lock. So before
+//! its first write, a transaction probes each name that it has asked about, in a step that COMMIT compares
+//! like any other. That cannot be done for names that nobody has thought of yet, so one that has asked
+//! for *all* databases may not write.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use front::{Cancel, Routed};
+use protocol::ShardId;
+use sql::{ALWAYS_THERE, Statement};
+use values::SqlError;
+
+use crate::{
+    gateway::interactive::Interactive,
+    rpc::refusal::{Cause, Refusal},
+};
+
+/// Each takes its shard's lock.
+const MOST_PROBES: usize = 64;
+/// Only databases of new names, made one after another without a pause, can spoil so many.
+const ATTEMPTS: usize = 8;
+
+type Names = BTreeSet<ShardId>;
+
+/// What the client has been told.
+#[derive(Clone)]
+pub struct Listing {
+    /// The names that it asked about. `None` for all.
+    among: Option<Names>,
+    found: Names,
+}
+
+fn within(found: &Names, among: Option<&Names>) -> Names {
+    among.map_or_else(|| found.clone(), |among| found & among)
+}
+
+impl Interactive {
+    /// Leaves `beside` pinned at the list's moment, so that the statement that shows the list need not move on.
+    pub(super) async fn list(
+        &mut self,
+        among: Option<Vec<Arc<str>>>,
+        beside: &ShardId,
+        cancel: &Cancel,
+    ) -> Result<Vec<String>, Refusal> {
+        let always = ShardId(ALWAYS_THERE.into());
+        let mut among: Option<Names> = among.map(|names| names.into_iter().map(ShardId).collect());
+        let is_asked = among.as_mut().is_none_or(|among| among.remove(&always));
+        let mut found = match &among {
+            Some(among) if among.is_empty() => Names::new(),
+            Some(all) if all.len() <= MOST_PROBES && all.iter().all(|shard| self.is_pinned(shard)) => {
+                self.probe_each(among.as_ref(), cancel).await?
+            }
+            _ if self.has_written() => self.probe_each(among.as_ref(), cancel).await?,
+            _ => {
+                let earlier =
+                    self.listing.as_ref().map_or(Some(Names::new()), |listing| listing.among.clone());
+                let all_asked = earlier.zip(among.as_ref()).map(|(earlier, among)| &earlier | among);
+                within(&self.list_again(all_asked, beside, cancel).await?, among.as_ref())
+            }
+        };
+        found.remove(&always);
+        Ok(found.iter().chain(is_asked.then_some(&always)).map(|name| name.0.to_string()).collect())
+    }
+
+    /// Keeps what the client has been told true, through statements that are about to run on `shard`.
+    pub(super) async fn keep_listing(
+        &mut self,
+        shard: &ShardId,
+        writes: bool,
+        cancel: &Cancel,
+    ) -> Result<(), Refusal> {
+        let Some(Listing { among, found }) =
+            self.listing.as_ref().filter(|_| writes || !self.is_pinned(shard)).cloned()
+        else {
+            return Ok(());
+        };
+        if !writes {
+            return self.list_again(among, shard, cancel).await.map(drop);
+        }
+        self.is_outdated = true;
+        if self.probe_each(among.as_ref(), cancel).await? != found {
+            return Err(Cause::Conflict.into());
+        }
+        (self.listing, self.is_outdated) = (None, false);
+        Ok(())
+    }
+
+    /// Whether the shard can be read at the moment of all that the client has been told.
+    fn is_pinned(&self, shard: &ShardId) -> bool {
+        !self.is_outdated && self.touched.iter().any(|touched| touched.shard == *shard && touched.revealed)
+    }
+
+    async fn probe_each(&mut self, among: Option<&Names>, cancel: &Cancel) -> Result<Names, Refusal> {
+        let Some(among) = among.filter(|among| among.len() <= MOST_PROBES) else {
+            let hint =
+                "List databases in a transaction of its own, or ask for one with WHERE datname = 'name'.";
+            let error =
+                SqlError::unsupported("reading all of pg_database in a transaction that writes", hint);
+            return Err(Refusal::Failed(Box::new(error)));
+        };
+        let mut found = Names::new();
+        for shard in among {
+            let results = self.run_on(shard.clone(), vec![Statement::probe()], false, cancel).await?;
+            if results.answers.first().ok_or(Cause::Conflict)?.count == 1 {
+                found.insert(shard.clone());
+            }
+        }
+        Ok(found)
+    }
+
+    /// Moves the transaction to the present, where the list must agree with any that it has given.
+    async fn list_again(
+        &mut self,
+        among: Option<Names>,
+        beside: &ShardId,
+        cancel: &Cancel,
+    ) -> Result<Names, Refusal> {
+        let mut before = self.client.census(among.as_ref(), self.listing.is_none(), cancel).await?;
+        let mut probed = Names::new();
+        // Until the list has been checked where the pins are, not even ROLLBACK TO may let it read on.
+        self.is_outdated = self.listing.is_some();
+        for _ in 0..ATTEMPTS {
+            let mut found = self.probe_jointly(&probed, beside, cancel).await?;
+            let after = self.client.census(among.as_ref(), false, cancel).await?;
+            let has_changed =
+                |shard: &&ShardId| before.get(*shard) != after.get(*shard) && !probed.contains(*shard);
+            let changed: Names = before.keys().chain(after.keys()).filter(has_changed).cloned().collect();
+            if changed.is_empty() {
+                let steady = after.into_iter().filter(|(shard, it)| it.exists && !probed.contains(shard));
+                found.extend(steady.map(|(shard, _)| shard));
+                if self.listing.as_ref().is_some_and(|told| within(&found, told.among.as_ref()) != told.found)
+                {
+                    break;
+                }
+                (self.listing, self.is_outdated) = (Some(Listing { among, found: found.clone() }), false);
+                return Ok(found);
+            } else if probed.len() + changed.len() <= MOST_PROBES {
+                probed.extend(changed);
+            }
+            before = after;
+        }
+        Err(Cause::Conflict.into())
+    }
+
+    async fn probe_jointly(
+        &mut self,
+        probed: &Names,
+        beside: &ShardId,
+        cancel: &Cancel,
+    ) -> Result<Names, Refusal> {
+        let home = self.touch(beside);
+        let indexes = Vec::from_iter(probed.iter().map(|shard| self.touch(shard)).chain([home]));
+        // Should it not exist, the statement's error will have to come from an owner.
+        self.touched[home].creates = true;
+        let probe = |shard: &ShardId| Routed {
+            database: shard.0.clone(),
+            statement: Statement::probe(),
+            terms: self.touched[home].terms.clone(),
+        };
+        let results = self.pin_jointly(indexes, probed.iter().map(probe).collect(), cancel).await?;
+        if results.answers.len() != probed.len() {
+            return Err(Cause::Conflict.into());
+        }
+        Ok(probed
+            .iter()
+            .zip(results.answers)
+            .filter(|(_, it)| it.count == 1)
+            .map(|(shard, _)| shard.clone())
+            .collect())
+    }
+}

@@ -1,0 +1,264 @@
+//! One life of a node, from joining the cluster until its log ends.
+//!
+//! This file only builds the parts and starts their background tasks. Each part owns its state and is
+//! handed the parts that it uses, so none of them knows the whole.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use bucket::Bucket;
+use host::Host;
+use parking_lot::RwLock;
+use protocol::{Compactor, Decisions, IncarnationId, Log, LogRecovery, Members, Resolver, Sequencer, TxnId};
+use sql::Pool;
+
+use crate::{
+    admin::views::Views,
+    admission::Admission,
+    cluster::{
+        cleanup::Cleanup,
+        isolation::{CUT_OFF, Isolation},
+        recovery::Recovery,
+        routes::Router,
+    },
+    health::Health,
+    metrics::Event,
+    proof::Prover,
+    rpc::{message::Notice, peers::Peers, server::Server},
+    shard::{
+        backpressure::Backpressure, open::Shards, pins::Pins, placement::Placement, run::Runner,
+        snapshots::Snapshotter, turns::Turns, uploads::Uploads, write::Writer,
+    },
+    shared::{Context, Shared},
+    txn::{
+        coordinator::Coordinator,
+        local::LocalTransactions,
+        overlay::Overlays,
+        participant::Participant,
+        sequences::Sequences,
+        sequencing::{PeerSequencers, Sequencing},
+    },
+};
+
+pub struct Incarnation {
+    pub shared: Arc<Shared>,
+    pub host: Host,
+    pub bucket: Bucket,
+    pub me: IncarnationId,
+    pub log: Arc<Log>,
+    pub members: Arc<Members>,
+    pub decisions: Arc<Decisions>,
+    resolver: Arc<Resolver>,
+    pub admission: Arc<Admission>,
+    pub health: Arc<Health>,
+    pub prover: Arc<Prover>,
+    pub peers: Arc<Peers>,
+    pub router: Arc<Router>,
+    pub recovery: Arc<Recovery>,
+    pub cleanup: Arc<Cleanup>,
+    pub turns: Arc<Turns>,
+    pub pins: Arc<Pins>,
+    pub snapshotter: Arc<Snapshotter>,
+    pub backpressure: Arc<Backpressure>,
+    pub shards: Arc<Shards>,
+    pub placement: Arc<Placement>,
+    pub sequencing: Arc<Sequencing>,
+    pub local: Arc<LocalTransactions>,
+    pub sequences: Arc<Sequences>,
+    pub overlays: Arc<Overlays>,
+    pub participant: Arc<Participant>,
+    pub coordinator: Arc<Coordinator>,
+    pub views: Arc<Views>,
+}
+
+impl Incarnation {
+    /// If it begins `cordoned`, it takes no shards until it has reached its peers.
+    async fn begin(shared: &Arc<Shared>, cordoned: bool) -> Arc<Self> {
+        let (host, bucket) = (shared.host.scope(), shared.bucket.clone());
+        let me = IncarnationId(host.random());
+        let log = Log::start(&host, &bucket, me, &shared.config.tuning.protocol);
+        let members =
+            Members::join(&host, &bucket, &log, shared.config.advertise.as_str().into(), cordoned).await;
+        let decisions = Decisions::new(&host, &bucket);
+        let cx = Context { shared: shared.clone(), host, bucket, me, log, members, decisions };
+        let incarnation = Arc::new_cyclic(|this| Self::assemble(&cx, this));
+        incarnation.start_tasks(&cx);
+        incarnation.peers.greet_peers().await;
+        tracing::info!(incarnation = %me, address = shared.config.advertise, "joined the cluster");
+        incarnation
+    }
+
+    fn assemble(cx: &Context, this: &Weak<Self>) -> Self {
+        let Context { shared, host, bucket, .. } = cx;
+        let (tuning, resolver) = (&shared.config.tuning.protocol, Resolver::new(host, bucket, &cx.decisions));
+        let health = Health::new(cx);
+        let prover = Prover::new(cx, &health);
+        let peers = Peers::new(cx, this.clone());
+        let router = Router::new(cx, &peers);
+        let recovery =
+            Recovery::new(cx, &health, &prover, &peers, LogRecovery::new(host, bucket, cx.me, &resolver));
+        let cleanup = Cleanup::new(cx, &router, &recovery);
+        let turns = Turns::new(cx, &health);
+        let pins = Pins::new(cx);
+        let runner = Runner::new(cx, &health, &prover, &turns);
+        let snapshotter = Snapshotter::new(
+            cx,
+            &prover,
+            &pins,
+            &runner,
+            Compactor::start(host, bucket, &cx.log, tuning),
+            Arc::new(Pool::new(shared.budget.old_versions)),
+        );
+        let backpressure = Backpressure::new(cx, &health, &snapshotter);
+        let uploads = Uploads::new(cx, &health);
+        let writer = Writer::new(cx, &snapshotter, &uploads);
+        let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter);
+        let placement = Placement::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards);
+        let announcer = peers.clone();
+        let announce = Box::new(move |txn: TxnId, decision| {
+            announcer.tell(txn.coordinator, Notice::Decided(txn, decision))
+        });
+        let sequencing =
+            Sequencing::new(cx, &health, &peers, Sequencer::new(host, bucket, cx.me, tuning, announce));
+        let local = LocalTransactions::new(cx, &health, &prover, &turns, &runner, &backpressure, &writer);
+        let sequences = Sequences::new(cx, &health, &prover, &runner, &writer);
+        let overlays = Overlays::new(cx, &health, &prover, &turns, &pins, &runner);
+        let participant =
+            Participant::new(cx, &health, &peers, &turns, &pins, &runner, &backpressure, &uploads, &writer);
+        let coordinator = Coordinator::new(cx, &health, &peers, &router, &sequencing);
+        let views = Views::new(cx, &peers);
+        Self {
+            shared: shared.clone(),
+            host: host.clone(),
+            bucket: bucket.clone(),
+            me: cx.me,
+            log: cx.log.clone(),
+            members: cx.members.clone(),
+            decisions: cx.decisions.clone(),
+            resolver,
+            admission: Arc::default(),
+            health,
+            prover,
+            peers,
+            router,
+            recovery,
+            cleanup,
+            turns,
+            pins,
+            snapshotter,
+            backpressure,
+            shards,
+            placement,
+            sequencing,
+            local,
+            sequences,
+            overlays,
+            participant,
+            coordinator,
+            views,
+        }
+    }
+
+    fn start_tasks(self: &Arc<Self>, cx: &Context) {
+        let host = &self.host;
+        host.duty(self.resolver.clone().resolve_late(PeerSequencers(self.sequencing.clone())));
+        host.duty(Server::new(cx, &self.peers, self.clone()).accept_peers());
+        host.duty(self.peers.clone().watch_links());
+        host.duty(self.clone().follow_roster());
+        host.duty(Isolation::new(cx, &self.peers).watch_isolation());
+        host.duty(self.snapshotter.clone().keep_snapshots());
+        host.duty(self.backpressure.clone().serve_writers());
+        host.duty(self.clone().sweep());
+        host.duty(self.snapshotter.clone().lend_cache());
+        host.duty(self.recovery.clone().sound_bucket());
+        host.duty(self.placement.clone().balance());
+        host.duty(self.admission.clone().serve_queues(host.clone()));
+    }
+
+    /// Passes each change of membership on to the parts that act on it.
+    async fn follow_roster(self: Arc<Self>) {
+        let mut before = self.members.roster();
+        loop {
+            let roster = self.members.roster();
+            roster.live.keys().for_each(|&node| self.peers.dial(node));
+            if roster.changed_at != before.changed_at {
+                self.placement.tell_new_homes(&before, &roster);
+                before = roster.clone();
+            }
+            self.cleanup.follow(&roster);
+            self.members.changed().await;
+        }
+    }
+
+    /// Releases the locks and pins of those who have gone quiet, and logs what has happened.
+    async fn sweep(self: Arc<Self>) {
+        for round in 0u64.. {
+            self.host.sleep(Duration::from_millis(100)).await;
+            self.participant.holds.lapse(self.host.now());
+            if round % 10 == 0 {
+                self.shared.metrics.log_events(&self.resolver);
+            }
+            self.turns.lapse(self.host.now());
+            if round % 20 == 0 {
+                self.pins.lapse_pins();
+            }
+        }
+    }
+
+    /// Lets the transactions that we take part in finish, and announces that we are gone.
+    pub async fn take_leave(&self) {
+        while !self.decisions.in_doubt().is_empty() || self.sequencing.sequencer.is_in_use() {
+            self.host.sleep(Duration::from_millis(20)).await;
+        }
+        self.log.confirm().wait().await;
+        self.log.end("we are shutting down");
+        self.members.announce_gone(self.me).await;
+    }
+
+    pub fn stop(&self) {
+        self.host.stop();
+        self.shared.metrics.log_events(&self.resolver);
+    }
+}
+
+/// A node's incarnations, one after another.
+pub struct Incarnations {
+    pub shared: Arc<Shared>,
+    current: RwLock<Arc<Incarnation>>,
+}
+
+impl Incarnations {
+    pub async fn start(shared: &Arc<Shared>) -> Arc<Self> {
+        let current = RwLock::new(Incarnation::begin(shared, false).await);
+        let incarnations = Arc::new(Self { shared: shared.clone(), current });
+        shared.host.duty(incarnations.clone().reincarnate());
+        incarnations
+    }
+
+    pub fn current(&self) -> Arc<Incarnation> {
+        self.current.read().clone()
+    }
+
+    /// A fenced node starts again under a new id without exiting, so that a brief fault costs neither its
+    /// caches nor its clients' connections.
+    async fn reincarnate(self: Arc<Self>) {
+        loop {
+            let old = self.current();
+            let cause = old.log.ended().await;
+            tracing::warn!(incarnation = %old.me, cause, "fenced; starting a new incarnation");
+            self.shared.metrics.count(Event::Fence, cause, 1);
+            old.stop();
+            // A node that is cut off could only refuse its clients, and a pool keeps any connection that answers.
+            let cordoned = cause == CUT_OFF;
+            if cordoned {
+                self.shared.front.turn_away()
+            } else {
+                self.shared.front.reopen()
+            }
+            let (next, ()) = tokio::join!(biased; Incarnation::begin(&self.shared, cordoned), old.members.announce_gone(old.me));
+            *self.current.write() = next;
+        }
+    }
+}

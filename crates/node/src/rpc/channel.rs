@@ -1,0 +1,290 @@
+//! Frames on a byte stream. Senders only append to a buffer, and one task writes whatever has
+//! gathered there, so a burst of replies costs one system call.
+//!
+//! Waking a thread in another process costs more than running a transaction's SQL. A whole
+//! transaction is about to wait for the log's batch window anyway, so on a busy link it waits a
+//! fraction of that for others to share the cost.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bytes::{Buf, Bytes, BytesMut};
+use front::UNCOUNTED_BYTES;
+use host::{Host, Instant};
+use parking_lot::Mutex;
+use protocol::IncarnationId;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::{Notify, Semaphore},
+};
+
+use super::{
+    large::Heading,
+    message::{Bid, Notice, Patience, Request, Response, Task},
+};
+
+/// Opens each direction of a connection. Its last byte is raised whenever a message changes.
+const PREAMBLE: [u8; 8] = *b"BKBPEER\x08";
+/// Above the largest result and the largest pipeline.
+const LARGEST_FRAME: usize = 1 << 30;
+/// A buffer that has grown past this is not kept.
+const BUFFER: usize = 256 << 10;
+/// Less than any packet in the middle of a large frame.
+const TRICKLE: usize = 256;
+
+/// How a node introduces itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Card {
+    pub node: IncarnationId,
+    pub address: Arc<str>,
+    pub cordoned: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Frame {
+    /// From the caller, naming whom it expects. Sent again when its card changes.
+    Hello(Card, IncarnationId),
+    /// From the callee, first and in answer to each ping, with its transactions per second.
+    Here(IncarnationId, u32),
+    Ping,
+    /// With the time that the caller has left for it.
+    Call(u64, Request, Option<Duration>),
+    /// The caller has given that call up, though it still waits for the reply.
+    Cancel(u64),
+    /// The callee still has that call.
+    Working(u64),
+    Return(u64, Response),
+    Notice(Notice),
+    /// Announces a [large](super::large) call or return, whose encoding follows in pieces.
+    Heading(Heading),
+    Piece(Bytes),
+}
+
+/// Whether a frame may wait a moment for company. It may not while a lock or a thinking client waits for it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Haste {
+    Urgent,
+    Patient,
+}
+
+impl Haste {
+    pub fn of_call(request: &Request) -> Self {
+        match request {
+            Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. }
+            | Request::Owner { task: Task::Lock(Bid { patience: Patience::First, .. }), .. } => Self::Patient,
+            _ => Self::Urgent,
+        }
+    }
+
+    pub fn of_return(request: &Request) -> Self {
+        match request {
+            Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. } | Request::Prepare { .. } => {
+                Self::Patient
+            }
+            _ => Self::Urgent,
+        }
+    }
+}
+
+struct Gathered {
+    bytes: Vec<u8>,
+    haste: Haste,
+    has_piece: bool,
+}
+
+pub struct Outbox {
+    gathered: Mutex<Gathered>,
+    filled: Notify,
+    pub(super) sending_pieces: tokio::sync::Mutex<()>,
+    /// Has a permit while no piece is waiting to be written. Closed with the connection.
+    room_for_piece: Semaphore,
+}
+
+impl Outbox {
+    pub fn new() -> Self {
+        let gathered =
+            Mutex::new(Gathered { bytes: PREAMBLE.to_vec(), haste: Haste::Urgent, has_piece: false });
+        let outbox = Self {
+            gathered,
+            filled: Notify::new(),
+            sending_pieces: tokio::sync::Mutex::new(()),
+            room_for_piece: Semaphore::new(1),
+        };
+        outbox.filled.notify_one();
+        outbox
+    }
+
+    pub fn send(&self, frame: &Frame) {
+        self.send_with(Haste::Urgent, frame);
+    }
+
+    pub fn send_with(&self, haste: Haste, frame: &Frame) {
+        self.send_within(usize::MAX, haste, frame);
+    }
+
+    /// Returns whether it did. If not, the frame should go [in pieces](super::large).
+    pub fn send_if_small(&self, haste: Haste, frame: &Frame) -> bool {
+        self.send_within(UNCOUNTED_BYTES, haste, frame)
+    }
+
+    /// Waits until the piece before it has been written. Returns whether the connection is still there.
+    pub(super) async fn send_piece(&self, piece: Bytes) -> bool {
+        let Ok(permit) = self.room_for_piece.acquire().await else { return false };
+        permit.forget();
+        self.send_within(usize::MAX, Haste::Urgent, &Frame::Piece(piece))
+    }
+
+    fn send_within(&self, most_bytes: usize, haste: Haste, frame: &Frame) -> bool {
+        let mut gathered = self.gathered.lock();
+        gathered.has_piece |= matches!(frame, Frame::Piece(_));
+        let (start, bytes) = (gathered.bytes.len(), &mut gathered.bytes);
+        bytes.extend([0; 4]);
+        if postcard::to_io(frame, Bounded { end: bytes.len().saturating_add(most_bytes), bytes }).is_err() {
+            assert!(most_bytes < usize::MAX, "messages serialize");
+            bytes.truncate(start);
+            return false;
+        }
+        let length = (bytes.len() - start - 4) as u32;
+        bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
+        if start == 0 || (haste, gathered.haste) == (Haste::Urgent, Haste::Patient) {
+            gathered.haste = haste;
+            drop(gathered);
+            self.filled.notify_one();
+        }
+        true
+    }
+
+    /// Writes until the stream fails. Patient frames go at most once in each `beat` of the clock,
+    /// so a quiet link adds no delay, and one timer serves all the busy ones.
+    pub async fn pump(
+        &self,
+        mut stream: impl AsyncWrite + Unpin,
+        host: &Host,
+        beat: Duration,
+    ) -> io::Result<()> {
+        let _closing = Closing(&self.room_for_piece);
+        let (mut writing, mut next_beat) = (Vec::new(), Instant::default());
+        loop {
+            self.filled.notified().await;
+            let mut now = host.now();
+            if now < next_beat && self.gathered.lock().haste == Haste::Patient {
+                host.timeout(next_beat - now, self.filled.notified()).await;
+                now = host.now();
+            }
+            let had_piece = {
+                let mut gathered = self.gathered.lock();
+                std::mem::swap(&mut writing, &mut gathered.bytes);
+                std::mem::take(&mut gathered.has_piece)
+            };
+            stream.write_all(&writing).await?;
+            stream.flush().await?;
+            if had_piece {
+                self.room_for_piece.add_permits(1);
+            }
+            writing.clear();
+            writing.shrink_to(BUFFER);
+            let into_beat = now.0.as_nanos().checked_rem(beat.as_nanos()).unwrap_or(0);
+            next_beat = now + (beat - Duration::from_nanos(into_beat as u64));
+        }
+    }
+}
+
+struct Closing<'a>(&'a Semaphore);
+
+impl Drop for Closing<'_> {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+/// Refuses to grow beyond `end`, so that finding a frame too large costs little however large it is.
+struct Bounded<'a> {
+    bytes: &'a mut Vec<u8>,
+    end: usize,
+}
+
+impl io::Write for Bounded<'_> {
+    fn write(&mut self, more: &[u8]) -> io::Result<usize> {
+        self.write_all(more).map(|()| more.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, more: &[u8]) -> io::Result<()> {
+        if self.bytes.len() + more.len() > self.end {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        self.bytes.extend_from_slice(more);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub struct Inbox<R> {
+    stream: R,
+    buffer: BytesMut,
+    greeted: bool,
+}
+
+impl<R: AsyncRead + Unpin> Inbox<R> {
+    pub fn new(stream: R) -> Self {
+        Self { stream, buffer: BytesMut::new(), greeted: false }
+    }
+
+    /// Calls `heard` whenever bytes arrive, since a large frame is a sign of life long before it ends.
+    pub async fn next(&mut self, heard: impl Fn()) -> io::Result<Frame> {
+        loop {
+            if let Some(frame) = self.parse()? {
+                return Ok(frame);
+            }
+            if self.buffer.is_empty() && self.buffer.capacity() > BUFFER {
+                self.buffer = BytesMut::new();
+            }
+            // Grows with what has arrived, never with what a length claims.
+            self.buffer.reserve(self.buffer.len().max(16 << 10));
+            match self.stream.read_buf(&mut self.buffer).await? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                // After a wrong length, answers to pings would keep a link alive that delivers nothing.
+                ..TRICKLE if self.greeted && self.body().is_none() => {}
+                _ => heard(),
+            }
+        }
+    }
+
+    fn parse(&mut self) -> io::Result<Option<Frame>> {
+        let invalid = |problem: String| io::Error::new(io::ErrorKind::InvalidData, problem);
+        if !self.greeted {
+            let Some(&preamble) = self.buffer.first_chunk::<8>() else { return Ok(None) };
+            if preamble[..7] != PREAMBLE[..7] {
+                return Err(invalid("the other end is not a Bucketbound node".into()));
+            } else if preamble != PREAMBLE {
+                return Err(invalid(format!(
+                    "it speaks format {}, and this build only {}",
+                    preamble[7], PREAMBLE[7]
+                )));
+            }
+            self.buffer.advance(PREAMBLE.len());
+            self.greeted = true;
+        }
+        if let Some(length) = self.length().filter(|&length| length > LARGEST_FRAME) {
+            return Err(invalid(format!("a frame of {length} bytes is too large")));
+        }
+        let Some(body) = self.body() else { return Ok(None) };
+        let (frame, []) = postcard::take_from_bytes(body).map_err(|error| invalid(error.to_string()))? else {
+            return Err(invalid("a frame is longer than its message".into()));
+        };
+        self.buffer.advance(4 + body.len());
+        Ok(Some(frame))
+    }
+
+    fn length(&self) -> Option<usize> {
+        Some(u32::from_le_bytes(*self.buffer.first_chunk()?) as usize)
+    }
+
+    /// The first frame, if all of it has arrived.
+    fn body(&self) -> Option<&[u8]> {
+        self.buffer.get(4..4 + self.length()?)
+    }
+}

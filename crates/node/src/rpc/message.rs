@@ -1,0 +1,287 @@
+//! What nodes say to each other, and to themselves: a request takes the same path either way.
+
+use std::{sync::Arc, time::Duration};
+
+use front::{Cancel, Terms, tie_answers};
+use futures::future::BoxFuture;
+use protocol::{
+    Decision, DecisionQuery, DecisionReport, Epoch, IncarnationId, Proposal, ShardId, Term, TxnId,
+};
+use serde::{Deserialize, Serialize};
+use sql::{Answer, Description, Reservation, Shortage, Statement};
+use values::SqlError;
+
+use super::{
+    plan::{Goal, Heat, Part, Plan, Results, Token},
+    refusal::Refusal,
+    status::NodeStatus,
+};
+use crate::proof::{Counts, Proven};
+
+/// How long a request for a lock may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Patience {
+    /// The caller holds no lock, so it can wait for the bucket.
+    Free,
+    /// The same, but it will keep this lock while it takes others.
+    First,
+    /// It holds locks, so it waits briefly, and only if the shard is at least this busy. For a
+    /// quieter one it has taken its locks out of order, and waiting could be a deadlock.
+    Holding {
+        least: Heat,
+        /// Its pages have been fetched once already. If that was not enough, no number of times would
+        /// be, so this time it waits for them.
+        warmed: bool,
+    },
+}
+
+/// A coordinator's request to lock a shard and run its part there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bid {
+    pub part: Arc<Part>,
+    pub goal: Goal,
+    pub hold: Token,
+    pub patience: Patience,
+    /// For how long its statements may run on a thread of their own. With zero they must be brief.
+    pub may_run: Option<Duration>,
+    /// Slow parts may run under this lock though its role may only read the shard, so it is lost if wanted.
+    pub gives_way: bool,
+    pub coordinator: IncarnationId,
+    /// The heat of the shard that will be locked last, unless that is this one.
+    pub last: Option<Heat>,
+}
+
+/// The prepare is durable.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vote {
+    pub depends_on: Option<TxnId>,
+    /// The part ran again after a rewind, and this replaces what it told when it was locked.
+    pub rerun: Option<Box<Results>>,
+}
+
+/// When a step's answers may be given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reveal {
+    /// A write's non-zero count, at once.
+    pub early_counts: bool,
+    /// Anything, once the pinned version is settled and confirmed. Not so if the client has
+    /// seen another shard, at another moment.
+    pub when_settled: bool,
+}
+
+/// What an interactive transaction's statements run on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Footing {
+    /// The tip, which is then pinned.
+    Tip,
+    /// The pinned version itself.
+    Pinned,
+    /// What its last statement left.
+    Overlay,
+}
+
+/// Something for a shard's owner to do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Task {
+    Run(Arc<Part>, Goal),
+    /// Given to the owner of the busiest shard, which then holds its lock for no round trip.
+    Coordinate(Arc<Plan>),
+    Lock(Bid),
+    /// Fetch the pages that a part will need.
+    Warm(Arc<Part>),
+    Step {
+        part: Arc<Part>,
+        pin: Token,
+        footing: Footing,
+        reveal: Reveal,
+    },
+    Describe {
+        statement: Arc<Statement>,
+        terms: Terms,
+        pin: Option<Token>,
+        /// Whether a [`Reply::Forecast`] will do.
+        early: bool,
+    },
+    Exists,
+    /// For [`front::Backend::revision`].
+    Revision,
+    /// Publish a snapshot in the current epoch. If `fresh`, one with every commit so far.
+    Snapshot {
+        fresh: bool,
+    },
+    /// Commit a part that is this shortage's reservation.
+    Reserve(Arc<Part>, Box<Shortage>),
+}
+
+impl Task {
+    /// Only such work is held back under overload. What has begun is worth finishing.
+    pub fn begins_transaction(&self) -> bool {
+        matches!(self, Self::Run(..) | Self::Coordinate(_) | Self::Step { footing: Footing::Tip, .. })
+    }
+
+    /// Whether it may be sent again though the first may yet arrive. A step changes its overlay, and
+    /// even a transaction that is rolled back may set a sequence.
+    pub fn is_repeatable(&self) -> bool {
+        match self {
+            Self::Step { .. } | Self::Reserve(..) => false,
+            Self::Run(part, _) => !part.may_write(),
+            Self::Coordinate(plan) => {
+                plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
+            }
+            _ => true,
+        }
+    }
+
+    pub fn sets_sequence(&self) -> bool {
+        match self {
+            Self::Run(part, _) => part.sets_sequence(),
+            Self::Coordinate(plan) => plan.parts.iter().any(|part| part.sets_sequence()),
+            Self::Reserve(_, shortage) => shortage.sets(),
+            _ => false,
+        }
+    }
+
+    /// Whether losing its reply leaves the outcome unknown.
+    pub fn may_commit(&self) -> bool {
+        match self {
+            Self::Run(part, Goal::Commit) => part.may_write(),
+            Self::Coordinate(plan) => plan.may_commit(),
+            _ => false,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// With `resolve`, the callee may not redirect by its hints: it must find the owner in the bucket, or become it.
+    Owner {
+        shard: ShardId,
+        task: Task,
+        creates: bool,
+        resolve: bool,
+    },
+    Prepare {
+        hold: Token,
+        txn: TxnId,
+        goal: Goal,
+        /// How many of the part's statements come no later than the transaction's first error.
+        reached: usize,
+    },
+    /// Be my sequencer. The term must have this number, or a higher one.
+    Term {
+        least: u64,
+    },
+    Inquire(DecisionQuery),
+    /// Recover this dead node's log on behalf of all of us.
+    RecoverLog(IncarnationId),
+    Status {
+        shards: usize,
+    },
+    Sessions(front::Inquiry),
+    /// Show that you reach the bucket.
+    Confirm,
+    /// These shards hash to you, and this node holds them. Not a notice, as a new link would drop that.
+    Holding(IncarnationId, Vec<ShardId>),
+}
+
+impl Request {
+    /// Whose work it is, unless it is the cluster's own.
+    pub fn tenant(&self) -> Option<&Arc<str>> {
+        let Self::Owner { shard, task, .. } = self else { return None };
+        match task {
+            Task::Run(part, _) | Task::Lock(Bid { part, .. }) | Task::Warm(part) => Some(part.tenant()),
+            Task::Step { part, .. } | Task::Reserve(part, _) => Some(part.tenant()),
+            Task::Coordinate(plan) => plan.parts.first().map(|part| part.tenant()),
+            Task::Describe { terms, .. } => Some(terms.tenant_or(&shard.0)),
+            _ => None,
+        }
+    }
+}
+
+/// A message without a reply. Losing one costs only time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    Renew(Token),
+    Release(Token),
+    /// With the transaction, if that has ended.
+    Unpin(Token, Option<Token>),
+    Decided(TxnId, Decision),
+    Propose(Proposal),
+}
+
+/// Whether a shard holds a database. If two of these are equal, it did not change between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Existence {
+    pub exists: bool,
+    pub epoch: Epoch,
+    /// How often a database has been created or dropped there in this epoch.
+    pub changes: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Results(Proven<Results>),
+    /// With the pin of each part.
+    Pinned(Proven<Results>, Vec<Token>),
+    Described(Proven<Result<Description, SqlError>>),
+    Exists(Proven<Existence>),
+
+    // What a client may hear without a proof.
+    /// Only counts, which nothing vouches for yet.
+    Early(Counts),
+    /// The types of a statement that an interactive transaction is about to run. Running it checks them.
+    Forecast(Description),
+    /// Values of a sequence that nobody else will get, whatever becomes of this version.
+    Reserved(Answer),
+
+    // What no client hears.
+    /// What a part gave under its lock. The coordinator's decision will be the proof.
+    /// With the term of the undecided prepare that it ran on, if there is one.
+    Locked(Results, Option<Term>),
+    /// The answers would reveal a second shard.
+    Withheld,
+    Vote(Vote),
+    /// A hint, which no client is told.
+    Revision(u128),
+    Sessions(front::Report),
+    Term(Term),
+    Report(DecisionReport),
+    Snapshot(Epoch),
+    LogRecovered {
+        point: u64,
+    },
+    Status(Box<NodeStatus>),
+    /// Whether the part needed a thread of its own.
+    Warmed {
+        is_slow: bool,
+    },
+    Done,
+}
+
+impl Reply {
+    /// Keeps `reservation` for as long as its answers are in memory.
+    pub fn tie(&mut self, reservation: Reservation) {
+        match self {
+            Self::Results(results) | Self::Pinned(results, _) => results.tie(reservation),
+            Self::Locked(results, _) => tie_answers(&mut results.answers, reservation),
+            _ => {}
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Response {
+    pub result: Result<Reply, Refusal>,
+    pub heat: Option<Heat>,
+}
+
+/// Serves the requests and notices that reach a node, whether they come from a peer or from the node itself.
+pub trait Handler: Send + Sync {
+    /// The future is boxed because a coordinator calls its own node.
+    fn handle(&self, request: Request, cancel: Option<Cancel>) -> BoxFuture<'_, Response>;
+
+    fn notice(&self, notice: Notice);
+
+    /// The transactions per second that the node's shards serve.
+    fn load(&self) -> u32;
+}

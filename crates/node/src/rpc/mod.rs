@@ -1,0 +1,17 @@
+//! Calls between nodes, and the types that they carry. Nothing here knows what a request does.
+//!
+//! Every node keeps one link to every other, so all of them notice at once when a process dies. A call to
+//! the node itself takes the same path without the network, so no other code asks whether a shard is local.
+
+pub mod channel;
+pub mod large;
+pub mod link;
+pub mod message;
+pub mod overdue;
+pub mod peers;
+pub mod plan;
+pub mod refusal;
+pub mod relay;
+pub mod secure;
+pub mod server;
+pub mod status;

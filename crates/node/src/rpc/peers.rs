@@ -1,0 +1,182 @@
+//! Calls between nodes. Each node dials every other, so all notice at once when a process dies.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use front::Cancel;
+use host::{Host, Instant};
+use parking_lot::RwLock;
+use protocol::{Decision, IncarnationId, Members};
+
+use super::{
+    channel::{Card, Frame, Haste},
+    link::{Link, SILENT_AFTER},
+    message::{Handler, Notice, Request, Response},
+    overdue::{GIVEN_UP_AT, LOOK_EVERY},
+};
+use crate::shared::{Context, Shared};
+
+pub const CHECK_EVERY: Duration = Duration::from_millis(100);
+const ROUNDS_PER_LOOK: usize = (LOOK_EVERY.as_millis() / CHECK_EVERY.as_millis()) as usize;
+/// Every so many checks, one peer is pinged though we are not waiting for it.
+const IDLE_PING: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallError {
+    NotSent,
+    /// The peer may have acted on it.
+    Lost,
+    /// The peer has acted on it, and its tenant had no room here for the reply.
+    NoRoom,
+}
+
+/// Our links to the other nodes. A call to ourselves goes straight to the handler.
+pub struct Peers {
+    pub(super) shared: Arc<Shared>,
+    pub(super) host: Host,
+    pub(super) me: IncarnationId,
+    pub(super) members: Arc<Members>,
+    handler: Weak<dyn Handler>,
+    pub(super) links: RwLock<BTreeMap<IncarnationId, Arc<Link>>>,
+}
+
+impl Peers {
+    pub fn new(cx: &Context, handler: Weak<dyn Handler>) -> Arc<Self> {
+        Arc::new(Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            me: cx.me,
+            members: cx.members.clone(),
+            handler,
+            links: RwLock::default(),
+        })
+    }
+
+    pub async fn call(
+        self: &Arc<Self>,
+        node: IncarnationId,
+        request: Request,
+    ) -> Result<Response, CallError> {
+        self.call_cancellably(node, request, None).await
+    }
+
+    /// The callee is told the deadline, and told to stop once `cancel` is set. It replies all the same,
+    /// because only it knows whether a commit is already in flight.
+    pub async fn call_cancellably(
+        self: &Arc<Self>,
+        node: IncarnationId,
+        request: Request,
+        cancel: Option<&Cancel>,
+    ) -> Result<Response, CallError> {
+        if node == self.me {
+            let handler = self.handler.upgrade().ok_or(CallError::NotSent)?;
+            return Ok(handler.handle(request, cancel.cloned()).await);
+        }
+        self.link(node).ok_or(CallError::NotSent)?.call(self, request, cancel).await
+    }
+
+    pub fn tell(&self, node: IncarnationId, notice: Notice) {
+        if node == self.me {
+            if let Some(handler) = self.handler.upgrade() {
+                handler.notice(notice);
+            }
+            return;
+        }
+        let haste = match notice {
+            Notice::Decided(_, Decision::Commit) | Notice::Propose(_) => Haste::Patient,
+            _ => Haste::Urgent,
+        };
+        self.links.read().get(&node).inspect(|link| link.send_with(haste, &Frame::Notice(notice)));
+    }
+
+    pub fn silent_for(&self, node: IncarnationId, now: Instant) -> Duration {
+        self.links.read().get(&node).map_or(Duration::ZERO, |link| link.silent_for(now))
+    }
+
+    /// A peer's transactions per second, when it last said.
+    pub fn load(&self, node: IncarnationId) -> u32 {
+        self.links.read().get(&node).map_or(0, |link| link.load())
+    }
+
+    pub fn is_connected(&self, node: IncarnationId) -> bool {
+        self.links.read().get(&node).is_some_and(|link| link.is_connected())
+    }
+
+    pub fn is_silent(&self, node: IncarnationId) -> bool {
+        self.silent_for(node, self.host.now()) >= SILENT_AFTER
+    }
+
+    /// Starts keeping a link to a peer before anyone needs it.
+    pub fn dial(self: &Arc<Self>, node: IncarnationId) {
+        self.link(node);
+    }
+
+    /// The link to a live peer, dialing it if this is the first we need of it.
+    fn link(self: &Arc<Self>, node: IncarnationId) -> Option<Arc<Link>> {
+        if let Some(link) = self.links.read().get(&node) {
+            return Some(link.clone());
+        }
+        let address = self.members.roster().live.get(&node).filter(|_| node != self.me)?.address.clone();
+        let start = || {
+            let (this, link) = (self.clone(), Arc::new(Link::new(self.host.now())));
+            let maintained = link.clone();
+            self.host.duty(async move {
+                maintained.maintain(&this, node, &address).await;
+                this.links.write().remove(&node);
+            });
+            link
+        };
+        Some(self.links.write().entry(node).or_insert_with(start).clone())
+    }
+
+    /// Waits a little for each peer to answer or refuse, so that our first routes are good.
+    pub async fn greet_peers(self: &Arc<Self>) {
+        let settled = |node: &IncarnationId| *node == self.me || self.is_connected(*node);
+        let deadline = self.host.now() + Duration::from_secs(1);
+        while self.host.now() < deadline && !self.members.roster().live.keys().all(settled) {
+            self.host.sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// How long a patient frame may wait on a busy link: 3 ms at the default window.
+    pub fn beat(&self) -> Duration {
+        self.shared.config.tuning.protocol.batch_window * 3 / 10
+    }
+
+    pub(super) fn card(&self) -> Card {
+        let cordoned = self.members.roster().is_cordoned(self.me);
+        Card { node: self.me, address: self.shared.config.advertise.as_str().into(), cordoned }
+    }
+
+    /// Says whether we want shards, in the bucket and, sooner, to each peer.
+    pub async fn cordon(&self, cordoned: bool) {
+        self.members.cordon(cordoned).await;
+        self.links.read().iter().for_each(|(&peer, link)| link.send(&Frame::Hello(self.card(), peer)));
+    }
+
+    pub async fn watch_links(self: Arc<Self>) {
+        for round in 0usize.. {
+            let due = self.host.now() + CHECK_EVERY;
+            self.host.sleep_until(due).await;
+            let (now, roster, links) = (self.host.now(), self.members.roster(), self.links.read());
+            // If one peer is silent, we need to know whether the trouble is ours.
+            let worried =
+                round % IDLE_PING == 0 && links.values().any(|link| link.silent_for(now) > SILENT_AFTER);
+            for (index, (peer, link)) in links.iter().enumerate() {
+                // One that has been given up may still answer pings, and never its calls.
+                if !roster.live.contains_key(peer) {
+                    link.hang_up();
+                }
+                let its_turn = round % IDLE_PING == 0 && round / IDLE_PING % links.len() == index;
+                link.check(now, now - due, worried || its_turn);
+                if round % ROUNDS_PER_LOOK == 0 && link.fail_forgotten_calls() {
+                    let at = format_args!("node {peer}, which says nothing of it");
+                    self.shared.report_overdue("between nodes", None, GIVEN_UP_AT, &at);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! A transaction as it travels: its statements, split by shard, and their results.
+
+use std::sync::Arc;
+
+use front::Terms;
+use host::Host;
+use protocol::{IncarnationId, ShardId};
+use serde::{Deserialize, Serialize};
+use sql::{Answer, Drawn, Statement};
+use values::SqlError;
+
+/// Names a held lock, a pinned version or a running transaction. Drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Token(pub u64);
+
+impl Token {
+    pub fn new(host: &Host) -> Self {
+        Self(host.random())
+    }
+}
+
+/// How busy a shard's lock is, in powers of two, as its owner sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Heat(pub u8);
+
+/// A statement that an interactive transaction has run, and what its client was told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub statement: Statement,
+    /// How many earlier steps stood when it ran. Less than their number after ROLLBACK TO.
+    pub depth: usize,
+    pub digest: [u8; 16],
+}
+
+/// All that one transaction does on one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub shard: ShardId,
+    /// To be run again and compared.
+    pub earlier: Vec<Step>,
+    /// How many of those stand.
+    pub depth: usize,
+    pub statements: Vec<Statement>,
+    /// Whether it may claim a shard that has never had a lease.
+    pub creates: bool,
+    pub terms: Terms,
+    /// The interactive transaction that it belongs to.
+    pub interactive: Option<Token>,
+    /// The node that its client is connected to, if it leaves a pin that should go when that node does.
+    pub gateway: Option<IncarnationId>,
+}
+
+impl Part {
+    /// With nothing to do yet.
+    pub fn new(shard: ShardId) -> Self {
+        let (earlier, statements, terms) = Default::default();
+        Self { shard, earlier, depth: 0, statements, creates: false, terms, interactive: None, gateway: None }
+    }
+
+    pub fn tenant(&self) -> &Arc<str> {
+        self.terms.tenant_or(&self.shard.0)
+    }
+
+    pub fn all_statements(&self) -> impl Iterator<Item = &Statement> {
+        self.earlier.iter().map(|step| &step.statement).chain(&self.statements)
+    }
+
+    /// Of its text and arguments.
+    pub fn size_in_bytes(&self) -> usize {
+        self.all_statements().map(|it| it.size_in_bytes()).sum()
+    }
+
+    /// Whether it would take about two milliseconds only to parse.
+    pub fn is_large(&self) -> bool {
+        self.size_in_bytes() > 32 << 10
+    }
+
+    pub fn may_write(&self) -> bool {
+        self.all_statements().any(Statement::may_write)
+    }
+
+    /// Its earlier steps do not count, since a replay leaves their sequences alone.
+    pub fn sets_sequence(&self) -> bool {
+        self.statements.iter().any(Statement::sets_sequence)
+    }
+
+    /// Whether it may be slow under its shard's lock only while nobody else wants that.
+    pub fn gives_way(&self) -> bool {
+        self.terms.may_only_read && !self.may_write()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Goal {
+    Commit,
+    /// Give true answers, and keep nothing.
+    Rollback,
+    /// Give true answers, and pin what they were true of: a joint snapshot.
+    Pin,
+}
+
+/// A transaction over several shards.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub parts: Vec<Arc<Part>>,
+    /// The part of each statement, in the client's order.
+    pub order: Vec<usize>,
+    pub goal: Goal,
+}
+
+impl Plan {
+    pub fn may_commit(&self) -> bool {
+        self.goal == Goal::Commit && self.parts.iter().any(|part| part.may_write())
+    }
+
+    /// Whether all that it needs of its locks is one moment to read. A write that is rolled back needs more,
+    /// since the values that it draws from sequences are kept.
+    pub fn only_reads(&self) -> bool {
+        self.goal == Goal::Pin || !self.parts.iter().any(|part| part.may_write())
+    }
+}
+
+/// The results of a part's statements, up to the first error.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Results {
+    pub answers: Vec<Answer>,
+    pub error: Option<SqlError>,
+    /// What an interactive transaction did to its own sequences, which ROLLBACK TO must not undo.
+    pub drawn: Vec<Drawn>,
+}
+
+/// A strong digest of each thing that a client is told.
+pub fn digests<'a>(
+    answers: &'a [Answer],
+    error: Option<&'a SqlError>,
+) -> impl Iterator<Item = [u8; 16]> + 'a {
+    let of_error = |error: &SqlError| {
+        let hash = blake3::hash(&postcard::to_stdvec(error).expect("errors serialize"));
+        *hash.as_bytes().first_chunk().expect("a hash is longer")
+    };
+    answers.iter().map(Answer::digest).chain(error.into_iter().map(of_error))
+}

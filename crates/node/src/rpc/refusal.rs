@@ -1,0 +1,105 @@
+//! Why a request has no reply, and what its client is told.
+
+use protocol::{IncarnationId, ShardId};
+use serde::{Deserialize, Serialize};
+use sql::Shortage;
+use values::{SqlError, SqlState};
+
+use super::plan::Heat;
+
+/// Why there is no reply. Only after `Unknown` can anything have committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    Elsewhere(IncarnationId),
+    /// It has never had a lease.
+    NoSuchShard(ShardId),
+    /// It would have to wait for the bucket while its caller holds locks, or for its write rate.
+    Cold,
+    /// Its statements, or those that hold this shard's lock, would keep the caller's other locks waiting.
+    Slow(ShardId),
+    /// This shard has turned out to be the plan's busiest, so its owner should coordinate.
+    Busier(ShardId, Heat),
+    /// The part's statement at this index needs values from a sequence.
+    Short(usize, Box<Shortage>),
+    /// Its caller gave up, or its time ran out, before anything was appended.
+    Canceled,
+    Failed(Box<SqlError>),
+    Retry(Cause),
+    Unknown(Cause),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Cause {
+    #[error("another transaction changed what this one had read")]
+    Conflict,
+    #[error("it depended on a transaction that was aborted")]
+    Rewound,
+    #[error("a database's lock was not to be had in time")]
+    LockBusy,
+    #[error("it was slow to read a database that its role may not write, and others were waiting")]
+    GaveWay,
+    #[error("a database is between owners")]
+    Moving,
+    #[error("a database's owner cannot be reached")]
+    Unreachable,
+    #[error("a node was lost while it had the request")]
+    Lost,
+    #[error("a node lost its lease")]
+    Fenced,
+    #[error("the bucket is not answering in time")]
+    BucketSlow,
+    #[error("the transaction's snapshot is no longer held")]
+    PinLost,
+    #[error("a node has more work than it can do")]
+    Overloaded,
+    #[error("a request waited for too long")]
+    Overdue,
+}
+
+impl From<Cause> for Refusal {
+    fn from(cause: Cause) -> Self {
+        Self::Retry(cause)
+    }
+}
+
+impl Refusal {
+    pub fn failed(state: SqlState, message: impl ToString) -> Self {
+        Self::Failed(Box::new(SqlError::new(state, message.to_string())))
+    }
+
+    /// For a reply that does not fit its request.
+    pub fn unexpected(reply: impl std::fmt::Debug) -> Self {
+        tracing::error!(?reply, "a peer's reply does not fit our request");
+        Self::Unknown(Cause::Unreachable)
+    }
+
+    /// What the client hears.
+    pub fn into_error(self) -> SqlError {
+        match self {
+            Self::Retry(cause) => {
+                SqlError::new(SqlState::RETRY, format!("the transaction was not committed: {cause}"))
+                    .with_hint("Run it again.")
+            }
+            Self::Unknown(cause) => SqlError::new(
+                SqlState::OUTCOME_UNKNOWN,
+                format!("the transaction's outcome is unknown: {cause}"),
+            )
+            .with_hint("It is wholly committed or wholly absent. Retry with the same idempotency key."),
+            Self::NoSuchShard(shard) => {
+                SqlError::new(SqlState::UNKNOWN_DATABASE, format!("database \"{shard}\" does not exist"))
+            }
+            Self::Canceled => SqlError::new(SqlState::CANCELED, "canceling statement due to user request"),
+            Self::Failed(error) => *error,
+            Self::Elsewhere(_) | Self::Busier(..) | Self::Cold | Self::Slow(_) => {
+                Self::Retry(Cause::Moving).into_error()
+            }
+            // A replay that wants more values than it drew has gone another way.
+            Self::Short(..) => Self::Retry(Cause::Conflict).into_error(),
+        }
+    }
+}
+
+pub fn unreadable(shard: &ShardId, problem: impl std::fmt::Display) -> Refusal {
+    tracing::error!(%shard, %problem, "cannot read a database");
+    Refusal::failed(SqlState::CORRUPT, format!("database \"{shard}\" cannot be read: {problem}"))
+}

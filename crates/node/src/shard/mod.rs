@@ -1,0 +1,20 @@
+//! The shards that this node owns: opening them, running statements on them, appending to them,
+//! snapshotting them and handing them over. Nothing here knows what a transaction is for.
+//!
+//! Start at [`state`], which is one shard in memory, and then read [`run`] and [`write`].
+
+pub mod backpressure;
+pub mod lock;
+pub mod open;
+pub mod pins;
+pub mod placement;
+pub mod readers;
+pub mod run;
+pub mod snapshots;
+pub mod state;
+pub mod storage;
+pub mod turns;
+pub mod uploads;
+pub mod write;
+pub mod write_rate;
+pub mod written;

@@ -1,0 +1,205 @@
+//! Finding a shard in memory, or taking it over when it is first asked for.
+
+use std::{sync::Arc, time::Duration};
+
+use bucket::{Bucket, Class};
+use host::{Host, Map, broken};
+use pages::{Archive, Image};
+use parking_lot::RwLock;
+use protocol::{Acquired, Epoch, History, IncarnationId, Members, NotAcquired, ShardId, Takeover};
+use tokio::sync::SetOnce;
+
+use super::{snapshots::Snapshotter, state::Shard, storage::Snapshotted};
+use crate::{
+    cluster::{recovery::Recovery, routes::Router},
+    health::Health,
+    rpc::refusal::{Cause, Refusal, unreadable},
+    shared::{Context, Shared},
+};
+
+/// A takeover is a dozen round trips at worst. After this the client is refused, and it goes on.
+const OPEN_PATIENCE: Duration = Duration::from_millis(1500);
+/// Finding that a shard cannot be read takes about as long, and a client that came back just too late
+/// each time would never be told.
+const REMEMBER_DAMAGE: Duration = Duration::from_secs(3);
+/// A shard whose recovery crosses this many epochs gets a snapshot, so that the next does not. At
+/// twice as many it gets one at once, since its owners are evidently dying before one is due.
+const LONG_CHAIN: u64 = 3;
+/// More log than this is replayed on another thread.
+const LONG_REPLAY_BYTES: usize = 256 << 10;
+
+type Opening = Arc<SetOnce<Result<Arc<Shard>, Refusal>>>;
+
+#[derive(Clone)]
+enum Slot {
+    Open(Arc<Shard>),
+    Opening(Opening),
+}
+
+/// The shards that we own, or are taking over.
+pub struct Shards {
+    shared: Arc<Shared>,
+    host: Host,
+    bucket: Bucket,
+    me: IncarnationId,
+    members: Arc<Members>,
+    health: Arc<Health>,
+    router: Arc<Router>,
+    recovery: Arc<Recovery>,
+    snapshotter: Arc<Snapshotter>,
+    slots: RwLock<Map<ShardId, Slot>>,
+}
+
+impl Shards {
+    pub fn new(
+        cx: &Context,
+        health: &Arc<Health>,
+        router: &Arc<Router>,
+        recovery: &Arc<Recovery>,
+        snapshotter: &Arc<Snapshotter>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            bucket: cx.bucket.clone(),
+            me: cx.me,
+            members: cx.members.clone(),
+            health: health.clone(),
+            router: router.clone(),
+            recovery: recovery.clone(),
+            snapshotter: snapshotter.clone(),
+            slots: RwLock::default(),
+        })
+    }
+
+    pub fn all(&self) -> Vec<Arc<Shard>> {
+        let open = |slot: &Slot| if let Slot::Open(shard) = slot { Some(shard.clone()) } else { None };
+        self.slots.read().values().filter_map(open).collect()
+    }
+
+    /// Only once the next lease exists. Until then a lease that names us is not a new one.
+    pub fn remove(&self, shard: &ShardId) {
+        self.slots.write().remove(shard);
+    }
+
+    pub fn is_home_of_closed(&self, id: &ShardId) -> bool {
+        !matches!(self.slots.read().get(id), Some(Slot::Open(_))) && self.router.route(id).node == self.me
+    }
+
+    pub async fn open(
+        self: &Arc<Self>,
+        id: &ShardId,
+        creates: bool,
+        resolve: bool,
+        may_wait: bool,
+    ) -> Result<Arc<Shard>, Refusal> {
+        self.health.check()?;
+        if let Some(Slot::Open(shard)) = self.slots.read().get(id) {
+            return Ok(shard.clone());
+        }
+        let node = self.router.route(id).node;
+        if node != self.me && !resolve {
+            return Err(Refusal::Elsewhere(node));
+        } else if !may_wait {
+            return Err(Refusal::Cold);
+        }
+        Box::pin(self.host.timeout(OPEN_PATIENCE, self.await_open(id, creates))).await.ok_or(Cause::Moving)?
+    }
+
+    async fn await_open(self: &Arc<Self>, id: &ShardId, creates: bool) -> Result<Arc<Shard>, Refusal> {
+        let mut began_after_us = false;
+        loop {
+            let mut ours = false;
+            let start = || {
+                ours = true;
+                let opening = Opening::default();
+                self.host.duty(self.clone().take_over(id.clone(), creates, opening.clone()));
+                Slot::Opening(opening)
+            };
+            let slot = self.slots.write().entry(id.clone()).or_insert_with(start).clone();
+            let result = match slot {
+                Slot::Open(shard) => return Ok(shard),
+                Slot::Opening(opening) => opening.wait().await.clone(),
+            };
+            // "No such shard" is a read, so it must come from a listing begun after we were asked.
+            if ours || (began_after_us && !creates) || !matches!(result, Err(Refusal::NoSuchShard(_))) {
+                return result;
+            }
+            began_after_us = true;
+        }
+    }
+
+    async fn take_over(self: Arc<Self>, id: ShardId, creates: bool, opening: Opening) {
+        let result = self.acquire(&id, creates).await;
+        match &result {
+            Err(Refusal::Failed(_)) => {
+                let _ = opening.set(result);
+                self.host.sleep(REMEMBER_DAMAGE).await;
+                return self.remove(&id);
+            }
+            Ok(shard) => drop(self.slots.write().insert(id, Slot::Open(shard.clone()))),
+            Err(_) => self.remove(&id),
+        }
+        let _ = opening.set(result);
+    }
+
+    async fn acquire(self: &Arc<Self>, id: &ShardId, creates: bool) -> Result<Arc<Shard>, Refusal> {
+        let takeover = Takeover {
+            bucket: self.bucket.for_task(Class::Takeover),
+            recovery: &self.recovery.logs,
+            snapshots: &Snapshotted(&self.shared.pages),
+            rights: &*self.recovery,
+            shard: id,
+        };
+        match takeover.acquire(self.me, creates).await {
+            Ok(acquired) => self.recover(id, acquired).await,
+            Err(NotAcquired::NoSuchShard) => Err(Refusal::NoSuchShard(id.clone())),
+            Err(NotAcquired::Held(holder)) => {
+                self.router.set_holder(id, Some(holder));
+                Err(Refusal::Elsewhere(holder))
+            }
+            Err(NotAcquired::Contended) => Err(Cause::Moving.into()),
+            Err(NotAcquired::Unreadable(trouble)) => Err(unreadable(id, trouble)),
+        }
+    }
+
+    async fn recover(
+        self: &Arc<Self>,
+        id: &ShardId,
+        acquired: Acquired<(Archive, Image)>,
+    ) -> Result<Arc<Shard>, Refusal> {
+        let Acquired { epoch, lease, from, snapshot, deltas, version } = acquired;
+        let (entries, logged_bytes) = (deltas.len(), deltas.iter().map(|delta| delta.len()).sum::<usize>());
+        let (mut archive, mut image) = snapshot.state;
+        if broken("inherited-snapshot") {
+            self.snapshotter.collect(archive.garbage().await, None);
+        }
+        if deltas.iter().any(|delta| self.shared.pages.should_stage(delta.len())) {
+            archive.expect_orphans();
+        }
+        let replay = move || deltas.iter().try_for_each(|delta| image.apply(delta)).map(|()| image);
+        let image = if logged_bytes > LONG_REPLAY_BYTES { self.host.offload(replay).await } else { replay() };
+        let history = History::new(id.clone(), epoch, version, image.map_err(|error| unreadable(id, error))?);
+        let shard =
+            Arc::new(Shard::new(id.clone(), epoch, lease.for_load, history, archive, self.host.now()));
+
+        let cause = match (lease.handed_over_at, lease.for_load) {
+            (Some(_), true) => "it was handed over to even out load",
+            (Some(_), false) => "it was handed over as nodes join or leave",
+            (None, _) if epoch == Epoch(0) => "it is new",
+            (None, _) => "its owner is gone",
+        };
+        self.shared.metrics.took_over(id, cause, from);
+        tracing::debug!(shard = %id, epoch = epoch.0, entries, cause, "took a shard over");
+        let chain = epoch.0 - snapshot.id.map_or(0, |id| id.epoch.0);
+        if entries > 0 || chain >= LONG_CHAIN {
+            self.snapshotter.note_change(&shard, &mut shard.state.lock(), logged_bytes);
+        }
+        if chain >= 2 * LONG_CHAIN {
+            self.snapshotter.snapshot_soon(&shard);
+        }
+        let away_from_home = self.members.roster().home(id, |_| true) != Some(self.me);
+        self.router.set_holder(id, away_from_home.then_some(self.me));
+        Ok(shard)
+    }
+}

@@ -1,0 +1,267 @@
+//! Moving shards between living nodes: home when a node joins, away from one that is overloaded,
+//! and all of them when it leaves.
+
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bucket::Bucket;
+use futures::{StreamExt, future::join_all, stream};
+use host::{Host, Instant, broken};
+use protocol::{IncarnationId, Lease, Log, Members, Roster, ShardId};
+
+use super::{
+    open::Shards,
+    snapshots::Snapshotter,
+    state::{Shard, Tenure},
+};
+use crate::{
+    cluster::routes::Router,
+    health::Health,
+    proof::Prover,
+    rpc::{
+        message::{Request, Task},
+        peers::Peers,
+        refusal::{Cause, Refusal},
+    },
+    shared::Context,
+};
+
+/// Shards stay put until the cluster has been the same for this long.
+const CALM: Duration = Duration::from_secs(3);
+/// Each move pauses one shard for a quarter of a second.
+const MOVES_PER_ROUND: usize = 32;
+/// A shard unused for this long is not worth a handover. Whoever next needs it claims it.
+const IDLE: Duration = Duration::from_secs(10);
+/// Moving a busy shard makes its clients a second late. Until our threads are busy for this share of
+/// the time, an uneven load does less harm than that.
+const STRAINED: f32 = 0.8;
+/// With fewer transactions a second, the strain is not of their making.
+const BUSY: f32 = 1000.0;
+/// A node sheds shards only while it has this many times the mean load.
+const UNEVEN: f32 = 1.35;
+/// A shard is not moved for load so soon after it arrived.
+const RESIDENCE: Duration = Duration::from_secs(30);
+/// Time for one move to show in everyone's load before we make the next.
+const SHED_EVERY: Duration = Duration::from_secs(5);
+/// A node that is leaving begins no handover after this. The quietest shards are left to be claimed.
+const LEAVE_WITHIN: Duration = Duration::from_secs(20);
+
+/// A shard that is in use, and its transactions per second.
+type Active = (Arc<Shard>, f32);
+
+/// Decides when a shard should move, and hands it over.
+pub struct Placement {
+    host: Host,
+    bucket: Bucket,
+    me: IncarnationId,
+    log: Arc<Log>,
+    members: Arc<Members>,
+    health: Arc<Health>,
+    prover: Arc<Prover>,
+    peers: Arc<Peers>,
+    router: Arc<Router>,
+    snapshotter: Arc<Snapshotter>,
+    shards: Arc<Shards>,
+    load: AtomicU32,
+}
+
+impl Placement {
+    pub fn new(
+        cx: &Context,
+        health: &Arc<Health>,
+        prover: &Arc<Prover>,
+        peers: &Arc<Peers>,
+        router: &Arc<Router>,
+        snapshotter: &Arc<Snapshotter>,
+        shards: &Arc<Shards>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            host: cx.host.clone(),
+            bucket: cx.bucket.clone(),
+            me: cx.me,
+            log: cx.log.clone(),
+            members: cx.members.clone(),
+            health: health.clone(),
+            prover: prover.clone(),
+            peers: peers.clone(),
+            router: router.clone(),
+            snapshotter: snapshotter.clone(),
+            shards: shards.clone(),
+            load: AtomicU32::default(),
+        })
+    }
+
+    /// The transactions per second that our shards serve.
+    pub fn load(&self) -> u32 {
+        self.load.load(Relaxed)
+    }
+
+    /// Sends shards home, or if all are there and we are strained, sheds one.
+    pub async fn balance(self: Arc<Self>) {
+        let mut shed_at = self.host.now();
+        loop {
+            let (began, busy_before) = (self.host.now(), self.host.busy_time());
+            self.host.sleep(Duration::from_secs(1)).await;
+            let (now, roster) = (self.host.now(), self.members.roster());
+            let is_strained = self.host.busy_time() - busy_before > (now - began).mul_f32(STRAINED);
+            let active = self.active_shards(now);
+            self.load.store(active.iter().map(|(_, rate)| rate).sum::<f32>() as u32, Relaxed);
+            if now - roster.changed_at < CALM || self.health.check().is_err() {
+                continue;
+            }
+
+            let homeward = |(shard, _): &Active| {
+                let home = roster.home(&shard.id, |_| true)?;
+                (!shard.for_load && self.can_take(home)).then(|| (shard.clone(), home))
+            };
+            let moves: Vec<_> = active.iter().filter_map(homeward).take(MOVES_PER_ROUND).collect();
+            if !moves.is_empty() {
+                join_all(moves.iter().map(|(shard, home)| self.hand_over(shard, *home, false))).await;
+            } else if is_strained
+                && now - shed_at > SHED_EVERY
+                && let Some((shard, to)) = self.excess(&roster, &active)
+            {
+                shed_at = now;
+                let _ = self.hand_over(&shard, to, true).await;
+            }
+        }
+    }
+
+    fn active_shards(&self, now: Instant) -> Vec<Active> {
+        let active = |shard: Arc<Shard>| {
+            let traffic = &shard.state.lock().traffic;
+            (traffic.idle_for(now) < IDLE).then(|| (shard.clone(), traffic.rate(now)))
+        };
+        self.shards.all().into_iter().filter_map(active).collect()
+    }
+
+    /// Tells each shard's new home that we hold it. Requests go there first from now on, and it would
+    /// otherwise ask the bucket for each shard, at two round trips.
+    pub fn tell_new_homes(self: &Arc<Self>, before: &Roster, after: &Roster) {
+        let mut strays: BTreeMap<IncarnationId, Vec<ShardId>> = BTreeMap::new();
+        for shard in self.shards.all() {
+            let [old, new] = [before, after].map(|roster| roster.home(&shard.id, |_| true));
+            if let Some(home) = new.filter(|&home| new != old && home != self.me) {
+                strays.entry(home).or_default().push(shard.id.clone());
+            }
+        }
+        for (home, shards) in strays {
+            let this = self.clone();
+            self.host.duty(async move {
+                let _ = this.peers.call(home, Request::Holding(this.me, shards)).await;
+            });
+        }
+    }
+
+    /// Never true of ourselves, as we have no link to ourselves.
+    fn can_take(&self, node: IncarnationId) -> bool {
+        self.peers.is_connected(node) && !self.peers.is_silent(node)
+    }
+
+    /// The busiest shard whose move to a quiet node leaves that node quieter than us.
+    fn excess(&self, roster: &Roster, active: &[Active]) -> Option<(Arc<Shard>, IncarnationId)> {
+        let others = roster.live.iter().filter(|(node, member)| !member.cordoned && self.can_take(**node));
+        let mut loads: Vec<_> = others.map(|(&node, _)| (self.peers.load(node), node)).collect();
+        let ours = self.load() as f32;
+        let mean =
+            (ours + loads.iter().map(|&(load, _)| load as f32).sum::<f32>()) / (loads.len() + 1) as f32;
+        if ours < BUSY || ours < mean * UNEVEN {
+            return None;
+        }
+        // One of the quietest quarter, so that busy nodes do not all pick the same.
+        loads.sort_unstable();
+        let &(theirs, to) = loads.get(self.host.random() as usize % (1 + loads.len() / 4))?;
+        let worthwhile = ours / 100.0..(ours - theirs as f32) / 2.0;
+        let movable = active.iter().filter(|(shard, rate)| {
+            worthwhile.contains(rate) && self.host.now() - shard.opened_at > RESIDENCE
+        });
+        movable.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(shard, _)| (shard.clone(), to))
+    }
+
+    /// Stops serving, lets the shard settle, writes a snapshot, and creates the next lease.
+    async fn hand_over(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        to: IncarnationId,
+        for_load: bool,
+    ) -> Result<(), Refusal> {
+        // A node that is cut off from the bucket still answers pings, and looks invitingly idle.
+        self.peers.call(to, Request::Confirm).await.map_err(|_| Cause::Unreachable)?.result?;
+        // Most of a large upload can be done while we still serve.
+        if shard.state.lock().dirty_bytes > 1 << 20 {
+            self.snapshotter.snapshot(shard, false).await?;
+        }
+        {
+            let _lock = shard.lock_in_turn(&self.host).await?;
+            let mut state = shard.state.lock();
+            if state.tenure != Tenure::Serving {
+                return Err(Cause::Moving.into());
+            }
+            state.tenure = Tenure::Leaving;
+        }
+        let settled = async {
+            let ticket = shard.state.lock().history.tip().read(&self.log);
+            self.prover.settle(ticket, false).await?;
+            let snapshot = self.snapshotter.snapshot(shard, false).await?;
+            // Nobody will read this epoch's log. Another thread may be slow to mark an entry durable.
+            let state = shard.state.lock();
+            let is_complete = state.covered == Some(state.history.newest());
+            if is_complete { Ok(snapshot) } else { Err(Refusal::from(Cause::Moving)) }
+        };
+        let snapshot = settled.await.inspect_err(|_| shard.state.lock().tenure = Tenure::Serving)?;
+
+        // Once the create is sent, it may land at any time, so there is no going back.
+        {
+            let _not_collecting = shard.archive.lock().await;
+            shard.state.lock().tenure =
+                if broken("serve-until-stored") { Tenure::Serving } else { Tenure::Left };
+        }
+        if broken("adopt-again") {
+            self.shards.remove(&shard.id);
+        }
+        let lease = Lease { holder: to, handed_over_at: Some(snapshot), for_load };
+        if !lease.create(&self.bucket, &shard.id, shard.epoch.next()).await {
+            self.log.end("a successor claimed a shard that we were handing over");
+        }
+        tracing::debug!(shard = %shard.id, %to, for_load, "handed a shard over");
+        self.router.set_holder(&shard.id, Some(to));
+        self.shards.remove(&shard.id);
+        let adopt =
+            Request::Owner { shard: shard.id.clone(), task: Task::Exists, creates: false, resolve: true };
+        let _ = self.peers.call(to, adopt).await;
+        if broken("collect-after-handover") {
+            self.host.sleep(CALM).await;
+            self.snapshotter.collect(shard.archive.lock().await.garbage().await, None);
+        }
+        Ok(())
+    }
+
+    /// Takes no more shards, and gives away those that are in use, busiest first.
+    pub async fn hand_everything_over(self: &Arc<Self>) {
+        self.peers.cordon(true).await;
+        let now = self.host.now();
+        let mut shards = self.active_shards(now);
+        shards.sort_by_key(|&(_, rate)| Reverse(rate as u32));
+        let leave = |(shard, _): Active| async move {
+            // A rewind can spoil an attempt.
+            for _ in 0..3 {
+                let Some(to) = self.members.roster().home(&shard.id, |node| self.can_take(node)) else {
+                    return;
+                };
+                if self.hand_over(&shard, to, false).await.is_ok() {
+                    return;
+                }
+            }
+        };
+        // One that was dropped half way would be served by nobody until we had gone.
+        let in_time = shards.into_iter().take_while(|_| self.host.now() - now < LEAVE_WITHIN);
+        stream::iter(in_time).for_each_concurrent(4 * MOVES_PER_ROUND, leave).await;
+    }
+}

@@ -1,0 +1,271 @@
+//! When shards get snapshots, and the collection that follows each.
+//!
+//! A snapshot costs a PUT or more, so it is put off: until the shard has much in the log, or has
+//! been waiting for minutes, or the node needs the memory.
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use bucket::{Bucket, Class, envelope};
+use host::{Host, Instant, broken};
+use pages::Archive;
+use parking_lot::Mutex;
+use protocol::{Compactor, Durability, Gate, Log, ShardId, SnapshotId};
+use tokio::sync::{Notify, Semaphore};
+
+use super::{
+    pins::Pins,
+    run::Runner,
+    state::{Shard, State, Tenure},
+    storage::Snapshotted,
+};
+use crate::{
+    proof::Prover,
+    rpc::{
+        message::Reply,
+        refusal::{Cause, Refusal},
+    },
+    shared::{Context, Shared},
+};
+
+/// At two or three round trips each, at most some 200 snapshots a second.
+const SNAPSHOTS_AT_ONCE: usize = 32;
+/// When to look again at garbage that a reader had pinned, or at a snapshot that failed.
+const LOOK_AGAIN: Duration = Duration::from_secs(10);
+
+/// The shards that await a snapshot, soonest first.
+#[derive(Default)]
+pub struct Backlog {
+    due: Mutex<BTreeMap<(Instant, ShardId), Arc<Shard>>>,
+    dirty_bytes: AtomicUsize,
+    /// The part of that in shards with a large transaction since their last snapshot.
+    loaded_bytes: AtomicUsize,
+    changed: Notify,
+}
+
+impl Backlog {
+    pub fn dirty_bytes(&self) -> usize {
+        self.dirty_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn loaded_bytes(&self) -> usize {
+        self.loaded_bytes.load(Ordering::Relaxed)
+    }
+
+    fn schedule(&self, shard: &Arc<Shard>, state: &mut State, at: Instant) {
+        if state.snapshot_due.is_none_or(|due| at < due) {
+            let mut due = self.due.lock();
+            state.snapshot_due.replace(at).and_then(|old| due.remove(&(old, shard.id.clone())));
+            due.insert((at, shard.id.clone()), shard.clone());
+            self.changed.notify_one();
+        }
+    }
+
+    fn account(&self, state: &mut State, dirty_bytes: usize) {
+        let before = std::mem::replace(&mut state.dirty_bytes, dirty_bytes);
+        self.dirty_bytes.fetch_add(dirty_bytes.wrapping_sub(before), Ordering::Relaxed);
+        let was_loaded = std::mem::replace(&mut state.is_loaded, state.staged > state.covered);
+        if was_loaded || state.is_loaded {
+            let (before, after) =
+                (before * usize::from(was_loaded), dirty_bytes * usize::from(state.is_loaded));
+            self.loaded_bytes.fetch_add(after.wrapping_sub(before), Ordering::Relaxed);
+        }
+    }
+}
+
+/// Publishes our shards' snapshots, and deletes what those replace.
+pub struct Snapshotter {
+    shared: Arc<Shared>,
+    host: Host,
+    bucket: Bucket,
+    log: Arc<Log>,
+    prover: Arc<Prover>,
+    pins: Arc<Pins>,
+    runner: Arc<Runner>,
+    compactor: Arc<Compactor>,
+    /// The memory that [readers](super::readers) keep alive.
+    old_versions: Arc<sql::Pool>,
+    pub backlog: Backlog,
+}
+
+impl Snapshotter {
+    pub fn new(
+        cx: &Context,
+        prover: &Arc<Prover>,
+        pins: &Arc<Pins>,
+        runner: &Arc<Runner>,
+        compactor: Arc<Compactor>,
+        old_versions: Arc<sql::Pool>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            bucket: cx.bucket.clone(),
+            log: cx.log.clone(),
+            prover: prover.clone(),
+            pins: pins.clone(),
+            runner: runner.clone(),
+            compactor,
+            old_versions,
+            backlog: Backlog::default(),
+        })
+    }
+
+    /// Keeps the cache smaller by as much as tenants' work holds: see [`Budget`].
+    pub async fn lend_cache(self: Arc<Self>) {
+        let pools = [self.shared.engine.pool(), &self.shared.front.transit, &self.old_versions];
+        let mut lent = 0;
+        loop {
+            // It grows back slowly, since a cache that is emptied every few moments is no use.
+            lent = (lent - lent / 16).max(pools.iter().map(|pool| pool.bytes_held()).sum());
+            self.shared.pages.lend_memory(lent).await;
+            self.host.sleep(Duration::from_millis(250)).await;
+        }
+    }
+
+    pub fn snapshot_soon(&self, shard: &Arc<Shard>) {
+        self.backlog.schedule(shard, &mut shard.state.lock(), self.host.now());
+    }
+
+    pub fn note_change(&self, shard: &Arc<Shard>, state: &mut State, logged_bytes: usize) {
+        let (backlog, tuning) = (&self.backlog, &self.shared.config.tuning);
+        backlog.account(state, state.history.tip_state().dirty_bytes());
+        state.logged_bytes += logged_bytes;
+        if state.logged_bytes >= tuning.snapshot_bytes || state.dirty_bytes >= tuning.snapshot_bytes * 4 {
+            backlog.schedule(shard, state, self.host.now());
+        } else if state.snapshot_due.is_none() {
+            backlog.schedule(shard, state, self.host.now() + self.host.jitter(tuning.snapshot_after));
+        }
+    }
+
+    pub async fn keep_snapshots(self: Arc<Self>) {
+        let (backlog, turns) = (&self.backlog, Arc::new(Semaphore::new(SNAPSHOTS_AT_ONCE)));
+        loop {
+            let turn = turns.clone().acquire_owned().await;
+            let shard = loop {
+                let (now, pressed) = (self.host.now(), backlog.dirty_bytes() > self.shared.budget.dirty);
+                let wait = match backlog.due.lock().first_entry() {
+                    Some(first) if first.key().0 <= now || pressed => break first.remove(),
+                    // Memory can fill up without the backlog changing.
+                    Some(first) => (first.key().0 - now).min(Duration::from_millis(250)),
+                    None => Duration::from_secs(3600),
+                };
+                self.host.timeout(wait, backlog.changed.notified()).await;
+            };
+            // Its upload is a copy of its dirty pages, so a large one takes several turns.
+            let share = shard.state.lock().dirty_bytes * SNAPSHOTS_AT_ONCE / self.shared.budget.uploads;
+            let more_turns = turns.clone().acquire_many_owned(share.min(SNAPSHOTS_AT_ONCE / 2) as u32).await;
+            let this = self.clone();
+            self.host.duty(async move {
+                let _ = this.snapshot(&shard, true).await;
+                drop((turn, more_turns));
+            });
+        }
+    }
+
+    pub async fn snapshot_on_request(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        fresh: bool,
+    ) -> Result<Reply, Refusal> {
+        if fresh {
+            self.prover.settle(shard.tip(self.host.now())?.read(&self.log), false).await?;
+        }
+        if fresh || shard.state.lock().covered.is_none() {
+            self.snapshot(shard, false).await?;
+        }
+        Ok(Reply::Snapshot(shard.epoch))
+    }
+
+    /// Publishes the settled version, unless our newest snapshot holds it, and collects garbage.
+    /// A `scheduled` call stands for the shard's place in the backlog.
+    pub async fn snapshot(
+        self: &Arc<Self>,
+        shard: &Arc<Shard>,
+        scheduled: bool,
+    ) -> Result<SnapshotId, Refusal> {
+        let mut archive = shard.archive.lock().await;
+        let too_early = broken("confirm-then-list").then(|| self.log.confirm());
+        let published = self.publish(shard, &mut archive).await;
+        if published.is_ok() {
+            self.collect(archive.garbage().await, too_early);
+        }
+
+        let (backlog, mut state) = (&self.backlog, shard.state.lock());
+        if scheduled {
+            state.snapshot_due.take().and_then(|due| backlog.due.lock().remove(&(due, shard.id.clone())));
+        }
+        if state.tenure == Tenure::Left {
+            backlog.account(&mut state, 0);
+        } else if published.is_ok() && state.covered < Some(state.history.newest()) {
+            self.note_change(shard, &mut state, 0);
+        } else if published.is_err() || archive.has_spared_garbage() {
+            backlog.schedule(shard, &mut state, self.host.now() + LOOK_AGAIN);
+        }
+        published
+    }
+
+    async fn publish(&self, shard: &Shard, archive: &mut Archive) -> Result<SnapshotId, Refusal> {
+        let released = shard.state.lock().history.advance_fully();
+        drop(released);
+        let (settled, through, is_news) = {
+            let mut state = shard.state.lock();
+            if state.tenure == Tenure::Left {
+                return Err(Cause::Moving.into());
+            }
+            let through = state.history.settled_through();
+            state.logged_bytes = 0;
+            // Nothing is unsettled or about to be appended, so any later upload was rewound or given up.
+            if through == state.history.newest() && !shard.is_locked() {
+                shard.staging.abandon_after(&state.history.settled().state);
+            }
+            (state.history.settled().clone(), through, state.covered < Some(through))
+        };
+        if is_news {
+            let published = match archive.publish(&settled.state, envelope::wrap(&settled.version)).await {
+                Ok(published) => published,
+                Err(error) => return Err(self.runner.blame(shard, error).await),
+            };
+            self.compactor.cover(&shard.id, through);
+            // Without the shard's lock, which a slow write may hold for a minute.
+            let mut state = shard.state.lock();
+            state.covered = Some(through);
+            state.history.restate(|image| published.rebase(image));
+            state.published = Some(published);
+            let dirty_bytes = state.history.tip_state().dirty_bytes();
+            let (freed, readers) =
+                (state.dirty_bytes.saturating_sub(dirty_bytes), mem::take(&mut state.readers));
+            self.backlog.account(&mut state, dirty_bytes);
+            drop(state);
+            let room = || self.old_versions.reservation(&shard.id.0);
+            if readers.upgrade().is_some_and(|readers| !readers.keep(freed, room())) {
+                self.pins.lapse_pins();
+            }
+        } else {
+            // What holds the memory has yet to settle, so do not come straight back.
+            self.host.sleep(Duration::from_millis(20)).await;
+        }
+        Ok(Snapshotted::id(archive.newest().expect("this epoch has a snapshot")))
+    }
+
+    /// The list was fixed first, so whoever takes over after we are confirmed starts from a
+    /// snapshot that needs none of it. Only a [deliberate mistake](broken) passes `too_early`.
+    pub fn collect(self: &Arc<Self>, garbage: Vec<String>, too_early: Option<Gate>) {
+        if !garbage.is_empty() {
+            let this = self.clone();
+            self.host.duty(async move {
+                let confirmed = || too_early.unwrap_or_else(|| this.log.confirm());
+                if broken("no-confirm") || confirmed().wait().await == Durability::Durable {
+                    this.bucket.for_class(Class::Background).delete(garbage).await;
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! One shard in its owner's memory. While idle it costs no timers and no requests.
+
+use std::{
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use host::{Host, Instant, broken};
+use pages::{Archive, Image, Published, Staging};
+use parking_lot::Mutex;
+use protocol::{Epoch, History, Outcome, ShardId, Tip, Version};
+
+use super::{
+    lock::{Guard, Lock, Queue},
+    readers::Readers,
+    write_rate::Debt,
+};
+use crate::rpc::{plan::Heat, refusal::Cause};
+
+/// A merchant that floods its database waits in its own queue, and no further than this.
+const LONGEST_QUEUE: usize = 4096;
+/// Nobody who keeps others waiting waits for a statement that has already run this long.
+const SLOW: Duration = Duration::from_millis(10);
+const RATE_WINDOW: Duration = Duration::from_millis(500);
+/// Locks per second at which a shard stops being cold.
+const WARM: f32 = 16.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tenure {
+    Serving,
+    /// Settling for a handover, which may still be called off.
+    Leaving,
+    /// The next lease may exist, so this epoch is never served or collected again.
+    Left,
+}
+
+pub struct Shard {
+    pub id: ShardId,
+    pub epoch: Epoch,
+    /// It was given to us to even out load, and stays though it hashes elsewhere.
+    pub for_load: bool,
+    pub opened_at: Instant,
+    pub state: Mutex<State>,
+    /// Held while a snapshot is written or collected.
+    pub archive: tokio::sync::Mutex<Archive>,
+    pub staging: Staging,
+    pub debt: Debt,
+    lock: Arc<Lock>,
+    /// Changed only while `state` is locked.
+    rewinds: AtomicU64,
+}
+
+pub struct State {
+    pub history: History<Image>,
+    pub tenure: Tenure,
+    pub traffic: Traffic,
+    /// How far our newest snapshot covers the log. `None` until there is one in this epoch.
+    pub covered: Option<Version>,
+    pub logged_bytes: usize,
+    /// Versions that have created or dropped the database, rewound or not.
+    pub changes_of_existence: u64,
+    /// What this shard has added to the node's total, and whether it has counted that as a load's.
+    pub dirty_bytes: usize,
+    pub is_loaded: bool,
+    /// The newest version that bypassed the log.
+    pub staged: Option<Version>,
+    pub snapshot_due: Option<Instant>,
+    /// Our newest snapshot, until the next append, whose writer may have begun before it was published.
+    pub published: Option<Published>,
+    pub readers: Weak<Readers>,
+}
+
+impl Shard {
+    pub fn new(
+        id: ShardId,
+        epoch: Epoch,
+        for_load: bool,
+        history: History<Image>,
+        archive: Archive,
+        now: Instant,
+    ) -> Self {
+        let state = State {
+            history,
+            tenure: Tenure::Serving,
+            traffic: Traffic { since: now, ..Traffic::default() },
+            covered: None,
+            logged_bytes: 0,
+            changes_of_existence: 0,
+            dirty_bytes: 0,
+            is_loaded: false,
+            staged: None,
+            snapshot_due: None,
+            published: None,
+            readers: Weak::new(),
+        };
+        Self {
+            id,
+            epoch,
+            for_load,
+            opened_at: now,
+            state: Mutex::new(state),
+            staging: archive.staging(),
+            archive: archive.into(),
+            debt: Debt::default(),
+            lock: Arc::default(),
+            rewinds: AtomicU64::new(0),
+        }
+    }
+
+    /// The version for a transaction to run on.
+    pub fn tip(&self, now: Instant) -> Result<Tip<Image>, Cause> {
+        self.tip_with(now, |_| ()).map(|(tip, ())| tip)
+    }
+
+    /// With something else from the same moment.
+    pub fn tip_with<T>(
+        &self,
+        now: Instant,
+        read: impl FnOnce(&State) -> T,
+    ) -> Result<(Tip<Image>, T), Cause> {
+        let mut state = self.state.lock();
+        if state.tenure != Tenure::Serving {
+            return Err(Cause::Moving);
+        }
+        state.traffic.count_use(now);
+        Ok((state.history.tip(), read(&state)))
+    }
+
+    pub fn settled(&self) -> Tip<Image> {
+        self.advance();
+        self.state.lock().history.settled().clone()
+    }
+
+    pub fn advance(&self) {
+        let released = self.state.lock().history.advance();
+        drop(released);
+    }
+
+    /// Returns the later prepares that went with it.
+    pub fn rewind(&self, aborted: &Outcome) -> Vec<Outcome> {
+        let mut state = self.state.lock();
+        self.rewinds.fetch_add(u64::from(!broken("era-outlives-rewind")), Ordering::Relaxed);
+        state.history.rewind(aborted)
+    }
+
+    /// A stretch of this shard's history in which no version was lost. Ask after taking the tip.
+    pub fn era(&self) -> u64 {
+        let epoch = if broken("era-outlives-owner") { 0 } else { self.epoch.0 };
+        epoch.rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
+    }
+
+    /// The tip's version as one number. Its epoch is an earlier owner's until we first write.
+    pub fn revision(&self) -> u128 {
+        let Version { epoch, counter } = self.state.lock().history.tip().version;
+        u128::from(epoch.0) << 64 | u128::from(counter)
+    }
+
+    pub fn heat(&self) -> Heat {
+        self.state.lock().traffic.heat
+    }
+
+    pub async fn lock(&self, host: &Host, patience: Duration, queue: Queue) -> Result<Guard, Cause> {
+        // Heat follows demand. If it followed grants, a jam would cool the shard and so move it
+        // earlier in everyone's order, where its lock is held for longer still.
+        self.state.lock().traffic.locks += 1;
+        if let Some(guard) = self.lock.try_take() {
+            return Ok(guard);
+        } else if self.lock.waiting() >= LONGEST_QUEUE {
+            return Err(Cause::Overloaded);
+        }
+        host.timeout(patience, self.await_lock(host, queue)).await.ok_or(Cause::LockBusy)?
+    }
+
+    async fn await_lock(&self, host: &Host, queue: Queue) -> Result<Guard, Cause> {
+        let held_up = async {
+            while !self.is_slow(host.now()) {
+                host.sleep(SLOW).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            guard = self.lock.take(queue) => Ok(guard),
+            () = held_up, if matches!(queue, Queue::Urgent) => Err(Cause::LockBusy),
+        }
+    }
+
+    /// Whether a long statement holds the lock.
+    pub fn is_slow(&self, now: Instant) -> bool {
+        self.lock.slow_for(now) >= SLOW
+    }
+
+    pub fn is_locked(&self) -> bool {
+        self.lock.is_held()
+    }
+
+    /// Whether anyone is waiting for the lock.
+    pub fn is_wanted(&self) -> bool {
+        self.lock.waiting() > 0
+    }
+
+    /// For the lock's holder. Returns once it has been slow, and somebody is waiting for it.
+    pub async fn await_rival(&self, host: &Host) {
+        host.sleep(SLOW).await;
+        while !self.is_wanted() {
+            host.sleep(SLOW).await;
+        }
+    }
+
+    /// For the node's own work, which waits for anything but a long statement.
+    pub async fn lock_in_turn(&self, host: &Host) -> Result<Guard, Cause> {
+        self.await_lock(host, Queue::Urgent).await
+    }
+}
+
+/// How busy a shard has been of late.
+#[derive(Default)]
+pub struct Traffic {
+    since: Instant,
+    uses: u32,
+    locks: u32,
+    use_rate: f32,
+    lock_rate: f32,
+    heat: Heat,
+}
+
+impl Traffic {
+    fn count_use(&mut self, now: Instant) {
+        self.uses += 1;
+        let elapsed = now - self.since;
+        if elapsed < RATE_WINDOW && self.locks < 256 {
+            return;
+        }
+        let seconds = elapsed.as_secs_f32().max(0.001);
+        let weight = (seconds / 2.0).clamp(0.1, 1.0);
+        self.use_rate += (self.uses as f32 / seconds - self.use_rate) * weight;
+        self.lock_rate += (self.locks as f32 / seconds - self.lock_rate) * weight;
+        (self.since, self.uses, self.locks) = (now, 0, 0);
+        // Coordinators order locks by heat, and agree only while it holds still, so it is sticky.
+        let level = ((self.lock_rate / WARM).max(0.01).log2() + 1.0).max(0.0);
+        if !(-0.3..1.3).contains(&(level - f32::from(self.heat.0))) {
+            self.heat = Heat(level as u8);
+        }
+    }
+
+    /// Transactions per second.
+    pub fn rate(&self, now: Instant) -> f32 {
+        match now - self.since {
+            elapsed if elapsed > 4 * RATE_WINDOW => self.uses as f32 / elapsed.as_secs_f32(),
+            _ => self.use_rate,
+        }
+    }
+
+    pub fn idle_for(&self, now: Instant) -> Duration {
+        now - (self.since + RATE_WINDOW)
+    }
+}

@@ -1,0 +1,47 @@
+//! The page store, as recovery sees it.
+
+use std::sync::Arc;
+
+use bucket::{Listed, envelope};
+use bytes::Bytes;
+use pages::{Archive, Image, PageError, PageStore, SnapshotName};
+use protocol::{Damage, Epoch, Opened, ShardId, SnapshotId, Snapshots, Version, keys};
+
+/// The page store's snapshots, as recovery sees them. Each is published with its version as its note.
+pub struct Snapshotted<'a>(pub &'a Arc<PageStore>);
+
+impl Snapshotted<'_> {
+    pub fn id(name: SnapshotName) -> SnapshotId {
+        SnapshotId { epoch: Epoch(name.epoch), count: name.count }
+    }
+}
+
+impl Snapshots for Snapshotted<'_> {
+    type State = (Archive, Image);
+
+    async fn open(
+        &self,
+        shard: &ShardId,
+        listed: &[Listed],
+        epoch: Epoch,
+    ) -> Result<Opened<Self::State>, Damage> {
+        let prefix = keys::shard(shard);
+        let (archive, image, note) = self.0.open(&prefix, listed, epoch.0).await.map_err(trouble)?;
+        let version = note.map_or(Ok(Version::default()), |note| envelope::unwrap(&prefix, &note))?;
+        Ok(Opened { id: archive.newest().map(Self::id), state: (archive, image), version })
+    }
+
+    async fn unstage(&self, shard: &ShardId, logged: Bytes) -> Result<Bytes, Damage> {
+        match pages::is_staged(&logged) {
+            true => Box::pin(self.0.unstage(&keys::shard(shard), logged)).await.map_err(trouble),
+            false => Ok(logged),
+        }
+    }
+}
+
+fn trouble(error: PageError) -> Damage {
+    match error {
+        PageError::Missing(key) => Damage::Missing(key),
+        PageError::Corrupt(corrupt) => corrupt.into(),
+    }
+}

@@ -1,0 +1,43 @@
+//! The pages that an interactive transaction has written to its overlay.
+//!
+//! The engine bounds one run, and gives its memory back to the pool when it returns. An overlay outlives
+//! any number of runs, so here their sum is held to the same limit, and stays charged to its tenant.
+
+use std::sync::Arc;
+
+use pages::{Image, MAX_WRITTEN_BYTES};
+use parking_lot::Mutex;
+use sql::{Pool, Reservation};
+
+use crate::rpc::refusal::Refusal;
+
+#[derive(Clone, Default)]
+pub struct Written {
+    /// A page counts here for each statement that has written it since they were last counted.
+    most_bytes: usize,
+    /// Counting takes time in proportion to the pages, so it waits until `most_bytes` passes this.
+    covered_bytes: usize,
+    reservation: Arc<Mutex<Option<Reservation>>>,
+}
+
+impl Written {
+    /// Notes that a statement turned `before` into `after`, both of which descend from `base`.
+    pub fn add(
+        &mut self,
+        [base, before, after]: [&Image; 3],
+        pool: &Arc<Pool>,
+        tenant: &str,
+    ) -> Result<(), Refusal> {
+        self.most_bytes += after.bytes_written_since(before);
+        if self.most_bytes <= self.covered_bytes {
+            return Ok(());
+        }
+        self.most_bytes = after.bytes_written_since(base);
+        if self.most_bytes > MAX_WRITTEN_BYTES {
+            return Err(Refusal::Failed(Box::new(sql::writes_too_much())));
+        }
+        self.covered_bytes = MAX_WRITTEN_BYTES.min(self.most_bytes + self.most_bytes / 8);
+        let covered = pool.cover(&mut self.reservation.lock(), tenant, self.covered_bytes);
+        covered.map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))
+    }
+}

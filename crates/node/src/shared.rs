@@ -1,0 +1,38 @@
+//! What a node keeps from one incarnation to the next, and what each incarnation hands to its parts.
+
+use std::sync::Arc;
+
+use bucket::Bucket;
+use front::Front;
+use host::{Host, Instant, Network};
+use pages::PageStore;
+use protocol::{Decisions, IncarnationId, Log, Members};
+use sql::Engine;
+
+use crate::{budget::Budget, config::Config, metrics::Metrics};
+
+/// The caches, connections and counters that outlive a fence.
+pub struct Shared {
+    pub host: Host,
+    pub bucket: Bucket,
+    pub network: Arc<dyn Network>,
+    pub pages: Arc<PageStore>,
+    pub engine: Engine,
+    pub front: Arc<Front>,
+    pub metrics: Metrics,
+    pub started_at: Instant,
+    pub budget: Budget,
+    pub config: Config,
+}
+
+/// What nearly every part of an incarnation is built from. Each part keeps only what it uses.
+pub struct Context {
+    pub shared: Arc<Shared>,
+    /// Stops when the log ends, and all the incarnation's background tasks with it.
+    pub host: Host,
+    pub bucket: Bucket,
+    pub me: IncarnationId,
+    pub log: Arc<Log>,
+    pub members: Arc<Members>,
+    pub decisions: Arc<Decisions>,
+}

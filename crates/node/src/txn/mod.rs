@@ -1,0 +1,14 @@
+//! Transactions, as the owners of their shards see them.
+//!
+//! - [`local`] runs one that touches a single shard.
+//! - [`coordinator`] takes one across shards, with a [`participant`] at each owner and a sequencer
+//!   that [`sequencing`] has chosen.
+//! - [`overlay`] and [`sequences`] serve one that arrives a statement at a time, until its COMMIT takes
+//!   one of the two paths above.
+
+pub mod coordinator;
+pub mod local;
+pub mod overlay;
+pub mod participant;
+pub mod sequences;
+pub mod sequencing;

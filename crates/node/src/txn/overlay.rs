@@ -1,0 +1,183 @@
+//! The owner's side of an interactive transaction: a private overlay on one pinned version.
+//!
+//! It holds no lock, so an idle client blocks nobody. Nothing here is ever committed: COMMIT runs
+//! the statements again on the tip, and compares the answers.
+
+use std::sync::Arc;
+
+use front::{Cancel, Terms};
+use futures::FutureExt;
+use host::Host;
+use protocol::Log;
+use sql::{Engine, RunOptions, Statement, Stop, schema_fingerprint};
+
+use crate::{
+    health::Health,
+    proof::{Counts, Proof, Prover},
+    rpc::{
+        message::{Footing, Reply, Reveal},
+        plan::{Goal, Part, Token},
+        refusal::{Cause, Refusal},
+    },
+    shard::{
+        pins::{Basis, Pin, Pins},
+        run::{Effort, Runner, inline},
+        state::Shard,
+        turns::Turns,
+        written::Written,
+    },
+    shared::{Context, Shared},
+};
+
+/// Runs the steps of interactive transactions on their pins.
+pub struct Overlays {
+    shared: Arc<Shared>,
+    host: Host,
+    log: Arc<Log>,
+    health: Arc<Health>,
+    prover: Arc<Prover>,
+    turns: Arc<Turns>,
+    pins: Arc<Pins>,
+    runner: Arc<Runner>,
+}
+
+impl Overlays {
+    pub fn new(
+        cx: &Context,
+        health: &Arc<Health>,
+        prover: &Arc<Prover>,
+        turns: &Arc<Turns>,
+        pins: &Arc<Pins>,
+        runner: &Arc<Runner>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            log: cx.log.clone(),
+            health: health.clone(),
+            prover: prover.clone(),
+            turns: turns.clone(),
+            pins: pins.clone(),
+            runner: runner.clone(),
+        })
+    }
+
+    pub async fn step(
+        &self,
+        shard: &Shard,
+        part: &Arc<Part>,
+        token: Token,
+        footing: Footing,
+        reveal: Reveal,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
+        if let Some(transaction) = part.interactive.filter(|_| footing == Footing::Tip && reveal.when_settled)
+        {
+            let turn = self.turns.await_turn(&shard.id, &part.statements, transaction);
+            self.health.unless_canceled(cancel, turn.map(Ok)).await?;
+        }
+        let now = self.host.now();
+        let mut pin = match footing {
+            Footing::Tip => shard.tip(now).map(|base| Pin {
+                epoch: shard.epoch,
+                overlay: base.state.clone(),
+                readers: shard.join_readers(&base.state),
+                base,
+                gateway: part.gateway,
+                written: Written::default(),
+                basis: Basis::Nothing,
+                used_at: now,
+            })?,
+            Footing::Pinned | Footing::Overlay => self.pins.get(token, shard)?,
+        };
+        let image = if footing == Footing::Overlay { &pin.overlay } else { &pin.base.state };
+        let mut effort = Effort::default();
+        let run = self.runner.run_unlocked(shard, image, part, Goal::Pin, &mut effort);
+        let ran = self.health.unless_canceled(cancel, run).await?;
+        if let Some(after) = &ran.image {
+            pin.written.add([&pin.base.state, image, after], self.shared.engine.pool(), part.tenant())?;
+        }
+
+        let reply = match (self.proof_of(&pin).await?, Counts::of(ran.results)) {
+            (None, Ok(counts)) if reveal.early_counts => Reply::Early(counts),
+            (None, _) if !reveal.when_settled => return Ok(Reply::Withheld),
+            (proof, results) => {
+                let proof = match proof {
+                    Some(proof) => proof,
+                    None => self.prover.settle(pin.base.read(&self.log), false).await?,
+                };
+                pin.basis = Basis::Proof(proof);
+                Reply::Results(proof.covers(results.map_or_else(|results| *results, Counts::into_inner)))
+            }
+        };
+        pin.used_at = now;
+        pin.overlay = ran.image.unwrap_or(pin.overlay);
+        self.pins.insert(token, pin);
+        Ok(reply)
+    }
+
+    async fn proof_of(&self, pin: &Pin) -> Result<Option<Proof>, Cause> {
+        match &pin.basis {
+            Basis::Nothing => Ok(None),
+            Basis::Proof(proof) => Ok(Some(*proof)),
+            // The coordinator has said that it committed, but its word to us may still be on the way.
+            Basis::Decision(outcome) => {
+                self.health.within_deadline(outcome.wait()).await?;
+                Proof::of_commit(outcome).ok_or(Cause::PinLost).map(Some)
+            }
+        }
+    }
+
+    /// Inside an interactive transaction, types that the settled schema gives are told `early`. Anything
+    /// else waits like any other answer.
+    pub async fn describe(
+        &self,
+        shard: &Shard,
+        statement: &Arc<Statement>,
+        terms: &Terms,
+        pin: Option<Token>,
+        early: bool,
+    ) -> Result<Reply, Refusal> {
+        let tip = shard.tip(self.host.now())?;
+        let pin = pin.map(|token| self.pins.get(token, shard)).transpose()?;
+        let own_schema =
+            pin.filter(|pin| schema_fingerprint(&pin.overlay) != schema_fingerprint(&pin.base.state));
+        let image = own_schema.as_ref().map_or(&tip.state, |pin| &pin.overlay);
+
+        let mut effort = Effort::default();
+        let described = loop {
+            let (tenant, limits) = (terms.tenant_or(&shard.id.0), terms.limits);
+            let (described, statement) = (image.clone(), statement.clone());
+            let describe = move |engine: &Engine, options: RunOptions| {
+                engine.describe(&described, &statement, &RunOptions { limits, ..options })
+            };
+            let described = match effort.long {
+                false => self.runner.briefly(tenant, inline(shard, Goal::Pin), |options| {
+                    describe(&self.shared.engine, options)
+                }),
+                true => self.runner.at_length(shard, tenant, image, Goal::Pin, describe).await?,
+            };
+            match described {
+                Ok(described) => break described,
+                Err(Stop::OverBudget) if !effort.long => effort.long = true,
+                Err(Stop::Miss(miss)) => self.runner.fetch(shard, image, miss, &mut effort).await?,
+                Err(Stop::Unreadable(error)) => return Err(self.runner.blame(shard, error).await),
+                Err(Stop::OverLimit(error)) => return Err(Refusal::Failed(error)),
+                Err(Stop::OverBudget | Stop::Canceled | Stop::Short(..)) => return Err(Refusal::Canceled),
+            }
+        };
+        let is_settled = || schema_fingerprint(image) == schema_fingerprint(&shard.settled().state);
+        let proof = match (&own_schema, described.as_ref()) {
+            (Some(pin), _) => self.proof_of(pin).await?,
+            (None, Ok(description)) if early && is_settled() => {
+                return Ok(Reply::Forecast(description.clone()));
+            }
+            (None, _) => None,
+        };
+        let proof = match proof {
+            Some(proof) => proof,
+            None => self.prover.settle(own_schema.map_or(tip, |pin| pin.base).read(&self.log), false).await?,
+        };
+        Ok(Reply::Described(proof.covers(described)))
+    }
+}

@@ -1,0 +1,201 @@
+//! Choosing a sequencer, and the messages that carry decisions. Losing any of them costs only time.
+//!
+//! A coordinator sends its proposal to the sequencer, hears the decision from it, and tells the
+//! participants. Any node may be sequencer, but a busy shard is slow while its transactions alternate
+//! between terms. So every node uses the highest term that it has heard of, for as long as that term's
+//! sequencer answers. When it does not, all ask the same first in line for a higher one.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use host::{Host, Instant, Set};
+use parking_lot::Mutex;
+use protocol::{
+    DecisionQuery, DecisionReport, Decisions, IncarnationId, Members, Outcome, Sequencer, Sequencers,
+    ShardId, Term,
+};
+
+use crate::{
+    health::Health,
+    rpc::{
+        message::{Notice, Reply, Request},
+        peers::Peers,
+        refusal::{Cause, Refusal},
+    },
+    shared::Context,
+};
+
+/// While we coordinate, we ask for the term this often. That is how we hear of a new one, and of trouble.
+const ASK_EVERY: Duration = Duration::from_millis(100);
+/// If this many in line cannot write to the bucket or be reached, the trouble is not theirs.
+const CANDIDATES: usize = 4;
+
+/// Our choice of sequencer, and our own sequencer for whoever chooses us.
+pub struct Sequencing {
+    host: Host,
+    me: IncarnationId,
+    members: Arc<Members>,
+    decisions: Arc<Decisions>,
+    health: Arc<Health>,
+    peers: Arc<Peers>,
+    pub sequencer: Sequencer,
+    /// The highest term that we have heard of, and when we last had reason to think it open.
+    highest: Mutex<Option<(Term, Instant)>>,
+    renewing: Arc<tokio::sync::Mutex<()>>,
+    /// The last sequencer that we gave up waiting for, and when.
+    unanswered: Mutex<Option<(IncarnationId, Instant)>>,
+}
+
+impl Sequencing {
+    pub fn new(cx: &Context, health: &Arc<Health>, peers: &Arc<Peers>, sequencer: Sequencer) -> Arc<Self> {
+        Arc::new(Self {
+            host: cx.host.clone(),
+            me: cx.me,
+            members: cx.members.clone(),
+            decisions: cx.decisions.clone(),
+            health: health.clone(),
+            peers: peers.clone(),
+            sequencer,
+            highest: Mutex::default(),
+            renewing: Arc::default(),
+            unanswered: Mutex::default(),
+        })
+    }
+
+    pub fn term(&self) -> Option<Term> {
+        self.highest.lock().map(|(term, _)| term)
+    }
+
+    /// An undecided prepare is in this term. One that is built on it must not be in a lower one.
+    pub fn hear_of(&self, term: Term, now: Instant) {
+        let mut highest = self.highest.lock();
+        if highest.is_none_or(|(highest, _)| term > highest) {
+            *highest = Some((term, now));
+        }
+    }
+
+    /// Returns once a sequencer has lately offered our term. A transaction waits for that before it takes locks.
+    pub async fn await_term(self: &Arc<Self>) -> Result<(), Cause> {
+        if self.has_term_within(2 * ASK_EVERY) {
+            if !self.has_term_within(ASK_EVERY)
+                && let Ok(renewing) = self.renewing.clone().try_lock_owned()
+            {
+                let this = self.clone();
+                self.host.duty(async move { drop((this.renew_term().await, renewing)) });
+            }
+            return Ok(());
+        }
+        let asked_at = self.host.now();
+        let _renewing = self.renewing.lock().await;
+        if self.has_term_within(2 * ASK_EVERY) {
+            Ok(())
+        } else if self.host.now() - asked_at > self.decisions.vote_deadline() {
+            // Those before us have failed, and those behind us must not each try in turn.
+            Err(Cause::BucketSlow)
+        } else {
+            Box::pin(self.renew_term()).await
+        }
+    }
+
+    fn has_term_within(&self, age: Duration) -> bool {
+        let highest = *self.highest.lock();
+        highest.is_some_and(|(term, at)| self.host.now() - at < age && self.is_usable(term))
+    }
+
+    /// A proposal that we could not send would hold its shards up until it expired.
+    pub fn is_usable(&self, term: Term) -> bool {
+        let is_reachable = term.sequencer == self.me || self.peers.is_connected(term.sequencer);
+        is_reachable && !self.decisions.is_sealed(term)
+    }
+
+    async fn renew_term(self: &Arc<Self>) -> Result<(), Cause> {
+        let mut passed_over = Set::default();
+        for _ in 0..CANDIDATES {
+            let (now, patience, roster) =
+                (self.host.now(), self.patience_with_sequencer(), self.members.roster());
+            let is_eligible =
+                |node| !passed_over.contains(&node) && self.peers.silent_for(node, now) < patience;
+            let current = self.term();
+            let incumbent = current.map(|term| term.sequencer).filter(|&node| {
+                is_eligible(node) && roster.live.contains_key(&node) && !roster.is_cordoned(node)
+            });
+            // The first in line is where a shard without a name would be.
+            let node = incumbent.or_else(|| roster.home(&ShardId("".into()), is_eligible)).unwrap_or(self.me);
+            let least = current.map_or(0, |term| {
+                let goes_on = term.sequencer == node && !self.decisions.is_sealed(term);
+                term.number.saturating_add(u64::from(!goes_on))
+            });
+            match self.ask_sequencer(node, Request::Term { least }).await {
+                Some(Reply::Term(term)) => {
+                    let mut highest = self.highest.lock();
+                    *highest = highest.max(Some((term, self.host.now())));
+                }
+                _ => drop(passed_over.insert(node)),
+            }
+            if self.has_term_within(ASK_EVERY) {
+                return Ok(());
+            }
+        }
+        Err(Cause::BucketSlow)
+    }
+
+    /// Offers to be a peer's sequencer, if we reach the bucket.
+    pub fn offer_term(&self, least: u64) -> Result<Reply, Refusal> {
+        self.health.check()?;
+        Ok(Reply::Term(self.sequencer.open_term(least).ok_or(Cause::BucketSlow)?))
+    }
+
+    fn patience_with_sequencer(&self) -> Duration {
+        self.decisions.vote_deadline() / 3
+    }
+
+    /// A sequencer answers from memory, so it is not given long, and not that long twice running.
+    async fn ask_sequencer(self: &Arc<Self>, node: IncarnationId, request: Request) -> Option<Reply> {
+        const ROUNDS: u32 = 4;
+        let is_recent = |at| self.host.now() - at < self.decisions.vote_deadline();
+        if self.unanswered.lock().is_some_and(|(silent, at)| silent == node && is_recent(at)) {
+            return None;
+        }
+        let mut call = pin!(self.peers.call(node, request));
+        // Counted in rounds and not by the clock, so that a pause of our own is not held against it.
+        for _ in 0..ROUNDS {
+            if let Some(response) =
+                self.host.timeout(self.patience_with_sequencer() / ROUNDS, &mut call).await
+            {
+                return response.ok()?.result.ok();
+            }
+        }
+        *self.unanswered.lock() = Some((node, self.host.now()));
+        None
+    }
+
+    /// Tells participants the decision of one of our transactions, however long after its client gave up.
+    pub fn proclaim(self: &Arc<Self>, outcome: Outcome, participants: Vec<IncarnationId>) {
+        let Some(decision) = outcome.get() else {
+            let this = self.clone();
+            return self.host.duty(async move {
+                outcome.wait().await;
+                this.proclaim(outcome, participants);
+            });
+        };
+        for node in participants.into_iter().filter(|&node| node != self.me) {
+            self.peers.tell(node, Notice::Decided(outcome.txn(), decision));
+        }
+    }
+}
+
+/// Our peers, as resolving a transaction in doubt sees them.
+#[derive(Clone)]
+pub struct PeerSequencers(pub Arc<Sequencing>);
+
+impl Sequencers for PeerSequencers {
+    fn is_gone(&self, node: IncarnationId) -> bool {
+        self.0.members.roster().gone.contains(&node)
+    }
+
+    async fn ask(&self, inquiry: DecisionQuery) -> Option<DecisionReport> {
+        match self.0.ask_sequencer(inquiry.term.sequencer, Request::Inquire(inquiry)).await? {
+            Reply::Report(report) => Some(report),
+            _ => None,
+        }
+    }
+}
