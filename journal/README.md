@@ -75,6 +75,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 ## Security and operations
 
 - [Roles are rows, cached under one generation](roles-in-a-database.md)
+- [A grant is for a database, not for its name](a-grant-is-for-one-database.md)
 - [The front door: strangers, dismissed roles and stored limits](the-front-door.md)
 - [An account for every statement](an-account-for-every-statement.md)
 - [Sharing a node among tenants](sharing-a-node.md)

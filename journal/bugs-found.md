@@ -230,3 +230,13 @@ None of these lost or changed an answer. The stories are in `sim/src/stories/sta
 | Bug | Why our tests missed it |
 |---|---|
 | A query such as `UPDATE ...; BEGIN; COPY ...` whose first statement got 40001 left no failed block, so queries that were sent behind it ran by themselves. PostgreSQL does the same after an error, but we had promised otherwise | The session model allows either state, and conversations have no COPY. Only the audit checks this |
+
+## Names that are used again
+
+[a-grant-is-for-one-database.md](a-grant-is-for-one-database.md) has the fix. An outside review found the first, and looking for its siblings the rest.
+
+| Bug | Why our tests missed it |
+|---|---|
+| A removed merchant's long request, or the replay of its open transaction, read and wrote the next database of the same name | The test of a reused name sent only new requests, after a new login had refreshed the node's roles |
+| A REVOKE did not reach a request that had begun, however many transactions it held | Every test changed rights between requests |
+| Until its node heard of the change, a dropped role could list and stop the sessions of a new role with its name on other nodes | Grants were tied to the role's identity and tested. Sessions were matched by name |

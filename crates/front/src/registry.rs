@@ -18,7 +18,7 @@ use values::{Result, SqlError, SqlState, fail};
 
 use crate::{
     Cancel,
-    roles::{ADMINISTRATOR, Role},
+    roles::{ADMINISTRATOR, Role, RoleId},
 };
 
 /// A tenth of the seats are kept for the administrator, but no more than this.
@@ -68,8 +68,8 @@ pub struct Seat<'a> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Inquiry {
     Count { role: String, database: String },
-    List { role: Option<String> },
-    Signal { role: Option<String>, signals: Vec<(u32, Signal)> },
+    List { role: Option<RoleId> },
+    Signal { role: Option<RoleId>, signals: Vec<(u32, Signal)> },
 }
 
 /// The answer to an [`Inquiry`], with only the part that it asked for.
@@ -197,8 +197,9 @@ impl Registry {
 
     /// `node` is this one's name.
     pub fn answer(&self, inquiry: &Inquiry, node: &Arc<str>) -> Report {
-        let is_of =
-            |line: &Line, role: &Option<String>| role.as_ref().is_none_or(|role| **role == *line.role);
+        let is_of = |line: &Line, role: &Option<RoleId>| {
+            role.as_ref().is_none_or(|role| *role.name == *line.role && role.identity == line.identity)
+        };
         let (seated, mut report) = (self.seated.lock(), Report::default());
         match inquiry {
             Inquiry::Count { role, database } => {

@@ -53,6 +53,8 @@ impl Image {
                 pages.map_err(io::Error::other)?.iter().map(|page| &page[..]).collect::<Vec<_>>().concat();
             if let Some(header) = header.take() {
                 bytes[..HEADER_SIZE].copy_from_slice(&header);
+                // SQLite's file format asks for zeros here.
+                bytes[crate::image::IDENTITY].fill(0);
             }
             out.write_all(&bytes).await?;
         }

@@ -4,9 +4,12 @@
 //! into the file**, with zeros if SQLite skipped it. So nothing left beyond the end, in the dirty
 //! pages or in a snapshot, can ever be read again, and a truncation is only a smaller page count.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use bucket::envelope::Corrupt;
@@ -32,6 +35,9 @@ impl Generation {
         Self(NEXT.fetch_add(1, Ordering::Relaxed))
     }
 }
+
+/// Where the header holds [`Image::identity`]. SQLite reserves these bytes, and neither reads nor changes them.
+pub(crate) const IDENTITY: Range<usize> = 72..80;
 
 /// One immutable version of a database file: a snapshot, and the pages changed since. Cloning is
 /// cheap, and a clone keeps its snapshot's objects from being collected.
@@ -66,6 +72,18 @@ impl Image {
     /// SQLite's 100-byte file header, always at hand. `None` for an empty image.
     pub fn header(&self) -> Option<[u8; HEADER_SIZE]> {
         (!self.is_empty()).then_some(self.0.header)
+    }
+
+    /// A number that the file keeps from its creation on. Zero if it is empty, or was given none.
+    pub fn identity(&self) -> u64 {
+        u64::from_be_bytes(self.0.header[IDENTITY].try_into().expect("eight bytes"))
+    }
+
+    /// The descendant of this image that differs only in its identity.
+    pub fn with_identity(&self, identity: u64) -> Image {
+        let mut version = self.0.successor();
+        version.header[IDENTITY].copy_from_slice(&identity.to_be_bytes());
+        version.into()
     }
 
     /// Memory held by changes that its snapshot lacks. O(1).

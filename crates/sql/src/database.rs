@@ -1,9 +1,13 @@
 //! Creating and dropping the database itself. It looks like a schema, so both words are taken.
+//!
+//! A name can be dropped and given to another merchant while the first still has statements under way.
+//! So each database gets a [`DatabaseId`] when it is created, and a statement can be confined to one.
 
 use std::{borrow::Cow, sync::LazyLock};
 
 use bytes::Bytes;
 use pages::{Image, OnMiss};
+use serde::{Deserialize, Serialize};
 use values::{Result, fail};
 
 use crate::{
@@ -25,6 +29,41 @@ pub const ALWAYS_THERE: &str = "postgres";
 pub const PROBE: &str = "-- exists";
 /// The same for [`Statement::still_absent`].
 pub const STILL_ABSENT: &str = "-- is still absent";
+/// The same for [`Statement::identify`].
+pub const IDENTIFY: &str = "-- which one";
+
+/// Tells a database from every other that has had its name, or will. It is a random number in the file's header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseId(u64);
+
+impl DatabaseId {
+    /// Stands for a database that does not exist, and for `postgres`, which was never created.
+    pub const NONE: Self = Self(0);
+
+    /// Reads the answer to [`Statement::identify`].
+    pub fn from_answer(answer: &Answer) -> Self {
+        Self(answer.count)
+    }
+
+    fn of(image: &Image) -> Self {
+        Self(if image.is_empty() { 0 } else { image.identity() })
+    }
+}
+
+/// Refuses a statement that is confined to another database than the one in `image`. The error is the same
+/// whether the name is free or in use again, so a removed merchant does not learn of its successor.
+pub fn check_identity(image: &Image, name: &str, statement: &Statement) -> Result<()> {
+    match statement.confined_to {
+        None => Ok(()),
+        Some(id) if id == DatabaseId::of(image) => Ok(()),
+        Some(DatabaseId::NONE) => created_meanwhile(name),
+        Some(_) => fail!(INSUFFICIENT_PRIVILEGE, "permission denied for database {name}"),
+    }
+}
+
+fn created_meanwhile<T>(name: &str) -> Result<T> {
+    fail!(RETRY, "the transaction was not committed: database \"{name}\" was created meanwhile")
+}
 
 /// What turns an empty image into a new database.
 ///
@@ -75,12 +114,16 @@ pub struct Management {
     cascade: bool,
     read_only: bool,
     may_create: bool,
+    /// A probe that asks which database it is, and not only whether there is one.
+    identifies: bool,
+    /// For a database that it creates. It comes from the statement's seed, so a replay gives the same.
+    new_id: DatabaseId,
 }
 
 impl Management {
     pub fn is(statement: &Statement) -> bool {
         let text = statement.template.as_bytes();
-        if text == PROBE.as_bytes() || text == STILL_ABSENT.as_bytes() {
+        if [PROBE, STILL_ABSENT, IDENTIFY].contains(&&*statement.template) {
             return true;
         }
         let starts = |text: &[u8], word: &[u8]| {
@@ -96,7 +139,7 @@ impl Management {
 
     pub fn parse(statement: &Statement) -> Result<Self> {
         let Managed { command, lenient, cascade } = match &*statement.template {
-            PROBE => Managed { command: Command::Select, lenient: true, cascade: false },
+            PROBE | IDENTIFY => Managed { command: Command::Select, lenient: true, cascade: false },
             STILL_ABSENT => Managed { command: Command::Select, lenient: false, cascade: false },
             template => syntax::read(template, define::read::database)?,
         };
@@ -106,18 +149,25 @@ impl Management {
             cascade,
             read_only: statement.read_only,
             may_create: statement.creates_database() || statement.naming.reached == Reached::Directly,
+            identifies: *statement.template == *IDENTIFY,
+            new_id: DatabaseId(statement.seed.max(1)),
         })
     }
 
     pub fn apply(&self, image: &mut Image, name: &str, holds_objects: bool) -> Result<Answer> {
         let exists = !image.is_empty() || name == ALWAYS_THERE;
         match (self.command, exists) {
-            (Command::Select, true) if !self.lenient => {
-                fail!(RETRY, "the transaction was not committed: database \"{name}\" was created meanwhile")
+            (Command::Select, true) if self.identifies => {
+                return Ok(Answer::counted(self.command, DatabaseId::of(image).0));
             }
+            (_, false) if self.identifies => fail!(UNKNOWN_DATABASE, "database \"{name}\" does not exist"),
+            (Command::Select, true) if !self.lenient => return created_meanwhile(name),
             (Command::Select, _) => return Ok(Answer::counted(self.command, exists.into())),
             _ if self.read_only => return Err(crate::transaction::read_only(self.command)),
-            (Command::Create(_), false) if self.may_create => create(image),
+            (Command::Create(_), false) if self.may_create => {
+                create(image);
+                *image = image.with_identity(self.new_id.0);
+            }
             (Command::Create(_), false) => fail!(UNKNOWN_DATABASE, "database \"{name}\" does not exist"),
             (Command::Create(_), true) | (_, false) if self.lenient => {}
             (Command::Create(Object::Schema), true) => {

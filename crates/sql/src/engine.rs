@@ -132,6 +132,9 @@ impl Engine {
         statement: &Statement,
         options: &RunOptions,
     ) -> Result<Result<Description, SqlError>, Stop> {
+        if let Err(error) = database::check_identity(image, options.database, statement) {
+            return Ok(Err(error));
+        }
         if Management::is(statement) {
             return Ok(Management::parse(statement).map(|_| Description::new(Vec::new(), None)));
         }
@@ -190,7 +193,8 @@ pub fn check_syntax(template: Arc<str>) -> Result<(), SqlError> {
     error.filter(|error| error.state == SqlState::SYNTAX_ERROR).map_or(Ok(()), Err)
 }
 
-/// Creating or dropping the database replaces its file, so it parts the statements around it.
+/// Creating or dropping the database replaces its file, so it parts the statements around it. So does a
+/// statement that is confined to another database: those before it are answered, and then it fails.
 fn run(
     worker: &mut Worker,
     image: &Image,
@@ -202,12 +206,16 @@ fn run(
     let mut image = image.clone();
     let mut rest = statements;
     loop {
+        let check = |statement: &Statement| database::check_identity(&image, options.database, statement);
+        let end = rest.iter().position(|statement| check(statement).is_err() || Management::is(statement));
         let ordinary;
-        (ordinary, rest) = rest.split_at(rest.iter().position(|s| Management::is(s)).unwrap_or(rest.len()));
+        (ordinary, rest) = rest.split_at(end.unwrap_or(rest.len()));
         let last = options.last && rest.is_empty();
-        let management = rest.split_off_first().map(|statement| Management::parse(statement));
+        let management = rest
+            .split_off_first()
+            .map(|statement| check(statement).and_then(|()| Management::parse(statement)));
         let mut holds_objects = false;
-        if !ordinary.is_empty() || (!image.is_empty() && (last || management.is_some())) {
+        if !ordinary.is_empty() || (!image.is_empty() && (last || matches!(management, Some(Ok(_))))) {
             let is_missing = database::is_missing(&image, options.database);
             let before = match database::existing(&image, options.database, ordinary) {
                 Ok(before) => before,

@@ -42,7 +42,7 @@ mod worker;
 
 pub use account::{Pool, Reservation};
 pub use answer::{Answer, Column, Command, Description, Object, Row};
-pub use database::ALWAYS_THERE;
+pub use database::{ALWAYS_THERE, DatabaseId};
 pub use engine::{Engine, Run, RunOptions, Stop, check_syntax};
 pub use limits::{Limits, writes_too_much};
 pub use naming::{Naming, PUBLIC, Reached, SessionNames};

@@ -27,7 +27,7 @@ use values::{Env, Type, Value};
 
 use crate::{
     Answer, Naming, Shortage,
-    database::{PROBE, STILL_ABSENT},
+    database::{DatabaseId, IDENTIFY, PROBE, STILL_ABSENT},
     sequence::Grants,
 };
 
@@ -50,6 +50,9 @@ pub struct Statement {
     /// `None` stands for the defaults.
     pub settings: Option<Arc<Settings>>,
     pub naming: Naming,
+    /// The one database that its sender's grant is for. On any other of that name it fails before it is
+    /// planned, in a replay too. `None` if the sender may use whichever database has the name.
+    pub confined_to: Option<DatabaseId>,
     /// Inside a READ ONLY transaction, where a write is error 25006.
     pub read_only: bool,
     pub result_formats: Formats,
@@ -136,6 +139,7 @@ impl Statement {
             seed: 0,
             settings: None,
             naming: Naming::default(),
+            confined_to: None,
             read_only: false,
             result_formats: Formats::All(Format::Text),
             expected_columns: None,
@@ -158,6 +162,11 @@ impl Statement {
     /// Asks whether the database exists, and counts 1 if it does.
     pub fn probe() -> Self {
         Self::new(PROBE.into(), Arguments::default(), Effect::Read)
+    }
+
+    /// Asks for the database's [`DatabaseId`]. Fails with 3D000 if it does not exist.
+    pub fn identify() -> Self {
+        Self::new(IDENTIFY.into(), Arguments::default(), Effect::Read)
     }
 
     /// Fails with 40001 if the database exists. It is for a transaction that was planned on its absence.

@@ -74,7 +74,8 @@ impl<'a> Transaction<'a> {
         for statement in statements {
             let answer = self.statement(statement).map_err(|error| self.explain(error, statement));
             let mut context = self.connection.context();
-            if let Some(shortage) = context.counters.end(answers.len(), drawn) {
+            if let Some(mut shortage) = context.counters.end(answers.len(), drawn) {
+                shortage.confined_to = statement.confined_to;
                 context.stop = Some(Stop::Short(answers.len(), shortage));
                 fail!(CANCELED, "the run was stopped");
             }

@@ -9,6 +9,7 @@ mod loading;
 mod membership;
 mod memory;
 mod observing;
+mod reused_names;
 mod strangers;
 mod support;
 mod surroundings;

@@ -22,7 +22,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{Notify, SetOnce};
 use values::{Result, fail};
 
-use super::{ROLES_DATABASE, Role, Stored, store};
+use super::{ROLES_DATABASE, Role, Stored, grant::Resolved, store};
 use crate::{Backend, quota::Quota, registry::Registry};
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
@@ -47,6 +47,7 @@ pub struct Roles {
     state: Mutex<State>,
     /// What is set for every role, by database.
     databases: RwLock<Map<String, Stored>>,
+    pub(super) resolved: Mutex<Resolved>,
     wake: Notify,
     /// Each change takes the lock that a REVOKE needs, so a role may not make its own without end.
     own_changes: Mutex<Quota<Arc<str>>>,
@@ -100,6 +101,7 @@ impl Roles {
             statement_bytes,
             state: Mutex::default(),
             databases: RwLock::default(),
+            resolved: Mutex::default(),
             wake: Notify::new(),
             own_changes: Mutex::new(Quota::new(100, Duration::from_secs(1))),
             has_databases: AtomicBool::new(false),

@@ -2,14 +2,18 @@
 //!
 //! Roles, grants and stored settings are rows of a reserved database, so they are in the bucket and
 //! change in transactions like anything else. [`store`] has the SQL, [`cache`] keeps a node's copy
-//! fresh, and [`Access`] is one session's view of it.
+//! fresh, and [`Access`] is one session's view of it. A right on one database is a [`grant`], which does
+//! not pass to the next database of that name.
 
 mod cache;
+mod grant;
 pub mod store;
 
 use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc, time::Duration};
 
 pub use cache::{Hold, Roles};
+use grant::Grant;
+use serde::{Deserialize, Serialize};
 use sql::{
     Effect, Limits,
     scan::{Query, Right, RoleAction, RoleChange},
@@ -36,9 +40,17 @@ pub struct Role {
     pub identity: String,
     pub may_log_in: bool,
     pub verifier: Option<Verifier>,
-    grants: BTreeMap<String, Right>,
+    grants: BTreeMap<String, Grant>,
     /// By database.
     settings: BTreeMap<String, Stored>,
+}
+
+/// One role, and no earlier or later one of the same name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoleId {
+    pub name: String,
+    /// See [`Role::identity`].
+    pub identity: String,
 }
 
 /// What ALTER ROLE or ALTER DATABASE has set for one role, one database, or the pair.
@@ -84,8 +96,9 @@ impl<'a> Access<'a> {
     }
 
     /// The role whose sessions it may see and stop. `None` for all.
-    pub fn only_role(&self) -> Option<String> {
-        (!self.is_administrator()).then(|| self.role.name.to_string())
+    pub fn only_role(&self) -> Option<RoleId> {
+        let id = || RoleId { name: self.role.name.to_string(), identity: self.identity.clone() };
+        (!self.is_administrator()).then(id)
     }
 
     /// Whether a request must wait for [`Access::confirm`]. The administrator's rights never change,
@@ -109,13 +122,13 @@ impl<'a> Access<'a> {
     }
 
     fn right(&self, database: &str) -> Option<Right> {
-        let grants = &self.role.grants;
+        let granted = |database| self.role.grants.get(database).map(|grant| grant.right);
         match (self.is_administrator(), database.starts_with("pg_")) {
             (true, false) => Some(Right::Write),
             (true, true) => Some(Right::Read),
             // These may be the grants of a new role with the same name.
             (false, _) if self.role.identity != self.identity => None,
-            (false, false) => grants.get(database).max(grants.get(ALL)).copied(),
+            (false, false) => granted(database).max(granted(ALL)),
             (false, true) => None,
         }
     }
@@ -158,7 +171,7 @@ impl<'a> Access<'a> {
 
     /// For `pg_roles`, with whether it may log in and its connection limit. `None` if it may learn of all.
     pub fn only_visible_role(&self) -> Option<(String, bool, i32)> {
-        Some((self.only_role()?, self.role.may_log_in, in_catalog(self.connection_limits().of_role)))
+        Some((self.only_role()?.name, self.role.may_log_in, in_catalog(self.connection_limits().of_role)))
     }
 
     /// For `pg_database`. It is the limit that this node enforces, and no part of a transaction.

@@ -12,7 +12,7 @@ use sql::{
 };
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{ADMINISTRATOR, ALL, Access, ROLES_DATABASE, Role, Stored};
+use super::{ADMINISTRATOR, ALL, Access, Grant, ROLES_DATABASE, Role, Stored};
 use crate::{
     Backend, Cancel, Ending, Routed, Terms, Transaction, audit::Change, limits::Limit, scram::Verifier,
 };
@@ -21,6 +21,7 @@ const EVERY_ROLE: &str = RoleChange::EVERY_ROLE;
 
 /// The empty name stands for all roles or all databases. A ceiling is a limit that the administrator
 /// set, and is a row apart from the role's own choice, so that the role can neither replace nor reset it.
+/// A grant's `since` is the generation that made it, which tells it from an earlier one on the same name.
 const TABLES: [&str; 9] = [
     "CREATE TABLE IF NOT EXISTS generation (id integer PRIMARY KEY, number bigint NOT NULL)",
     "INSERT INTO generation VALUES (1, 0) ON CONFLICT DO NOTHING",
@@ -30,7 +31,7 @@ const TABLES: [&str; 9] = [
     "CREATE TABLE IF NOT EXISTS roles (name text PRIMARY KEY, identity text NOT NULL, \
      may_log_in boolean NOT NULL DEFAULT false, verifier text, settings bigint CHECK (settings <= 64))",
     "CREATE TABLE IF NOT EXISTS grants (role text REFERENCES roles ON DELETE CASCADE, database text, \
-     writes boolean NOT NULL, PRIMARY KEY (role, database))",
+     writes boolean NOT NULL, since bigint NOT NULL, PRIMARY KEY (role, database))",
     "CREATE INDEX IF NOT EXISTS grants_by_database ON grants (database)",
     "CREATE TABLE IF NOT EXISTS settings (role text, database text, name text, is_ceiling boolean, \
      value text NOT NULL, PRIMARY KEY (role, database, name, is_ceiling))",
@@ -56,7 +57,7 @@ pub(super) async fn read(
         LEFT JOIN settings s ON c.role = '' AND s.role = c.role AND s.database = c.database WHERE c.number > $1";
     const OF_ROLE: [&str; 3] = [
         "SELECT identity, may_log_in, verifier FROM roles WHERE name = $1",
-        "SELECT database, writes FROM grants WHERE role = $1",
+        "SELECT database, writes, since FROM grants WHERE role = $1",
         "SELECT database, name, value, is_ceiling FROM settings WHERE role = $1",
     ];
     let of_roles = names.iter().flat_map(|name| OF_ROLE.map(|query| statement(Effect::Read, query, &[name])));
@@ -87,7 +88,9 @@ fn role(name: &Arc<str>, [row, grants, settings]: &[Answer; 3]) -> Role {
         role.verifier = Verifier::parse(&verifier);
     }
     let right = |writes| if writes == "t" { Right::Write } else { Right::Read };
-    role.grants = rows(grants).map(|[database, writes]| (database, right(writes))).collect();
+    for [database, writes, since] in rows(grants) {
+        role.grants.insert(database, Grant::new(right(writes), since.parse().unwrap_or(0)));
+    }
     for [database, name, value, is_ceiling] in rows(settings) {
         role.settings.entry(database).or_default().add(name, value, is_ceiling == "t");
     }
@@ -214,7 +217,7 @@ pub fn changing(host: &Host, by: &Access, RoleChange { role, action }: &RoleChan
             write("DELETE FROM settings WHERE role = $1", &[role]),
         ],
         RoleAction::Grant { database, right } => vec![write(
-            "INSERT INTO grants VALUES ($1, $2, $3) \
+            "INSERT INTO grants VALUES ($1, $2, $3, (SELECT number FROM generation)) \
              ON CONFLICT (role, database) DO UPDATE SET writes = grants.writes OR excluded.writes",
             &[role, database.as_deref().unwrap_or(ALL), flag(*right == Right::Write)],
         )],

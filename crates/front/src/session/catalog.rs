@@ -92,7 +92,12 @@ impl<B: Backend> Session<'_, B> {
             }
         }
         let mut names = self.databases(among, beside).await?;
-        names.retain(|name| !name.starts_with("pg_"));
+        if self.access.only_databases().is_some() {
+            // A name that is in the list may be another merchant's by now. If so, its grant has gone.
+            self.access.confirm().await?;
+            self.access.renew();
+        }
+        names.retain(|name| !name.starts_with("pg_") && self.access.check_reading(name).is_ok());
         Ok(names)
     }
 

@@ -6,14 +6,14 @@
 use std::sync::Arc;
 
 use sql::{
-    Arguments, Column, Formats,
+    Arguments, Column, DatabaseId, Formats,
     scan::{Copy, Direction, Query},
 };
 use values::{Result, SqlError, fail};
 
 use super::{Origin, Session, TEXT, fairness::TURN, pending::Reply};
 use crate::{
-    Backend,
+    Backend, Routed,
     copy::{Reader, field_format},
     wire::Frame,
 };
@@ -26,6 +26,8 @@ const PIECE_BYTES: usize = 64 << 10;
 
 pub struct CopyIn {
     database: Arc<str>,
+    /// As it was when the COPY began, which may be long before its rows are sent on.
+    confined_to: Option<DatabaseId>,
     query: Query,
     /// The fingerprint of the columns to be filled.
     columns: u64,
@@ -58,14 +60,17 @@ impl<B: Backend> Session<'_, B> {
         };
         self.run_pending().await?;
         let statement = self.statement(query, Arguments::default(), TEXT);
-        let described = self.describe_statement(Some(database.clone()), statement).await?;
+        let routed = self.routed(database.clone(), statement).await?;
+        let confined_to = routed.statement.confined_to;
+        let described = self.describe_routed(routed).await?;
         if self.is_read_only() {
             fail!(READ_ONLY_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
         }
         self.replies.copy_in(format, described.parameters.len());
         let columns = Column::fingerprint(described.columns.as_deref().unwrap_or_default());
         let (reader, origin) = (Reader::new(options.clone(), described.parameters), self.position.origin);
-        self.copying = Some(Box::new(CopyIn { database, query: query.clone(), columns, reader, origin }));
+        self.copying =
+            Some(Box::new(CopyIn { database, confined_to, query: query.clone(), columns, reader, origin }));
         Ok(())
     }
 
@@ -99,8 +104,9 @@ impl<B: Backend> Session<'_, B> {
 
     fn defer_rows(&mut self, copy: &CopyIn, fields: Arguments) -> Result<()> {
         let mut statement = self.statement(&copy.query, fields, TEXT);
-        statement.expected_columns = Some(copy.columns);
-        self.defer(self.routed(copy.database.clone(), statement), Reply::Silent)
+        (statement.expected_columns, statement.confined_to) = (Some(copy.columns), copy.confined_to);
+        let (database, terms) = (copy.database.clone(), self.terms(&copy.database));
+        self.defer(Routed { database, statement, terms }, Reply::Silent)
     }
 
     /// Rows that do not fit are the client's mistake only if our description of the table was up to date.

@@ -20,7 +20,7 @@ use super::{
     prepared::{Prepared, zone},
 };
 use crate::{
-    Backend, Transaction, UNCOUNTED_BYTES,
+    Backend, Routed, Transaction, UNCOUNTED_BYTES,
     limits::Limit,
     wire::{Bind, Fields, Frame, Object},
 };
@@ -286,8 +286,12 @@ impl<B: Backend> Session<'_, B> {
         statement: Statement,
     ) -> Result<Description> {
         let Some(database) = database else { return Box::pin(self.describe_locally(statement)).await };
-        let time_limit = self.timeout(Limit::StatementTimeout, &database);
-        let routed = self.routed(database, statement);
+        let routed = self.routed(database, statement).await?;
+        self.describe_routed(routed).await
+    }
+
+    pub(super) async fn describe_routed(&mut self, routed: Routed) -> Result<Description> {
+        let time_limit = self.timeout(Limit::StatementTimeout, &routed.database);
         let describe = pin!(async {
             match &mut self.block.interactive {
                 Some(transaction) => transaction.describe(routed, &self.cancel).await,

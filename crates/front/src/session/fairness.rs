@@ -5,13 +5,13 @@ use std::{cell::RefCell, collections::BTreeSet, future::poll_fn, pin::pin, sync:
 
 use host::Debts;
 use sql::{
-    ALWAYS_THERE, Engine, RunOptions, Statement, Stop,
+    ALWAYS_THERE, Engine, RunOptions, Stop,
     scan::{Control, Scanned, Scanner},
 };
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{Session, local::stopped, transaction::Status};
-use crate::{Backend, Front, Routed, Terms, UNCOUNTED_BYTES, link::Link, watch::give_way};
+use crate::{Backend, Front, Terms, UNCOUNTED_BYTES, link::Link, watch::give_way};
 
 /// Statements, of about a microsecond each, that a session handles before others get their turn.
 pub const TURN: u32 = 256;
@@ -54,10 +54,6 @@ fn scan_and_measure(
 impl<B: Backend> Session<'_, B> {
     pub(super) fn terms(&self, database: &str) -> Terms {
         self.access.terms(database, &self.settings.current.limits)
-    }
-
-    pub(super) fn routed(&self, database: Arc<str>, statement: Statement) -> Routed {
-        Routed { terms: self.terms(&database), database, statement }
     }
 
     /// Whose share the session's own work draws on.
@@ -198,6 +194,7 @@ impl<B: Backend> Session<'_, B> {
     /// As [`Session::spend`], for a message about a statement. A BEGIN is let through, and the next statement
     /// is refused instead. Otherwise those that were sent ahead would find no block, and would commit one by one.
     pub(super) async fn spend_on(&mut self, statement: Option<&Scanned>, work: u32) -> Result<()> {
+        self.keep_rights_fresh().await;
         let opens_block = matches!(
             (statement, &self.block.status),
             (Some(Scanned::Control(Control::Begin { .. })), Status::Idle)

@@ -11,6 +11,7 @@
 
 mod activity;
 mod administer;
+mod authority;
 mod catalog;
 mod control;
 mod copying;
@@ -251,18 +252,6 @@ impl<'a, B: Backend> Session<'a, B> {
         }
     }
 
-    async fn check_role(&mut self) -> Result<(), Closed> {
-        if std::mem::take(&mut self.has_changed_settings) {
-            Box::pin(self.front.roles.catch_up()).await;
-        }
-        self.unchecked =
-            if self.access.is_stale() { Box::pin(self.access.confirm()).await.err() } else { None };
-        if self.access.renew() {
-            self.seat.line.check_against(&self.access.role);
-        }
-        self.seat.line.ended.get().map_or(Ok(()), |why| Err(why.clone().into()))
-    }
-
     /// Handles whole messages until there are replies to send, and returns how many bytes it took.
     async fn feed(&mut self, input: &[u8]) -> usize {
         (self.position.next, self.waited, self.spent) = (0, false, 0);
@@ -431,10 +420,6 @@ impl<'a, B: Backend> Session<'a, B> {
         Ok(Some(database.clone()))
     }
 
-    fn check_access(&self, check: impl FnOnce(&Access) -> Result<()>) -> Result<()> {
-        self.unchecked.clone().map_or_else(|| check(&self.access), Err)
-    }
-
     fn statement(&mut self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
         let mut statement = Statement::new(query.template.clone(), arguments, self.effect(query));
         statement.naming = self.naming(query);
@@ -470,7 +455,8 @@ impl<'a, B: Backend> Session<'a, B> {
                 }
                 self.pending.changes_schema |= query.may_change_schema;
                 self.make_room(statement.size_in_bytes()).await?;
-                self.defer(self.routed(database, statement), reply)
+                let routed = self.routed(database, statement).await?;
+                self.defer(routed, reply)
             }
             None if query.names.concern_only_sessions() => {
                 Box::pin(self.consult_sessions(statement, query, reply)).await

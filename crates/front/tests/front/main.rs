@@ -7,6 +7,7 @@ mod fuzz;
 mod greed;
 mod limits;
 mod model;
+mod reused_names;
 mod roles;
 mod schemas;
 mod scripts;

@@ -10,7 +10,7 @@ use std::mem::discriminant;
 use serde::{Deserialize, Serialize};
 
 use super::{Counter, call};
-use crate::{Answer, Statement, catalog::Id};
+use crate::{Answer, DatabaseId, Statement, catalog::Id};
 
 /// Where a counter stands: its last value, and whether that has been given out.
 pub(super) type Position = (i64, bool);
@@ -23,6 +23,8 @@ pub struct Shortage {
     /// How many calls in a row it is for.
     calls: u32,
     want: Want,
+    /// That of the statement. The reservation runs on the newest version, which may be of another database.
+    pub(crate) confined_to: Option<DatabaseId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,7 +53,7 @@ impl Shortage {
                 call("SELECT WHERE bucketbound_set($1, $2, $3)", &[life, last, called.into()])
             }
         };
-        Statement { seed, ..statement }
+        Statement { seed, confined_to: self.confined_to, ..statement }
     }
 
     /// A query that gives a row if the image has a ceiling over all that was `reserved`.
@@ -166,7 +168,13 @@ impl Lack {
     /// Notes a call that had no grant, and says whether it was the first.
     pub(super) fn note(&mut self, counter: &Counter, want: Want) -> bool {
         let Some(shortage) = &mut self.shortage else {
-            self.shortage = Some(Shortage { sequence: counter.sequence, life: counter.life, calls: 1, want });
+            self.shortage = Some(Shortage {
+                sequence: counter.sequence,
+                life: counter.life,
+                calls: 1,
+                want,
+                confined_to: None,
+            });
             return true;
         };
         let is_same = shortage.sequence == counter.sequence;

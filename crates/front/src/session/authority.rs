@@ -1,0 +1,50 @@
+//! Keeps a session's rights fresh, and ties each statement to the database that they are for.
+
+use std::{pin::pin, sync::Arc};
+
+use sql::Statement;
+use values::Result;
+
+use super::Session;
+use crate::{Backend, Routed, limits::Limit, link::Closed, roles::Access};
+
+impl<B: Backend> Session<'_, B> {
+    /// Runs whenever the client's messages arrive.
+    pub(super) async fn check_role(&mut self) -> Result<(), Closed> {
+        if std::mem::take(&mut self.has_changed_settings) {
+            Box::pin(self.front.roles.catch_up()).await;
+        }
+        self.unchecked = None;
+        self.keep_rights_fresh().await;
+        self.seat.line.ended.get().map_or(Ok(()), |why| Err(why.clone().into()))
+    }
+
+    /// Runs before each statement too, since one request can hold many transactions and last for hours.
+    pub(super) async fn keep_rights_fresh(&mut self) {
+        if self.unchecked.is_none() && self.access.is_stale() {
+            self.unchecked = Box::pin(self.access.confirm()).await.err();
+        }
+        if self.access.renew() {
+            self.seat.line.check_against(&self.access.role);
+        }
+    }
+
+    pub(super) fn check_access(&self, check: impl FnOnce(&Access) -> Result<()>) -> Result<()> {
+        self.unchecked.clone().map_or_else(|| check(&self.access), Err)
+    }
+
+    /// Readies a client's statement for the backend, confined to the database that its role was granted.
+    pub(super) async fn routed(&mut self, database: Arc<str>, statement: Statement) -> Result<Routed> {
+        let mut routed = Routed { terms: self.terms(&database), database, statement };
+        if !self.access.confine(&routed.database, &mut routed.statement)? {
+            Box::pin(self.resolve_grant(&mut routed)).await?;
+        }
+        Ok(routed)
+    }
+
+    async fn resolve_grant(&mut self, routed: &mut Routed) -> Result<()> {
+        let limit = self.timeout(Limit::StatementTimeout, &routed.database);
+        let resolve = pin!(self.access.resolve(&mut self.backend, routed, &self.cancel));
+        self.watch.limit(limit, &self.cancel, resolve).await
+    }
+}
