@@ -21,6 +21,7 @@ pub struct NodeStatus {
     pub transactions_per_second: u32,
     pub log_lag_ms: u64,
     pub dirty_bytes: usize,
+    /// The open shards that hold a database.
     pub shards: usize,
     /// Busiest first.
     pub busiest: Vec<ShardStatus>,
@@ -58,7 +59,9 @@ impl Life {
     }
 
     pub fn status(&self, most_shards: usize) -> NodeStatus {
-        let (now, shards) = (self.host.now(), self.owner.shards.all());
+        let (now, mut shards) = (self.host.now(), self.owner.shards.all());
+        // A shard stays open when its database is dropped, or was never created.
+        shards.retain(|shard| !shard.state.lock().history.tip_state().is_empty());
         let mut in_doubt = self.verdicts.in_doubt();
         in_doubt.sort_unstable_by_key(|&(_, waited)| Reverse(waited));
         let doubt = |(txn, waited): &(TxnId, Duration)| Doubt {

@@ -48,6 +48,14 @@ async fn status_and_the_views_agree_on_who_owns_what_and_only_the_administrator_
     for number in 0..9 {
         insist(&mut admin, &format!("CREATE DATABASE m{number}; CREATE TABLE m{number}.t (n INT)")).await?;
     }
+    // Nodes hold these two names open, but neither is a database.
+    for emptying in ["CREATE DATABASE gone", "DROP DATABASE gone", "DROP DATABASE IF EXISTS never"] {
+        insist(&mut admin, emptying).await?;
+    }
+    assert_eq!(
+        rows(&mut admin, "SELECT name FROM pg_cluster.databases WHERE name NOT LIKE 'm_'").await?,
+        "[]"
+    );
     let busiest = "SELECT name FROM pg_cluster.databases WHERE transactions_per_second > 3";
     // It must still be busy when `status` looks, however long that takes.
     let mut writer = connect(&cluster, 0).await?;

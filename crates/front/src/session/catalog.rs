@@ -50,7 +50,8 @@ impl<B: Backend> Session<'_, B> {
         Ok(database)
     }
 
-    /// Gives a statement that will run on `database` the rows of `pg_database` and `pg_roles`, if it reads them.
+    /// Gives a statement that will run on `database` what it reads of other databases and of roles:
+    /// the rows of `pg_database` and `pg_roles`, and which entries of the search path exist.
     pub(super) async fn supply_catalogs(
         &mut self,
         query: &Query,
@@ -63,12 +64,21 @@ impl<B: Backend> Session<'_, B> {
         if query.names.lists_databases {
             let only = match &query.names.subject {
                 Subject::Database(name) => control::operand(name, &statement.arguments).ok().map(Arc::from),
-                Subject::OwnDatabase => Some(database.clone()),
+                Subject::OwnDatabase => Some(self.own.clone()),
                 _ => None,
             };
-            let names = self.visible_databases(only, database).await?;
+            let names = self.visible_databases(only.map(|name| vec![name]), database).await?;
             statement.databases =
                 Some(names.into_iter().map(|name| self.access.with_connection_limit(name)).collect());
+        }
+        if let Some(session) = statement.naming.session.as_mut().filter(|_| query.names.lists_search_path) {
+            let needs_no_check =
+                |name: &str| [PUBLIC, "pg_catalog", "information_schema", database].contains(&name);
+            let others = session.path.iter().filter(|name| !needs_no_check(name));
+            let found = self
+                .visible_databases(Some(others.map(|name| name.as_str().into()).collect()), database)
+                .await?;
+            session.path.retain(|name| needs_no_check(name) || found.contains(name));
         }
         Ok(())
     }
@@ -81,12 +91,16 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Asks for the whole list only if neither the query nor the role narrows it.
-    async fn visible_databases(&mut self, only: Option<Arc<str>>, beside: &Arc<str>) -> Result<Vec<String>> {
+    async fn visible_databases(
+        &mut self,
+        only: Option<Vec<Arc<str>>>,
+        beside: &Arc<str>,
+    ) -> Result<Vec<String>> {
         let granted = || Some(self.access.only_databases()?.into_iter().map(Arc::from).collect());
-        let mut among: Option<Vec<Arc<str>>> = only.map(|name| vec![name]).or_else(granted);
+        let mut among = only.or_else(granted);
         if let Some(among) = &mut among {
             among.retain(|name| !name.starts_with("pg_") && self.access.check_reading(name).is_ok());
-            // The statement itself fails if its own database is not there.
+            // The statement finds out for itself whether its own database exists, and lists it only if so.
             if among.iter().all(|name| name == beside) {
                 return Ok(among.iter().map(ToString::to_string).collect());
             }

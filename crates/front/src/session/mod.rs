@@ -444,7 +444,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.reads_only_catalog() {
                     database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
                 }
-                if query.names.lists_databases || query.names.lists_roles {
+                if query.names.lists_databases || query.names.lists_roles || query.names.lists_search_path {
                     Box::pin(self.supply_catalogs(query, &mut statement, &database)).await?;
                 }
                 if query.manages_database && !statement.read_only {

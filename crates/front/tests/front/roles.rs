@@ -202,3 +202,53 @@ async fn a_database_or_role_keeps_its_oid_whatever_else_is_listed() {
     let by_name = ask(&administrator, "SELECT oid FROM pg_database WHERE datname = 'theirs'").await;
     assert_eq!(before.split(',').next(), Some(&*by_name));
 }
+
+/// A statement whose search path leads to a missing database runs on an empty stand-in, and does not fail.
+#[tokio::test]
+async fn no_catalog_lists_a_database_only_because_it_is_on_the_search_path() {
+    const QUESTIONS: &[&str] = &[
+        "SELECT datname FROM pg_database WHERE datname = 'DB'",
+        "SELECT datname FROM pg_database WHERE datname LIKE 'DB'",
+        "SELECT nspname FROM pg_namespace WHERE nspname = 'DB'",
+        "SELECT nspname FROM pg_namespace WHERE nspname LIKE 'DB'",
+        "SELECT schema_name FROM information_schema.schemata WHERE schema_name = 'DB'",
+        "SELECT schema_name FROM information_schema.schemata WHERE schema_name LIKE 'DB'",
+        "SELECT current_schema()",
+        "SELECT unnest(current_schemas(false))",
+    ];
+    let (_server, administrator) = platform().await;
+    for (change, name, expected) in [
+        ("", "mine", "mine"),
+        ("DROP DATABASE mine", "mine", ""),
+        ("", "never", ""),
+        ("BEGIN; CREATE DATABASE fresh", "fresh", "fresh"),
+        ("DROP DATABASE fresh", "fresh", ""),
+    ] {
+        assert_eq!(ask(&administrator, &format!("SET search_path = {name}; {change}")).await, "");
+        for question in QUESTIONS.iter().map(|question| question.replace("DB", name)) {
+            assert_eq!(ask(&administrator, &question).await, expected, "{question}, after {change:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_rest_of_the_search_path_counts_only_where_it_exists_and_may_be_read() {
+    let (server, administrator) = platform().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let schemas = "SET search_path = mine, never, theirs, public; SELECT current_schemas(false)";
+    assert_eq!(ask(&administrator, schemas).await, "{mine,theirs,public}");
+    assert_eq!(ask(&merchant, schemas).await, "{mine,public}");
+    let elsewhere = "SET search_path = never; \
+                     SELECT coalesce(current_schema(), 'none') FROM pg_namespace WHERE nspname = 'mine'";
+    assert_eq!(ask(&administrator, elsewhere).await, "none");
+}
+
+#[tokio::test]
+async fn the_current_database_is_listed_wherever_the_search_path_leads() {
+    let (server, _) = platform().await;
+    let administrator = log_in(&server, "postgres", "secret", "mine").await.unwrap();
+    for path in ["theirs", "never"] {
+        let own = "SELECT datname FROM pg_database WHERE datname = current_database()";
+        assert_eq!(ask(&administrator, &format!("SET search_path = {path}; {own}")).await, "mine");
+    }
+}

@@ -51,6 +51,8 @@ pub enum Keyword {
     Regclass,
     /// Has a value that depends on the database.
     OfDatabase,
+    /// `current_schema` or `current_schemas`.
+    CurrentSchema,
     BackendPid,
     /// A function that cancels or ends a session.
     Signals,
@@ -104,8 +106,9 @@ impl Keyword {
             b"setval" => Self::Setval,
             b"currval" | b"to_regclass" | b"pg_get_serial_sequence" => Self::ReadsNamed,
             b"regclass" => Self::Regclass,
-            b"current_database" | b"current_catalog" | b"current_schema" | b"current_schemas"
-            | b"lastval" | b"format_type" | b"obj_description" | b"col_description" => Self::OfDatabase,
+            b"current_database" | b"current_catalog" | b"lastval" | b"format_type" | b"obj_description"
+            | b"col_description" => Self::OfDatabase,
+            b"current_schema" | b"current_schemas" => Self::CurrentSchema,
             b"pg_backend_pid" => Self::BackendPid,
             b"pg_cancel_backend" | b"pg_terminate_backend" => Self::Signals,
             [b'p', b'g', b'_', ..] => Self::OfDatabase,

@@ -31,6 +31,8 @@ pub struct Names {
     pub lists_databases: bool,
     /// It reads `pg_roles`.
     pub lists_roles: bool,
+    /// It calls `current_schema` or `current_schemas`, which leave out what does not exist.
+    pub lists_search_path: bool,
     /// It reads `pg_stat_activity`, or signals a session.
     pub lists_sessions: bool,
     pub asks_own_process: bool,
@@ -285,6 +287,7 @@ impl Walk {
         self.writes |= matches!(name, Keyword::Nextval | Keyword::Setval);
         self.sets_sequence |= name == Keyword::Setval;
         self.names.lists_sessions |= name == Keyword::Signals;
+        self.names.lists_search_path |= name == Keyword::CurrentSchema;
         self.names.asks_own_process |= name == Keyword::BackendPid;
         self.names.catalog |= matches!(
             name,
@@ -293,6 +296,7 @@ impl Walk {
                 | Keyword::ReadsNamed
                 | Keyword::Regclass
                 | Keyword::OfDatabase
+                | Keyword::CurrentSchema
         );
     }
 

@@ -157,7 +157,9 @@ pub const TABLES: &[Table] = &[
             datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=1663 datcollate:text=C datctype:text=C
             daticulocale:text datacl:text[]",
         rows: |context| {
-            let names = context.databases.as_deref().unwrap_or_default();
+            // The session leaves it to us to say whether the statement's own database exists.
+            let exists = |(name, _): &&(String, i32)| !context.is_missing || *name != context.database;
+            let names = Vec::from_iter(context.databases.as_deref().unwrap_or_default().iter().filter(exists));
             let oids = oids_of(names.iter().map(|(name, _)| name));
             names.iter().zip(oids).map(|((name, limit), oid)| row![oid: oid, datname: name, datconnlimit: *limit]).collect()
         },
