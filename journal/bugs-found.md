@@ -58,7 +58,7 @@ which we ran with the fix taken out to see it fail.
 | **`nextval` and `setval` were not called** for rows that `OFFSET` skips, or for a subquery's output that nothing reads. `SELECT count(*) FROM (SELECT setval(...)) s` did nothing, and a block of numbers taken with `OFFSET` would have been given out again | Such a query becomes a WITH member, whose outputs SQLite works out in full | The end of `answers/writes.txt`, recorded from PostgreSQL |
 | `statement_timestamp()` and `clock_timestamp()` gave the transaction's time, so the rows of one transaction tied | A statement carries the time at which it came. `clock_timestamp()` is refused | The end of `cases/transactions.sql`, put to PostgreSQL too |
 | **One statement could exhaust a node's memory.** Rows that it held were measured without the digits of their NUMERICs, so the limit of 256 MiB let through millions of copies of `1e131071`, of 54 KB each. `sql` had its own copy of `Value::size`, which lacked that case | The copy is gone | `a_result_that_is_too_large_is_refused` |
-| `?\|`, `?&` and `-` on a long JSON array and a long list of keys took the product of their lengths, and nothing can cancel a function | The bound that `@>` already had | `huge_answers_and_endless_searches_are_errors` |
+| `?\|`, `?&` and `-` on a long JSON array and a long list of keys took the product of their lengths, and nothing can cancel a function | At first the bound that `@>` already had. Now they count their steps | `an_endless_search_ends_with_its_budget` |
 | A sequence value could be granted twice. The owner looked for a settled ceiling after it had let go of the lock. Had that thread stalled for a bucket round trip, its reservation could have been rewound, and the ceiling found been that of a later reservation of the same value | The settled version is noted under the lock | `a_rewound_reservation_finds_a_later_ceiling`, written later. The simulation has one thread, so a setting stands in for the stall. Without the fix it fails under 48 of 100 seeds |
 
 ## In a connection
@@ -240,3 +240,19 @@ None of these lost or changed an answer. The stories are in `sim/src/stories/sta
 | A removed merchant's long request, or the replay of its open transaction, read and wrote the next database of the same name | The test of a reused name sent only new requests, after a new login had refreshed the node's roles |
 | A REVOKE did not reach a request that had begun, however many transactions it held | Every test changed rights between requests |
 | Until its node heard of the change, a dropped role could list and stop the sessions of a new role with its name on other nodes | Grants were tied to the role's identity and tested. Sessions were matched by name |
+
+## In what is listed, and in `verify`
+
+None of these lost or changed stored data. The first three are tested at the end of `front/tests/front/roles.rs`.
+
+| Bug | Why our tests missed it | Fix |
+|---|---|---|
+| **`pg_database` listed a dropped database, or a name that never existed,** when the search path led to it and the query asked for it by name | The session did not look up the database that the statement would run on, because the statement used to fail if it was missing. Later such statements got an empty stand-in. No test of listings set a search path | The engine leaves out a stand-in, as it already did in `pg_namespace` and `information_schema.schemata` |
+| `WHERE datname = current_database()` found no row when the search path led elsewhere | The same: the session looked up the search path's database | It looks up the connection's |
+| `current_schemas` listed later entries of the search path that did not exist | Only the first entry was ever missing in a test | The session looks them up inside the transaction. One that the role may not read counts as missing |
+| `pg_cluster.databases`, `status` and the `databases` metric counted dropped databases, and names that only `DROP DATABASE IF EXISTS` had touched | They listed open shards, and in their test every shard held a database | Empty shards are left out: `status_and_the_views_agree_on_who_owns_what_and_only_the_administrator_sees_them` |
+| **`verify` called a sound bucket damaged** if a database's first transaction was large, and its node died between the upload and the log entry | `verify` took any page object as proof of a commit, which was true until large transactions uploaded their pages first. The tests that kill loaders create their databases beforehand | Pages that are uploaded before the database's creation has settled have keys that end in `.first`, and prove nothing: `it_passes_the_pages_of_a_first_transaction_that_never_reached_the_log` |
+
+For `verify` there were two simpler fixes. Ignoring page objects, or all those that a transaction uploaded, would also have hidden the loss of a
+loaded database's snapshot, which may name no other objects. One such loss is still hidden: that of a database whose only page objects
+are from its first transaction. So `verify` prints the names for which it finds only those.

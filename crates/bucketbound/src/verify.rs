@@ -56,6 +56,8 @@ struct Report {
     databases: usize,
     /// Names with a lease and no database: dropped, or never committed.
     empty_names: usize,
+    /// Those of them for which a large first transaction has left pages. They do no harm.
+    unfinished: BTreeSet<String>,
     problems: Vec<Problem>,
 }
 
@@ -91,10 +93,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let mut report = Report::default();
     let listed = list_everything(&bucket).await;
+    let begun = shards_with_pages(listed.iter().filter(|object| !pages::implies_commit(&object.key)));
     let audit = check_objects(bucket, listed, &mut report).await?;
     let inspector = args.location.inspector(&host)?;
     decide_prepares(&audit, &inspector, &mut report).await;
-    check_databases(audit, inspector, scratch.path(), &mut report).await?;
+    check_databases(audit, inspector, &begun, scratch.path(), &mut report).await?;
     report.problems.sort();
 
     match args.json {
@@ -141,9 +144,9 @@ fn newest_snapshots(listed: &[Listed]) -> Map<ShardId, SnapshotId> {
     snapshots
 }
 
-fn shards_with_pages(listed: &[Listed]) -> BTreeSet<ShardId> {
+fn shards_with_pages<'a>(listed: impl Iterator<Item = &'a Listed>) -> BTreeSet<ShardId> {
     let shard = |object: &Listed| keys::shard_of(object.key.split_once("/pages/")?.1);
-    listed.iter().filter(|object| kind(object) == "pages").filter_map(shard).collect()
+    listed.filter(|object| kind(object) == "pages").filter_map(shard).collect()
 }
 
 struct ObjectChecker {
@@ -167,7 +170,8 @@ impl ObjectChecker {
 
 async fn check_objects(bucket: Bucket, listed: Vec<Listed>, report: &mut Report) -> anyhow::Result<Audit> {
     (report.objects, report.bytes) = (listed.len(), listed.iter().map(|object| object.size).sum());
-    let (snapshots, with_pages) = (newest_snapshots(&listed), shards_with_pages(&listed));
+    let snapshots = newest_snapshots(&listed);
+    let committed = shards_with_pages(listed.iter().filter(|object| pages::implies_commit(&object.key)));
     if !listed.iter().any(|object| object.key == ClusterKey::OBJECT) {
         report.problems.push(Corrupt::new(ClusterKey::OBJECT, "it is missing").into());
     }
@@ -190,7 +194,7 @@ async fn check_objects(bucket: Bucket, listed: Vec<Listed>, report: &mut Report)
         }
     }
     let mut audit = std::mem::take(&mut *checker.audit.lock());
-    with_pages.into_iter().for_each(|shard| audit.note_pages(shard));
+    committed.into_iter().for_each(|shard| audit.note_pages(shard));
     report.problems.extend(audit.gaps(&snapshots).into_iter().map(Problem::from));
     Ok(audit)
 }
@@ -209,9 +213,11 @@ async fn decide_prepares(audit: &Audit, inspector: &Inspector, report: &mut Repo
     report.problems.extend(inspector.walker.force(unnoted).await.err().map(Problem::from));
 }
 
+/// `begun` has the shards with pages of a large first transaction, which may not have committed.
 async fn check_databases(
     audit: Audit,
     inspector: Inspector,
+    begun: &BTreeSet<ShardId>,
     scratch: &Path,
     report: &mut Report,
 ) -> anyhow::Result<()> {
@@ -227,7 +233,10 @@ async fn check_databases(
         bar.inc(1);
         match checked? {
             (Ok(true), _) => report.databases += 1,
-            (Ok(false), _) => report.empty_names += 1,
+            (Ok(false), shard) => {
+                report.empty_names += 1;
+                report.unfinished.extend(begun.get(&shard).map(ShardId::to_string));
+            }
             (Err(error), shard) => {
                 report.problems.push(Problem { database: Some(shard.to_string()), ..blame(error)?.into() });
             }
@@ -276,6 +285,9 @@ fn print(report: &Report) {
     let Report { objects, bytes, prepares, databases, empty_names, .. } = report;
     println!("Read {objects} objects ({bytes} bytes), and found a verdict for {prepares} prepares.");
     println!("Sound databases: {databases}. Names that hold no database: {empty_names}.");
+    for name in &report.unfinished {
+        println!("no database, only pages of a large first transaction: {name}");
+    }
     report.strays.iter().for_each(|key| println!("not ours: {key}"));
     let mut by_object: BTreeMap<_, Vec<&Problem>> = BTreeMap::new();
     report.problems.iter().for_each(|problem| by_object.entry(&problem.object).or_default().push(problem));

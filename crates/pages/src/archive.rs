@@ -276,7 +276,7 @@ impl Archive {
     /// No image reads a staged object, and recovery from this snapshot on does not.
     fn retire_staged(&mut self, image: &Image, root: &Root) {
         let passed = self.staging.take_through(image);
-        let adopted: Set<_> = root.objects.iter().filter(|it| it.was_staged).map(|it| it.nonce).collect();
+        let adopted: Set<_> = root.objects.iter().filter(|it| it.was_staged()).map(|it| it.nonce).collect();
         for object in passed.into_iter().filter(|object| !adopted.contains(&object.nonce)) {
             self.shelf.store.forget_on_disk(object.nonce, object.bytes);
             self.retired.push(Retired::unneeded(object.key(&self.shelf.prefix)));

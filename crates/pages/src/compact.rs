@@ -41,8 +41,8 @@ pub fn victims(root: &Root, page_count: u32, changed: usize, tuning: &Tuning) ->
     // Merging the objects of a load would send it all a second time, so the largest of those are spared.
     let mut staged = 0;
     others.retain(|object| {
-        staged += usize::from(object.was_staged);
-        !object.was_staged || staged > tuning.staged_objects
+        staged += usize::from(object.was_staged());
+        !object.was_staged() || staged > tuning.staged_objects
     });
     if others.len() >= tuning.small_objects {
         let mut merged = moved + changed as u64;

@@ -25,7 +25,7 @@ fn batches(page_count: u32) -> impl Iterator<Item = Vec<PageNumber>> {
 /// Checks a whole manifest, section or page object by itself. `Ok(false)` if the key is not of one.
 pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
     // The two kinds of name look alike.
-    let Some((_, nonce)) = key.rsplit('/').next().and_then(manifest::parse_pair) else { return Ok(false) };
+    let Some((_, nonce)) = key.rsplit('/').next().and_then(manifest::parse_object) else { return Ok(false) };
     if key.split('/').nth(1) != Some("pages") {
         Manifest::decode(key, body)?;
     } else if !envelope::unwrap::<Section>(key, body).is_ok_and(|section| section.nonce == nonce) {

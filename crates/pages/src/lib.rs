@@ -45,7 +45,7 @@ use bucket::envelope::Corrupt;
 pub use export::check_object;
 pub use fetch::Held;
 pub use image::Image;
-pub use manifest::SnapshotName;
+pub use manifest::{SnapshotName, implies_commit};
 pub use page::PAGE_SIZE;
 pub use staging::{Staging, is_staged};
 pub use store::{CacheConfig, CacheStats, PageStore};

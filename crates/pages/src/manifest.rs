@@ -3,6 +3,7 @@
 //! ```text
 //! <prefix>image/<epoch>-<count>                 a manifest, created only if absent
 //! <hash>/pages/<prefix><epoch>-<nonce>          a page object or a section of the index
+//! <hash>/pages/<prefix><epoch>-<nonce>.first    the same, staged before the database had committed
 //! ```
 //!
 //! A page is looked for among the manifest's inline pages, then in its recent extents, then in its
@@ -21,6 +22,9 @@ use crate::{
 
 /// How many key prefixes a wide database uses: 44,000 reads a second, and as many LISTs a sweep.
 pub const LANES: u8 = 8;
+
+/// Ends the key of an object whose origin is [`Origin::FirstTransaction`].
+const FIRST: &str = ".first";
 
 /// Counts a shard's objects and manifests in the order that they were made. It names an object in
 /// the index and in memory. Rival owners reuse numbers, so keys have a random nonce instead.
@@ -60,9 +64,19 @@ pub fn lane_prefix(prefix: &str, lane: u8) -> String {
     format!("{}/pages/{prefix}", bucket::spread(format!("{prefix}{lane}")))
 }
 
+/// The epoch and the nonce in the last part of an object's key.
+pub fn parse_object(name: &str) -> Option<(u64, u64)> {
+    parse_pair(name.strip_suffix(FIRST).unwrap_or(name))
+}
+
+/// Whether the page object at `key` could only have been uploaded once its database had committed.
+pub fn implies_commit(key: &str) -> bool {
+    !key.ends_with(FIRST)
+}
+
 /// The epoch of the owner that uploaded `key`, if it is an object directly under `lane_prefix`.
 pub fn uploader(lane_prefix: &str, key: &str) -> Option<u64> {
-    Some(parse_pair(key.strip_prefix(lane_prefix)?)?.0)
+    Some(parse_object(key.strip_prefix(lane_prefix)?)?.0)
 }
 
 /// A page object, or a section, which has no pages.
@@ -76,13 +90,28 @@ pub struct Object {
     pub pages: u32,
     /// How many of its pages the snapshot uses.
     pub live: u32,
-    /// Whether a large transaction uploaded it, and not a snapshot.
-    pub was_staged: bool,
+    pub origin: Origin,
+}
+
+/// What uploaded an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    Snapshot,
+    /// A large transaction, in a database whose creation had settled.
+    Transaction,
+    /// A large transaction, in a database that may yet turn out never to have existed. The key says so,
+    /// because `verify` takes any other object without a database for a sign that a snapshot was lost.
+    FirstTransaction,
 }
 
 impl Object {
     pub fn key(&self, prefix: &str) -> String {
-        format!("{}{:016x}-{:016x}", lane_prefix(prefix, self.lane), self.epoch, self.nonce)
+        let suffix = if self.origin == Origin::FirstTransaction { FIRST } else { "" };
+        format!("{}{:016x}-{:016x}{suffix}", lane_prefix(prefix, self.lane), self.epoch, self.nonce)
+    }
+
+    pub fn was_staged(&self) -> bool {
+        self.origin != Origin::Snapshot
     }
 }
 

@@ -26,7 +26,7 @@ use crate::{
     delta::{self, Delta, Encoder},
     frame::{self, Packed},
     image::Generation,
-    manifest::{self, Object},
+    manifest::{self, Object, Origin},
     page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of},
     store::{Urgency, Wanted},
 };
@@ -85,7 +85,9 @@ impl Staging {
     }
 
     /// Uploads the bulk of `delta`, which gave `image`, and returns what to log in its place.
-    pub async fn stage(&self, image: &Image, delta: Bytes) -> Bytes {
+    /// `is_first` says that no settled version holds the database yet.
+    pub async fn stage(&self, image: &Image, delta: Bytes, is_first: bool) -> Bytes {
+        let origin = if is_first { Origin::FirstTransaction } else { Origin::Transaction };
         let (store, whole) = (&self.shelf.store, image.clone());
         let (pages, rest) = store.compute(delta.len(), move || split(&whole, &delta)).await;
         let rest = async {
@@ -94,20 +96,34 @@ impl Staging {
             }
             let piece = |bytes: &[u8]| copy_of(&[bytes, &ZEROS[bytes.len()..]].concat());
             let pieces = (1..).zip(rest.chunks(PAGE_SIZE).map(piece)).collect();
-            Rest::Stored(rest.len(), self.upload(image, pieces, false).await)
+            Rest::Stored(rest.len(), self.upload(image, pieces, origin, false).await)
         };
-        let (pages, rest) = futures::join!(self.upload(image, pages, true), rest);
+        let (pages, rest) = futures::join!(self.upload(image, pages, origin, true), rest);
         [&MARK[..], &envelope::wrap(&Pointer { pages, rest })].concat().into()
     }
 
-    async fn upload(&self, image: &Image, pages: Vec<(PageNumber, Page)>, are_pages: bool) -> Vec<Object> {
+    async fn upload(
+        &self,
+        image: &Image,
+        pages: Vec<(PageNumber, Page)>,
+        origin: Origin,
+        are_pages: bool,
+    ) -> Vec<Object> {
         let per_object = self.shelf.store.tuning.object_bytes.div_ceil(PAGE_SIZE);
-        let uploads: Vec<_> =
-            pages.chunks(per_object).map(|pages| self.upload_one(image, pages.to_vec(), are_pages)).collect();
+        let uploads: Vec<_> = pages
+            .chunks(per_object)
+            .map(|pages| self.upload_one(image, pages.to_vec(), origin, are_pages))
+            .collect();
         stream::iter(uploads).buffered(AT_ONCE).collect().await
     }
 
-    async fn upload_one(&self, image: &Image, pages: Vec<(PageNumber, Page)>, are_pages: bool) -> Object {
+    async fn upload_one(
+        &self,
+        image: &Image,
+        pages: Vec<(PageNumber, Page)>,
+        origin: Origin,
+        are_pages: bool,
+    ) -> Object {
         let (store, generation) = (&self.shelf.store, image.0.generation);
         let numbers: Vec<_> = pages.iter().map(|(number, _)| *number).collect();
         let (nonce, frame_pages) = (store.host.random(), store.tuning.frame_pages);
@@ -120,8 +136,7 @@ impl Staging {
         // Orphans are looked for only in the lanes that a published snapshot has opened.
         let is_wide = image.0.base.as_ref().is_some_and(|base| base.page_count > store.tuning.wide_pages);
         let (lane, bytes, pages) = (manifest::lane(nonce, is_wide), body.len() as u32, numbers.len() as u32);
-        let object =
-            Object { number: 0, epoch: self.epoch, nonce, lane, bytes, pages, live: 0, was_staged: true };
+        let object = Object { number: 0, epoch: self.epoch, nonce, lane, bytes, pages, live: 0, origin };
         // Noted before it can be listed, so that it is never taken for an orphan.
         self.staged.lock().push(Staged { generation, object, pages: Arc::default() });
         store.count(|totals| totals.bucket_bytes_written += body.len() as u64);

@@ -9,7 +9,7 @@ use crate::{
     cache::{Cached, Key, Shelf},
     frame::{self, Packed},
     index::Extent,
-    manifest::{self, Object, ObjectNumber},
+    manifest::{self, Object, ObjectNumber, Origin},
     page::{Page, PageNumber},
 };
 
@@ -112,7 +112,8 @@ impl<'a> Uploader<'a> {
     async fn send(&mut self, number: ObjectNumber, nonce: u64, body: Bytes) -> Object {
         self.drain_to(PARALLEL_UPLOADS - 1).await;
         let (epoch, lane, bytes) = (self.epoch, manifest::lane(nonce, self.wide), body.len() as u32);
-        let object = Object { number, epoch, nonce, lane, bytes, pages: 0, live: 0, was_staged: false };
+        let object =
+            Object { number, epoch, nonce, lane, bytes, pages: 0, live: 0, origin: Origin::Snapshot };
         let (key, store) = (object.key(&self.shelf.prefix), self.shelf.store.clone());
         self.uploads.unpublished.push(key.clone());
         store.count(|totals| totals.bucket_bytes_written += body.len() as u64);

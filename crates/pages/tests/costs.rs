@@ -233,7 +233,7 @@ async fn a_load_in_large_transactions_is_sent_once() {
         let insert = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 500)
             INSERT INTO t (v) SELECT randomblob(1000) FROM n";
         let delta = owner.write(insert).await;
-        let logged = owner.archive.staging().stage(&owner.tip, delta).await;
+        let logged = owner.archive.staging().stage(&owner.tip, delta, false).await;
         assert!(logged.len() < 8 << 10, "{} bytes are left for the log", logged.len());
         if transaction % 16 == 0 {
             owner.publish().await;

@@ -159,7 +159,9 @@ impl Life {
         }
         let mut delta = image.delta_from(&before);
         if self.stages && delta.len() > 2000 {
-            delta = self.owner.archive.staging().stage(&image, delta).await;
+            // Both kinds of key must be read, adopted and collected alike.
+            let is_first = delta.len().is_multiple_of(2);
+            delta = self.owner.archive.staging().stage(&image, delta, is_first).await;
         }
         self.versions.push(Version { delta, image, script });
     }

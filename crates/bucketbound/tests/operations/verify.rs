@@ -139,6 +139,30 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
     Ok(())
 }
 
+/// Nothing of the database has committed, so its pages are in the bucket without a snapshot or a log entry.
+#[tokio::test(flavor = "multi_thread")]
+async fn it_passes_the_pages_of_a_first_transaction_that_never_reached_the_log() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let bucket = Bucket::new(Host::real(), std::sync::Arc::new(cluster.store()?));
+    let mut client = connect(&cluster, 0).await?;
+    // The node claims the name now, while its log still works.
+    insist(&mut client, "DROP DATABASE IF EXISTS unborn").await?;
+    cluster.set_faults_on(0, "/log/", Faults { outage: Some(Outage::Silent), ..Faults::default() }).await?;
+    let first = "CREATE DATABASE unborn; CREATE TABLE unborn.t (note TEXT); \
+                 INSERT INTO unborn.t SELECT repeat(md5(n::text), 8) FROM generate_series(1, 2000) n";
+    let is_uploaded = async || Ok(bucket.list("", None).await.iter().any(|it| it.key.contains("/pages/")));
+    tokio::select! {
+        answer = client.query(first) => bail!("it was answered without a log: {answer:?}"),
+        uploaded = eventually("its pages are uploaded", is_uploaded) => uploaded?,
+    }
+    cluster.node(0).kill().await;
+
+    let report: Value = serde_json::from_str(&printed(&cluster, &["verify", "--json"]).await?)?;
+    assert_eq!((&report["databases"], &report["unfinished"]), (&0.into(), &["unborn"].into()), "{report}");
+    Ok(())
+}
+
 #[tokio::test]
 async fn it_does_not_pass_a_mistyped_prefix() -> Result<()> {
     let dir = tempfile::tempdir()?;

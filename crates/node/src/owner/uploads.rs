@@ -39,6 +39,14 @@ impl Drop for Counted<'_> {
     }
 }
 
+impl Shard {
+    /// Uploads the bulk of a change, and returns what to log in its place.
+    async fn upload(&self, image: &Image, delta: Bytes) -> Bytes {
+        let is_first = self.state.lock().history.settled().state.is_empty();
+        self.staging.stage(image, delta, is_first).await
+    }
+}
+
 impl Life {
     /// Uploads the change that was just appended, and then lets its entry go to the log.
     pub(super) fn stage(
@@ -58,7 +66,7 @@ impl Life {
                 biased;
                 // It has been rewound, and its upload would only slow its retry.
                 () = gate.logged() => {}
-                logged = shard.staging.stage(&image, delta) => {
+                logged = shard.upload(&image, delta) => {
                     shard.state.lock().history.supply(&life.log, version, logged);
                 }
             }
@@ -93,7 +101,7 @@ impl Life {
         let _counted = Counted(staging_bytes, bytes);
         let uploads = self.await_uploads(async {
             if let Some(change) = change {
-                change.pointer = Some(shard.staging.stage(&change.image, change.delta.clone()).await);
+                change.pointer = Some(shard.upload(&change.image, change.delta.clone()).await);
             }
             if let Some(earlier) = tip.deferred() {
                 earlier.logged().await;
