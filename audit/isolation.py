@@ -6,10 +6,12 @@ must be the same both times, in every field, and the other database must be unto
 
 import argparse
 import os
+import socket
 import subprocess
 import sys
 import tempfile
 import time
+from datetime import datetime
 from pathlib import Path
 
 import psycopg
@@ -133,26 +135,39 @@ BOUND = [
     "SELECT nextval($1 || '.secrets_id_seq')",
     "SELECT * FROM other.secrets WHERE word = $1",
 ]
-# The columns of pg_stat_activity that differ between any two connections.
-FRESH = [b"pid", b"client_port", b"backend_start", b"xact_start", b"query_start", b"state_change"]
+TIMES = [b"backend_start", b"xact_start", b"query_start", b"state_change"]
 LOGINS = [{"dbname": "other"}, {"dbname": "other", "password": "wrong"}, {"options": "-c search_path=other"}]
 
 
-def told(result):
+def is_own(name, value, own):
+    """Whether a field of pg_stat_activity holds what the client already knows of its own connection."""
+    if name in TIMES and value:
+        return own["opened"] <= datetime.fromisoformat(value.decode()).timestamp() <= time.time()
+    return name in own and value == own[name]
+
+
+def told(result, own):
+    """Every field is kept, but for those that must differ between two connections and are right for this one."""
     columns = [result.fname(c) for c in range(result.nfields)]
     rows = [[result.get_value(r, c) for c in range(result.nfields)] for r in range(result.ntuples)]
-    rows = [[bool(value) if name in FRESH else value for name, value in zip(columns, row)] for row in rows]
+    rows = [["its own" if is_own(name, value, own) else value for name, value in zip(columns, row)] for row in rows]
     return [result.status, result.command_status, columns, rows, result.error_message]
 
 
 def attempt(login, act):
-    heard = []
+    heard, opened = [], time.time()
     try:
         connection = psycopg.connect(**login, autocommit=True)
     except psycopg.OperationalError as error:
         return [str(error)]
     connection.add_notice_handler(lambda notice: heard.append(notice.message_primary))
-    heard += map(told, act(connection.pgconn))
+    with socket.socket(fileno=os.dup(connection.fileno())) as end:
+        own = {
+            "opened": opened,
+            b"pid": b"%d" % connection.info.backend_pid,
+            b"client_port": b"%d" % end.getsockname()[1],
+        }
+    heard += [told(result, own) for result in act(connection.pgconn)]
     connection.close()
     return heard
 

@@ -396,7 +396,7 @@ connections. Those six columns are now compared only for being null or not, and 
 **The audit does not pass on this commit.** No run lost, doubled or tore a commit, or gave a stale answer. But promises 16 and 24 are missed.
 
 8734da0 answered the first two findings, and the second did not recur in 9,756 late BEGINs. The third is now documented, so `session` requires exactly that
-status there. The runs were recorded first, failed the old rule 11, 18 and 6 times, and were then checked again. Nobody else has reviewed this correction, or that of `isolation.py`.
+status there. The runs were recorded first, failed the old rule 11, 18 and 6 times, and were then checked again. This correction and that of `isolation.py` were [reviewed later](#four-corrections-reviewed).
 
 Each seed was drawn at random and ran once, on a release build without LTO. All ran at the same time on ten cores, while the full test suite ran
 too (load average 62). A start on 7d741ab was stopped after a minute, unchecked, when this commit arrived.
@@ -427,6 +427,24 @@ bucketbound chaos --seed 25600 --duration 300s --threads 2
 
 Not covered: bursts in the extended protocol with a late BEGIN, several clients setting one sequence, how soon a timeout or cancel acts,
 commits *in proportion* under a squeeze, and everything in `docs/security.md` beyond `isolation.py`: logins, limits, sessions that must end, and hostile tenants.
+
+## Four corrections, reviewed
+
+Someone who wrote none of them compared each with the test that it replaced. **Each excused more than it had to, and has been tightened.**
+
+| Correction | What it must excuse | What it also excused | Now |
+|---|---|---|---|
+| `session` in `check_edges.py` (0c67f96) | A query that holds the block's COMMIT, and was sent before a 40003 came, ends the block | The same query if it was sent after the 40003 came. No client of the audit sends that, so no record was misjudged | It compares the two times |
+| `isolation.py` (7d3d1da) | A session's own `pid`, port and times differ between two connections | Any value in a column with one of those six names, in any answer. A neighbour's `pid` or `query_start` would have passed | A value is excused only if it is this connection's own `pid` or port, or a time within its life |
+| Endless searches (9199866), from `values/tests/limits.rs` to `known_attacks` | These functions now count their steps, and no longer fail at a fixed size | A search that nothing can stop. A brief run is refused for its arguments' memory or steps, and a long one has 5 s to stop | `an_endless_search_ends_with_its_budget` calls each function directly, and shows that the search begins |
+| The warm-up in `sql/tests/engine/indexes.rs` (f0f8e96) | One UPDATE takes 10,800 steps on its first run, of which 10,000 are planning | Any cost in any statement's first run. That is the very run that `a_partial_index_still_serves_after_its_drop_is_undone` is about | No warm-up, and 10,000 steps as before. That UPDATE gets 12,000, and then 2,000 for a second run |
+
+- **`session`:** we gave the old rule and the new ones 310,080 made-up records: five transactions of four statements, cut into queries in every way, with
+  one of three errors or none in each query, every status, and sent at once or in turn. The correction accepted 132 that the old rule refused, and now accepts the 66
+  that were sent at once. It refuses their 66 twins with the old status, so exactly one status passes, as before. `check_doubt` still demands that the query says 40003.
+- **`isolation.py`:** none of its 116 routes tells the two cases apart, and 32 do with `--doctor`.
+
+The audit itself was not run again for this review.
 
 ## Where the audit was wrong
 

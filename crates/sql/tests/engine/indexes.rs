@@ -4,12 +4,19 @@ use sql::{Format, Run, RunOptions, Statement, Stop};
 
 use crate::support::*;
 
-/// A scan of any table here would take many times this budget.
+fn within(steps: u64, database: &Database, statements: &[Statement]) -> Result<Run, Stop> {
+    attempt(
+        &database.engine,
+        &database.image,
+        statements,
+        &RunOptions { budget: Some(steps), ..options(true) },
+    )
+}
+
+/// A scan of any table here would take many times this budget. It covers a statement's first run, planning
+/// included, because a run to warm up would hide a scan that happens only once.
 fn frugally(database: &Database, statements: &[Statement]) -> Result<Run, Stop> {
-    // Reading a new statement costs about as much as the budget, whatever its plan.
-    attempt(&database.engine, &database.image, statements, &options(true))?;
-    let frugal = RunOptions { budget: Some(10_000), ..options(true) };
-    attempt(&database.engine, &database.image, statements, &frugal)
+    within(10_000, database, statements)
 }
 
 fn is_quick(database: &Database, statements: &[Statement]) -> bool {
@@ -60,7 +67,6 @@ fn what_an_index_could_answer_an_index_does() {
         "SELECT * FROM joined WHERE code = 'c7'",
         "SELECT * FROM t LEFT JOIN LATERAL (SELECT * FROM pairs WHERE a = id LIMIT 1) p ON true WHERE id < 3",
         "WITH later AS (SELECT * FROM t) SELECT * FROM later WHERE id = 7 AND EXISTS (SELECT FROM pairs WHERE a = id)",
-        "UPDATE t SET amount = v.n FROM (VALUES (1, 5), (2, 6)) v (id, n) WHERE t.id = v.id",
         "UPDATE t SET amount = 1 FROM unnest(ARRAY['c1']) u WHERE code = u",
         "UPDATE pairs SET a = 1 WHERE a = 7 AND b = 'c7'",
         "DELETE FROM t WHERE id = 1",
@@ -69,6 +75,12 @@ fn what_an_index_could_answer_an_index_does() {
         "ALTER TABLE t ADD flag boolean NOT NULL DEFAULT false, ADD at timestamptz DEFAULT now()",
     ];
     assert_quick(&database, &texts);
+
+    // Planning this one takes the whole of the usual budget. So its first run gets more, and its second far less.
+    let joined = "UPDATE t SET amount = v.n FROM (VALUES (1, 5), (2, 6)) v (id, n) WHERE t.id = v.id";
+    for steps in [12_000, 2_000] {
+        assert_eq!(show(&within(steps, &database, &statements(joined, 0).unwrap()).unwrap()), "UPDATE 2");
+    }
 }
 
 /// SQLite has no statistics, and is told which columns look like categories.

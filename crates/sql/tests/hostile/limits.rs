@@ -1,11 +1,13 @@
 //! Each limit has its own error, and a run that is refused leaves nothing behind.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use account::{Account, Refusal, Terms};
 use sql::{Engine, Limits, Pool, RunOptions, Stop};
+use values::{Env, Type};
 
 use crate::{
-    on_a_new_engine,
+    on_a_new_engine, processor_time,
     support::{Database, attempt, options, show, statements},
 };
 
@@ -57,6 +59,50 @@ fn rows_that_are_held_count_as_memory() {
     }
     let gathered = "SELECT string_agg(repeat('x', 1000), '') IS NULL FROM generate_series(1, 2000000000)";
     assert_eq!(Database::new().run(gathered), "ERROR 54000", "one value has a limit of its own");
+}
+
+/// One call that compares everything in one argument with everything in another must count its steps as it
+/// goes, or be quick. Otherwise nothing could stop it, and each of these would take ten seconds or more.
+/// The functions are called directly, because a brief run would be refused while it built their arguments.
+#[test]
+fn an_endless_search_ends_with_its_budget() {
+    const LONG: usize = 100_000;
+    const BUDGET: u64 = 20_000_000;
+    const MOST: Duration = Duration::from_secs(3);
+    let (env, pool) = (Env::default(), Arc::new(Pool::new(1 << 30)));
+    let items = |item: &str, n| (Type::Jsonb, format!(r#"[{}"z"]"#, format!(r#""{item}","#).repeat(n)));
+    let keys = |key: &str, n| (Type::Text.array().unwrap(), format!("{{{}}}", vec![key; n].join(",")));
+    let text = |letter: &str, n| (Type::Text, letter.repeat(n));
+    let searches = |n, m| {
+        [
+            ("?|", vec![items("a", n), keys("b", m)]),
+            ("?&", vec![items("a", n), keys("z", m)]),
+            ("-", vec![items("a", n), keys("b", m)]),
+            ("@>", vec![items("a", n), items("z", m)]),
+            ("translate", vec![text("a", n), text("b", m), text("", 0)]),
+        ]
+    };
+    let call = |name, arguments: Vec<(Type, String)>, steps| {
+        let function = values::function(name, &Vec::from_iter(arguments.iter().map(|(ty, _)| *ty))).unwrap();
+        let values = Vec::from_iter(arguments.iter().map(|(ty, text)| ty.parse_text(text, &env).unwrap()));
+        let (steps, reservation) = (Some(steps), Some(pool.reservation("shop")));
+        let terms = Terms { steps, stop: None, memory_bytes: 1 << 29, scratch_bytes: 0, reservation };
+        let (started, account) = (processor_time(), Account::open(terms));
+        let is_answered = function.call(&values, &env).is_ok();
+        (account.close().map(|()| assert!(is_answered, "{name}")), processor_time() - started)
+    };
+
+    // Reading either argument takes a small part of the budget, so the search itself does begin.
+    for (name, arguments) in searches(LONG, 1).into_iter().chain(searches(1, LONG)) {
+        assert_eq!(call(name, arguments, BUDGET / 4).0, Ok(()), "{name}");
+    }
+    for (name, arguments) in searches(LONG, LONG) {
+        let (end, taken) = call(name, arguments, BUDGET);
+        assert!(
+            matches!(end, Ok(()) | Err(Refusal::Budget)) && taken < MOST,
+            "{name}: {end:?} after {taken:?}"
+        );
+    }
 }
 
 #[test]
