@@ -20,7 +20,9 @@ impl Incarnation {
     }
 
     pub fn status(&self, most_shards: usize) -> NodeStatus {
-        let (now, shards) = (self.host.now(), self.shards.all());
+        let (now, mut shards) = (self.host.now(), self.shards.all());
+        // A shard stays open when its database is dropped, or was never created.
+        shards.retain(|shard| !shard.state.lock().history.tip_state().is_empty());
         let mut in_doubt = self.decisions.in_doubt();
         in_doubt.sort_unstable_by_key(|&(_, waited)| Reverse(waited));
         let doubt = |(txn, waited): &(TxnId, Duration)| Doubt {

@@ -13,6 +13,7 @@ pub struct NodeStatus {
     pub transactions_per_second: u32,
     pub log_lag_ms: u64,
     pub dirty_bytes: usize,
+    /// The open shards that hold a database.
     pub shards: usize,
     /// Busiest first.
     pub busiest: Vec<ShardStatus>,

@@ -40,6 +40,14 @@ impl Drop for Counted<'_> {
     }
 }
 
+impl Shard {
+    /// Uploads the bulk of a change, and returns what to log in its place.
+    async fn upload(&self, image: &Image, delta: Bytes) -> Bytes {
+        let is_first = self.state.lock().history.settled().state.is_empty();
+        self.staging.stage(image, delta, is_first).await
+    }
+}
+
 /// Uploads the changes that are too large for the log.
 pub struct Uploads {
     shared: Arc<Shared>,
@@ -78,7 +86,7 @@ impl Uploads {
                 biased;
                 // It has been rewound, and its upload would only slow its retry.
                 () = gate.logged() => {}
-                logged = shard.staging.stage(&image, delta) => {
+                logged = shard.upload(&image, delta) => {
                     shard.state.lock().history.supply(&this.log, version, logged);
                 }
             }
@@ -113,7 +121,7 @@ impl Uploads {
         let _counted = Counted(staging_bytes, bytes);
         let uploads = self.health.await_uploads(async {
             if let Some(change) = change {
-                change.pointer = Some(shard.staging.stage(&change.image, change.delta.clone()).await);
+                change.pointer = Some(shard.upload(&change.image, change.delta.clone()).await);
             }
             if let Some(earlier) = tip.deferred() {
                 earlier.logged().await;
