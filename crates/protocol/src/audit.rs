@@ -1,10 +1,10 @@
-//! Checking the protocol's objects against their checksums, their keys and each other.
+//! An offline check of the protocol's objects against their checksums, their keys and each other.
 //!
-//! Recovery trusts the bucket to keep what it was given: it takes a missing log position for the
-//! end of the log, and a missing decision for an abort. So an object that has been lost shows only
-//! in what others say of it. An entry names its writer's epoch and a version that had settled, and
-//! a log notes decisions. All that was true when written, even in an object beyond a seal, and the
-//! rest of the bucket must still bear it out.
+//! Recovery trusts the bucket to keep what it was given: it takes a missing log position for the end of the
+//! log, and a missing decision for an abort. A lost object can therefore be detected only from what other
+//! objects say about it. A log entry names its writer's epoch and a version that had settled, and a batch
+//! records decisions. Those facts were true when they were written, even in a batch beyond a seal, so the
+//! rest of the bucket must still agree with them.
 
 use std::collections::BTreeMap;
 
@@ -29,6 +29,7 @@ struct Trace {
     has_segments: bool,
 }
 
+/// What the bucket says about the owners of one shard.
 #[derive(Default)]
 struct Tenures {
     leases: BTreeMap<Epoch, Lease>,
@@ -39,10 +40,11 @@ struct Tenures {
     has_pages: bool,
 }
 
-/// Is [shown](Audit::show) every object of a bucket that nobody is writing to, in any order.
+/// Checks a bucket that nobody is writing to. The caller [shows](Audit::show) it every object, in any
+/// order, and then asks for the [gaps](Audit::gaps).
 #[derive(Default)]
 pub struct Audit {
-    /// The keys shown, sound or not.
+    /// Every key that has been shown, including those of damaged objects.
     keys: Set<String>,
     traces: BTreeMap<IncarnationId, Trace>,
     shards: BTreeMap<ShardId, Tenures>,
@@ -54,7 +56,7 @@ pub struct Audit {
 }
 
 impl Audit {
-    /// `Ok(false)` if the key is not one of the protocol's.
+    /// Decodes and records one object. Returns `Ok(false)` if the key is not one of the protocol's.
     pub fn show(&mut self, key: &str, body: &Bytes) -> Result<bool, Corrupt> {
         self.keys.insert(key.to_owned());
         if key.starts_with(keys::NODES) {
@@ -118,7 +120,7 @@ impl Audit {
         }
     }
 
-    /// The shard has page objects, so some version after the first had settled.
+    /// Records that the shard has page objects, which means that some version after the first had settled.
     pub fn note_pages(&mut self, shard: ShardId) {
         self.shards.entry(shard).or_default().has_pages = true;
     }
@@ -133,8 +135,8 @@ impl Audit {
         self.prepares.iter().map(|(&txn, &decision)| (txn, decision))
     }
 
-    /// The objects that others need or vouch for, and that are missing or say otherwise. One that
-    /// `show` has refused is not named again.
+    /// Returns the objects that are missing though others refer to them, and those that others contradict.
+    /// An object that `show` has already refused is not reported again.
     pub fn gaps(&self, newest_snapshots: &Map<ShardId, SnapshotId>) -> Vec<Corrupt> {
         let mut gaps = BTreeMap::new();
         let mut need = |key: String, why: &str| {
@@ -197,7 +199,8 @@ impl Audit {
         }
     }
 
-    /// Holds what logs have noted against the last object of each term. Returns the objects that disagree.
+    /// Compares the decisions recorded in logs with the last object of each term. Returns the objects that
+    /// disagree.
     fn check_decisions(&self, need: &mut impl FnMut(String, &str)) -> BTreeMap<String, String> {
         for (&term, &first_seal) in &self.first_seals {
             if !self.last_decisions.contains_key(&term) && first_seal > Position(0) {
@@ -221,7 +224,8 @@ impl Audit {
         contradictions
     }
 
-    /// Fails if recovery stopped short of a version that had settled, naming the likeliest loss.
+    /// Fails if recovery stopped short of a version that had settled. The error names the object most
+    /// likely to have been lost.
     pub fn check_recovery(&self, shard: &ShardId, recovered: Version) -> Result<(), Corrupt> {
         let Some(&Tenures { settled, has_pages, .. }) = self.shards.get(shard) else { return Ok(()) };
         if has_pages && recovered == Version::default() {
@@ -255,7 +259,8 @@ mod tests {
         TxnId { term: TERM, coordinator: IncarnationId(2), serial }
     }
 
-    /// The keys that are blamed, if the object at position n lists transactions 0 to n, and 2 is a seal.
+    /// Returns the keys that the audit blames, when the object at position n lists transactions 0 to n, and
+    /// position 2 holds a seal.
     fn blamed(positions: &[u64], noted: &[(u64, Decision)]) -> Vec<String> {
         let mut audit = Audit::default();
         for &number in positions {

@@ -1,14 +1,14 @@
-//! Where everything is in the bucket. Numbers are padded so that keys sort as they do.
+//! Where everything is in the bucket. Numbers are padded so that keys sort in numeric order.
 //!
 //! ```text
 //! cluster/format, cluster/key           written once, by the first node
-//! nodes/<incarnation>-at-<address>      heartbeat; also -aside and -gone
+//! nodes/<incarnation>-at-<address>      heartbeat; also -cordoned and -gone
 //! <hash>/db/<shard>/image/...           snapshots (written by the page store)
 //! <hash>/db/<shard>/lease/<epoch>       newest first
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/log/<incarnation>/<position>   batches and seals
-//! <hash>/truncation/<incarnation>/<number>
-//! <hash>/segment/<incarnation>/<id>
+//! <hash>/truncation/<incarnation>/<number>   truncation points
+//! <hash>/segment/<incarnation>/<id>     compacted stretches of log
 //! <hash>/decision/<incarnation>/<term>/<position>   decisions and seals
 //! <hash>/probe/...                      for a moment, while a starting node tests the bucket
 //! ```
@@ -21,7 +21,8 @@ use crate::names::{Epoch, IncarnationId, Position, ShardId, Term};
 
 pub const NODES: &str = "nodes/";
 const LAST_EPOCH: u64 = 9_999_999_999;
-/// A takeover reads one chunk per shard from each roll-up, so they lie under several prefixes.
+/// A takeover reads one chunk per shard from each segment. Object stores limit the request rate per prefix,
+/// so a log's segments are spread over this many.
 pub(crate) const SEGMENT_PREFIXES: u64 = 4;
 
 fn folder(kind: &str, owner: IncarnationId, variant: u64) -> String {
@@ -37,7 +38,7 @@ pub(crate) fn number(key: &str) -> Option<u64> {
     key.rsplit('/').next()?.parse().ok()
 }
 
-/// The kind, owner and number in a key that is in one of an incarnation's folders.
+/// Splits a key in one of an incarnation's folders into its kind, owner and number.
 pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let [_, kind, owner, name] = key.split('/').collect::<Vec<_>>()[..] else { return None };
     let radix = if kind == "segment" { 16 } else { 10 };
@@ -68,7 +69,7 @@ pub(crate) fn segment(writer: IncarnationId, id: u64) -> String {
     format!("{}{id:016x}", segments(writer, id % SEGMENT_PREFIXES))
 }
 
-/// Holds all of a sequencer's terms.
+/// The folder that holds all of a sequencer's terms.
 pub(crate) fn terms(sequencer: IncarnationId) -> String {
     folder("decision", sequencer, 0)
 }
@@ -86,12 +87,13 @@ pub(crate) fn parse_decision(key: &str) -> Option<(Term, Position)> {
     Some((Term { sequencer, number: term }, Position(number(key)?)))
 }
 
-/// A key that is never written, under any prefix.
+/// A key that is never written, under a random prefix. Reading it tests whether the bucket answers.
 pub fn probe(random: u64) -> String {
     format!("{}/probe/absent", spread(random.to_le_bytes()))
 }
 
-/// Holds a shard's snapshots and then its leases, so that one short LIST finds the newest of each.
+/// The folder that holds a shard's snapshots and leases. The snapshots sort first and the newest lease
+/// comes next, so one short LIST finds the newest of each.
 pub fn shard(shard: &ShardId) -> String {
     format!("{}/db/{}/", spread(shard.0.as_bytes()), escape(&shard.0))
 }
@@ -119,7 +121,7 @@ pub(crate) fn lease_epoch(key: &str) -> Option<Epoch> {
     folder.ends_with("/lease").then(|| LAST_EPOCH.checked_sub(name.parse().ok()?).map(Epoch))?
 }
 
-/// Keeps to the characters that every object store treats alike.
+/// Encodes a name using only the characters that every object store treats alike.
 pub(crate) fn escape(name: &str) -> String {
     let mut escaped = String::with_capacity(name.len());
     for (index, byte) in name.bytes().enumerate() {

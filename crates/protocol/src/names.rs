@@ -1,11 +1,12 @@
-//! One type for each word of the protocol.
+//! The protocol's identifiers and counters. Each has its own type, so that they cannot be mixed up.
 
 use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// One life of a node. Drawn at random, and so never reused.
+/// Identifies one run of a node, from joining the cluster until it stops or is fenced. It is drawn at
+/// random, and so is never reused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IncarnationId(pub u64);
 
@@ -27,7 +28,8 @@ impl fmt::Debug for IncarnationId {
     }
 }
 
-/// A database's name. Dropping and creating it again continues the same shard's history.
+/// Identifies a shard by its database's name. Dropping a database and creating it again continues the same
+/// shard's history.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId(pub Arc<str>);
 
@@ -43,7 +45,7 @@ impl fmt::Display for ShardId {
     }
 }
 
-/// The number of a shard's lease.
+/// The number of a shard's lease. It rises by one with each takeover or handover.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch(pub u64);
 
@@ -53,7 +55,7 @@ impl Epoch {
     }
 }
 
-/// A place in a log.
+/// The number of an object in a write-ahead log or a decision log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position(pub u64);
 
@@ -63,27 +65,29 @@ impl Position {
     }
 }
 
-/// A state of a shard. Never reused, not even after a rewind. The default is the empty shard.
+/// Identifies one state of a shard. A version is never reused, not even after an abort has rewound the
+/// shard. The default is the empty shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version {
     pub epoch: Epoch,
     pub counter: u64,
 }
 
-/// One decision log. A new term is numbered above all that its first user has heard of, and terms are
-/// ordered by number, so that nodes come to agree on one. Safety needs only that none is written twice.
+/// Identifies one decision log. A new term is numbered above every term that its first user has heard of,
+/// and nodes prefer the highest, so they come to agree on one. Safety needs only that no term is started
+/// twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Term {
     pub number: u64,
     pub sequencer: IncarnationId,
 }
 
-/// One attempt at a cross-shard transaction, naming the term that decides it.
+/// Identifies one attempt at a cross-shard transaction, and names the term that decides it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId {
     pub term: Term,
     pub coordinator: IncarnationId,
-    /// Counts all of the coordinator's transactions, so that decisions pack into ranges.
+    /// The coordinator numbers its transactions in order, so that sets of them pack into ranges.
     pub serial: u64,
 }
 

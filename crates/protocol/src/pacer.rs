@@ -1,22 +1,23 @@
-//! Spaces out a stream of batched PUTs.
+//! Decides how long a log waits between batches (group commit).
 //!
-//! A lone request is sent at once. Under load, the gap is the batch window if that fills batches,
-//! and up to three windows if it does not: 200 lightly loaded nodes would otherwise pay
-//! for a PUT every other transaction.
+//! A lone request is sent at once. Under load the gap is one batch window if that fills the batches, and up
+//! to three windows if it does not. Otherwise 200 lightly loaded nodes would pay for a PUT on every other
+//! transaction.
 
 use std::time::Duration;
 
 use bucket::Bucket;
 use host::Instant;
 
-/// Batches smaller than this are worth waiting longer for.
+/// We widen the gap until a batch holds about this many items.
 const WORTHWHILE: f64 = 12.0;
+/// The longest gap, in batch windows.
 const WIDEST: f64 = 3.0;
 
 pub(crate) struct Pacer {
     window: Duration,
     last: Option<Instant>,
-    /// Recent arrivals per window.
+    /// A moving average of the items that arrive per window.
     load: f64,
 }
 
@@ -25,7 +26,7 @@ impl Pacer {
         Self { window, last: None, load: 0.0 }
     }
 
-    /// A bucket that is short of requests widens the gap further.
+    /// The earliest time for the next batch. The gap widens further when the bucket is throttling us.
     pub fn next_send(&self, bucket: &Bucket) -> Instant {
         let gap = self.window.mul_f64((WORTHWHILE / self.load.max(1.0)).clamp(1.0, WIDEST));
         self.last.map_or(Instant::default(), |last| last + gap.max(bucket.batch_gap()))

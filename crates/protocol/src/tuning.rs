@@ -1,21 +1,25 @@
-//! When things are done. No setting here can change what is true.
+//! Settings that say when work is done. They affect latency and cost, and never correctness.
 
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// The shortest gap between two writes to a log. It trades latency for the bill: a busy node
-    /// makes one PUT per window, and so does the sequencer.
+    /// The shortest gap between two writes to a log. It trades latency against the cost of requests: a busy
+    /// node makes one PUT per window, and so does the sequencer.
     pub batch_window: Duration,
-    /// Log positions in flight at once. 80 ms over a 10 ms window needs 8; the rest absorb a slow PUT.
+    /// How many log positions may be in flight at once. A PUT of 80 ms over a window of 10 ms needs 8, and
+    /// the rest absorb a slow PUT.
     pub positions_in_flight: usize,
-    /// Bounds the log that a takeover reads: about 200 objects at the default window.
+    /// How often the log is compacted. This bounds the tail that recovery must read, to about 200 objects
+    /// at the default window.
     pub compact_every: Duration,
-    /// Or as soon as there is this much, which bounds the memory that the log takes, too.
+    /// The log is compacted early once it holds this many bytes, which bounds the memory that it takes.
     pub compact_bytes: usize,
-    /// Bounds what the sealer of a term lists: about 100 keys at the default window.
+    /// How often a sequencer deletes its term's older objects. This bounds what a node must list to seal
+    /// the term, to about 100 keys at the default window.
     pub trim_every: Duration,
-    /// A term ends when aborts have left this many gaps in it. Each adds about 7 bytes to every object.
+    /// A sequencer starts a new term when aborts have left this many gaps in the set that it lists. Each
+    /// gap adds about 7 bytes to every object.
     pub gaps_per_term: usize,
 }
 
@@ -33,7 +37,7 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// Deletes as early as the rules allow, which is the hardest case for them.
+    /// Settings for tests that delete objects very early, which is the hardest case for the protocol.
     pub fn eager() -> Self {
         let soon = Duration::from_millis(300);
         Self { compact_every: soon, trim_every: soon, ..Self::default() }

@@ -13,19 +13,21 @@ use super::{
 };
 use crate::names::{Decision, IncarnationId, Term, TxnId};
 
-/// Decisions are kept between one and two of these. After that, the bucket still has them.
+/// A decision stays in memory for between one and two of these periods. After that, it can still be read
+/// from the bucket.
 const REMEMBER: Duration = Duration::from_secs(10);
 pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
 
-/// How long a coordinator waits for votes: the gap before a batch, and a few resent PUTs. Every other
-/// wait for a decision is a fraction or a multiple of this.
+/// How long a coordinator waits for votes: time for the gap before a batch, and for a few retried PUTs.
+/// Every other wait for a decision is a fraction or a multiple of this.
 pub(super) fn vote_deadline(bucket: &Bucket) -> Duration {
-    // The gap also widens when we have lost the bucket, which is no reason to keep others waiting.
+    // The batch gap also widens when we cannot reach the bucket at all. We ignore it then, so that our
+    // outage does not keep other nodes waiting.
     let gap = if bucket.silence() < 0.5 { bucket.batch_gap() } else { Duration::ZERO };
     (bucket.round_trip() * 6 + gap * 3).clamp(Duration::from_millis(600), LONGEST_VOTE_DEADLINE)
 }
 
-/// A transaction's decision, now or later.
+/// A handle on a transaction's decision, which may not be known yet.
 #[derive(Clone)]
 pub struct Outcome(Arc<(TxnId, SetOnce<Decision>, Instant)>);
 
@@ -38,7 +40,7 @@ impl Outcome {
         self.0.1.get().copied()
     }
 
-    /// When this node began to wait for it.
+    /// When this node began to wait for the decision.
     fn since(&self) -> Instant {
         self.0.2
     }
@@ -48,10 +50,11 @@ impl Outcome {
     }
 }
 
-/// A coordinator's sole right to propose a transaction. Dropping it is an abort.
+/// The right to propose a transaction, which only its coordinator has. Dropping the ballot unused aborts
+/// the transaction.
 pub struct Ballot<'a> {
     outcome: Outcome,
-    /// Until it is used.
+    /// Where to record the abort. This is `None` once the transaction has been proposed.
     decisions: Option<&'a Decisions>,
 }
 
@@ -60,7 +63,8 @@ impl Ballot<'_> {
         self.outcome.clone()
     }
 
-    /// Every participant has voted, and these are the dependencies that they named.
+    /// Uses the ballot. Every participant must have voted, and `depends_on` holds the dependencies that
+    /// they named.
     pub fn propose(mut self, depends_on: Vec<TxnId>) -> Proposal {
         self.decisions = None;
         Proposal { txn: self.outcome.txn(), depends_on }
@@ -75,7 +79,8 @@ impl Drop for Ballot<'_> {
 
 struct InDoubt {
     outcome: Outcome,
-    /// It has been in doubt for longer than we have known of it.
+    /// Whether we found the transaction in a dead node's log, so that it has been in doubt for longer than
+    /// we have known of it.
     is_inherited: bool,
 }
 
@@ -88,7 +93,7 @@ struct Known {
 #[derive(Default)]
 struct State {
     in_doubt: Map<TxnId, InDoubt>,
-    /// The newer generation first.
+    /// Two generations of decisions, the newer first. Forgetting drops the older one whole.
     known: [Known; 2],
     aged_at: Instant,
     next_serial: u64,
@@ -122,12 +127,12 @@ impl Decisions {
         vote_deadline(&self.bucket)
     }
 
-    /// Whether there has been time to resolve it, twice over, and still it has no decision.
+    /// Whether a transaction is still in doubt after twice the time that resolving it should take.
     pub fn is_stalled(&self, outcome: &Outcome) -> bool {
         outcome.get().is_none() && self.host.now() - outcome.since() > self.vote_deadline() * 14 / 5
     }
 
-    /// Gives a transaction its id. `coordinator` is this node.
+    /// Starts a cross-shard transaction, and gives it its id. `coordinator` must be this node.
     pub fn begin(&self, term: Term, coordinator: IncarnationId) -> Ballot<'_> {
         let serial = {
             let mut state = self.state.lock();
@@ -137,7 +142,8 @@ impl Decisions {
         Ballot { outcome: self.watch(TxnId { term, coordinator, serial }), decisions: Some(self) }
     }
 
-    /// From now on, this transaction gets a decision even if nobody tells us one.
+    /// Returns a handle on the transaction's decision. If nobody tells us the decision in time, the
+    /// resolver finds it.
     pub fn watch(&self, txn: TxnId) -> Outcome {
         let mut state = self.state.lock();
         if let Some(watched) = state.in_doubt.get(&txn) {
@@ -154,14 +160,15 @@ impl Decisions {
         outcome
     }
 
-    /// As [`Decisions::watch`], for a prepare in a dead node's log. It is overdue at once.
+    /// Like [`Decisions::watch`], for a prepare in a dead node's log. The transaction is overdue at once.
     pub fn inherit(&self, txn: TxnId) -> Outcome {
         let outcome = self.watch(txn);
         self.state.lock().in_doubt.entry(txn).and_modify(|watched| watched.is_inherited = true);
         outcome
     }
 
-    /// Records a decision that the bucket implies, or always will.
+    /// Records a final decision. If it contradicts one that we know, atomicity has already failed
+    /// somewhere, and the node stops rather than act on either.
     pub fn learn(&self, txn: TxnId, decision: Decision) {
         let mut state = self.state.lock();
         let before = state.known[0].decisions.insert(txn, decision);
@@ -203,7 +210,8 @@ impl Decisions {
         }
     }
 
-    /// What to ask each term's sequencer. One that `is_gone` is not worth any wait.
+    /// Builds a query for each term in which a decision is late. If `is_gone` says that the sequencer or
+    /// the coordinator is dead, we ask without waiting.
     pub(super) fn queries(&self, is_gone: impl Fn(IncarnationId) -> bool) -> Vec<DecisionQuery> {
         let (now, deadline, mut state) = (self.host.now(), self.vote_deadline(), self.state.lock());
         if now - state.aged_at > REMEMBER {

@@ -1,12 +1,13 @@
-//! A term's objects in the bucket, and how anyone seals and trims them.
+//! A term's objects in the bucket, and how any node seals and trims them.
 //!
-//! Unlike in a node's own log, an object counts as soon as it is stored, whatever is missing before
-//! it. One seal is therefore not enough. The sequencer sends a position only when one of the [`WINDOW`]
-//! before it is known to be stored, so that many seals in a row after the last object stop it for ever.
+//! Unlike a batch in the write-ahead log, an object here counts as soon as it is stored, even if earlier
+//! ones are missing. One seal is therefore not enough to fence a sequencer. But a sequencer sends a
+//! position only when one of the [`WINDOW`] positions before it is known to be stored, so that many seals
+//! in a row after the last object stop it for ever.
 //!
 //! Anything before a stored object may be deleted, because that object repeats it. A late PUT or a slow
-//! sealer can fill a freed key again, which is harmless: only the last object, and the seals after it,
-//! mean anything, and those are never deleted.
+//! sealer can fill a deleted key again, which is harmless. Only the last object and the seals after it mean
+//! anything, and those are never deleted.
 
 use std::collections::BTreeMap;
 
@@ -24,9 +25,11 @@ use crate::{
     names::{Position, Term},
 };
 
-/// Part of the stored format. A PUT of 80 ms over a gap of 10 ms needs 8, and each costs a sealer a PUT.
+/// How many positions a sequencer may have in flight. This is part of the stored format, because all nodes
+/// must agree on it. A PUT of 80 ms with a gap of 10 ms needs 8, and each position costs a sealer one PUT.
 pub(super) const WINDOW: u64 = 8;
-/// A sequencer that is still at work moves on while we list, so each try reaches one window further.
+/// A live sequencer moves on while we list, so each attempt to seal covers one more window, up to this
+/// many.
 const FURTHEST_REACH: u64 = 4;
 
 pub(crate) fn encode(term: Term, position: Position, listed: &TxnSet) -> Bytes {
@@ -38,7 +41,7 @@ pub(crate) fn encode_seal() -> Bytes {
     envelope::wrap(&None::<()>)
 }
 
-/// What an object lists, or `None` if it is a seal.
+/// Returns the transactions that an object lists, or `None` if it is a seal.
 pub(crate) fn decode(term: Term, position: Position, body: &[u8]) -> Result<Option<TxnSet>, Corrupt> {
     let key = keys::decision(term, position);
     match envelope::unwrap::<Option<(Term, Position, TxnSet)>>(&key, body)? {
@@ -68,10 +71,10 @@ async fn survey(bucket: &Bucket, prefix: &str) -> BTreeMap<Term, Survey> {
     terms
 }
 
-/// Ends a term, unless it has ended already, and returns all that it has committed.
+/// Seals a term, unless it is sealed already, and returns all the transactions that it committed.
 ///
-/// Only a listing can show that the term has ended. Our seals may have gone into positions that had
-/// been trimmed, and then there is an object beyond them.
+/// Only a listing can show that the term has ended. Our seals may have gone into positions that had been
+/// trimmed, in which case there is a newer object beyond them.
 pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt> {
     let window = if broken("one-seal") { 1 } else { WINDOW };
     let (mut tries, mut read) = (0, None::<(Position, TxnSet)>);
@@ -87,7 +90,7 @@ pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt>
         let seals = free(if has_ended { 0 } else { window * tries });
         let seals =
             seals.map(async |position| bucket.create(&keys::decision(term, position), encode_seal()).await);
-        // The last object is read meanwhile, since it will probably still be the last.
+        // We read the last object while sealing, because it will probably still be the last afterwards.
         let unread = last_object.filter(|&last| read.as_ref().is_none_or(|(position, _)| *position != last));
         let reading = async { Some((unread?, bucket.get(&keys::decision(term, unread?)).await?)) };
         if let (_, Some((position, body))) = tokio::join!(biased; join_all(seals), reading) {

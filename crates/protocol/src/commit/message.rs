@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::names::{Decision, Term, TxnId};
 
-/// Every prepare of `txn` is durable.
+/// A coordinator's request to commit `txn`. Sending it asserts that every prepare of `txn` is durable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal {
     pub txn: TxnId,
@@ -15,14 +15,17 @@ pub struct Proposal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DecisionQuery {
     pub term: Term,
+    /// The sequencer reports the decisions of these transactions, if it has any.
     pub late: Vec<TxnId>,
-    /// These are to expire, unless they are listed.
+    /// The sequencer aborts these transactions, unless it has already listed them.
     pub overdue: Vec<TxnId>,
 }
 
+/// A sequencer's answer to a [`DecisionQuery`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DecisionReport {
     pub decided: Vec<(TxnId, Decision)>,
-    /// Only sealing the term will decide the rest.
+    /// Whether the sequencer can no longer write the term. If so, the asker must seal it to decide the
+    /// rest.
     pub is_stuck: bool,
 }

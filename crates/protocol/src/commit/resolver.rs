@@ -1,8 +1,8 @@
-//! Resolving transactions that are in doubt: ask their sequencer, and failing that, seal its term.
+//! In-doubt resolution: ask the transaction's sequencer, and if that fails, seal its term.
 //!
-//! Nobody waits out a lease. Sealing a healthy term is safe, and only aborts what was in flight, so a
-//! sequencer gets a fraction of a second to answer. Whatever the number of transactions in doubt, and
-//! however they depend on each other, one object then decides them all.
+//! Nobody waits for a lease to expire. Sealing a healthy term is safe, and aborts only what was in flight,
+//! so a sequencer gets just a fraction of a second to answer. The term's last object then decides every
+//! transaction in doubt, however many there are and however they depend on each other.
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
@@ -20,20 +20,20 @@ use super::{
 use crate::names::{Decision, IncarnationId, Term, TxnId};
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
-/// A term that is corrupt is read again this often, in case someone has restored it.
+/// A corrupt term is read again this often, in case an operator has restored it.
 const REREAD_EVERY: Duration = Duration::from_secs(10);
 
-/// The other nodes, as far as they can spare us from sealing a term.
+/// How the resolver reaches sequencers on other nodes. An answer only saves us from sealing a term.
 pub trait Sequencers: Clone + Send + Sync + 'static {
     fn is_gone(&self, node: IncarnationId) -> bool;
-    /// `None` if the term's sequencer does not answer promptly.
+    /// Sends the query to its term's sequencer. Returns `None` if that node does not answer promptly.
     fn ask(&self, query: DecisionQuery) -> impl Future<Output = Option<DecisionReport>> + Send;
 }
 
-/// How many transactions we went to the bucket for, by cause and sequencer.
+/// How many transactions we resolved by sealing their term, by cause and by sequencer.
 type ResolvedBySealing = BTreeMap<(&'static str, IncarnationId), u64>;
 
-/// All that a term has committed, once it is sealed.
+/// The result of sealing a term, once it is known: all the transactions that the term committed.
 type Sealing = Arc<SetOnce<Result<Arc<TxnSet>, Corrupt>>>;
 
 #[derive(Default)]
@@ -74,7 +74,7 @@ impl Resolver {
         Ok(found)
     }
 
-    /// Resolves whatever this node has waited too long for.
+    /// Runs for ever, resolving the transactions whose decisions this node has waited too long for.
     pub async fn resolve_late(self: Arc<Self>, sequencers: impl Sequencers) {
         loop {
             self.decisions.some_in_doubt().await;
@@ -107,7 +107,8 @@ impl Resolver {
         }
     }
 
-    /// All who want a term sealed share one attempt, which goes on though they stop waiting.
+    /// Starts sealing a term. All callers share one attempt, which continues even if they stop waiting for
+    /// it.
     fn seal(self: &Arc<Self>, term: Term, cause: &'static str) -> Sealing {
         let start = || {
             let (resolver, sealing) = (self.clone(), Sealing::default());
@@ -139,7 +140,7 @@ impl Resolver {
         self.state.lock().sealing.entry(term).or_insert_with(start).clone()
     }
 
-    /// What has been forced since the last call.
+    /// Takes the counts of the transactions resolved by sealing since the last call.
     pub fn take_forced(&self) -> ResolvedBySealing {
         mem::take(&mut self.state.lock().resolved_by_sealing)
     }

@@ -1,7 +1,7 @@
-//! Listing proposals in a term's log, which is the only way for a transaction to commit.
+//! The sequencer lists proposals in a term's log, which is the only way for a transaction to commit.
 //!
-//! Nobody else writes a term's objects, and a term dies with its sequencer's memory. So a promise
-//! never to list a transaction is an abort, and needs no write to the bucket.
+//! No other node lists anything in that term, and a restarted sequencer never resumes it. So the sequencer
+//! can abort a transaction just by remembering never to list it, with no write to the bucket.
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
@@ -23,9 +23,10 @@ use crate::{
     tuning::Tuning,
 };
 
-/// The open term, and the one before it, whose last transactions may still be on their way.
+/// We keep the open term and the one before it, because proposals for the older one may still arrive.
 const TERMS_KEPT: usize = 2;
-/// Each takes about 20 bytes of every object, and every restart of a node makes a new one.
+/// A new term starts beyond this many coordinators. Each takes about 20 bytes of every object, and every
+/// restart of a node adds one.
 const MOST_COORDINATORS: usize = 2048;
 
 type Announce = Box<dyn Fn(TxnId, Decision) + Send + Sync>;
@@ -46,14 +47,14 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
-    /// `announce` is given each decision, for the transaction's coordinator.
+    /// `announce` is called with each decision, and should pass it to the transaction's coordinator.
     pub fn new(host: &Host, bucket: &Bucket, me: IncarnationId, tuning: &Tuning, announce: Announce) -> Self {
         let (host, bucket, tuning) = (host.clone(), bucket.for_class(Class::Commit), tuning.clone());
         Self { context: Arc::new(Context { host, bucket, tuning, announce }), me, terms: Mutex::default() }
     }
 
-    /// The term for new transactions, unless our writes are not getting through. Its number is at
-    /// least `least`, which is also how a caller tells us that a term has been sealed.
+    /// Returns the term for new transactions, or `None` if our writes are not getting through. Its number
+    /// is at least `least`. A caller that knows that our term has been sealed asks for a higher number.
     pub fn open_term(&self, least: u64) -> Option<Term> {
         let mut terms = self.terms.lock();
         if terms.iter().any(|writer| writer.is_lagging(&writer.state.lock())) {
@@ -108,7 +109,8 @@ struct State {
     expired: TxnSet,
     /// Oldest first.
     unstored: VecDeque<Unstored>,
-    /// Proposals, each under one dependency that is not listed. The older generation is forgotten in time.
+    /// Proposals that wait for a dependency to be listed, keyed by that dependency. There are two
+    /// generations, and the older one is dropped in time, because an aborted dependency is never listed.
     waiting: [Map<TxnId, Vec<Proposal>>; 2],
     waiting_aged_at: Instant,
     next: Position,
@@ -119,7 +121,8 @@ struct State {
 }
 
 impl State {
-    /// The commit rule. Lists a proposal if all that it depends on is listed, and then those that waited for it.
+    /// The commit rule: lists a proposal if all that it depends on is listed. Then does the same for the
+    /// proposals that were waiting for it.
     fn list(&mut self, proposal: Proposal, now: Instant) {
         let mut proposals = vec![proposal];
         while let Some(proposal @ Proposal { txn, .. }) = proposals.pop() {
@@ -137,6 +140,8 @@ impl State {
         }
     }
 
+    /// The decision for `txn`, if it has one. An overdue transaction expires here unless it is listed. A
+    /// listed one stays undecided until its object is stored, because that PUT may land at any time.
     fn decide(&mut self, txn: TxnId, is_overdue: bool) -> Option<Decision> {
         if self.committed.contains(txn) {
             return Some(Decision::Commit);
@@ -166,7 +171,8 @@ impl TermWriter {
         writer
     }
 
-    /// Each object carries every gap that an abort has left, so a term cannot go on for ever.
+    /// Whether the term can take new transactions. Each object carries every gap that an abort has left, so
+    /// a term cannot go on for ever.
     fn has_room(&self) -> bool {
         let state = self.state.lock();
         !state.has_ended
@@ -224,7 +230,8 @@ impl TermWriter {
                 }
                 let in_window = state.next.0 < state.stored_below.0 + WINDOW;
                 state.unstored.back().filter(|_| in_window).map(|last| match state.sent_at {
-                    // There is nothing new, but another key may be quicker than one that hangs.
+                    // There is nothing new to list, but the last PUT may be hanging. We hedge it by writing
+                    // the next position.
                     Some(sent_at) if last.first_position < state.next => {
                         pacer.next_send(bucket).max(sent_at + bucket.round_trip() * 3 / 2)
                     }
@@ -234,7 +241,8 @@ impl TermWriter {
             match (due, host.now()) {
                 (None, _) => self.work.notified().await,
                 (Some(due), now) if now < due => drop(host.timeout(due - now, self.work.notified()).await),
-                // These transactions are a tenth of the load, and wait twice for the bucket.
+                // We count each transaction three times, to keep the gap short. Cross-shard transactions
+                // are only a tenth of the load, and they already wait for the bucket twice.
                 (Some(_), now) => pacer.sent(now, 3 * self.send(now)),
             }
         }
@@ -258,6 +266,7 @@ impl TermWriter {
         state.unstored.iter().rev().take_while(|it| it.first_position == position).count()
     }
 
+    /// Commits every transaction that was listed by the time `position` was sent.
     fn stored(&self, position: Position) {
         let (mut state, mut committed) = (self.state.lock(), Vec::new());
         state.stored_below = state.stored_below.max(position.next());

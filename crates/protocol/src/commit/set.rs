@@ -30,7 +30,8 @@ impl TxnSet {
         ranges.insert(start, end);
     }
 
-    /// What it takes to store, beyond one range for each coordinator.
+    /// How many ranges there are beyond one for each coordinator, which measures the cost of storing the
+    /// set.
     pub fn gaps(&self) -> usize {
         self.0.values().map(|ranges| ranges.len().saturating_sub(1)).sum()
     }
@@ -39,7 +40,7 @@ impl TxnSet {
         self.0.len()
     }
 
-    /// The decision of `txn`, if this is what the last object of its sealed term lists.
+    /// The decision for `txn`. This set must be what the last object of its sealed term lists.
     pub fn decide(&self, txn: TxnId) -> Decision {
         if self.contains(txn) { Decision::Commit } else { Decision::Abort }
     }

@@ -5,11 +5,13 @@ use host::broken;
 use super::decisions::Outcome;
 use crate::names::{Decision, TxnId};
 
-/// There is no vote, because the prepare was built on one that has aborted.
+/// The participant cannot vote, because its prepare was built on one that has aborted.
 #[derive(Debug)]
 pub struct Doomed;
 
-/// What a vote for `txn` names, given the nearest prepare in the version that it ran on.
+/// Returns the dependency that a vote for `txn` must name, given the nearest prepare in the version that it
+/// ran on. A sequencer knows only its own term, so for a prepare in another term we wait for the decision
+/// instead.
 pub async fn dependency(txn: TxnId, nearest: Option<&Outcome>) -> Result<Option<TxnId>, Doomed> {
     let Some(nearest) = nearest else { return Ok(None) };
     let decision = match nearest.get() {

@@ -1,19 +1,21 @@
-//! Heartbeats whose order shows in a listing.
+//! Heartbeats whose order can be told from a listing.
 //!
-//! A PUT that timed out can land a minute later, and must not make a dead node look alive. A listing
-//! gives only an ETag and a size, so each heartbeat is one byte longer than the last, in a cycle.
+//! A PUT that timed out can land a minute later, and must not make a dead node look alive. A listing shows
+//! only an ETag and a size, so we encode a counter in the size: each heartbeat is one byte longer than the
+//! last, and the sizes wrap around.
 
 use bucket::envelope;
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const SIZES: u64 = 100;
-/// One that is up to this many behind is late. Further behind than that, it is ahead.
+/// A heartbeat up to this many steps behind the last one is a late arrival. If it seems further behind than
+/// that, the sizes have wrapped around and it is newer.
 const MOST_BEHIND: u64 = 20;
-/// From here on, the envelope adds the same to every size.
+/// The smallest body. From this size up, the envelope adds a constant number of bytes.
 const LEAST_BYTES: u64 = 16;
 
-/// Noise, so that it does not compress.
+/// The body of heartbeat number `count`. It is random, so that compression cannot change its size.
 pub(crate) fn body(count: u64, seed: u64) -> Bytes {
     let noise = (0..LEAST_BYTES + count % SIZES).map(|index| xxh3_64_with_seed(&[index as u8], seed) as u8);
     envelope::wrap(&noise.collect::<Vec<_>>())

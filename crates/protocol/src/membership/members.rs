@@ -1,8 +1,7 @@
-//! Who is alive, judged from heartbeats in the bucket.
+//! Writes this node's heartbeat, watches the others' heartbeats, and publishes the roster.
 //!
-//! Each node rewrites one small object, and one LIST shows every node's address and whether its
-//! object has changed. All of this only decides when to take over. A wrong guess costs time,
-//! because safety comes from the seal.
+//! A node has up to three *marks* under `nodes/`: its heartbeat, whose key holds its address, a mark that
+//! it is cordoned, and a mark that it is gone. One LIST shows them all.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -21,8 +20,9 @@ use crate::{
     wal::{Durability, Log},
 };
 
+/// A node is declared gone when its heartbeat has not changed for this long.
 const LEASE_TERM: Duration = Duration::from_secs(15);
-/// With the LIST below, an idle node makes 0.94 requests a second.
+/// With these two periods, an idle node makes about one request a second.
 const BEAT_EVERY: Duration = Duration::from_secs(4);
 const WATCH_EVERY: Duration = Duration::from_millis(1400);
 /// A node whose log has been stuck this long stops renewing, so that others take its shards.
@@ -31,12 +31,14 @@ const STUCK: Duration = Duration::from_secs(3);
 struct Watched {
     member: Member,
     beat: Option<Beat>,
-    /// How long we have watched it stand still, while we could reach the bucket ourselves.
+    /// How long its heartbeat has been unchanged, counting only the time when we could reach the bucket
+    /// ourselves.
     still_for: Duration,
-    /// When we first heard of it. A listing begun before then need not show it.
+    /// How many listings had begun when the node last introduced itself. Those listings may be too old to
+    /// show it.
     met_at: u64,
     gone: bool,
-    /// Whether the bucket says that it is gone.
+    /// Whether the bucket holds a mark that says that the node is gone.
     announced: bool,
 }
 
@@ -54,7 +56,8 @@ struct State {
     listed_at: Option<Instant>,
     /// When we sent the last heartbeat that arrived. A slow reply must not lengthen the term.
     renewed_at: Instant,
-    /// Whether we stand aside, if the bucket says otherwise: a late copy can undo either mark.
+    /// The cordon state that we still have to publish. A delayed retry can undo a change to the mark, so we
+    /// check it in every listing and write it again.
     cordon_to_publish: Option<bool>,
 }
 
@@ -65,13 +68,15 @@ pub struct Members {
     address: Arc<str>,
     state: Mutex<State>,
     roster: RwLock<Arc<Roster>>,
-    /// The last listing completed. Holding it makes a listing.
+    /// The number of the last completed listing. The lock is held while listing, so concurrent callers
+    /// share one request.
     listing: tokio::sync::Mutex<u64>,
     changed: Notify,
 }
 
 impl Members {
-    /// Returns once others can see us, which must be before we claim anything.
+    /// Joins the cluster, and returns once other nodes can see us. We must not claim a shard before then,
+    /// or they would take us for gone.
     pub async fn join(
         host: &Host,
         bucket: &Bucket,
@@ -99,7 +104,8 @@ impl Members {
         members
     }
 
-    /// The cluster as someone who is not part of it sees it.
+    /// Lists the nodes that are not marked gone, with their addresses, for a tool that is not itself a
+    /// member.
     pub async fn survey(bucket: &Bucket) -> Vec<(IncarnationId, Arc<str>)> {
         let marks = read_marks(bucket.list(keys::NODES, None).await);
         marks
@@ -113,17 +119,19 @@ impl Members {
         self.roster.read().clone()
     }
 
-    /// Wakes its one waiter after each change to the roster.
+    /// Waits for the roster to be published again. Only one task may wait at a time.
     pub async fn changed(&self) {
         self.changed.notified().await;
     }
 
-    /// Whether peers should still consider us alive. We can be paused right after asking.
+    /// Whether our peers should still consider us alive. This is only advice, because we can be paused
+    /// right after asking.
     pub fn lease_is_running(&self) -> bool {
         self.host.now() - self.state.lock().renewed_at < LEASE_TERM
     }
 
-    /// Whether a lease's holder is dead. One that we do not know may only be new, so we look again.
+    /// Whether a lease's holder is dead. A node that we do not know may have just joined, so we list again
+    /// before saying so.
     pub async fn is_gone(&self, node: IncarnationId) -> bool {
         if !self.state.lock().watched.contains_key(&node) {
             self.refresh().await;
@@ -131,7 +139,7 @@ impl Members {
         !self.roster().live.contains_key(&node)
     }
 
-    /// A peer has introduced itself, sooner than a listing would.
+    /// Records what a peer has told us about itself, which reaches us sooner than a listing would.
     pub fn meet(&self, node: IncarnationId, address: Arc<str>, cordoned: bool) {
         let mut state = self.state.lock();
         let member = Member { address, cordoned, beat_at: self.host.now() };
@@ -141,7 +149,8 @@ impl Members {
         self.publish(&state);
     }
 
-    /// Stops waiting for a node. There is no way back: it must start a new incarnation.
+    /// Declares a node gone without waiting for its heartbeat to expire. This is final: the node must start
+    /// a new incarnation.
     pub fn declare_gone(&self, node: IncarnationId, cause: &str) {
         let mut state = self.state.lock();
         if let Some(watched) = state.watched.get_mut(&node) {
@@ -163,7 +172,7 @@ impl Members {
         self.bucket.put(&mark(node, "gone"), envelope::wrap(&self.log.writer())).await;
     }
 
-    /// Removes the last traces of a node whose estate has been collected.
+    /// Deletes a dead node's marks. The caller must have collected its log first.
     pub async fn remove(&self, node: IncarnationId) {
         let marks = self.bucket.list(&mark(node, ""), None).await;
         self.bucket.delete(marks.into_iter().map(|object| object.key).collect()).await;
@@ -194,13 +203,15 @@ impl Members {
     async fn renew(self: Arc<Self>) {
         loop {
             self.host.sleep(BEAT_EVERY).await;
-            // After a long gap we have probably been sealed, and a heartbeat would only mislead.
+            // After a long gap our log has probably been sealed, and a heartbeat would mislead our peers.
+            // So we confirm first.
             while self.log.lag() > STUCK || !self.lease_is_running() {
                 if self.log.confirm().wait().await != Durability::Durable {
                     return;
                 }
-                // Confirmed, so we have not been sealed, and the heartbeat may start a new term. If all requests
-                // are slow, a successor would do no better, and its recovery would be more for the bucket to carry.
+                // The log is not sealed, so we may renew our lease. We do so despite a slow log if all our
+                // requests are queueing: a successor would do no better, and its recovery would add to the
+                // load on the bucket.
                 if self.log.lag() <= STUCK || self.bucket.is_queueing() {
                     break;
                 }
@@ -217,8 +228,9 @@ impl Members {
             let until_expiry = LEASE_TERM.saturating_sub(stillest.unwrap_or_default());
             self.host.sleep(until_expiry.clamp(Duration::from_millis(100), WATCH_EVERY)).await;
             self.refresh().await;
-            // That is its executor's job, but the executor may not share our view. A node that only
-            // we have given up would keep its shards, out of our clients' reach for ever.
+            // Announcing a dead node is its recovery owner's job, but that node may not share our view. If
+            // only we had given up on a node, it would keep its shards, and our clients could never reach
+            // them.
             for node in given_up {
                 if self.state.lock().watched.get(&node).is_some_and(|watched| !watched.announced) {
                     self.announce_gone(node).await;
@@ -231,7 +243,7 @@ impl Members {
         }
     }
 
-    /// Returns after a listing that began after the call.
+    /// Brings the roster up to date with a listing that began after this call.
     async fn refresh(&self) {
         let asked_after = self.state.lock().listings_begun;
         let mut completed = self.listing.lock().await;
@@ -249,7 +261,8 @@ impl Members {
 
     fn observe(&self, listing: u64, seen: BTreeMap<IncarnationId, Marks>) {
         let (now, me, mut state) = (self.host.now(), self.log.writer(), self.state.lock());
-        // A longer gap means that we were paused or cut off ourselves, which is not their fault.
+        // A longer gap between listings means that we were paused or cut off ourselves, so it must not
+        // count against our peers.
         let watched_for =
             state.listed_at.replace(now).map_or(Duration::ZERO, |last| (now - last).min(2 * WATCH_EVERY));
         if !seen.contains_key(&me) {
@@ -304,7 +317,7 @@ fn mark(node: IncarnationId, kind: &str) -> String {
 /// What a listing shows of one node.
 #[derive(Default)]
 struct Marks {
-    /// With its address.
+    /// The node's address and its heartbeat.
     beat: Option<(Arc<str>, Beat)>,
     cordoned: bool,
     gone: bool,
@@ -324,7 +337,8 @@ fn read_marks(listed: Vec<Listed>) -> BTreeMap<IncarnationId, Marks> {
             None => {}
         }
     }
-    // A late copy of a mark can outlive its node's heartbeat, and must be struck off again.
+    // A delayed PUT can recreate a mark after its node was removed. We treat a node without a heartbeat as
+    // gone, so that it is removed again.
     seen.values_mut().for_each(|marks| marks.gone |= marks.beat.is_none());
     seen
 }

@@ -1,6 +1,6 @@
-//! One node's view of who is in the cluster, and which of them each shard and estate falls to.
+//! One node's view of who is in the cluster, and of which node should take each shard and each dead log.
 //!
-//! Views may differ for a while. That costs redirects and repeated work, and never an answer.
+//! Views may differ for a while. That costs redirects and repeated work, and never a wrong answer.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -11,7 +11,8 @@ use crate::names::{IncarnationId, ShardId};
 #[derive(Clone, Debug)]
 pub struct Member {
     pub address: Arc<str>,
-    /// Leaving, or cut off from its peers: it keeps what it holds, and is given nothing more.
+    /// Whether the node is shutting down, or is cut off from its peers. It keeps the shards that it holds,
+    /// and is given no new work.
     pub cordoned: bool,
     /// When we last saw its heartbeat change.
     pub beat_at: Instant,
@@ -21,7 +22,7 @@ pub struct Member {
 #[derive(Clone, Default)]
 pub struct Roster {
     pub live: BTreeMap<IncarnationId, Member>,
-    /// Dead, with an estate that has not been collected.
+    /// The dead incarnations whose logs have not been collected yet.
     pub gone: Vec<IncarnationId>,
     /// When the set of nodes that may be given shards last changed.
     pub changed_at: Instant,
@@ -37,7 +38,7 @@ impl Roster {
         self.live.get(&node).is_some_and(|member| member.cordoned)
     }
 
-    /// The node that should wind up and collect a dead one.
+    /// The node that should recover a dead node's log, and later collect it.
     pub fn recovery_owner(
         &self,
         dead: IncarnationId,
@@ -46,7 +47,8 @@ impl Roster {
         self.rendezvous(dead.0, |node| node != dead && eligible(node))
     }
 
-    /// The candidate that weighs most for `subject`, so a node that comes or goes moves only its own share.
+    /// Rendezvous hashing: picks the candidate with the highest weight for `subject`. When a node joins or
+    /// leaves, only that node's share of the subjects moves.
     fn rendezvous(&self, subject: u64, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
         let weight = |node: &IncarnationId| {
             let product = u128::from(node.0 ^ subject) * 0x9e37_79b9_7f4a_7c15;

@@ -1,7 +1,7 @@
-//! Leases: one create-only object per shard and epoch, naming its holder.
+//! A lease is a create-only object, one per shard and epoch, that names the shard's owner.
 //!
-//! A lease is current until its holder's log is sealed or the next epoch exists. It is never
-//! renewed and never deleted, so an idle shard costs nothing.
+//! It is current until its holder's log is sealed or the next epoch's lease exists. It is never renewed and
+//! never deleted, so an idle shard costs nothing.
 
 use bucket::{
     Bucket, Created, Listed,
@@ -24,10 +24,11 @@ pub struct SnapshotId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
     pub holder: IncarnationId,
-    /// Set if the previous holder created this lease. Its epoch ended at this snapshot, and its
-    /// log, which may be alive, is never read.
+    /// Set if the previous holder handed the shard over. Its epoch ended at this snapshot, so recovery
+    /// never reads its log, which may still be in use for other shards.
     pub handed_over_at: Option<SnapshotId>,
-    /// The holder was chosen to even out load, so it keeps the shard though it hashes elsewhere.
+    /// Whether the holder was chosen to even out load. If so, it keeps the shard even though the shard
+    /// hashes to another node.
     pub for_load: bool,
 }
 
@@ -37,13 +38,14 @@ impl Lease {
         envelope::unwrap(&key, &bucket.get(&key).await.ok_or_else(|| Corrupt::new(&key, "it is missing"))?)
     }
 
-    /// The newest, which is current if its holder lives. `None` if the shard has never had one.
+    /// Reads the shard's newest lease, which is current if its holder is alive. Returns `None` if the shard
+    /// has never had one.
     pub async fn newest(bucket: &Bucket, shard: &ShardId) -> Result<Option<(Epoch, Self)>, Corrupt> {
         let Some(epoch) = Survey::take(bucket, shard).await.newest_lease else { return Ok(None) };
         Ok(Some((epoch, Self::read(bucket, shard, epoch).await?)))
     }
 
-    /// Whether this is now the lease for `epoch`.
+    /// Tries to create this lease for `epoch`. Returns false if a different lease was there first.
     pub async fn create(&self, bucket: &Bucket, shard: &ShardId, epoch: Epoch) -> bool {
         bucket.create(&keys::lease(shard, epoch), envelope::wrap(self)).await == Created::Ours
     }

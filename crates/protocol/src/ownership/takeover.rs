@@ -1,10 +1,10 @@
-//! Becoming a shard's owner: seal, claim, recover.
+//! Becoming a shard's owner: seal the previous holder's log, claim the next epoch, and recover the state.
 //!
-//! Recovery is the newest snapshot, then the entries after it in its own epoch and each later one.
-//! A floor drops entries only once a snapshot holds them, so every floor is read *before* the
-//! snapshots are listed. The other way round, we could pair an old snapshot with a floor that
-//! relies on a newer one, and lose what lies between. To save round trips we go ahead with an
-//! earlier listing, and keep the result only if a listing after the floors shows the same snapshots.
+//! The state is the newest snapshot, plus the entries after it in its own epoch and in each later one. A
+//! truncation point drops entries only once a snapshot holds them, so we must read every truncation point
+//! *before* we list the snapshots. In the other order, we could pair an old snapshot with a point that
+//! relies on a newer one, and lose the entries in between. To save round trips we start from an earlier
+//! listing, and keep the result only if a listing made after the points shows the same snapshots.
 
 use bucket::{Bucket, Listed, envelope::Corrupt};
 use bytes::Bytes;
@@ -19,7 +19,8 @@ use crate::{
     wal::Entry,
 };
 
-/// Objects vanish only when someone makes progress, so this many in a row means that one is lost.
+/// An object that we are about to read is deleted only when another node makes progress. If that happens
+/// this many times in a row, we conclude that the object is lost.
 const ATTEMPTS: usize = 8;
 
 /// A snapshot's content, or the empty shard.
@@ -29,7 +30,7 @@ pub struct Opened<S> {
     pub version: Version,
 }
 
-/// How snapshots are read, which is the page store's business.
+/// How to read snapshots. The page store implements this, so that the protocol need not know their format.
 pub trait Snapshots: Sync {
     type State: Send;
 
@@ -41,11 +42,12 @@ pub trait Snapshots: Sync {
         epoch: Epoch,
     ) -> impl Future<Output = Result<Opened<Self::State>, Damage>> + Send;
 
-    /// The delta that an entry's stands for. That of a large change only names the objects that hold it.
+    /// Turns the delta in a log entry into the full change. The entry of a large change holds only the
+    /// names of the objects in which it was staged.
     fn unstage(&self, shard: &ShardId, logged: Bytes) -> impl Future<Output = Result<Bytes, Damage>> + Send;
 }
 
-/// Decides when to claim. Safety does not depend on it.
+/// Decides when we may claim a shard from its holder. Safety does not depend on the answer.
 pub trait Rights: RecoveryPeers {
     fn is_gone(&self, holder: IncarnationId) -> impl Future<Output = bool> + Send;
 }
@@ -53,20 +55,20 @@ pub trait Rights: RecoveryPeers {
 pub struct Acquired<S> {
     pub epoch: Epoch,
     pub lease: Lease,
-    /// The dead holder that we claimed it from, if we did.
+    /// The dead holder from which we took the shard, if this was a takeover.
     pub from: Option<IncarnationId>,
     pub snapshot: Opened<S>,
-    /// To be applied to the snapshot, in order, giving `version`.
+    /// The changes to apply to the snapshot, in order, to reach `version`.
     pub deltas: Vec<Bytes>,
     pub version: Version,
 }
 
 #[derive(Clone, Debug)]
 pub enum NotAcquired {
-    /// It has never had a lease.
+    /// The shard has never had a lease.
     NoSuchShard,
     Held(IncarnationId),
-    /// Others kept claiming it first.
+    /// Other nodes kept claiming the shard first.
     Contended,
     Unreadable(Damage),
 }
@@ -87,15 +89,16 @@ pub struct Takeover<'a, S, R> {
 
 struct DatedSurvey {
     survey: Survey,
-    /// By [`LogRecovery::moment`].
+    /// When the listing began, as counted by [`LogRecovery::moment`].
     began_at: u64,
 }
 
 type Recovered<S> = (Opened<S>, Vec<Bytes>, Version);
 
 impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
-    /// Claims the shard for `me` if its holder is gone, or adopts a lease that names `me`. The
-    /// caller must not be serving the shard or handing it over, so that such a lease is a new one.
+    /// Claims the shard for `me` if its holder is gone, or adopts a lease that already names `me`. The
+    /// caller must not be serving the shard or handing it over. That guarantees that a lease naming `me` is
+    /// one that we have not served under before.
     pub async fn acquire(
         &self,
         me: IncarnationId,
@@ -123,7 +126,8 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
                 }
                 Ok::<_, Corrupt>(adopted || lease.create(&self.bucket, self.shard, epoch).await)
             };
-            // Recovery only reads, so a first try need not wait to hear that the claim was ours.
+            // Rebuilding the state does not need the lease, so the first try runs while the claim is in
+            // flight.
             let known: Vec<_> = previous.into_iter().chain([lease.clone()]).collect();
             let first_try = async {
                 if broken("one-point-first") {
@@ -148,8 +152,8 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         Err(NotAcquired::Contended)
     }
 
-    /// What a successor would recover, without claiming anything. This ends the holder's log, so
-    /// it is for a [rehearsal](bucket::Rehearsal).
+    /// Returns what a successor would recover, without claiming the shard. This seals the holder's log, so
+    /// it must be run on a [rehearsal](bucket::Rehearsal) of the bucket.
     pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
         let epoch = self.list().await.survey.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
         let lease = Lease::read(&self.bucket, self.shard, epoch).await?;
@@ -163,7 +167,8 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         DatedSurvey { survey: Survey::take(&self.bucket, self.shard).await, began_at }
     }
 
-    /// The state in which `epoch` begins. `known` are the last few leases, ending with its own.
+    /// Recovers the state in which `epoch` begins. `known` holds the last few leases, ending with the lease
+    /// for `epoch`.
     async fn recover(&self, epoch: Epoch, known: &[Lease]) -> Result<Recovered<S::State>, NotAcquired> {
         let mut failure = NotAcquired::Contended;
         for _ in 0..ATTEMPTS {
@@ -181,7 +186,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         Err(failure)
     }
 
-    /// `None` if the listing is too old to choose a snapshot from.
+    /// Makes one attempt at recovery from a listing. Returns `None` if the listing turns out to be stale.
     async fn recover_from(
         &self,
         DatedSurvey { survey, began_at }: &DatedSurvey,
@@ -191,7 +196,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         let snapshot = self.snapshots.open(self.shard, &survey.snapshots, epoch).await?;
         let first = snapshot.id.map_or(0, |id| id.epoch.0);
         if snapshot.id.is_some() && first >= epoch.0 && !broken("adopt-again") {
-            // Someone else has served this epoch or a later one.
+            // The snapshot shows that this epoch, or a later one, has already been served.
             return Ok(None);
         }
         let lease = async |number: u64| match known.len().checked_sub((epoch.0 - number) as usize + 1) {
@@ -238,8 +243,9 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     }
 }
 
-/// Follows the entries that build on the tip. The others are older than the snapshot, or were
-/// built on a prepare that aborted. Fails with a settled version that is not among them.
+/// Collects the deltas of the entries that form a chain from `tip`. Any other entry is older than the
+/// snapshot, or was built on a prepare that aborted. If an entry names a settled version that the chain has
+/// not reached, data has been lost, and that version is the error.
 fn replay(mut tip: Version, entries: impl Iterator<Item = Entry>) -> Result<(Vec<Bytes>, Version), Version> {
     let mut deltas = Vec::new();
     for entry in entries {

@@ -1,9 +1,4 @@
-//! What a dead incarnation leaves behind, and how it is wound up and collected.
-//!
-//! Winding up seals the log, reads its tail, gets a decision for every prepare there, rolls the tail
-//! up, and publishes a last floor that indexes all the roll-ups. One node does that for everyone:
-//! with 200 successors, each reading the tail would be millions of requests. But the result depends
-//! on the bucket alone, so anyone may, and those who race agree.
+//! The steps that recover a dead incarnation's log, and later delete it. `mod.rs` explains their order.
 
 use std::{
     collections::BTreeMap,
@@ -36,18 +31,22 @@ use crate::{
     },
 };
 
+/// A sealed log's index is dropped from memory when it has not been used for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
+/// While we recover a log, we check this often whether another node has finished first.
 const LOOK_UP_EVERY: Duration = Duration::from_secs(3);
 
-/// Who else can help to wind a log up. They only save time, and may do nothing.
+/// The help that other nodes can give in recovering a log. It only saves time, so an implementation may do
+/// nothing.
 pub trait RecoveryPeers: Send + Sync {
-    /// Asks the node that `writer` hashes to, unless that is us, and waits while it is at work.
-    /// Gives the [number](Estate::point_number) of the estate's floor, if that node has it.
+    /// Asks the recovery owner of `writer` to recover the log, unless that is us, and waits while it works.
+    /// Returns the [number](SealedLog::point_number) of the final truncation point, if that node found it.
     fn delegate(&self, writer: IncarnationId) -> impl Future<Output = Option<u64>> + Send;
-    /// Gives living sequencers time to decide these, so that we need not seal their terms.
+    /// Gives live sequencers time to decide these transactions, so that we need not seal their terms.
     fn consult(&self, txns: &[TxnId]) -> impl Future<Output = ()> + Send;
 }
 
+/// Callers that want the same log share one recovery, and its result.
 type Slot = Arc<OnceCell<Arc<SealedLog>>>;
 
 pub struct LogRecovery {
@@ -65,12 +64,13 @@ impl LogRecovery {
         Self { host, bucket, me, resolver, known: Mutex::default(), moments: AtomicU64::new(0) }
     }
 
-    /// Orders floor reads against listings of snapshots, without trusting a clock.
+    /// A logical clock. It orders our reads of truncation points against our listings of snapshots.
     pub(crate) fn moment(&self) -> u64 {
         self.moments.fetch_add(1, Ordering::SeqCst)
     }
 
-    /// Ends `writer`'s log, unless it has ended already. After this its leases are not current.
+    /// Seals and indexes `writer`'s log, unless that has been done already. Once this returns, none of that
+    /// writer's leases is current.
     pub async fn recover(
         &self,
         writer: IncarnationId,
@@ -88,7 +88,8 @@ impl LogRecovery {
         slot.get_or_try_init(|| self.reach_final_point(writer, peers)).await.cloned()
     }
 
-    /// Closes the log from its newest floor, again and again, until the newest is a last floor.
+    /// Closes the log from its newest truncation point, and repeats that until the newest point is a final
+    /// one.
     async fn reach_final_point(
         &self,
         writer: IncarnationId,
@@ -102,14 +103,15 @@ impl LogRecovery {
             Some(point) => point,
             None => truncation::newest(&self.bucket, writer).await?,
         };
-        // A roll-up that was not there, and the number of the floor that named it.
+        // The key of a segment that was missing, and the number of the truncation point that named it.
         let mut missing: Option<(String, u64)> = None;
         loop {
             if let Some(chunks) = point.sealed_index {
                 let (point_number, seal, read_at) = (point.number, point.position, self.moment());
                 return Ok(Arc::new(SealedLog { writer, point_number, seal, chunks, read_at }));
             }
-            // Only a newer floor could explain that.
+            // A segment is deleted only after a newer point is published. There is none, so the segment has
+            // been lost.
             if let Some((key, _)) = missing.filter(|(_, named_by)| *named_by == point.number) {
                 return Err(Corrupt::new(&key, "it is missing"));
             }
@@ -128,7 +130,8 @@ impl LogRecovery {
         }
     }
 
-    /// Returns once someone else has published a last floor. If we are slow or stuck, someone will.
+    /// Returns once another node has published a final truncation point, as one will if we are slow or
+    /// stuck.
     async fn overtaken(&self, writer: IncarnationId) -> Result<(), Corrupt> {
         loop {
             self.host.sleep(LOOK_UP_EVERY).await;
@@ -138,14 +141,14 @@ impl LogRecovery {
         }
     }
 
-    /// Reads the floor afresh next time, because something that it named is missing.
+    /// Drops our cached index of the log, so that the next caller reads the newest truncation point again.
     pub(crate) fn forget(&self, writer: IncarnationId) {
         self.known.lock().remove(&writer);
     }
 
-    /// Tries to publish the last floor after `floor`. The caller then reads the newest floor: if
-    /// `floor` was stale, our seal may be void, and ours is not the newest. Returns the key of a
-    /// roll-up that was missing, if one was.
+    /// Seals the log, compacts its tail, and tries to publish a final truncation point as the successor of
+    /// `point`. The caller must then read the newest point: if `point` was stale, our seal may be void, and
+    /// our point is not the newest. Returns the key of a missing segment, if there was one.
     async fn close(
         &self,
         writer: IncarnationId,
@@ -191,6 +194,8 @@ impl LogRecovery {
         Ok(None)
     }
 
+    /// Finds the decision for every prepare in `batches`. It tries the cheapest source first: the log's own
+    /// records, then live sequencers, and last the sealing of their terms.
     async fn decide(
         &self,
         batches: &[Arc<Batch>],
@@ -208,8 +213,8 @@ impl LogRecovery {
         self.resolver.resolve(prepares).await
     }
 
-    /// Deletes a dead incarnation's log, and trims its terms. Every one of the estate's
-    /// [shards](Estate::shards) must have a snapshot from a later epoch.
+    /// Deletes a dead incarnation's log, except for its seal, and trims its decision logs. The caller must
+    /// ensure that each of the log's [shards](SealedLog::shards) has a snapshot from a later epoch.
     pub async fn collect(&self, sealed: &SealedLog) -> Result<(), Corrupt> {
         let (bucket, writer) = (&self.bucket.for_class(Class::Background), sealed.writer);
         let position = if broken("truncate-past-seal") { sealed.seal.next() } else { sealed.seal };
@@ -221,7 +226,7 @@ impl LogRecovery {
                 segments: Vec::new(),
                 sealed_index: Some(BTreeMap::new()),
             };
-            // Whoever else took this number wrote the same.
+            // We can ignore the result, because any other node that took this number wrote the same point.
             bucket.create(&keys::truncation_point(writer, number), envelope::wrap(&bare)).await;
         }
         let the_seal = keys::position(writer, position);

@@ -1,8 +1,8 @@
-//! Ending someone else's log.
+//! Sealing another node's log, which fences that node.
 //!
-//! A log ends at its lowest seal at or above its floor. A missing object proves nothing, as a PUT
-//! may still land there, so every position on the way is either read or occupied by us. Objects
-//! past the seal may exist, and are dead for every reader.
+//! A log ends at the lowest seal at or above its truncation point. A missing object proves nothing, because
+//! a PUT may still land there. So at each position we either read a batch or create a seal. Batches may
+//! exist beyond the seal, and every reader ignores them.
 
 use std::sync::Arc;
 
@@ -20,24 +20,26 @@ use crate::{
 };
 
 const READS_AT_ONCE: usize = 256;
-/// A writer that is still alive takes ten positions per round trip, so we must reach further.
+/// How many positions we try at once after losing a race with the writer. A live writer fills about ten
+/// positions per round trip, so we must reach further than that.
 const LEAP: u64 = 32;
 
-/// The batches from `floor` to the seal, and the seal's position. They mean nothing unless
-/// `floor` was the newest throughout: below a newer one, we may have sealed a deleted position.
+/// Seals the log, and returns the batches from `start` up to the seal, and the seal's position. The result
+/// is valid only if `start` stayed the newest truncation point throughout. Below a newer one, we may have
+/// sealed a position that the writer had deleted.
 pub(crate) async fn seal(
     bucket: &Bucket,
     writer: IncarnationId,
-    point: Position,
+    start: Position,
     by: IncarnationId,
 ) -> Result<(Vec<Arc<Batch>>, Position), Corrupt> {
-    let after = point.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
+    let after = start.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
     let listed = bucket.list(&keys::log(writer), after.as_deref()).await;
     let sizes: Map<u64, u64> =
         listed.iter().filter_map(|it| Some((keys::number(&it.key)?, it.size))).collect();
-    let first_free = (point.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
+    let first_free = (start.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
 
-    let (mut batches, mut reach) = (Vec::new(), point.0..first_free + 1);
+    let (mut batches, mut reach) = (Vec::new(), start.0..first_free + 1);
     loop {
         let mut occupants = stream::iter(reach.clone())
             .map(|position| occupy(bucket, writer, Position(position), by, sizes.get(&position).copied()))
@@ -54,7 +56,7 @@ pub(crate) async fn seal(
     }
 }
 
-/// The batch at `position`, or `None` if a seal is there, as it will be if it was free.
+/// Returns the batch at `position`, or `None` if a seal is there. A free position gets our seal.
 async fn occupy(
     bucket: &Bucket,
     writer: IncarnationId,

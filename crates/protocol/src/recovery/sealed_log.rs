@@ -24,15 +24,16 @@ pub enum Damage {
     Corrupt(#[from] Corrupt),
 }
 
-/// A sealed log, as its last floor describes it.
+/// A sealed log, as its final truncation point describes it.
 pub struct SealedLog {
     pub(crate) writer: IncarnationId,
-    /// That floor was once the newest, so it is not void, and it stays for ever. Whoever is told its
-    /// number need not list: a later floor can only hold less.
+    /// The number of that truncation point. It was once the newest, so its seal is not void, and it is
+    /// never deleted. A node that is told this number can read the point without listing, because a later
+    /// point can only hold less.
     pub point_number: u64,
     pub(super) seal: Position,
     pub(super) chunks: BTreeMap<ShardId, Vec<Chunk>>,
-    /// When we read that floor, by [`LogRecovery::moment`].
+    /// When we read that truncation point, as counted by `LogRecovery::moment`.
     pub(crate) read_at: u64,
 }
 
@@ -42,7 +43,8 @@ impl SealedLog {
         self.chunks.iter().filter_map(|(shard, chunks)| Some((shard, chunks.last()?.last.epoch)))
     }
 
-    /// A shard's entries in one epoch, but none that are surely at or before `after`.
+    /// Reads a shard's entries in one epoch. Chunks that end at or before `after` are skipped, but some
+    /// entries that old may still be returned.
     pub(crate) async fn entries(
         &self,
         bucket: &Bucket,

@@ -1,9 +1,10 @@
-//! Keeps a live log short: rolls it up, raises its floor, and deletes what lies below.
+//! The compactor keeps a live log short. It rewrites durable batches as a segment, publishes a new
+//! truncation point, and then deletes what lies below that point.
 //!
-//! Snapshotting thousands of shards every few seconds would cost more PUTs than the log itself. A
-//! roll-up is one. Roll-ups merge four to one, twice, so that a shard's entries lie in about a
-//! dozen at most, and each is dropped once snapshots cover all that it holds. Large ones
-//! stop merging early, since merging needs them in memory.
+//! Snapshotting thousands of shards every few seconds would cost more PUTs than the log itself, whereas a
+//! segment costs one. Segments are merged four to one, over two levels, so a shard's entries lie in about a
+//! dozen segments at most. A segment is dropped once snapshots cover all that it holds. Large segments go
+//! straight to the top level, because a segment must stay in memory until its last merge.
 
 use std::{sync::Arc, time::Duration};
 
@@ -24,15 +25,19 @@ use crate::{
     tuning::Tuning,
 };
 
+/// This many segments of one level are merged into one of the next.
 const MERGE: usize = 4;
+/// Segments at this level are never merged again.
 const TOP_LEVEL: u8 = 2;
 
 struct Segment {
     name: SegmentName,
     level: u8,
-    /// The newest version of each shard in it that no snapshot is known to cover.
+    /// The shards that still need this segment because no snapshot covers it, each with its last version
+    /// here.
     needed_for: Vec<(ShardId, Version)>,
-    /// Kept until it has been merged for the last time, so that merging reads nothing.
+    /// The segment's content. It stays in memory until the last merge, so that merging reads nothing from
+    /// the bucket.
     frames: Frames,
 }
 
@@ -48,7 +53,7 @@ impl Compactor {
     pub fn start(host: &Host, bucket: &Bucket, log: &Arc<Log>, tuning: &Tuning) -> Arc<Self> {
         let compactor = Arc::new(Self {
             host: host.clone(),
-            // It goes before any snapshot, since it bounds what a takeover reads.
+            // Compaction takes priority over snapshots, because it bounds what a takeover must read.
             bucket: bucket.for_task(Class::Bulk),
             log: log.clone(),
             covered: Mutex::default(),
@@ -58,7 +63,7 @@ impl Compactor {
         compactor
     }
 
-    /// A published snapshot makes the shard's entries up to `through` unnecessary.
+    /// Notes that a published snapshot has made the shard's entries up to `through` unnecessary.
     pub fn cover(&self, shard: &ShardId, through: Version) {
         self.covered.lock().insert(shard.clone(), through);
         self.coverage_grew.notify_one();
@@ -73,7 +78,7 @@ impl Compactor {
                 () = self.log.grown() => {}
                 () = self.coverage_grew.notified() => {}
             }
-            // Nodes that start together would otherwise make their large merges together.
+            // Without the jitter, nodes that start together would make their large merges at the same time.
             self.host.timeout(every / 2 + self.host.jitter(every / 2), self.log.grown_to(bytes)).await;
             let (batches, aborted) = self.log.take_decided();
             let position = batches.last().map_or(point.position, |last| last.position.next());
@@ -111,7 +116,8 @@ impl Compactor {
     }
 }
 
-/// The roll-ups that the next floor needs, and the body of the last one if it is new.
+/// Returns the segments that the next truncation point must name, and the body of the last one if it is
+/// new.
 fn compact(
     mut segments: Vec<Segment>,
     batches: Vec<Arc<Batch>>,

@@ -1,4 +1,4 @@
-//! What a log holds.
+//! The stored format of a write-ahead log: each position holds a batch of entries, or a seal.
 
 use std::sync::Arc;
 
@@ -12,22 +12,25 @@ use crate::names::{Decision, IncarnationId, Position, ShardId, TxnId, Version};
 pub struct Entry {
     pub shard: ShardId,
     pub version: Version,
-    /// The version that it builds on. Recovery skips an entry whose base was rewound.
+    /// The version that this one builds on. Recovery skips an entry whose base was rewound by an abort.
     pub base: Version,
-    /// The shard's settled version at the time. Recovery that has not reached it has lost something.
+    /// The shard's settled version when the entry was made. If recovery has not reached that version by
+    /// this entry, an object has been lost.
     pub settled: Version,
-    /// Set if this is a prepare, which counts only if that transaction commits.
+    /// The transaction, if this entry is a prepare. It then takes effect only if that transaction commits.
     pub prepare: Option<TxnId>,
     pub delta: Bytes,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Batch {
-    /// With the position, this makes the bytes ours alone, so that a resend can recognise them.
+    /// The writer and position make these bytes unique, so a retried create can recognise its own first
+    /// attempt.
     pub writer: IncarnationId,
     pub position: Position,
     pub entries: Vec<Entry>,
-    /// Decisions of this log's earlier prepares, which spare a successor from asking for them.
+    /// Decisions for earlier prepares in this log. They save recovery from resolving those transactions
+    /// again.
     pub decisions: Vec<(TxnId, Decision)>,
 }
 

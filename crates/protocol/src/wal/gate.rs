@@ -1,4 +1,4 @@
-//! Waiting for an entry, or a confirmation, to become durable.
+//! Handles for waiting until an entry, or a confirmation, is durable.
 
 use std::sync::Arc;
 
@@ -7,12 +7,13 @@ use tokio::sync::SetOnce;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Durability {
     Durable,
-    /// The log ended with this position in flight. It may be before the seal or after it.
+    /// The log ended with this position in flight, so the position may lie before the seal or after it.
     Unknown,
+    /// The entry was never sent to the bucket, so it certainly did not take effect.
     NeverSent,
 }
 
-/// The fate of one position, which the log decides for everyone who waits for it.
+/// The durability of one position. The log sets it once, for everyone who waits for that position.
 #[derive(Clone, Default)]
 pub(crate) struct Fate(Arc<SetOnce<Durability>>);
 
@@ -26,7 +27,8 @@ impl Fate {
     }
 }
 
-/// Opens when a position's fate is known. An entry that is deferred has a gate before it has a position.
+/// Opens when the durability of a position is known. A deferred entry gets its gate before it has a
+/// position, and the gate is joined to that position later.
 #[derive(Clone)]
 pub struct Gate(Way);
 
@@ -45,7 +47,7 @@ impl Gate {
         Self(Way::Deferred(Arc::default()))
     }
 
-    /// Makes a deferred gate open with `logged`.
+    /// Ties a deferred gate to `logged`, so that both open together with the same result.
     pub(crate) fn join(&self, logged: &Gate) {
         let (Way::Deferred(deferred), Way::Logged(fate)) = (&self.0, &logged.0) else {
             unreachable!("a deferred gate joins one of the log's");

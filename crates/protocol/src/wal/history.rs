@@ -1,12 +1,12 @@
-//! A shard's versions in its owner's memory, and the rule for when one may be shown.
+//! A shard's versions in its owner's memory, and the rule for when a client may see one.
 //!
-//! Transactions build on the tip without waiting for the bucket, so everything that a client is
-//! told waits instead. A version is settled when it is durable and the nearest prepare in it has
-//! committed: durability is a prefix of the log, and a prepare commits only if all that it depends
-//! on do. So a [`Ticket`] of two things stands for the whole past, and nobody keeps lists of waiters.
+//! Transactions build on the tip without waiting for the bucket, so their answers wait instead. A version
+//! is *settled* when it is durable and the nearest prepare in it has committed. Those two facts cover every
+//! earlier version too, because durability is a prefix of the log, and a prepare commits only if all that
+//! it depends on do. So a [`Ticket`] holds just those two things, and a shard needs no list of waiters.
 //!
-//! A large change is uploaded apart from the log, and its entry is *deferred* until that is done. The
-//! shard's later entries queue behind it, so they reach the log in order, and no other shard waits.
+//! A large change is uploaded outside the log, and its entry is *deferred* until the upload is done. The
+//! shard's later entries queue behind it so that they reach the log in order. Other shards do not wait.
 
 use std::collections::VecDeque;
 
@@ -23,33 +23,33 @@ use crate::{
     names::{Decision, Epoch, ShardId, Version},
 };
 
-/// A version to run on. `S` is its content.
+/// A version that a transaction can run on. `S` is the shard's content at that version.
 #[derive(Clone)]
 pub struct Tip<S> {
     pub version: Version,
     pub state: S,
     /// The nearest prepare in this version that is not known to have committed.
     pub depends_on: Option<Outcome>,
-    /// The gate of its entry, if that had not been given to the log when we noted this version.
+    /// The gate of this version's entry, if the entry was still deferred when we took this tip.
     deferred: Option<Gate>,
 }
 
 impl<S> Tip<S> {
-    /// The gate of its entry, while that waits for an upload.
+    /// The gate of this version's entry, for as long as the entry is waiting for an upload.
     pub fn deferred(&self) -> Option<&Gate> {
         self.deferred.as_ref().filter(|gate| gate.is_deferred())
     }
 
-    /// For an answer that changed nothing: it may be given once this version is settled, and we
-    /// are confirmed to have been the owner when we noted it.
+    /// The ticket for an answer that changed nothing. The answer may be given once this version is settled,
+    /// and the log has confirmed that we still owned the shard when we took this tip.
     pub fn read(&self, log: &Log) -> Ticket {
-        // A deferred entry is first sent after we noted it, so it confirms as well.
+        // A deferred entry will first be sent after we took this tip, so it serves as the confirmation too.
         let deferred = self.deferred.clone().filter(|_| !broken("read-past-deferred"));
         Ticket { gate: deferred.unwrap_or_else(|| log.confirm()), depends_on: self.depends_on.clone() }
     }
 }
 
-/// What an answer waits for.
+/// What an answer must wait for before a client may see it.
 #[derive(Clone)]
 pub struct Ticket {
     pub gate: Gate,
@@ -59,15 +59,15 @@ pub struct Ticket {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Settlement {
     Settled,
-    /// It can never commit.
+    /// The version can never commit, so it is safe to run the transaction again.
     Dropped,
-    /// We were fenced with it in flight.
+    /// We were fenced while the version was in flight, so it may or may not have committed.
     Unknown,
 }
 
 impl Ticket {
     pub async fn wait(&self) -> Settlement {
-        // The decision first: an abort is final whatever became of our log.
+        // We wait for the decision first, because an abort is a definite answer even if our log was fenced.
         if let Some(nearest) = &self.depends_on
             && nearest.wait().await == Decision::Abort
         {
@@ -103,22 +103,24 @@ struct Deferred {
     entry: Entry,
     prepare: Option<Outcome>,
     gate: Gate,
-    /// Whether it has its delta, and waits only for those before it.
+    /// Whether the entry has its delta, and is waiting only for the entries before it.
     is_ready: bool,
 }
 
+/// The settled version of one shard, and the unsettled versions built on it, oldest first.
 pub struct History<S> {
     shard: ShardId,
     settled: Tip<S>,
     unsettled: VecDeque<Unsettled<S>>,
-    /// The entries of the last few unsettled versions, in order.
+    /// The entries that have not reached the log yet, in order. They belong to the newest unsettled
+    /// versions.
     deferred: VecDeque<Deferred>,
-    /// The last version given out, rewound or not.
+    /// The last version number that we assigned, even if that version has since been rewound.
     newest: Version,
 }
 
 impl<S: Clone> History<S> {
-    /// Begins `epoch` on a recovered version.
+    /// Starts `epoch` from a recovered version.
     pub fn new(shard: ShardId, epoch: Epoch, version: Version, state: S) -> Self {
         let settled = Tip { version, state, depends_on: None, deferred: None };
         Self {
@@ -130,8 +132,8 @@ impl<S: Clone> History<S> {
         }
     }
 
-    /// Reads use this too. The settled version would be stale: a coordinator may have
-    /// acknowledged a commit that we have not heard of.
+    /// The newest version, which reads must use as well as writes. The settled version could be stale,
+    /// because a coordinator may have acknowledged a commit that we have not heard of yet.
     pub fn tip(&self) -> Tip<S> {
         let mut tip = self.last().clone();
         tip.depends_on.take_if(|outcome| outcome.get() == Some(Decision::Commit));
@@ -151,7 +153,7 @@ impl<S: Clone> History<S> {
         &self.settled
     }
 
-    /// Every entry up to this version is either in the settled version or dead.
+    /// Every entry up to the returned version is either part of the settled version or has been rewound.
     pub fn settled_through(&self) -> Version {
         let before =
             |first: &Unsettled<S>| Version { counter: first.tip.version.counter - 1, ..first.tip.version };
@@ -167,9 +169,9 @@ impl<S: Clone> History<S> {
         self.newest
     }
 
-    /// Makes `state` the tip. The ticket is for the entry itself and for what it depends on: if it is
-    /// a prepare, that is what its vote waits for and names. Without a `delta`, the entry is deferred
-    /// until it is [supplied](Self::supply).
+    /// Makes `state` the new tip, and logs its entry. The ticket covers the entry and the earlier prepare
+    /// that it depends on. If the entry is itself a prepare, its vote waits for that ticket and names that
+    /// dependency. Without a `delta`, the entry is deferred until one is [supplied](Self::supply).
     pub fn append(
         &mut self,
         log: &Log,
@@ -211,7 +213,8 @@ impl<S: Clone> History<S> {
         Ok(Ticket { gate, depends_on: base.depends_on.clone() })
     }
 
-    /// Gives a deferred entry its delta, unless it has been rewound, and logs all that waited only for it.
+    /// Gives a deferred entry its delta, unless the entry has been rewound. Then logs every deferred entry
+    /// that has nothing more to wait for.
     pub fn supply(&mut self, log: &Log, version: Version, delta: Bytes) {
         if let Some(deferred) = self.deferred.iter_mut().find(|it| it.entry.version == version) {
             (deferred.entry.delta, deferred.is_ready) = (delta, true);
@@ -221,14 +224,14 @@ impl<S: Clone> History<S> {
         }
     }
 
-    /// Catches up with what has settled, as far as the first version that we do not know to have.
-    /// Returns the versions let go, to be freed outside any lock.
+    /// Moves the settled version forward, stopping at the first version that is not known to have settled.
+    /// Returns the replaced states, so that the caller can free them outside its lock.
     pub fn advance(&mut self) -> Vec<S> {
         self.settle(self.unsettled.iter().take_while(|version| version.has_settled()).count())
     }
 
-    /// As [`History::advance`], but as far as every answer given so far. Decisions arrive in any
-    /// order, so a version can settle, and be acknowledged, before we hear of an earlier one.
+    /// Like [`History::advance`], but covers every answer given so far. Decisions arrive in any order, so a
+    /// version can settle and be acknowledged before we hear the decision for an earlier one.
     pub fn advance_fully(&mut self) -> Vec<S> {
         self.settle(self.unsettled.iter().rposition(Unsettled::has_settled).map_or(0, |last| last + 1))
     }
@@ -238,8 +241,8 @@ impl<S: Clone> History<S> {
         settled.map(|tip| std::mem::replace(&mut self.settled, tip).state).collect()
     }
 
-    /// Drops an aborted prepare and all that was built on it. Returns the later prepares among
-    /// them: each depends on it, so their decision is abort too.
+    /// Drops an aborted prepare and every version built on it. Returns the later prepares among those
+    /// versions: they depend on the aborted one, so they must abort too.
     pub fn rewind(&mut self, aborted: &Outcome) -> Vec<Outcome> {
         assert_eq!(aborted.get(), Some(Decision::Abort));
         let is_it = |version: &Unsettled<S>| {
@@ -257,7 +260,8 @@ impl<S: Clone> History<S> {
         dropped.filter(|version| version.is_prepare).filter_map(|version| version.tip.depends_on).collect()
     }
 
-    /// Swaps the content of the tip and of the settled version for an equal one.
+    /// Replaces the state of the tip and of the settled version with another representation of the same
+    /// content.
     pub fn restate(&mut self, equal: impl Fn(&S) -> S) {
         self.settled.state = equal(&self.settled.state);
         if let Some(last) = self.unsettled.back_mut() {

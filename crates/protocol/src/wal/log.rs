@@ -1,9 +1,9 @@
-//! An incarnation's log: one pipelined stream of create-if-absent writes for all its shards.
+//! The log writer: one pipelined stream of create-if-absent writes for all of an incarnation's shards.
 //!
-//! A position is durable only when it and every earlier one are known to be ours. The bucket does
-//! the fencing: a successor puts a seal where we would write next, so our create loses however
-//! long we slept. That also makes the log a way to ask "are we still the owner?": a position
-//! first sent after some moment becomes durable only if nobody had taken over by then.
+//! A position is durable only when it and every earlier one are known to be ours. The bucket does the
+//! fencing: a successor puts a seal where we would write next, so our create fails however long we were
+//! paused. The log can therefore also confirm ownership. A position first sent after some moment becomes
+//! durable only if nobody had taken over by that moment.
 
 use std::{
     collections::VecDeque,
@@ -48,22 +48,24 @@ impl Written {
     }
 }
 
-/// The next position, not yet sent.
+/// The batch that is being filled for the next position.
 #[derive(Default)]
 struct Open {
     entries: Vec<Entry>,
     prepares: Vec<Outcome>,
     decisions: Vec<(TxnId, Decision)>,
     bytes: usize,
-    /// Appends and confirmations waiting for it.
+    /// How many appends and confirmations are waiting for this batch.
     demand: usize,
     gate: Fate,
 }
 
+/// A batch that has been sent, and is not yet durable.
 struct Flight {
     written: Written,
     gate: Fate,
     sent_at: Instant,
+    /// Whether the bucket has stored this batch. It is durable once all earlier ones are stored too.
     ours: bool,
 }
 
@@ -72,7 +74,7 @@ struct State {
     open: Open,
     next: Position,
     flights: VecDeque<Flight>,
-    /// Durable batches that the floor has not passed.
+    /// Durable batches that the compactor has not taken yet, oldest first.
     durable: VecDeque<Written>,
     ended: bool,
 }
@@ -84,7 +86,7 @@ pub struct Log {
     state: Mutex<State>,
     /// The size of the deltas in `state.durable`.
     durable_bytes: AtomicUsize,
-    /// The same for those that are not yet durable.
+    /// The size of the deltas that have been appended, and are not yet durable.
     pending_bytes: AtomicUsize,
     work: Notify,
     grew: Notify,
@@ -121,8 +123,9 @@ impl Log {
         })
     }
 
-    /// A position that will first be sent after now. A resend of an earlier one would prove
-    /// nothing, as its first copy may have landed before a seal.
+    /// Confirms that we have not been fenced, by waiting for a position that will first be sent after now.
+    /// A retry of an earlier position would prove nothing, because its first attempt may have landed before
+    /// the seal.
     pub fn confirm(&self) -> Gate {
         if broken("resend-confirms")
             && let Some(flight) = self.state.lock().flights.back()
@@ -146,7 +149,8 @@ impl Log {
         state.open.gate.gate()
     }
 
-    /// Notes a prepare's decision in the next batch, if there ever is one.
+    /// Records a prepare's decision in the next batch. This is only a hint for recovery, so it does not
+    /// cause a batch to be sent.
     pub fn note(&self, txn: TxnId, decision: Decision) {
         self.state.lock().open.decisions.push((txn, decision));
     }
@@ -165,12 +169,13 @@ impl Log {
         let _ = self.ended.set(cause);
     }
 
-    /// Why the log ended, once it has.
+    /// Waits for the log to end, and returns the cause.
     pub async fn ended(&self) -> &'static str {
         self.ended.wait().await
     }
 
-    /// The oldest durable batches, as far as all their prepares have a decision, and which aborted.
+    /// Takes the oldest durable batches, stopping at the first that has an undecided prepare. Also returns
+    /// the transactions in them that aborted.
     pub(crate) fn take_decided(&self) -> (Vec<Arc<Batch>>, Set<TxnId>) {
         let mut state = self.state.lock();
         let count = state.durable.iter().take_while(|written| written.is_decided()).count();
@@ -190,17 +195,17 @@ impl Log {
         }
     }
 
-    /// What has been appended, and is not yet durable.
+    /// How many bytes have been appended, and are not yet durable.
     pub fn pending_bytes(&self) -> usize {
         self.pending_bytes.load(Relaxed)
     }
 
-    /// What is durable, and stays in memory until it has been rolled up.
+    /// How many bytes are durable, and stay in memory until they have been compacted.
     pub fn unrolled_bytes(&self) -> usize {
         self.durable_bytes.load(Relaxed)
     }
 
-    /// Returns once this much is waiting to be taken, and some of it can be.
+    /// Returns once this many bytes are waiting for the compactor, and it can take at least one batch.
     pub(crate) async fn grown_to(&self, bytes: usize) {
         while self.unrolled_bytes() < bytes
             || !self.state.lock().durable.front().is_some_and(Written::is_decided)
@@ -228,7 +233,8 @@ impl Log {
         }
     }
 
-    /// Closes the open position and starts its PUT. Returns how many were waiting for it.
+    /// Closes the open batch and starts its PUT. Returns how many appends and confirmations were waiting
+    /// for it.
     fn send(self: &Arc<Self>, now: Instant) -> usize {
         let mut state = self.state.lock();
         if state.ended {
@@ -255,6 +261,8 @@ impl Log {
         demand
     }
 
+    /// The durability rule: notes that `position` holds our batch, and extends the durable prefix as far as
+    /// there is no gap.
     fn stored(&self, position: Position) {
         let mut gates = Vec::new();
         let mut state = self.state.lock();

@@ -1,8 +1,9 @@
-//! Roll-ups: a stretch of log, regrouped by shard, so that a successor reads only its own.
+//! A segment is a stretch of log regrouped by shard, so that a successor reads only its own shards'
+//! entries.
 //!
-//! The object is an index followed by one chunk per shard. A chunk is a run of frames, each
-//! compressed and checksummed on its own, so merging roll-ups only copies bytes. Aborted prepares
-//! are left out, so whoever reads a roll-up needs no decisions.
+//! The object is an index followed by one chunk per shard. A chunk is a run of frames. Each frame is
+//! compressed and checksummed on its own, so merging segments only copies bytes. Aborted prepares are left
+//! out, so the reader of a segment needs no decisions.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -21,12 +22,12 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SegmentName {
-    /// Random, because a log's writer and those who wind it up must never pick the same.
+    /// The id is random, because a log's writer and the nodes that recover it must never pick the same one.
     pub id: u64,
     index_length: u64,
 }
 
-/// Where one shard's entries are in one roll-up.
+/// Where one shard's entries lie in one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Chunk {
     pub segment: u64,
@@ -87,13 +88,14 @@ pub(crate) fn encode(id: u64, frames: &Frames) -> (SegmentName, Index, Bytes) {
     (name, locate(name, index), body.into())
 }
 
-/// The stored index counts offsets from its own end.
+/// Makes an index's offsets count from the start of the object. As stored, they count from the end of the
+/// index.
 fn locate(name: SegmentName, mut index: Index) -> Index {
     index.iter_mut().for_each(|(_, chunk)| chunk.offset = chunk.offset.saturating_add(name.index_length));
     index
 }
 
-/// `None` if the roll-up has been deleted.
+/// Reads a segment's index. Returns `None` if the segment has been deleted.
 pub(crate) async fn read_index(
     bucket: &Bucket,
     writer: IncarnationId,
@@ -104,7 +106,7 @@ pub(crate) async fn read_index(
     Ok(Some(locate(name, envelope::unwrap(&key, &head)?)))
 }
 
-/// `None` if the roll-up has been deleted.
+/// Reads one shard's entries from a segment. Returns `None` if the segment has been deleted.
 pub(crate) async fn read_chunk(
     bucket: &Bucket,
     writer: IncarnationId,
@@ -115,8 +117,8 @@ pub(crate) async fn read_chunk(
     found.map(|bytes| decode_chunk(&key, chunk, bytes)).transpose()
 }
 
-/// All the entries of a whole roll-up. Only a floor says where the index ends, and there may be no
-/// floor, so we look for the first frame.
+/// Decodes a whole segment for the audit. Only a truncation point records where the index ends, and there
+/// may be none for this segment, so we search for the header of the first frame.
 pub(crate) fn decode(key: &str, id: u64, body: &Bytes) -> Result<Vec<Entry>, Corrupt> {
     let frame_starts = (4..body.len()).filter(|&at| body[at..].starts_with(&body[..4]));
     let read =
@@ -138,7 +140,7 @@ pub(crate) fn decode(key: &str, id: u64, body: &Bytes) -> Result<Vec<Entry>, Cor
 fn decode_chunk(key: &str, chunk: &Chunk, mut rest: Bytes) -> Result<Vec<Entry>, Corrupt> {
     let mut entries: Vec<Entry> = Vec::new();
     while let Ok(length) = rest.try_get_u32_le() {
-        // No checksum covers a frame's length.
+        // No checksum covers a frame's length, so we must check it before use.
         if length as usize > rest.len() {
             return Err(Corrupt::new(key, "it is cut short"));
         }

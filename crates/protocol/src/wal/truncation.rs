@@ -1,9 +1,10 @@
-//! Floors: where a log now begins, and which roll-ups hold what recovery needs from below.
+//! A truncation point says where a log now begins, and which segments hold what recovery needs from the
+//! part before that.
 //!
-//! Floors are numbered and create-only, and only the newest counts. One is published before
-//! anything that it no longer needs is deleted. Since the writer and those who wind its log up
-//! compete for the same next number, a floor that turns out to be the newest was built on a
-//! predecessor that stayed the newest throughout, and so on objects that nobody was deleting.
+//! Truncation points are numbered and create-only, and only the newest counts. Each is published before
+//! anything that it makes unnecessary is deleted. The writer and the nodes that recover its log compete for
+//! the same next number. So if a point turns out to be the newest, its predecessor stayed the newest while
+//! it was being built, and nobody was deleting the objects that it was built from.
 
 use std::collections::BTreeMap;
 
@@ -20,15 +21,16 @@ use crate::{
     names::{IncarnationId, Position, ShardId},
 };
 
-/// Floor 0 is the default, and is never stored.
+/// Point 0 is the default: the log begins at position 0. It is never stored.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TruncationPoint {
     pub number: u64,
     pub position: Position,
-    /// Oldest first.
+    /// The segments that hold what is still needed from before `position`, oldest first.
     pub segments: Vec<SegmentName>,
-    /// Set once the log is wound up: `position` is then its seal, and this is the index of all
-    /// its roll-ups. Such a floor is never deleted, or the writer could wake and take its number.
+    /// Set only in a *final* point, which log recovery publishes. `position` is then the seal, and this
+    /// indexes all the segments by shard. A final point is never deleted, or else the writer could wake up
+    /// and reuse its number.
     pub sealed_index: Option<BTreeMap<ShardId, Vec<Chunk>>>,
 }
 
@@ -40,6 +42,7 @@ impl TruncationPoint {
     }
 }
 
+/// Reads the truncation point that currently counts for `writer`'s log.
 pub(crate) async fn newest(bucket: &Bucket, writer: IncarnationId) -> Result<TruncationPoint, Corrupt> {
     let folder = keys::truncation_points(writer);
     loop {
@@ -48,8 +51,9 @@ pub(crate) async fn newest(bucket: &Bucket, writer: IncarnationId) -> Result<Tru
         };
         let Some(found) = bucket.get_sized(&last.key, last.size).await else { continue };
         let point = TruncationPoint::decode(&last.key, &found)?;
-        // Between our LIST and our GET, the writer may have replaced this floor, and a slow
-        // sealer may have put a last floor, with a void seal, in the key that it freed.
+        // Between our LIST and our GET, the writer may have deleted this point, and a slow recovery may
+        // have reused the key for a final point with a void seal. So we trust a final point only if a
+        // second listing shows nothing newer.
         if point.sealed_index.is_none()
             || broken("no-second-listing")
             || bucket.list_page(&folder, Some(&last.key), 1).await.is_empty()
