@@ -16,6 +16,7 @@ use tokio::sync::{SetOnce, oneshot};
 use crate::{
     Dice, Executor, Setup, SimulatedBucket, Traps,
     executor::Process,
+    liveness::Harms,
     millis,
     network::{CLIENTS, Wires},
 };
@@ -40,6 +41,7 @@ pub struct Cluster {
     pub traps: Arc<Traps>,
     pub workload: Workload,
     pub executor: Executor,
+    pub(crate) harms: Harms,
     machines: Machines,
 }
 
@@ -55,7 +57,8 @@ impl Cluster {
             Arc::new(move |node| Box::pin(std::future::ready(connect(&wires, &machines, &world, node))))
         };
         let workload = Workload::new(&world, setup.shape, connect, dice.bits());
-        Self { setup, dice, world, bucket, wires, traps, workload, executor: executor.clone(), machines }
+        let (executor, harms) = (executor.clone(), Harms::default());
+        Self { setup, dice, world, bucket, wires, traps, workload, executor, harms, machines }
     }
 
     pub async fn sleep(&self, duration: Duration) {
@@ -94,6 +97,11 @@ impl Cluster {
     /// Does something to a node's process, if it has one.
     pub fn process(&self, node: usize, act: impl FnOnce(&Process)) {
         self.started(node).inspect(|started| act(&started.process));
+    }
+
+    /// Whether it has joined, and is not paused.
+    pub fn is_running(&self, node: usize) -> bool {
+        self.started(node).is_some_and(|started| started.process.is_running() && started.node.initialized())
     }
 
     /// `None` unless it has joined.

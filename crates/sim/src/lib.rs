@@ -8,6 +8,7 @@
 //! - [`Cluster`] puts nodes and the clients of [`lab::history`] in it.
 //! - A [`Story`] says what happens to them. The storm draws faults at random, and the other
 //!   [`STORIES`] steer towards one race each, with [`Traps`].
+//! - [`Cluster::keep_serving`] checks that clients are answered while a fault lasts.
 //! - [`VARIANTS`] are deliberate mistakes, each of which some story must catch.
 
 mod aborts;
@@ -18,9 +19,12 @@ mod cluster;
 mod delays;
 mod dice;
 mod executor;
+mod impairment;
 mod link;
+mod liveness;
 mod network;
 mod overload;
+mod partial;
 mod run;
 mod setup;
 mod store;
@@ -35,10 +39,12 @@ use std::time::Duration;
 pub use cluster::Cluster;
 pub use dice::Dice;
 pub use executor::{Executor, polling};
+pub use impairment::{Effect, Requests};
+pub use liveness::Harm;
 pub use run::{Failure, Halt, Report, Story};
 pub use setup::Setup;
 pub use store::{Census, SimulatedBucket, Weather};
-pub use stories::STORIES;
+pub use stories::{KNOWN_TO_FAIL, STORIES};
 pub use trap::{Point, Side, Trap, Traps, Verb};
 pub use variants::{VARIANTS, Variant};
 

@@ -52,6 +52,7 @@ struct State {
     pipes: Vec<(usize, usize, Weak<Mutex<Pipe>>)>,
     cuts: Set<(usize, usize)>,
     refusing: Set<usize>,
+    lags: Map<usize, Duration>,
 }
 
 pub struct Wires {
@@ -105,6 +106,11 @@ impl Wires {
         let _ = if refuses { refusing.insert(node) } else { refusing.remove(&node) };
     }
 
+    /// Adds this much to every message between a node and its peers, each way.
+    pub fn set_lag(&self, node: usize, lag: Duration) {
+        self.state.lock().lags.insert(node, lag);
+    }
+
     pub fn reset(&self, one: usize, other: usize) {
         self.disturb(|ends| ends == (one, other) || ends == (other, one), |pipe| pipe.is_reset = true);
     }
@@ -121,6 +127,12 @@ impl Wires {
 
     fn is_cut(&self, from: usize, to: usize) -> bool {
         self.state.lock().cuts.contains(&(from, to))
+    }
+
+    fn lag(&self, from: usize, to: usize) -> Duration {
+        let lags = &self.state.lock().lags;
+        let between_peers = [from, to].into_iter().filter(|_| from != CLIENTS && to != CLIENTS);
+        between_peers.filter_map(|node| lags.get(&node)).sum()
     }
 
     fn delay(&self) -> Duration {
@@ -186,9 +198,10 @@ impl Socket {
     }
 
     fn send(&self, chunk: Bytes) {
+        let lag = self.wires.lag(self.local, self.remote);
         let (executor, mut pipe) = (&self.wires.executor, self.outgoing.lock());
         executor.witness(&chunk);
-        let arrival = executor.now() + self.wires.delay();
+        let arrival = executor.now() + self.wires.delay() + lag;
         pipe.chunks.push_back((arrival, chunk));
         if let Some(reader) = pipe.reader.take() {
             executor.wake_at(arrival, reader);

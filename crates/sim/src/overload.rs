@@ -50,20 +50,13 @@ pub fn prepare(setup: &mut Setup) {
 
 /// Nothing else goes wrong, so no node may lose its lease either.
 pub async fn an_overload_ends_with_its_trigger(cluster: &Cluster) -> Result<(), Halt> {
-    let incarnations =
-        || Vec::from_iter(cluster.machines().map(|node| Some(cluster.status(node)?.incarnation)));
-    let before = incarnations();
-    under_load(cluster, async |writers| {
+    let overload = async |writers: &Writers<'_>| {
         cluster.workload.start();
         cluster.sleep(secs(1) + cluster.dice.up_to(secs(2))).await;
         // Some outlast a lease.
-        overload_and_recover(cluster, writers, cluster.dice.any_scale(secs(1), secs(25))).await?;
-        let after = incarnations();
-        (before == after)
-            .then_some(())
-            .ok_or(Halt::Wrong(format!("a healthy node lost its lease: {before:?} became {after:?}")))
-    })
-    .await
+        overload_and_recover(cluster, writers, cluster.dice.any_scale(secs(1), secs(25))).await
+    };
+    under_load(cluster, async |writers| cluster.keep_leases(overload(writers)).await).await
 }
 
 /// The usual faults come first, with squeezes among them.

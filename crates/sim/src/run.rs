@@ -90,7 +90,13 @@ impl Story {
 
     async fn unfold(&self, cluster: &Cluster) -> Result<Findings, Failure> {
         tracing::info!(setup = ?cluster.setup);
-        join_all((0..cluster.setup.running).map(|node| cluster.join(node))).await;
+        let start = async |node| {
+            if !cluster.setup.stagger.is_zero() {
+                cluster.sleep(cluster.dice.up_to(cluster.setup.stagger)).await;
+            }
+            cluster.join(node).await;
+        };
+        join_all((0..cluster.setup.running).map(start)).await;
         cluster.workload.create().await.map_err(|error| Failure::Stuck(error.to_string()))?;
         match (self.play)(cluster).await {
             Ok(()) => {}
@@ -121,6 +127,7 @@ pub fn heal(cluster: &Cluster) {
     for node in cluster.machines() {
         cluster.bucket.set_reachable(node, true);
         cluster.set_isolated(node, false);
+        cluster.wires.set_lag(node, Duration::ZERO);
         cluster.process(node, |process| process.set_clock_speed(100));
         cluster.wake(node);
     }

@@ -14,6 +14,8 @@ pub struct Setup {
     pub shape: Shape,
     /// How long faults keep coming.
     pub storm: Duration,
+    /// Nodes start up to this far apart, so that their heartbeats and listings are out of step.
+    pub stagger: Duration,
     pub bucket_latency: Latency,
     pub network_latency: Duration,
     pub node: node::Tuning,
@@ -46,6 +48,7 @@ impl Setup {
             running,
             shape,
             storm,
+            stagger: Duration::ZERO,
             bucket_latency: dice.pick(&[
                 Latency::S3,
                 Latency::S3,

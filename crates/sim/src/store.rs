@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use crate::{
     Dice, Executor,
     executor::Process,
+    impairment::Impairments,
     link::{Link, Way},
     millis, secs,
     trap::{Event, Side, Traps, Verb},
@@ -78,14 +79,16 @@ pub struct SimulatedBucket {
     objects: MemoryStore,
     conditions: Mutex<Conditions>,
     pub link: Link,
+    pub impairments: Impairments,
 }
 
 impl SimulatedBucket {
     pub fn new(executor: &Executor, traps: &Arc<Traps>, latency: Latency) -> Arc<Self> {
         let (executor, world, traps) = (executor.clone(), executor.world().host(), traps.clone());
         let objects = MemoryStore::new(world.clone(), Latency::NONE);
-        let link = Link::new(world.clone());
-        Arc::new(Self { executor, world, traps, latency, objects, link, conditions: Mutex::default() })
+        let (link, impairments) = (Link::new(world.clone()), Impairments::new(world.clone()));
+        let conditions = Mutex::default();
+        Arc::new(Self { executor, world, traps, latency, objects, link, impairments, conditions })
     }
 
     /// The bucket as `node` reaches it.
@@ -244,7 +247,8 @@ impl Access {
                     if !access.bucket.link.carry(Way::Up, bytes, || answer.is_closed()).await {
                         return;
                     }
-                    let _ = answer.send(access.serve(Event { node, verb, keys: &keys }, there, effect).await);
+                    let event = Event { node, verb, keys: &keys };
+                    let _ = answer.send(access.serve(event, body_bytes, there, effect).await);
                 });
             }
             let reply = match fate {
@@ -262,11 +266,25 @@ impl Access {
         })
     }
 
-    async fn serve<T>(&self, event: Event<'_>, delay: Duration, effect: Reply<T>) -> Result<T, Fault> {
-        let SimulatedBucket { world, traps, .. } = &*self.bucket;
+    async fn serve<T: Answer>(
+        &self,
+        event: Event<'_>,
+        body_bytes: usize,
+        delay: Duration,
+        effect: Reply<T>,
+    ) -> Result<T, Fault> {
+        let SimulatedBucket { world, traps, impairments, .. } = &*self.bucket;
+        let is_read = event.verb < Verb::Put;
         traps.stall_if_due(Side::Before, event).await;
         world.sleep(delay).await;
+        if !is_read {
+            impairments.apply(event, body_bytes).await?;
+        }
         let reply = effect.await;
+        if is_read {
+            let answer_bytes = reply.as_ref().map_or(0, T::bytes);
+            impairments.apply(event, answer_bytes).await?;
+        }
         self.bucket.count(event);
         traps.freeze_if_due(Side::After, event, &self.process);
         traps.stall_if_due(Side::After, event).await;

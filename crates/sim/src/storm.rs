@@ -5,9 +5,12 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 
-use crate::{Cluster, Halt, Point, Side, Verb, Weather, millis, network::CLIENTS, secs, store::KINDS};
+use crate::{
+    Cluster, Halt, Harm, Point, Setup, Side, Verb, Weather, liveness::ANSWERED_WITHIN, millis,
+    network::CLIENTS, partial::PARTIAL_FAULTS, secs, store::KINDS,
+};
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -32,6 +35,8 @@ enum Fault {
     Jump,
     ShutDown,
     Join,
+    /// One of the [`PARTIAL_FAULTS`].
+    Partial,
 }
 
 /// More often those that lead to a takeover.
@@ -87,7 +92,36 @@ pub async fn storm_of_errands(cluster: &Cluster) -> Result<(), Halt> {
     storm(cluster).await
 }
 
+pub fn make_faults_last(setup: &mut Setup) {
+    (setup.running, setup.shape.nodes) = (setup.running.max(3), setup.shape.nodes.max(3));
+    (setup.shape.clients, setup.shape.pause, setup.shape.probe_interval) = (3, millis(700), secs(10));
+    (setup.storm, setup.stagger) = (secs(40), secs(4));
+}
+
+/// One or two faults, mostly partial ones, that last far longer than their clients may wait.
+pub async fn storm_of_lasting_faults(cluster: &Cluster) -> Result<(), Halt> {
+    let (dice, length) = (&cluster.dice, cluster.setup.storm);
+    let climate = Weather::draw(dice, dice.pick(&[0.0, 0.02]));
+    cluster.bucket.set_weather(climate);
+    cluster.workload.start();
+    let faults = (0..dice.pick(&[1, 1, 2])).map(|_| async {
+        let (fault, delay) =
+            (if dice.chance(0.7) { Fault::Partial } else { dice.pick(&FAULTS) }, dice.up_to(length / 4));
+        cluster.sleep(delay).await;
+        inflict(cluster, fault, length - delay, climate).await;
+    });
+    cluster.keep_serving(join_all(faults).map(Ok)).await.map(drop)
+}
+
 pub async fn storm(cluster: &Cluster) -> Result<(), Halt> {
+    // In a shorter storm nobody can wait for too long, and more clients would only disturb its races.
+    match cluster.setup.storm > ANSWERED_WITHIN {
+        true => cluster.keep_serving(draw_faults(cluster)).await,
+        false => draw_faults(cluster).await,
+    }
+}
+
+async fn draw_faults(cluster: &Cluster) -> Result<(), Halt> {
     let (dice, length) = (&cluster.dice, cluster.setup.storm);
     let climate = Weather::draw(dice, dice.pick(&[0.0, 0.02, 0.15]));
     let kinds: Vec<_> = (0..dice.within(1..6)).map(|_| dice.pick(&FAULTS)).collect();
@@ -120,7 +154,17 @@ async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weat
         cluster.sleep(lasts).await;
         set(false);
     };
+    let _harm = match fault {
+        Fault::Denounce | Fault::CutFromBucket | Fault::ShutDown => Some(Harm::Node(node)),
+        Fault::Cut | Fault::Isolate | Fault::Reset => Some(Harm::Links(node)),
+        // A clock that runs fast has every other node's lease expire.
+        Fault::KillAll | Fault::Outage | Fault::Squall | Fault::Drift => Some(Harm::Everyone),
+        // These say whom they harm once they know, or harm nobody.
+        _ => None,
+    }
+    .map(|harm| cluster.harm(harm));
     match fault {
+        Fault::Partial => dice.pick(&PARTIAL_FAULTS).inflict(cluster, node, lasts).await,
         Fault::Strike => strike(cluster, node, lasts).await,
         Fault::StrikeAtPoint => strike_at(cluster, any_point(cluster), lasts).await,
         Fault::StrikeSuccessor => {
@@ -141,11 +185,13 @@ async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weat
             let point = if dice.chance(0.5) { any_point(cluster) } else { recovery_point(cluster) };
             let point = Point { node: dice.chance(0.8).then_some(node), ..point };
             tracing::info!(?point, "stalling");
+            let _harm = cluster.harm(point.node.map_or(Harm::Everyone, Harm::Node));
             let _trap = if dice.chance(0.5) { traps.stall(point) } else { traps.stall_one_key(point) };
             cluster.sleep(lasts).await;
         }
         Fault::Cut => {
             let (other, both_ways) = (anyone(), dice.chance(0.5));
+            let _harm = cluster.harm(Harm::Links(other));
             hold(&|is_cut| {
                 wires.set_cut(node, other, is_cut);
                 wires.set_cut(other, node, is_cut && both_ways);
@@ -203,6 +249,7 @@ async fn strike(cluster: &Cluster, node: usize, lasts: Duration) {
     let dice = &cluster.dice;
     let blow = dice.pick(&[Blow::Kill, Blow::Kill, Blow::PowerCut, Blow::Pause, Blow::Depose, Blow::Depose]);
     tracing::info!(?blow, node);
+    let _harm = cluster.harm(Harm::Node(node));
     if matches!(blow, Blow::Kill | Blow::PowerCut) {
         cluster.set_isolated(node, blow == Blow::PowerCut);
         cluster.kill(node);

@@ -12,6 +12,7 @@ mod crowds;
 mod draws;
 mod errands;
 mod failover;
+mod gray;
 mod handovers;
 mod listings;
 mod payments;
@@ -39,6 +40,24 @@ macro_rules! stories {
     };
 }
 
+/// Stories of outages that have not been mended yet. The tests leave them out, and a mend takes its story off.
+pub const KNOWN_TO_FAIL: &[&str] = &[
+    "storm_of_lasting_faults",
+    "one_nodes_bucket_is_slow",
+    "one_nodes_bucket_has_any_latency",
+    "one_nodes_bucket_slows_gradually",
+    "every_nodes_bucket_is_slow",
+    "one_nodes_uploads_fail",
+    // Retries of transfers.
+    "an_upload_is_lost_after_a_stall",
+    "a_download_is_lost_after_a_stall",
+    "the_bucket_blips_under_large_writers",
+    // Partitions.
+    "nine_nodes_split_five_to_four",
+    // Roles.
+    "the_owner_of_the_roles_is_paused",
+];
+
 pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
     storm::storm_of_short_terms in |setup| setup.node.protocol.gaps_per_term = 0,
@@ -46,6 +65,7 @@ pub const STORIES: &[Story] = &stories![
     storm::storm_of_large_transactions in staging::stage_everything,
     errands::aborts_across_terms in errands::aborts_end_terms,
     errands::delays_across_terms in errands::delays_end_terms,
+    storm::storm_of_lasting_faults in storm::make_faults_last,
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
     delays::storm_of_delays in delays::prepare,
     aborts::storm_of_aborts in aborts::prepare,
@@ -56,6 +76,16 @@ pub const STORIES: &[Story] = &stories![
     failover::an_owner_is_cut_from_its_peers in watched_trio,
     failover::an_owner_is_cut_from_the_bucket in watched_trio,
     failover::two_nodes_are_cut_from_each_other in watched_trio,
+    gray::one_nodes_bucket_is_slow in gray::prepare,
+    gray::one_nodes_bucket_has_any_latency in gray::prepare,
+    gray::one_nodes_bucket_slows_gradually in gray::prepare,
+    gray::every_nodes_bucket_is_slow in gray::prepare,
+    gray::one_nodes_uploads_fail in gray::prepare,
+    gray::an_upload_is_lost_after_a_stall in gray::with_room_for_megabytes,
+    gray::a_download_is_lost_after_a_stall in gray::with_room_for_megabytes,
+    gray::the_bucket_blips_under_large_writers in gray::alone_with_room_for_megabytes,
+    gray::nine_nodes_split_five_to_four in gray::nine,
+    gray::the_owner_of_the_roles_is_paused in gray::prepare,
     sealing::the_owner_dies_with_a_gap_in_its_log in trio,
     sealing::a_deposed_owner_goes_on_serving in trio,
     sealing::an_old_write_is_answered_after_the_seal in trio,

@@ -155,7 +155,7 @@ async fn narrow(cluster: &Cluster, bandwidth: u64) -> Step {
 }
 
 /// Of text that hardly compresses.
-fn insert(cluster: &Cluster, database: u32, kilobytes: usize) -> String {
+pub(super) fn insert(cluster: &Cluster, database: u32, kilobytes: usize) -> String {
     let text = SmallRng::seed_from_u64(cluster.dice.bits()).sample_iter(Alphanumeric).map(char::from);
     format!("INSERT INTO d{database}.blobs VALUES ('{}')", text.take(kilobytes * 1000).collect::<String>())
 }

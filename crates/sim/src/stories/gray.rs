@@ -1,0 +1,244 @@
+//! Gray failures: something is slow or half broken, and nothing is plainly dead. Each of these once
+//! kept a database from its clients for a minute or more, or for as long as the fault lasted.
+
+use std::{cell::Cell, time::Duration};
+
+use futures::{future::join_all, join};
+use lab::{
+    bucket::Capacity,
+    client::{Connection, Login},
+};
+
+use super::{Step, chains::within, staging::insert};
+use crate::{Cluster, Effect, Halt, Harm, Requests, Setup, liveness::ANSWERED_WITHIN, millis, secs};
+
+/// Long enough to show that service comes back in time, and that it stays.
+const FAULT_LASTS: Duration = secs(45);
+
+pub fn prepare(setup: &mut Setup) {
+    super::watched_trio(setup);
+    (setup.shape.clients, setup.shape.probe_interval, setup.stagger) = (2, secs(2), secs(4));
+}
+
+pub fn with_room_for_megabytes(setup: &mut Setup) {
+    prepare(setup);
+    (setup.memory_bytes, setup.cache_bytes, setup.work_is_free) = (1 << 30, 64 << 20, true);
+}
+
+/// All the large writers share one node's estimate of the link.
+pub fn alone_with_room_for_megabytes(setup: &mut Setup) {
+    with_room_for_megabytes(setup);
+    (setup.running, setup.shape.nodes) = (1, 1);
+}
+
+pub fn nine(setup: &mut Setup) {
+    prepare(setup);
+    (setup.running, setup.shape.nodes, setup.shape.databases) = (9, 9, 16);
+    setup.shape.probe_interval = millis(400);
+}
+
+pub async fn one_nodes_bucket_is_slow(cluster: &Cluster) -> Step {
+    impair_an_owner(cluster, Effect::Delay(millis(3500))).await
+}
+
+/// There is no latency at which a node neither serves nor is replaced.
+pub async fn one_nodes_bucket_has_any_latency(cluster: &Cluster) -> Step {
+    impair_an_owner(cluster, Effect::Delay(cluster.dice.any_scale(millis(200), secs(20)))).await
+}
+
+pub async fn one_nodes_bucket_slows_gradually(cluster: &Cluster) -> Step {
+    impair_an_owner(cluster, Effect::Ramp { to: secs(6), over: secs(30) }).await
+}
+
+async fn impair_an_owner(cluster: &Cluster, effect: Effect) -> Step {
+    cluster.warm_up().await;
+    let [owner, ..] = cluster.cast()?;
+    let fault = async {
+        let _harm = cluster.harm(Harm::Node(owner));
+        let _slow =
+            cluster.bucket.impairments.add(Requests { node: Some(owner), ..Requests::default() }, effect);
+        cluster.sleep(FAULT_LASTS).await;
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
+}
+
+/// No successor would do better, so all serve slowly and none is replaced.
+pub async fn every_nodes_bucket_is_slow(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let fault = async {
+        let delay = Effect::Delay(cluster.dice.any_scale(millis(500), millis(3500)));
+        let _slow = cluster.bucket.impairments.add(Requests::default(), delay);
+        cluster.sleep(FAULT_LASTS).await;
+        Ok(())
+    };
+    cluster.keep_leases(cluster.keep_serving(fault)).await
+}
+
+/// Its log and its heartbeat work, but a large write waits for its upload, and all later ones for that.
+pub async fn one_nodes_uploads_fail(cluster: &Cluster) -> Step {
+    create_blobs(cluster).await?;
+    let [owner, other, _] = cluster.cast()?;
+    let fault = async {
+        let _harm = cluster.harm(Harm::Node(owner));
+        let uploads =
+            Requests { node: Some(owner), reads: Some(false), about: "/pages/", ..Requests::default() };
+        let _failing =
+            cluster.bucket.impairments.add(uploads, cluster.dice.pick(&[Effect::Fail, Effect::Lose]));
+        for _ in 0..8 {
+            commit(cluster, other, &insert(cluster, 0, 100)).await?;
+            cluster.sleep(FAULT_LASTS / 10).await;
+        }
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
+}
+
+/// The stall must not teach the node that six megabytes take minutes.
+pub async fn an_upload_is_lost_after_a_stall(cluster: &Cluster) -> Step {
+    create_blobs(cluster).await?;
+    let [owner, other, _] = cluster.cast()?;
+    let uploads = Requests { node: Some(owner), reads: Some(false), ..Requests::default() };
+    let fault = async {
+        let (small, large) = (insert(cluster, 0, 100), insert(cluster, 0, 6000));
+        stall_and_lose(cluster, uploads, commit(cluster, other, &small), commit(cluster, other, &large)).await
+    };
+    cluster.keep_leases(cluster.keep_serving(fault)).await
+}
+
+/// The same, for the successor that has to fetch those megabytes.
+pub async fn a_download_is_lost_after_a_stall(cluster: &Cluster) -> Step {
+    create_blobs(cluster).await?;
+    commit(cluster, 0, &insert(cluster, 0, 6000)).await?;
+    commit(cluster, 0, &insert(cluster, 1, 100)).await?;
+    cluster.machines().for_each(|node| cluster.kill(node));
+    cluster.join(0).await;
+    let [small, large] = [1, 0].map(|database| format!("SELECT sum(length(body)) FROM d{database}.blobs"));
+    let downloads = Requests { reads: Some(true), ..Requests::default() };
+    stall_and_lose(cluster, downloads, commit(cluster, 0, &small), commit(cluster, 0, &large)).await
+}
+
+/// The transfers of `small` take three seconds, and later one transfer of `large` is lost.
+async fn stall_and_lose(
+    cluster: &Cluster,
+    transfers: Requests,
+    small: impl Future<Output = Step>,
+    large: impl Future<Output = Step>,
+) -> Step {
+    let impairments = &cluster.bucket.impairments;
+    let stall =
+        impairments.add(Requests { least_bytes: 32 << 10, ..transfers.clone() }, Effect::Delay(secs(3)));
+    small.await?;
+    drop(stall);
+    cluster.sleep(secs(5)).await;
+    let loss =
+        impairments.add(Requests { least_bytes: 128 << 10, first: Some(1), ..transfers }, Effect::Lose);
+    large.await?;
+    (loss.hits() == 1).then_some(()).ok_or(Halt::Wrong("no transfer was large enough to lose".into()))
+}
+
+/// The time that the bucket was away must not be learnt as the pace of the link.
+pub async fn the_bucket_blips_under_large_writers(cluster: &Cluster) -> Step {
+    create_blobs(cluster).await?;
+    let is_over = Cell::new(false);
+    let write = async |database: u32| {
+        let sql = || format!("DELETE FROM d{database}.blobs; {}", insert(cluster, database, 8000));
+        while !is_over.get() {
+            let _ = async { cluster.log_in(0).await?.query(&sql()).await }.await;
+        }
+    };
+    let blip = async {
+        cluster.sleep(millis(1500) + cluster.dice.up_to(millis(500))).await;
+        let _harm = cluster.harm(Harm::Everyone);
+        let _lose = cluster.bucket.impairments.add(Requests::default(), Effect::Lose);
+        cluster.sleep(secs(2) + cluster.dice.up_to(secs(6))).await;
+        is_over.set(true);
+    };
+    let fault = async {
+        cluster.bucket.link.resize(Capacity { bandwidth: Some(80_000_000), ..Capacity::default() });
+        join!(join_all(cluster.databases().map(write)), blip);
+        cluster.sleep(ANSWERED_WITHIN).await;
+        Ok(())
+    };
+    let served = cluster.keep_leases(cluster.keep_serving(fault)).await;
+    cluster.bucket.link.resize(Capacity::default());
+    served
+}
+
+/// Their heartbeats and listings are out of step, so each side learns of the other in its own order.
+pub async fn nine_nodes_split_five_to_four(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let fault = async {
+        cluster.sleep(cluster.dice.up_to(secs(4))).await;
+        let is_of_the_four = |node: &usize| node % 2 == 1;
+        let _harms =
+            Vec::from_iter(cluster.machines().filter(is_of_the_four).map(|it| cluster.harm(Harm::Links(it))));
+        for from in cluster.machines() {
+            cluster.machines().for_each(|to| cluster.wires.set_cut(from, to, from % 2 != to % 2));
+        }
+        // Slow writes draw out the time in which the four have told only part of their news.
+        let news = Requests { reads: Some(false), about: "nodes/", ..Requests::default() };
+        let _slow = cluster.bucket.impairments.add(news, Effect::Delay(cluster.dice.up_to(secs(1))));
+        cluster.sleep(secs(33)).await;
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
+}
+
+/// A tenant whose database is elsewhere needs nothing of that node but its own rights.
+pub async fn the_owner_of_the_roles_is_paused(cluster: &Cluster) -> Step {
+    commit(cluster, 0, "CREATE ROLE teller LOGIN").await?;
+    for database in cluster.databases() {
+        commit(cluster, 0, &format!("GRANT ALL ON DATABASE d{database} TO teller")).await?;
+    }
+    create_blobs(cluster).await?;
+    cluster.sleep(secs(8)).await;
+    let victim = cluster.owner_of("pg_access").ok_or(Halt::Astray)?;
+    let database = cluster.databases().find(|&it| cluster.owner(it) != Some(victim)).ok_or(Halt::Astray)?;
+    let login = Login { user: "teller".into(), database: format!("d{database}"), ..Login::default() };
+    let stream = cluster.connect((victim + 1) % 3).map_err(|_| Halt::Astray)?;
+    let refused = |failure| Halt::Wrong(format!("the role cannot log in: {failure}"));
+    let mut connection = Connection::open(stream, &login).await.map_err(refused)?;
+
+    cluster.pause(victim);
+    let (end, mut longest) = (cluster.world.now() + secs(25), Duration::ZERO);
+    while cluster.world.now() < end {
+        let began = cluster.world.now();
+        cluster
+            .until(secs(30), async || connection.query("INSERT INTO blobs VALUES ('')").await.is_ok())
+            .await;
+        longest = longest.max(cluster.world.now() - began);
+        cluster.sleep(millis(100)).await;
+    }
+    within(secs(1), longest)
+}
+
+impl Cluster {
+    /// Fails if a node has lost its lease during `story`, when no other node would have done better.
+    pub(crate) async fn keep_leases(&self, story: impl Future<Output = Step>) -> Step {
+        let incarnations = || Vec::from_iter(self.machines().map(|node| self.incarnation(node).ok()));
+        let before = incarnations();
+        story.await?;
+        let after = incarnations();
+        let problem = || Halt::Wrong(format!("a healthy node lost its lease: {before:?} became {after:?}"));
+        (before == after).then_some(()).ok_or_else(problem)
+    }
+}
+
+async fn create_blobs(cluster: &Cluster) -> Step {
+    for database in cluster.databases() {
+        commit(cluster, 0, &format!("CREATE TABLE IF NOT EXISTS d{database}.blobs (body TEXT)")).await?;
+    }
+    Ok(())
+}
+
+/// Retries until it commits, which must be in time.
+async fn commit(cluster: &Cluster, node: usize, sql: &str) -> Step {
+    let retries = async {
+        while async { cluster.log_in(node).await?.query(sql).await }.await.is_err() {
+            cluster.sleep(millis(200)).await;
+        }
+    };
+    let late = || Halt::Wrong(format!("{sql:.40} did not commit within {ANSWERED_WITHIN:?}"));
+    cluster.world.timeout(ANSWERED_WITHIN, retries).await.ok_or_else(late)
+}
