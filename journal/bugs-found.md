@@ -243,7 +243,7 @@ None of these lost or changed an answer. The stories are in `sim/src/stories/sta
 
 ## In what is listed, and in `verify`
 
-None of these lost or changed stored data. The first three are tested at the end of `front/tests/front/roles.rs`.
+None of these lost or changed stored data. The first three are tested at the end of `front/tests/front/roles.rs`. Each test fails with its fix taken out.
 
 | Bug | Why our tests missed it | Fix |
 |---|---|---|

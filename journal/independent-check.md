@@ -443,6 +443,7 @@ Someone who wrote none of them compared each with the test that it replaced. **E
   one of three errors or none in each query, every status, and sent at once or in turn. The correction accepted 132 that the old rule refused, and now accepts the 66
   that were sent at once. It refuses their 66 twins with the old status, so exactly one status passes, as before. `check_doubt` still demands that the query says 40003.
 - **`isolation.py`:** none of its 116 routes tells the two cases apart, and 32 do with `--doctor`.
+- **The searches:** with the counting of steps taken out of `?|`, `known_attacks` still passed. The new test failed, after 29 s in one call.
 
 The audit itself was not run again for this review.
 

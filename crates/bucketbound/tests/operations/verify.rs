@@ -146,8 +146,6 @@ async fn it_passes_the_pages_of_a_first_transaction_that_never_reached_the_log()
     let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
     let bucket = Bucket::new(Host::real(), std::sync::Arc::new(cluster.store()?));
     let mut client = connect(&cluster, 0).await?;
-    // The node claims the name now, while its log still works.
-    insist(&mut client, "DROP DATABASE IF EXISTS unborn").await?;
     cluster.set_faults_on(0, "/log/", Faults { outage: Some(Outage::Silent), ..Faults::default() }).await?;
     let first = "CREATE DATABASE unborn; CREATE TABLE unborn.t (note TEXT); \
                  INSERT INTO unborn.t SELECT repeat(md5(n::text), 8) FROM generate_series(1, 2000) n";
