@@ -256,3 +256,18 @@ None of these lost or changed stored data. The first three are tested at the end
 For `verify` there were two simpler fixes. Ignoring page objects, or all those that a transaction uploaded, would also have hidden the loss of a
 loaded database's snapshot, which may name no other objects. One such loss is still hidden: that of a database whose only page objects
 are from its first transaction. So `verify` prints the names for which it finds only those.
+
+## Volatile calls
+
+[volatile-calls.md](volatile-calls.md) has the class and its rule. Our tests missed them all for one reason: the generator of queries made only determined answers, so it had no volatile call.
+
+| Bug | Fix |
+|---|---|
+| A subquery's `nextval` or `gen_random_uuid` ran again for each row that it was joined to, so the legs of a payment were stored with different ids. Likewise in `UPDATE ... FROM`, and for views and functions in `FROM` | A volatile entry of a join is materialized, and a lateral one fixes the join's order |
+| `(SELECT nextval(...))` in `ON CONFLICT` or `RETURNING` ran for each row | Its first value is kept for the statement |
+| `WHERE id = nextval(...)` and `= ANY (ARRAY[random()])` were evaluated once; `WHERE random() < 0.5` over a join, once for each outer row | A volatile condition is hidden from the planner and tested last |
+| A subquery that sorted by a volatile output, and `DISTINCT` or `EXCEPT ALL` over one, compared one value and returned another | Volatile queries are never merged into their parents |
+| As values, `ok AND nextval(...) > 0` and `BETWEEN` evaluated both sides; `IN (nextval(...), ...)` stopped early; `SET b = nextval(...), a = nextval(...)` drew in the order written | They follow PostgreSQL's order |
+| `sum(6 / n) FILTER (WHERE n <> 0) OVER ()` evaluated the rows that it filters out | The filter guards the arguments |
+| Two equal aggregates over a volatile call shared their values; a volatile key of a window or an aggregate was evaluated twice | Refused with 0A000 |
+| Not of this class: `SELECT f FROM a LEFT JOIN b USING (f) GROUP BY a.f` got 42803 if `a.f` had to be cast | A column of `USING` is grouped if those that it is computed from are |

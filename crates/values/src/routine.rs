@@ -15,6 +15,15 @@ pub enum Volatility {
     Stable,
     /// Draws random numbers.
     Volatile,
+    /// Also changes something, such as a sequence, so even the order of its calls shows.
+    Effectful,
+}
+
+impl Volatility {
+    /// Whether two calls in one statement may give different values.
+    pub fn is_volatile(self) -> bool {
+        self >= Self::Volatile
+    }
 }
 
 /// A way for SQLite to give the same answer without calling us, and so to use its indexes.

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lab::fuzz::setting;
 
 use crate::{
-    generator::Definitions,
+    generator::Rules,
     pair::{Pair, Servers, Verdict, report},
     wire::Request,
 };
@@ -82,7 +82,8 @@ impl Outcomes {
 }
 
 async fn round(servers: &Servers, seed: u64) -> Result<Vec<(String, String)>> {
-    let (mut pair, mut grammar) = (servers.pair(seed).await?, Definitions::new(seed));
+    let (mut pair, mut grammar) =
+        (servers.pair(seed).await?, Rules::new(include_str!("generator/definitions.txt"), seed));
     let (mut outcomes, mut looks) = (Outcomes::default(), Outcomes::default());
     'steps: for step in 0..STEPS_PER_ROUND {
         // PostgreSQL uses up a sequence's values in a statement that fails, and we may not.

@@ -12,5 +12,6 @@ mod pair;
 mod psql;
 mod scripts;
 mod sequences;
+mod volatile;
 mod wire;
 mod written;

@@ -3,7 +3,7 @@
 use sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowType,
 };
-use values::{Native, Result, Type, Typmod, fail};
+use values::{Native, Result, Type, Typmod, Volatility, fail};
 
 use super::{
     Binder, Typed,
@@ -12,8 +12,10 @@ use super::{
     collation::is_collatable,
     order::{SortKey, comparable_key, order_clause},
     scope::Clause,
+    volatile::{most_volatile, unrepeatable},
 };
 use crate::{
+    plan::Direct,
     sqlite::names,
     syntax::{self, refuse},
 };
@@ -43,6 +45,16 @@ pub struct Window {
 impl Window {
     pub fn partitioned(partition: Vec<String>, order: Vec<SortKey>) -> Self {
         Self { partition, order, ..Self::default() }
+    }
+
+    /// SQLite evaluates an aggregate's arguments once for each row, before it sorts. PostgreSQL does so after
+    /// sorting, and again for each frame that has lost a row.
+    fn check_arguments(&self, volatility: Volatility) -> Result<()> {
+        let sorts = !self.partition.is_empty() || !self.order.is_empty();
+        if (self.moving && volatility.is_volatile()) || (sorts && volatility == Volatility::Effectful) {
+            return Err(unrepeatable("in an aggregate over this window"));
+        }
+        Ok(())
     }
 
     pub fn sql(&self) -> String {
@@ -79,7 +91,7 @@ impl Binder<'_> {
                 let before = (self.scope().references, self.references());
                 let matched = call.distinct && !call.order.is_empty();
                 let value = self.in_clause(Clause::AGGREGATE, |binder| {
-                    binder.inlining(matched, |binder| binder.aggregate(call, false))
+                    binder.inlining(matched, |binder| binder.aggregate(call, None))
                 })?;
                 if self.scope().references == before.0 && self.references() > before.1 {
                     return refuse("an aggregate over an outer query's columns alone");
@@ -93,7 +105,7 @@ impl Binder<'_> {
         }
     }
 
-    fn aggregate(&mut self, call: &Call, moving: bool) -> Result<Typed> {
+    fn aggregate(&mut self, call: &Call, window: Option<&Window>) -> Result<Typed> {
         let name = &*call.name;
         let mut written = self.expressions(arguments(call)?)?;
         let mut order = self.sort_keys(call.order)?;
@@ -111,7 +123,7 @@ impl Binder<'_> {
         let alias = written.first().and_then(|value| value.alias).filter(|_| name == "array_agg");
         let collation =
             written.first().and_then(|value| value.collation).filter(|_| is_collatable(aggregate.result));
-        let arguments = match call.distinct {
+        let mut arguments = match call.distinct {
             true => self.coerce_all(written, &aggregate.args)?,
             false => self.fit_arguments(written, &aggregate)?,
         };
@@ -124,6 +136,22 @@ impl Binder<'_> {
                     .collect::<Result<Vec<_>>>()?,
             );
         }
+        let filter = call.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;
+        let volatility = most_volatile(arguments.iter().chain(&filter));
+        if let Some(window) = window {
+            window.check_arguments(volatility)?;
+        }
+        if let (Some(_), Some(filter)) = (window, &filter) {
+            // For a window, SQLite evaluates the arguments even on the rows that the filter rejects.
+            for value in
+                arguments.iter_mut().filter(|value| !matches!(value.direct, Some(Direct::Constant(_))))
+            {
+                if filter.volatility.is_volatile() {
+                    return Err(unrepeatable("in the FILTER of a window function"));
+                }
+                *value = value.moved_to(format!("(CASE WHEN {} THEN {} END)", filter.sql, value.sql));
+            }
+        }
         // With a fixed scale, equal numbers are spelt alike, so SQLite may choose among them, and use an index.
         let has_scale =
             matches!(&arguments[..], [value] if value.ty == Type::Numeric && value.typmod != Typmod::NONE);
@@ -134,7 +162,11 @@ impl Binder<'_> {
                 format!("{name}({}{})", if call.distinct { "DISTINCT " } else { "" }, value.collated())
             }
             _ => {
-                let callback = match (call.distinct, moving) {
+                let is_key = |value: &Typed| order.iter().any(|key| key.value.sql == value.sql);
+                if arguments.iter().any(|value| value.volatility.is_volatile() && is_key(value)) {
+                    return Err(unrepeatable("in an argument that its aggregate sorts by"));
+                }
+                let callback = match (call.distinct, window.is_some_and(|window| window.moving)) {
                     (true, _) => names::FOLD_DISTINCT,
                     (_, true) => names::FOLD_MOVING,
                     _ => names::FOLD,
@@ -146,8 +178,15 @@ impl Binder<'_> {
                 )
             }
         };
-        if let Some(filter) = call.filter {
-            sql += &format!(" FILTER (WHERE {})", self.condition(filter, "FILTER")?.sql);
+        if let Some(filter) = filter {
+            sql += &format!(" FILTER (WHERE {})", filter.sql);
+        }
+        if volatility.is_volatile() {
+            // SQLite computes equal aggregates once and equal window functions twice. PostgreSQL does the opposite.
+            if self.scope().volatile_aggregates.contains(&sql) {
+                return Err(unrepeatable("in an aggregate that is written twice"));
+            }
+            self.scope().volatile_aggregates.push(sql.clone());
         }
         Ok(Typed { alias, collation, ..Typed::new(sql, aggregate.result) })
     }
@@ -162,11 +201,17 @@ impl Binder<'_> {
             WindowType::WindowSpec(specification) => self.window(specification)?,
         };
         let value = match values::is_aggregate(&call.name) {
-            true => self.aggregate(call, window.moving)?,
+            true => self.aggregate(call, Some(&window))?,
             false if call.filter.is_some() => {
                 return refuse("FILTER on a window function that is no aggregate");
             }
-            false => self.window_function(&call.name, &arguments(call)?)?,
+            // PostgreSQL evaluates the argument again each time that the function fetches a row.
+            false => match self.tracking(|binder| binder.window_function(&call.name, &arguments(call)?))? {
+                (_, volatility) if volatility.is_volatile() => {
+                    return Err(unrepeatable(&format!("in an argument of {}", call.name)));
+                }
+                (value, _) => value,
+            },
         };
         Ok(Typed { nullable: true, ..value.moved_to(format!("{} {}", value.sql, window.sql())) })
     }
@@ -242,10 +287,18 @@ impl Binder<'_> {
         if window_name.is_some() && (!partition_by.is_empty() || reorders || !window.frame.is_empty()) {
             fail!(WINDOWING_ERROR, "cannot override a clause of a named window");
         }
-        for key in self.expressions(partition_by)? {
+        let (partition, order) = (self.expressions(partition_by)?, self.sort_keys(order_by)?);
+        // SQLite evaluates a key once to sort and once more to find peers. A bare `random()` has none either way.
+        let shuffles =
+            |key: &Typed| matches!(&key.direct, Some(Direct::Call(_, arguments)) if arguments.is_empty());
+        let keys = order.iter().map(|key| &key.value).filter(|key| !shuffles(key));
+        if most_volatile(keys.chain(&partition)).is_volatile() {
+            return Err(unrepeatable("in a window's PARTITION BY or ORDER BY"));
+        }
+        for key in partition {
             window.partition.push(comparable_key(&self.resolved(key)?)?);
         }
-        window.order.extend(self.sort_keys(order_by)?);
+        window.order.extend(order);
         if let Some(ast::WindowFrame { units, start_bound, end_bound }) = window_frame {
             if *units == WindowFrameUnits::Groups && window.order.is_empty() {
                 fail!(WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");

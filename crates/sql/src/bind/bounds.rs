@@ -13,8 +13,7 @@ use crate::{
 
 /// Whether it reads no column, can be worked out twice with one result, and lends no collation.
 fn is_fixed(value: &Typed) -> bool {
-    value.direct.is_some()
-        && ![names::CALL_VOLATILE, names::BUILTIN_VOLATILE, "COLLATE"].iter().any(|it| value.sql.contains(it))
+    value.direct.is_some() && !value.volatility.is_volatile() && !value.sql.contains("COLLATE")
 }
 
 fn is_column(value: &Typed) -> bool {

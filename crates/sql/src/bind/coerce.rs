@@ -8,7 +8,9 @@ use values::{
     Volatility, Zone, fail,
 };
 
-use super::{Binder, SQL_BYTES_PER_STEP, Typed, collation, join, scope::Clause, string};
+use super::{
+    Binder, SQL_BYTES_PER_STEP, Typed, collation, join, scope::Clause, string, volatile::most_volatile,
+};
 use crate::{
     Argument, Source,
     catalog::{self, Relation},
@@ -343,13 +345,9 @@ impl Binder<'_> {
             }
             _ => call(names::CALL, &function.symbol(), &arguments),
         };
+        let volatility = function.volatility.max(most_volatile(&arguments));
         let direct = directs(arguments).map(|arguments| Direct::Call(Arc::new(function), arguments));
-        Typed { typmod, direct, alias, collation, ..Typed::new(sql, ty) }
-    }
-
-    pub(super) fn note(&mut self, volatility: Volatility) {
-        self.mutable_calls += usize::from(volatility != Volatility::Immutable);
-        self.volatile_calls += usize::from(volatility == Volatility::Volatile);
+        Typed { typmod, direct, volatility, alias, collation, ..Typed::new(sql, ty) }
     }
 }
 

@@ -12,6 +12,7 @@ use super::{
     coerce::{call_arguments, types},
     expression::{boolean, connect, negate},
     join, string,
+    volatile::{most_volatile, unrepeatable},
 };
 use crate::{
     catalog::{Part, Relation},
@@ -71,8 +72,10 @@ impl Binder<'_> {
             return self.operator(left.remove(0), name, right.remove(0));
         }
         let (left, right) = self.comparable(left, name, right)?;
-        self.check_single(&[&left[..], &right].concat(), "a row comparison")?;
-        Ok(boolean(format!("({} {name} {})", collated_row(&left), collated_row(&right))))
+        let members = [&left[..], &right].concat();
+        self.check_single(&members, "a row comparison")?;
+        let sql = format!("({} {name} {})", collated_row(&left), collated_row(&right));
+        Ok(Typed { volatility: most_volatile(&members), ..boolean(sql) })
     }
 
     /// Two rows, each member cast so that SQLite's own operator of this name is right.
@@ -159,11 +162,11 @@ impl Binder<'_> {
         operand: &Expr,
         candidates: impl Iterator<Item = &'e Expr>,
     ) -> Result<(String, Vec<Typed>)> {
-        let volatile_calls = self.volatile_calls;
         let operand = self.expression(operand).and_then(|operand| self.resolved(operand))?;
-        let is_volatile = self.volatile_calls > volatile_calls;
         let candidates = self.expressions(candidates)?;
-        if is_volatile && let Some(mut alike) = self.alike(&operand, &candidates)? {
+        if operand.volatility.is_volatile() && candidates.len() > 1 {
+            let alike = self.alike(&operand, &candidates)?;
+            let mut alike = alike.ok_or_else(|| unrepeatable("as the operand of this CASE"))?;
             return Ok((alike.remove(0).collated(), alike));
         }
         let tests = candidates.into_iter().map(|candidate| self.operator(operand.clone(), "=", candidate));
@@ -196,7 +199,14 @@ impl Binder<'_> {
         if let [operand] = &operand[..]
             && let Some(alike) = self.alike(operand, &fixed)?
         {
-            tests.push(boolean(format!("({} IN {})", alike[0].collated(), collated_row(&alike[1..]))));
+            let test = if most_volatile(&fixed).is_volatile() {
+                // PostgreSQL evaluates the whole list, and SQLite would stop at the first match.
+                let array = self.function("array", alike[1..].to_vec())?;
+                self.quantify(alike[0].clone(), "=", array, true, None)?
+            } else {
+                boolean(format!("({} IN {})", alike[0].collated(), collated_row(&alike[1..])))
+            };
+            tests.push(Typed { volatility: most_volatile(&alike), ..test });
         }
         let (operand, rows) =
             if tests.is_empty() { (operand, rows) } else { (self.again(&operand), varying) };
@@ -209,8 +219,8 @@ impl Binder<'_> {
     }
 
     fn in_subquery(&mut self, operand: Vec<Typed>, query: &ast::Query) -> Result<Typed> {
-        let query = self.subquery(query)?;
-        let mut query = self.open(query);
+        let (query, runs_once) = self.expression_subquery(query)?;
+        let mut query = if runs_once { self.shelved_once(query) } else { self.open(query) };
         if query.outputs.len() != operand.len() {
             let problem = if query.outputs.len() > operand.len() { "many" } else { "few" };
             fail!(SYNTAX_ERROR, "subquery has too {problem} columns");
@@ -237,6 +247,20 @@ impl Binder<'_> {
             array => self.expression(array)?,
         };
         let Some(operand) = operand.pop() else { return refuse("an empty row") };
+        let is_fixed = self.references() == references && !array.volatility.is_volatile();
+        self.quantify(operand, name, array, any, (is_membership && is_fixed).then_some(is_category))
+    }
+
+    /// `lookup` is set if this tests membership in an array that is the same for every row, which an index can
+    /// serve. It then says whether the operand is a column of few values.
+    fn quantify(
+        &mut self,
+        operand: Typed,
+        name: &str,
+        array: Typed,
+        any: bool,
+        lookup: Option<bool>,
+    ) -> Result<Typed> {
         let element = match array.ty {
             Type::Unknown => Type::Unknown,
             Type::Array(element) => *element,
@@ -251,7 +275,7 @@ impl Binder<'_> {
         let array = self.coerce(array, array_type, Coercion::Implicit)?;
         self.note(function.volatility);
 
-        if is_membership && function.native == Some(Native::Comparison) && self.references() == references {
+        if let (Some(is_category), Some(Native::Comparison)) = (lookup, function.native) {
             // A NULL array must make the answer NULL, as one NULL element does.
             let null = Typed::constant(vec![Value::Null].into(), array_type);
             let array = array.moved_to(format!("coalesce({}, {})", array.sql, null.sql));

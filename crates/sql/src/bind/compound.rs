@@ -44,6 +44,7 @@ impl Binder<'_> {
             compound += &format!(" {operator} {}", right.sql());
             let source = self.new_source();
             result = Query::new(seen_as(&source, &result.outputs), format!(" FROM ({compound}) {source}"));
+            result.volatility = self.volatility;
             account::spend(compound.len() / SQL_BYTES_PER_STEP)?;
             if compound.len() > MAX_SQL_BYTES {
                 return Err(syntax::too_deep());

@@ -4,7 +4,12 @@ use sqlparser::ast::{self, AccessExpr, BinaryOperator, CastKind, Expr, Subscript
 use values::{Result, Type, Typmod, Value, fail};
 
 use super::{
-    Binder, MAX_SQL_BYTES, SQL_BYTES_PER_STEP, Typed, clauses::Call, coerce::number, join, scope::Clause,
+    Binder, MAX_SQL_BYTES, SQL_BYTES_PER_STEP, Typed,
+    clauses::Call,
+    coerce::number,
+    join,
+    scope::Clause,
+    volatile::{most_volatile, short_circuit},
 };
 use crate::{
     plan::Direct,
@@ -18,22 +23,29 @@ pub fn boolean(sql: String) -> Typed {
 }
 
 pub fn negate(value: Typed, negated: bool) -> Typed {
-    if negated { boolean(format!("(NOT {})", value.sql)) } else { value }
+    if negated {
+        Typed { volatility: value.volatility, ..boolean(format!("(NOT {})", value.sql)) }
+    } else {
+        value
+    }
 }
 
 /// Joins conditions with AND or OR, in groups so that SQLite's tree stays low.
 pub fn connect(conditions: &[Typed], operator: &str) -> Typed {
     const GROUP: usize = 32;
-    if conditions.len() > GROUP {
+    if let Some(steady) = conditions.iter().skip(1).position(|it| it.volatility.is_volatile()) {
+        let (first, rest) = conditions.split_at(steady + 1);
+        return rest
+            .iter()
+            .fold(connect(first, operator), |left, right| short_circuit(&left, operator, right));
+    } else if conditions.len() > GROUP {
         return connect(
             &conditions.chunks(GROUP).map(|group| connect(group, operator)).collect::<Vec<_>>(),
             operator,
         );
     }
-    boolean(format!(
-        "({})",
-        join(conditions.iter().map(|condition| &condition.sql), &format!(" {operator} "))
-    ))
+    let sql = join(conditions.iter().map(|condition| &condition.sql), &format!(" {operator} "));
+    Typed { volatility: most_volatile(conditions), ..boolean(format!("({sql})")) }
 }
 
 impl Binder<'_> {
@@ -42,7 +54,9 @@ impl Binder<'_> {
         let ungrouped = self.scope().ungrouped.len();
         let earlier_constants = self.constants.found.len();
         let is_alive = self.constants.is_alive && self.constants.keeps_operands(expr);
-        let value = self.nested(1, |binder| binder.alive_if(is_alive, |binder| binder.form(expr)))?;
+        let form = |binder: &mut Self| binder.alive_if(is_alive, |binder| binder.form(expr));
+        let (mut value, volatility) = self.tracking(|binder| binder.nested(1, form))?;
+        value.volatility = volatility;
         self.constants.note(earlier_constants, &value);
         account::spend(value.sql.len() / SQL_BYTES_PER_STEP + self.scope().keys.len())?;
         if value.sql.len() > MAX_SQL_BYTES {
@@ -121,9 +135,7 @@ impl Binder<'_> {
                 let value = self.case(operand.as_deref(), conditions, else_result.as_deref())?;
                 self.check_lazy(value, "CASE")
             }
-            Expr::Exists { subquery, negated } => {
-                Ok(negate(boolean(format!("(EXISTS ({}))", self.subquery(subquery)?.sql())), *negated))
-            }
+            Expr::Exists { subquery, negated } => self.exists(subquery, *negated),
             Expr::Subquery(query) => self.scalar_subquery(query),
             Expr::Function(function) => self.call(&Call::of(function)?),
             other => self.special_call(other),
@@ -139,7 +151,7 @@ impl Binder<'_> {
             expr = left;
         }
         operands.push(expr);
-        let (name, volatile_calls) = (operator.to_string(), self.volatile_calls);
+        let name = operator.to_string();
         let conditions = operands.into_iter().rev().map(|operand| self.condition(operand, &name));
         let conditions = conditions.collect::<Result<Vec<_>>>()?;
         let whole = connect(&conditions, &name);
@@ -151,7 +163,10 @@ impl Binder<'_> {
             Clause::Plain(_) => false,
         };
         let may_fail = conditions[1..].iter().any(|condition| condition.sql.contains(names::CALL));
-        if is_value && may_fail && self.volatile_calls == volatile_calls {
+        if may_fail && whole.volatility.is_volatile() {
+            let both = |left, right| short_circuit(&left, &name, &right);
+            return Ok(conditions.into_iter().reduce(both).expect("there are two operands"));
+        } else if is_value && may_fail {
             return Ok(boolean(format!("(CASE WHEN {0} THEN 1 WHEN NOT {0} THEN 0 END)", whole.sql)));
         }
         Ok(whole)
@@ -214,15 +229,20 @@ impl Binder<'_> {
         Ok(Typed { nullable: true, ..results[0].moved_to(sql) })
     }
 
+    fn exists(&mut self, query: &ast::Query, negated: bool) -> Result<Typed> {
+        let (query, runs_once) = self.expression_subquery(query)?;
+        Ok(negate(boolean(self.once(format!("(EXISTS ({}))", query.sql()), runs_once)), negated))
+    }
+
     fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
-        let query = self.subquery(query)?;
+        let (query, runs_once) = self.expression_subquery(query)?;
         let output = query.only_value()?;
         // SQLite would take the first row and ignore the rest.
         let sql = match query.at_most_one_row {
             true => format!("({})", query.sql()),
             false => format!("(SELECT {}(c0) FROM ({}))", names::ONLY, query.sql()),
         };
-        Ok(Typed { nullable: true, ..output.moved_to(sql) })
+        Ok(Typed { nullable: true, ..output.moved_to(self.once(sql, runs_once)) })
     }
 
     fn access(&mut self, root: &Expr, chain: &[AccessExpr]) -> Result<Typed> {

@@ -14,6 +14,7 @@ use super::{
     query::{Query, seen_as},
     scope::{Clause, Kind, Namespace, Scope, only, table_fields},
     string,
+    volatile::{FENCE, most_volatile},
     with::{Rows, misplaced_recursion},
 };
 use crate::{
@@ -23,8 +24,6 @@ use crate::{
     system,
 };
 
-/// Keeps SQLite from merging a subquery into its parent, so that each row is made once.
-pub const FENCE: &str = " LIMIT -1 OFFSET 0";
 /// SQLite's limit.
 const MAX_JOINED: usize = 64;
 
@@ -35,41 +34,67 @@ struct Source {
     fields: Vec<Field>,
 }
 
+/// What the entries of one FROM clause must know about each other.
+struct Joining {
+    /// Whether there are several.
+    is_join: bool,
+    /// Set once an entry is both lateral and volatile. It must run once for each row on its left, so from
+    /// there on SQLite has to join the entries in the order in which they are written.
+    keeps_order: bool,
+}
+
 impl Binder<'_> {
-    /// The entries of a FROM list, and `names` with all that they add.
+    /// The entries of a FROM list, and `names` with all that they add. `target` is the SQL of what `names`
+    /// holds at the start: the table that an UPDATE or a DELETE changes.
     pub(super) fn sources(
         &mut self,
         list: &[TableWithJoins],
+        target: Option<String>,
         mut names: Namespace,
     ) -> Result<(Vec<String>, Namespace)> {
-        // Only the target of an UPDATE or a DELETE is there from the start.
-        let (mut entries, mut lateral) = (Vec::new(), names.clone().barred(true));
+        let (mut entries, mut lateral) = (Vec::<String>::new(), names.clone().barred(true));
+        let mut joining = Joining { is_join: list.len() + names.relations.len() > 1, keeps_order: false };
         for entry in list {
-            let (sql, added) = self.joins(entry, &lateral)?;
+            let (sql, added) = self.joins(entry, &lateral, &mut joining)?;
             // SQLite's comma is just another join, so it must not come under an outer join's left side.
             let keeps_right =
                 |join: &ast::Join| join_kind(&join.join_operator).is_ok_and(|(kind, _)| kind.keeps_right);
             let grouped = !names.relations.is_empty() && entry.joins.iter().any(keeps_right);
-            entries.push(if grouped { format!("({sql})") } else { sql });
+            let sql = if grouped { format!("({sql})") } else { sql };
+            match entries.last_mut().filter(|_| joining.keeps_order) {
+                Some(last) => *last += &format!(" CROSS JOIN {sql}"),
+                None => entries.push(sql),
+            }
             lateral.overlay(added.clone());
             names.extend(added)?;
+        }
+        match (target, entries.last_mut().filter(|_| joining.keeps_order)) {
+            (Some(target), Some(last)) => *last += &format!(" CROSS JOIN {target}"),
+            (Some(target), None) => entries.insert(0, target),
+            (None, _) => {}
         }
         Ok((entries, names))
     }
 
     /// `before` is what a lateral reference may see.
-    fn joins(&mut self, entry: &TableWithJoins, before: &Namespace) -> Result<(String, Namespace)> {
+    fn joins(
+        &mut self,
+        entry: &TableWithJoins,
+        before: &Namespace,
+        joining: &mut Joining,
+    ) -> Result<(String, Namespace)> {
         let TableWithJoins { relation, joins } = entry;
-        let (mut sql, mut left) = self.factor(relation, before)?;
+        joining.is_join |= !joins.is_empty();
+        let (mut sql, mut left) = self.factor(relation, before, joining)?;
         for join in joins {
             let ast::Join { relation, global: false, join_operator } = join else { return foreign() };
             let (kind, constraint) = join_kind(join_operator)?;
             let mut lateral = before.clone();
             lateral.overlay(left.clone().barred(kind.keeps_right));
-            let (right_sql, right) = self.factor(relation, &lateral)?;
+            let (right_sql, right) = self.factor(relation, &lateral, joining)?;
             let on;
             (on, left) = self.join(left, kind, right, constraint)?;
-            sql += &format!(" {} {right_sql} ON {on}", kind.sql());
+            sql += &format!(" {} {right_sql} ON {on}", kind.sql(joining.keeps_order));
         }
         Ok((sql, left))
     }
@@ -123,11 +148,10 @@ impl Binder<'_> {
             match (kind.keeps_left, kind.keeps_right, prefers_right) {
                 (true, true, _) => {
                     let either = pair[0].moved_to(format!("coalesce({}, {})", pair[0].sql, pair[1].sql));
-                    let key = Some([field.value.sql, other.value.sql].into());
-                    field = Field { key, ..Field::new(name, either) };
+                    field = Field { parts: [field, other].into(), ..Field::new(name, either) };
                 }
-                (false, true, _) | (false, false, true) => field = Field { value: pair.remove(1), ..other },
-                (true, false, _) | (false, false, false) => field.value = pair.remove(0),
+                (false, true, _) | (false, false, true) => field = other.cast_to(pair.remove(1)),
+                (true, false, _) | (false, false, false) => field = field.cast_to(pair.remove(0)),
             }
             merged.push(field);
         }
@@ -135,7 +159,7 @@ impl Binder<'_> {
         left.visible.splice(..0, merged);
         if let JoinConstraint::On(condition) = constraint {
             let scope = Scope::new(left, Clause::JOIN);
-            let (bound, scope) = self.within(scope, |binder| binder.condition(condition, "JOIN/ON"))?;
+            let (bound, scope) = self.within(scope, |binder| binder.filter(condition, "JOIN/ON"))?;
             if kind.keeps_left && kind.keeps_right && scope.references > 0 && !has_equality(condition) {
                 // PostgreSQL refuses this too.
                 return refuse("a FULL JOIN without an equality among its conditions");
@@ -145,7 +169,12 @@ impl Binder<'_> {
         Ok((if conditions.is_empty() { "1".into() } else { connect(&conditions, "AND").sql }, left))
     }
 
-    fn factor(&mut self, factor: &TableFactor, before: &Namespace) -> Result<(String, Namespace)> {
+    fn factor(
+        &mut self,
+        factor: &TableFactor,
+        before: &Namespace,
+        joining: &mut Joining,
+    ) -> Result<(String, Namespace)> {
         if before.relations.len() >= MAX_JOINED {
             return Err(syntax::too_deep());
         }
@@ -160,7 +189,7 @@ impl Binder<'_> {
                 let (arrays, alias) = (Vec::from_iter(array_exprs), alias.as_ref());
                 (
                     "unnest".into(),
-                    self.function_source("unnest", &arrays, *with_ordinality, alias, before)?,
+                    self.function_source("unnest", &arrays, *with_ordinality, alias, before, joining)?,
                     alias,
                 )
             }
@@ -169,11 +198,11 @@ impl Binder<'_> {
                     fail!(SYNTAX_ERROR, "subquery in FROM must have an alias");
                 }
                 let names = if *lateral { before.clone() } else { Namespace::default() };
-                (String::new(), self.subquery_source(subquery, names)?, alias.as_ref())
+                (String::new(), self.subquery_source(subquery, names, joining)?, alias.as_ref())
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
                 let (sql, names) =
-                    self.nested(QUERY_DEPTH, |binder| binder.joins(table_with_joins, before))?;
+                    self.nested(QUERY_DEPTH, |binder| binder.joins(table_with_joins, before, joining))?;
                 let Some(alias) = alias else { return Ok((format!("({sql})"), names)) };
                 let kind = [Kind::Recursion, Kind::Merged].into_iter().find(|&kind| names.has(kind));
                 let kind = kind.or(names.has(Kind::Outer).then_some(Kind::Merged));
@@ -187,7 +216,7 @@ impl Binder<'_> {
             other => match Named::of(other)? {
                 Named { name, alias, arguments: None, with_ordinality: _ } => {
                     let (schema, name) = syntax::qualified(name)?;
-                    let source = self.named(schema.as_deref(), &name)?;
+                    let source = self.named(schema.as_deref(), &name, joining)?;
                     (name, source, alias)
                 }
                 Named { name, alias, arguments: Some(arguments), with_ordinality } => {
@@ -196,7 +225,8 @@ impl Binder<'_> {
                     if is_qualified && name == "unnest" && arguments.len() > 1 {
                         fail!(UNDEFINED_FUNCTION, "function pg_catalog.unnest takes one array");
                     }
-                    let source = self.function_source(&name, &arguments, with_ordinality, alias, before)?;
+                    let source =
+                        self.function_source(&name, &arguments, with_ordinality, alias, before, joining)?;
                     (name, source, alias)
                 }
             },
@@ -204,7 +234,7 @@ impl Binder<'_> {
         Ok((source.sql, Namespace::aliased(&name, source.kind, source.fields, alias)?))
     }
 
-    fn named(&mut self, schema: Option<&str>, name: &str) -> Result<Source> {
+    fn named(&mut self, schema: Option<&str>, name: &str, joining: &mut Joining) -> Result<Source> {
         if schema.is_none()
             && let Some(member) = self.member_named(name)?
         {
@@ -258,7 +288,7 @@ impl Binder<'_> {
                 let fields = table_fields(table, Place::Source(&source));
                 Source { sql: format!("{} {source}", layout::table(table)), kind: Kind::Stored, fields }
             }
-            Relation::View(view) => self.view(view.id)?,
+            Relation::View(view) => self.view(view.id, joining)?,
             Relation::Sequence(_) => return refuse("reading a sequence as a table"),
             Relation::Index(_, _) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
         };
@@ -269,12 +299,13 @@ impl Binder<'_> {
         Ok(source)
     }
 
-    fn view(&mut self, id: Id) -> Result<Source> {
+    fn view(&mut self, id: Id, joining: &mut Joining) -> Result<Source> {
         let view = self.catalog.views.iter().find(|view| view.id == id).expect("the view was just found");
         let (used, outer_widths) = (self.used.len(), std::mem::replace(&mut self.widths, &view.widths));
         let query = syntax::query(&view.query)?;
         let scope = Scope::empty(Clause::Plain("a view"));
-        let mut source = self.apart(scope, |binder| binder.subquery_source(&query, Namespace::default()))?;
+        let mut source =
+            self.apart(scope, |binder| binder.subquery_source(&query, Namespace::default(), joining))?;
         self.used.truncate(used);
         self.widths = outer_widths;
         for (position, (field, column)) in source.fields.iter_mut().zip(&view.columns).enumerate() {
@@ -284,19 +315,22 @@ impl Binder<'_> {
         Ok(source)
     }
 
-    fn subquery_source(&mut self, query: &ast::Query, lateral: Namespace) -> Result<Source> {
-        let volatile_calls = self.volatile_calls;
+    fn subquery_source(
+        &mut self,
+        query: &ast::Query,
+        lateral: Namespace,
+        joining: &mut Joining,
+    ) -> Result<Source> {
         let (mut query, scope) =
             self.within(Scope::new(lateral, Clause::Plain("FROM")), |binder| binder.subquery(query))?;
         let kind = query.kind;
         if scope.references > 0 {
             // SQLite has no LATERAL, but the argument of a table function may look to its left.
-            let columns = join((0..query.outputs.len()).map(|at| format!("c{at}")), ", ");
-            let handles = format!("(SELECT {}({columns}) FROM ({}))", names::COLLECT, query.sql());
-            return Ok(Source { kind, ..self.shelved(&handles, query.outputs, true) });
+            joining.keeps_order |= query.volatility.is_volatile();
+            return Ok(Source { kind, ..self.shelved(&collected(&query), query.outputs, true) });
         }
-        if self.volatile_calls > volatile_calls {
-            query = self.fenced(query);
+        if query.volatility.is_volatile() {
+            query = if joining.is_join { self.materialized(query) } else { self.fenced(query) };
         }
         Ok(Source { kind, ..self.derived(&query) })
     }
@@ -329,6 +363,13 @@ impl Binder<'_> {
         }
     }
 
+    /// The rows of a query that runs only once in its statement.
+    pub(super) fn shelved_once(&mut self, query: Query) -> Query {
+        let handles = self.once(collected(&query), true);
+        let Source { sql, kind: _, fields } = self.shelved(&handles, query.outputs, true);
+        Query::new(fields, format!(" FROM {sql}"))
+    }
+
     fn function_source(
         &mut self,
         name: &str,
@@ -336,10 +377,32 @@ impl Binder<'_> {
         with_ordinality: bool,
         alias: Option<&TableAlias>,
         before: &Namespace,
+        joining: &mut Joining,
     ) -> Result<Source> {
         let scope = Scope::new(before.clone(), Clause::Plain("functions in FROM"));
         let (arguments, scope) =
             self.within(scope, |binder| binder.expressions(arguments.iter().copied()))?;
+        let (is_lateral, is_volatile) = (scope.references > 0, most_volatile(&arguments).is_volatile());
+        let mut source = self.function_rows(name, arguments, with_ordinality, alias, is_lateral)?;
+        joining.keeps_order |= is_volatile && is_lateral;
+        if is_volatile && !is_lateral {
+            let query = self.materialized(Query::new(source.fields, format!(" FROM {}", source.sql)));
+            source = self.derived(&query);
+        }
+        if let [field] = &mut source.fields[..] {
+            field.whole = true;
+        }
+        Ok(source)
+    }
+
+    fn function_rows(
+        &mut self,
+        name: &str,
+        arguments: Vec<Typed>,
+        with_ordinality: bool,
+        alias: Option<&TableAlias>,
+        is_lateral: bool,
+    ) -> Result<Source> {
         if !values::is_set_function(name) {
             return refuse(format_args!("{name}() in FROM"));
         }
@@ -382,12 +445,14 @@ impl Binder<'_> {
             calls.iter().map(|(function, arguments)| call_arguments(&function.symbol(), arguments)),
             ", ",
         );
-        let mut source = self.shelved(&format!("{}({calls})", names::GENERATE), fields, scope.references > 0);
-        if let [field] = &mut source.fields[..] {
-            field.whole = true;
-        }
-        Ok(source)
+        Ok(self.shelved(&format!("{}({calls})", names::GENERATE), fields, is_lateral))
     }
+}
+
+/// SQL that puts a query's rows on the shelf, and gives their handles.
+fn collected(query: &Query) -> String {
+    let columns = join((0..query.outputs.len()).map(|at| format!("c{at}")), ", ");
+    format!("(SELECT {}({columns}) FROM ({}))", names::COLLECT, query.sql())
 }
 
 /// Notes that an outer join makes up rows of NULLs for this side.
@@ -427,8 +492,9 @@ struct JoinKind {
 
 impl JoinKind {
     /// A cross join is a plain one, because SQLite takes CROSS as an order to keep.
-    fn sql(self) -> &'static str {
+    fn sql(self, keeps_order: bool) -> &'static str {
         match (self.keeps_left, self.keeps_right) {
+            (false, false) if keeps_order => "CROSS JOIN",
             (false, false) => "JOIN",
             (true, false) => "LEFT JOIN",
             (false, true) => "RIGHT JOIN",

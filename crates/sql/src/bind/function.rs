@@ -13,6 +13,7 @@ use super::{
     coerce::{call, call_arguments, directs, types},
     collation, join,
     scope::Clause,
+    volatile::most_volatile,
 };
 use crate::{
     plan::Direct,
@@ -236,7 +237,9 @@ impl Binder<'_> {
             return refuse(format_args!("{name}({given})"));
         }
         let arguments = self.coerce_all(arguments, builtin.args)?;
-        self.note(if builtin.has_effects { Volatility::Volatile } else { Volatility::Stable });
+        let own = if builtin.has_effects { Volatility::Effectful } else { Volatility::Stable };
+        let volatility = own.max(most_volatile(&arguments));
+        self.note(own);
         self.writes |= builtin.draws;
         let sql = call(
             if builtin.has_effects { names::BUILTIN_VOLATILE } else { names::BUILTIN },
@@ -244,7 +247,7 @@ impl Binder<'_> {
             &arguments,
         );
         let direct = directs(arguments).map(|arguments| Direct::Builtin(builtin, arguments));
-        Ok(Typed { direct, alias: builtin.gives, ..Typed::new(sql, builtin.result) })
+        Ok(Typed { direct, volatility, alias: builtin.gives, ..Typed::new(sql, builtin.result) })
     }
 
     /// A set-returning function with its arguments cast.
@@ -274,7 +277,7 @@ impl Binder<'_> {
             return refuse("a set-returning function inside another");
         }
         // The same call twice is the same expression, as ORDER BY may need it to be.
-        let is_volatile = [names::CALL_VOLATILE, names::BUILTIN_VOLATILE].iter().any(|it| call.contains(it));
+        let is_volatile = most_volatile(&arguments).is_volatile();
         let at = calls.iter().position(|earlier| *earlier == call && !is_volatile).unwrap_or(calls.len());
         calls.extend((at == calls.len()).then_some(call));
         let alias = arguments.first().and_then(|array| array.alias).filter(|_| function.result == Type::Oid);
@@ -282,13 +285,15 @@ impl Binder<'_> {
     }
 
     pub(super) fn array_of(&mut self, query: &ast::Query) -> Result<Typed> {
-        let query = self.subquery(query)?;
+        let (query, runs_once) = self.expression_subquery(query)?;
         let output = query.only_value()?;
         let gather = values::aggregate("array_agg", &[output.ty])?;
         let elements = call(names::FOLD, &gather.symbol(), &[output.moved_to("c0".into())]);
         let empty = Typed::constant(Value::Array(Vec::new()), gather.result);
         let sql = format!("coalesce((SELECT {elements} FROM ({})), {})", query.sql(), empty.sql);
-        Ok(Typed { ty: gather.result, nullable: true, ..output.moved_to(sql) })
+        let sql = self.once(sql, runs_once);
+        let volatility = if runs_once { Volatility::Stable } else { query.volatility };
+        Ok(Typed { ty: gather.result, nullable: true, volatility, ..output.moved_to(sql) })
     }
 
     pub(super) fn special_call(&mut self, expr: &Expr) -> Result<Typed> {

@@ -22,6 +22,7 @@ mod pin;
 mod query;
 mod scope;
 mod select;
+mod volatile;
 mod with;
 mod write;
 mod writer;
@@ -30,7 +31,7 @@ use std::{fmt::Write, sync::Arc};
 
 use host::Map;
 use sqlparser::ast;
-use values::{Result, Type, Typmod, Value, fail};
+use values::{Result, Type, Typmod, Value, Volatility, fail};
 
 pub use clauses::plain_arguments;
 pub use collation::check_collation;
@@ -78,11 +79,22 @@ pub struct Typed {
     collation: Option<collation::Collation>,
     /// The same expression, if it can be had without SQLite. One of unknown type always can.
     pub direct: Option<Direct>,
+    /// That of the most volatile call in it, which decides whether it may be copied or moved.
+    pub volatility: Volatility,
 }
 
 impl Typed {
     pub fn new(sql: String, ty: Type) -> Self {
-        Self { sql, ty, typmod: Typmod::NONE, nullable: true, alias: None, collation: None, direct: None }
+        Self {
+            sql,
+            ty,
+            typmod: Typmod::NONE,
+            nullable: true,
+            alias: None,
+            collation: None,
+            direct: None,
+            volatility: Volatility::Immutable,
+        }
     }
 
     pub fn constant(value: Value, ty: Type) -> Self {
@@ -109,7 +121,7 @@ impl Typed {
 
     /// The same kind of value, found somewhere else.
     fn moved_to(&self, sql: String) -> Self {
-        Self { sql, direct: None, ..*self }
+        Self { sql, direct: None, volatility: Volatility::Immutable, ..*self }
     }
 
     pub fn collated(&self) -> String {
@@ -194,9 +206,8 @@ pub struct Binder<'a> {
     pub used: Vec<Part>,
     /// The tables read so far, behind views too.
     reads: Vec<Id>,
-    /// Calls so far that are not immutable, and those among them that are volatile.
-    pub mutable_calls: usize,
-    pub volatile_calls: usize,
+    /// That of the most volatile call so far, in the innermost expression or query that is being bound.
+    volatility: Volatility,
     writes: bool,
     locks_rows: bool,
     reads_in_zone: bool,
@@ -236,8 +247,7 @@ impl<'a> Binder<'a> {
             copied_bytes: 0,
             used: Vec::new(),
             reads: Vec::new(),
-            mutable_calls: 0,
-            volatile_calls: 0,
+            volatility: Volatility::Immutable,
             writes: false,
             locks_rows: false,
             reads_in_zone: false,

@@ -1,14 +1,13 @@
 //! Keys to sort and group by, ORDER BY and DISTINCT.
 
 use sqlparser::ast::{Expr, OrderByExpr, OrderByOptions, OrderBySort, UnaryOperator};
-use values::{Result, SqlError, Type, Value, fail};
+use values::{Result, SqlError, Type, Value, Volatility, fail};
 
 use super::{
     Binder, Field, Typed, aggregate::Window, clauses::foreign, expression::negated_number, join, query::Query,
 };
 use crate::{
     plan::Direct,
-    sqlite::names,
     syntax::{self, refuse},
 };
 
@@ -91,7 +90,7 @@ impl Binder<'_> {
         let is_key =
             |at: usize| query.distinct || order.iter().chain(&distinct_on).any(|key| key.output == Some(at));
         let draws_late =
-            |at: &usize| query.outputs[*at].value.sql.contains(names::BUILTIN_VOLATILE) && !is_key(*at);
+            |at: &usize| query.outputs[*at].value.volatility == Volatility::Effectful && !is_key(*at);
         let draws: Vec<_> = (0..query.outputs.len()).filter(draws_late).collect();
         if !distinct_on.is_empty() {
             return if draws.is_empty() {
@@ -105,6 +104,10 @@ impl Binder<'_> {
         if query.distinct {
             query = self.resolve_outputs(query)?;
             query.values().iter().try_for_each(|value| comparable_key(value).map(drop))?;
+            if query.outputs.iter().any(|field| field.value.volatility.is_volatile()) {
+                // SQLite may group by the outputs, and then evaluate them again.
+                query = Query { distinct: true, ..self.wrap(Query { distinct: false, ..query }) };
+            }
         }
         query.rest += &order_clause(&order);
         Ok(Query { closed: query.distinct || !order.is_empty(), ..query })
@@ -120,8 +123,8 @@ impl Binder<'_> {
             }
             query.outputs[at].value.sql = "NULL".into();
         }
-        // Without a limit, SQLite feels free to drop a subquery's order.
-        query.rest += &format!("{} LIMIT -1", order_clause(order));
+        // SQLite keeps this order, because `wrap` gives a volatile query a limit.
+        query.rest += &order_clause(order);
         let mut sorted = self.wrap(query);
         draws.iter().for_each(|&at| sorted.outputs[at].value = values[at].clone());
         Ok(Query { closed: true, ..sorted })
@@ -207,7 +210,11 @@ impl Binder<'_> {
 
         let mut query = self.resolve_outputs(query)?;
         let width = query.outputs.len();
-        query.outputs.extend(order.iter().map(|key| Field::new("", key.value.clone())));
+        let hidden = |key: &SortKey| match key.output {
+            Some(_) => Field::new("", key.value.moved_to("NULL".into())),
+            None => Field::new("", key.value.clone()),
+        };
+        query.outputs.extend(order.iter().map(hidden));
         let keys_of = |query: &Query| -> Vec<_> {
             let moved = |(at, key): (usize, &SortKey)| {
                 let value = query.outputs[key.output.unwrap_or(width + at)].value.clone();

@@ -1,20 +1,19 @@
 //! Whole queries, put together from their WITH, body, order and LIMIT. Also VALUES.
 
 use sqlparser::ast::{self, Expr, SetExpr};
-use values::{Result, Type, Value, fail};
+use values::{Result, Type, Value, Volatility, fail};
 
 use super::{
     Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed,
     clauses::{Clauses, Limit, foreign},
-    from::FENCE,
     join,
     order::order_clause,
     scope::{Clause, Kind, Namespace, Scope},
     select::nothing_to_lock,
+    volatile::FENCE,
 };
 use crate::{
     plan::Direct,
-    sqlite::names,
     syntax::{self, refuse},
 };
 
@@ -28,11 +27,15 @@ pub struct Query {
     pub rest: String,
     /// Whether it has a WITH, DISTINCT, order or limit, and so must be wrapped before it is changed.
     pub closed: bool,
+    /// Whether it ends in a LIMIT. If it is volatile, an OFFSET follows, which fences it.
+    pub is_limited: bool,
     pub at_most_one_row: bool,
     /// What it is as an entry of FROM.
     pub kind: Kind,
     /// Whether it has a FOR UPDATE or FOR SHARE.
     pub locks: bool,
+    /// That of the most volatile call in any of its clauses.
+    pub volatility: Volatility,
 }
 
 impl Query {
@@ -43,10 +46,18 @@ impl Query {
             outputs,
             rest,
             closed: false,
+            is_limited: false,
             at_most_one_row: false,
             kind: Kind::Merged,
             locks: false,
+            volatility: Volatility::Immutable,
         }
+    }
+
+    /// A query that reads this one's rows, all of them and no others.
+    pub fn read_as(&self, outputs: Vec<Field>, rest: String) -> Self {
+        let &Self { at_most_one_row, kind, volatility, .. } = self;
+        Self { at_most_one_row, kind, volatility, ..Self::new(outputs, rest) }
     }
 
     pub fn sql(&self) -> String {
@@ -56,8 +67,9 @@ impl Query {
         format!("{}SELECT {}{outputs}{}", self.with, if self.distinct { "DISTINCT " } else { "" }, self.rest)
     }
 
-    fn draws(&self) -> bool {
-        self.sql().contains(names::BUILTIN_VOLATILE)
+    /// Its SQL in a form that SQLite will not merge into a parent.
+    pub fn fenced_sql(&self) -> String {
+        self.sql() + if self.is_limited { "" } else { FENCE }
     }
 
     pub fn values(&self) -> Vec<Typed> {
@@ -95,7 +107,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn query_of(&mut self, query: &Clauses) -> Result<Query> {
-        self.nested(QUERY_DEPTH, |binder| {
+        let bind = |binder: &mut Self| {
             let outer = binder.common_tables.len();
             let members = binder.with_clause(query)?;
             let mut body = binder.query_without_with(query)?;
@@ -105,7 +117,9 @@ impl Binder<'_> {
                 (body.with, body.closed) = (format!("WITH RECURSIVE {} ", members.join(", ")), true);
             }
             if body.with.len() + body.rest.len() > MAX_SQL_BYTES { Err(syntax::too_deep()) } else { Ok(body) }
-        })
+        };
+        let (query, volatility) = self.tracking(|binder| binder.nested(QUERY_DEPTH, bind))?;
+        Ok(Query { volatility, ..query })
     }
 
     /// A query whose outputs all have types.
@@ -123,27 +137,13 @@ impl Binder<'_> {
 
     pub(super) fn wrap(&mut self, query: Query) -> Query {
         let source = self.new_source();
-        let wrapped =
-            Query::new(seen_as(&source, &query.outputs), format!(" FROM ({}) {source}", query.sql()));
-        Query { at_most_one_row: query.at_most_one_row, kind: query.kind, ..wrapped }
+        let sql = if query.volatility.is_volatile() { query.fenced_sql() } else { query.sql() };
+        query.read_as(seen_as(&source, &query.outputs), format!(" FROM ({sql}) {source}"))
     }
 
     /// The same rows, from a query that may be changed.
     pub(super) fn open(&mut self, query: Query) -> Query {
         if query.closed { self.wrap(query) } else { query }
-    }
-
-    /// The same rows, of which SQLite works each out once, and in full if that draws from a sequence.
-    pub(super) fn fenced(&mut self, query: Query) -> Query {
-        let mut query = self.open(query);
-        query.rest += FENCE;
-        if !query.draws() {
-            return query;
-        }
-        // It leaves out the outputs that nothing reads, unless they are a WITH member's.
-        let (member, source) = (self.new_source(), self.new_source());
-        let rest = format!(" FROM (WITH {member} AS ({}) SELECT * FROM {member}) {source}", query.sql());
-        Query { at_most_one_row: query.at_most_one_row, ..Query::new(seen_as(&source, &query.outputs), rest) }
     }
 
     pub(super) fn query_without_with(&mut self, query: &Clauses) -> Result<Query> {
@@ -183,14 +183,15 @@ impl Binder<'_> {
             return Ok(query);
         }
         // PostgreSQL draws for the rows that it skips.
-        if offset.is_some() && query.draws() {
+        if offset.is_some() && query.volatility == Volatility::Effectful {
             query = self.fenced(query);
         }
 
+        let offset = offset.or_else(|| query.volatility.is_volatile().then(|| "0".into()));
         query.at_most_one_row |= limit.as_deref() == Some("1");
         query.rest += &format!(" LIMIT {}", limit.as_deref().unwrap_or("-1"));
         query.rest += &offset.map(|offset| format!(" OFFSET {offset}")).unwrap_or_default();
-        Ok(Query { closed: true, ..query })
+        Ok(Query { closed: true, is_limited: true, ..query })
     }
 
     /// `check` refuses a negative count, and turns NULL into what SQLite takes for none.
@@ -206,6 +207,11 @@ impl Binder<'_> {
     }
 
     pub(super) fn body(&mut self, body: &SetExpr) -> Result<Query> {
+        let (query, volatility) = self.tracking(|binder| binder.body_by_kind(body))?;
+        Ok(Query { volatility, ..query })
+    }
+
+    fn body_by_kind(&mut self, body: &SetExpr) -> Result<Query> {
         match body {
             SetExpr::Select(select) => self.select(select, &[], &[]),
             SetExpr::Query(query) => self.query(query),

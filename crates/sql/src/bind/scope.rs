@@ -24,6 +24,8 @@ pub struct Field {
     pub(super) origin: Option<Part>,
     /// Its table's primary key. Grouping by that leaves this field one value in each group.
     pub(super) key: Option<Rc<[String]>>,
+    /// For a column of USING, the columns that it is computed from. It is grouped if they all are.
+    pub(super) parts: Rc<[Field]>,
     /// What SQLite adds to a statement for each use, when it merges a subquery into its parent.
     pub(super) copied_bytes: usize,
     /// Whether it is all that a function in FROM returns, and so goes by its relation's name too.
@@ -39,10 +41,16 @@ impl Field {
             value,
             origin: None,
             key: None,
+            parts: Rc::default(),
             copied_bytes: 0,
             whole: false,
             is_barred: false,
         }
+    }
+
+    /// This column as USING shows it, in the type that it has in common with the other side's.
+    pub(super) fn cast_to(self, value: Typed) -> Self {
+        Self { value, parts: [self.clone()].into(), ..self }
     }
 }
 
@@ -179,6 +187,7 @@ pub fn table_fields(table: &Table, place: Place) -> Vec<Field> {
         value: place.value(table, position),
         origin: Some(Part { relation: table.id, column: Some(position) }),
         key: key.clone(),
+        parts: Rc::default(),
         copied_bytes: 0,
         whole: false,
         is_barred: false,
@@ -254,6 +263,8 @@ pub struct Scope {
     pub ungrouped: Vec<Field>,
     pub aggregated: bool,
     pub windowed: bool,
+    /// The SQL of each aggregate that has a volatile argument.
+    pub volatile_aggregates: Vec<String>,
     pub windows: Vec<(String, Window)>,
     /// The source that stands for the set-returning functions in the select list, and their calls.
     pub generators: Option<(String, Vec<String>)>,
@@ -269,6 +280,7 @@ impl Scope {
             ungrouped: Vec::new(),
             aggregated: false,
             windowed: false,
+            volatile_aggregates: Vec::new(),
             windows: Vec::new(),
             generators: None,
         }
@@ -385,6 +397,24 @@ impl Binder<'_> {
         Ok(value)
     }
 
+    /// Whether a field has one value in each group of the scope at this level.
+    fn is_grouped(&mut self, level: usize, field: &Field) -> bool {
+        let keys = &self.scopes[level].keys;
+        account::charge(keys.len());
+        if keys.contains(&field.value.sql) {
+            return true;
+        } else if !field.parts.is_empty() {
+            return field.parts.iter().all(|part| self.is_grouped(level, part));
+        }
+        let has_key = field.key.as_ref().is_some_and(|key| key.iter().all(|column| keys.contains(column)));
+        if has_key {
+            // Only the primary key gives it one value in each group, so a view must keep that key alive.
+            let key = field.origin.and_then(|origin| self.catalog.table(origin.relation).primary_key());
+            self.used.extend(key.map(|key| Part { relation: key.id, column: None }));
+        }
+        has_key
+    }
+
     pub(super) fn refer(&mut self, level: usize, field: Field) -> Result<Typed> {
         if field.is_barred {
             fail!(
@@ -395,18 +425,10 @@ impl Binder<'_> {
         }
         let scope = &mut self.scopes[level];
         scope.references += 1;
-        let is_key = |sql| scope.keys.contains(sql);
-        let grouped =
-            is_key(&field.value.sql) || field.key.as_ref().is_some_and(|key| key.iter().all(is_key));
-        let is_after_grouping = !matches!(scope.clause, Clause::Plain(_));
-        if is_after_grouping && !grouped {
-            scope.ungrouped.push(field.clone());
-        } else if is_after_grouping && !is_key(&field.value.sql) {
-            // Only the primary key gives it one value in each group, so a view must keep that key alive.
-            let key = field.origin.and_then(|origin| self.catalog.table(origin.relation).primary_key());
-            self.used.extend(key.map(|key| Part { relation: key.id, column: None }));
+        account::charge(STEPS_PER_FIELD);
+        if !matches!(scope.clause, Clause::Plain(_)) && !self.is_grouped(level, &field) {
+            self.scopes[level].ungrouped.push(field.clone());
         }
-        account::charge(STEPS_PER_FIELD + scope.keys.len());
         self.used.extend(field.origin);
         self.copied_bytes += field.copied_bytes;
         Ok(field.value)

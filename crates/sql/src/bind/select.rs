@@ -10,6 +10,7 @@ use super::{
     order::comparable_key,
     query::Query,
     scope::{Clause, Kind, Namespace, Scope, only},
+    volatile::unrepeatable,
 };
 use crate::{
     sqlite::names,
@@ -84,7 +85,7 @@ impl Binder<'_> {
     ) -> Result<Query> {
         let select = Select::of(select)?;
         let earlier_reads = self.reads.len();
-        let (from, names) = self.sources(select.from, Namespace::default())?;
+        let (from, names) = self.sources(select.from, None, Namespace::default())?;
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
         let scope = Scope::new(names, Clause::WHERE);
         let (query, mut scope) = self.within(scope, |binder| binder.select_from(from, &select, order))?;
@@ -170,7 +171,9 @@ impl Binder<'_> {
                 (grouped || scope.windowed, "a set-returning function beside an aggregate or window"),
                 (!distinct_on.is_empty(), "a set-returning function beside DISTINCT ON"),
             ])?;
-            from.push(format!("json_each({}({})) {source}", names::GENERATE, calls.join(", ")));
+            // They run once for each row of the other sources, so SQLite must keep them innermost.
+            let others = from.pop().map(|last| last + " CROSS JOIN ").unwrap_or_default();
+            from.push(format!("{others}json_each({}({})) {source}", names::GENERATE, calls.join(", ")));
         }
         if distinct && order.iter().any(|key| key.output.is_none()) {
             fail!(
@@ -184,7 +187,11 @@ impl Binder<'_> {
         }
         let at_most_one_row = from.is_empty() || (grouped && !has_keys);
         let from = if from.is_empty() { String::new() } else { format!(" FROM {}", from.join(", ")) };
-        let mut query = Query { at_most_one_row, ..Query::new(outputs, from + &filter + &grouping) };
+        let mut query = Query {
+            at_most_one_row,
+            volatility: self.volatility,
+            ..Query::new(outputs, from + &filter + &grouping)
+        };
         if grouped && !has_keys && !outputs_aggregate {
             // SQLite makes one group of all rows only for an aggregate among the outputs. One row has no order.
             query.outputs.push(Field::new("", Typed::new("count(*)".into(), values::Type::Int8)));
@@ -197,7 +204,7 @@ impl Binder<'_> {
 
     pub(super) fn where_clause(&mut self, condition: Option<&Expr>) -> Result<String> {
         let Some(condition) = condition else { return Ok(String::new()) };
-        let condition = self.in_clause(Clause::WHERE, |binder| binder.condition(condition, "WHERE"))?;
+        let condition = self.in_clause(Clause::WHERE, |binder| binder.filter(condition, "WHERE"))?;
         Ok(format!(" WHERE {}", condition.sql))
     }
 
@@ -263,7 +270,6 @@ impl Binder<'_> {
 
     fn group_clause(&mut self, keys: &[Expr], items: &mut [(String, Item)]) -> Result<String> {
         self.scope().clause = Clause::GROUP_BY;
-        let volatile_calls = self.volatile_calls;
         let mut written = Vec::new();
         let mut pending: Vec<_> = keys.iter().rev().collect();
         while let Some(key) = pending.pop().map(syntax::unparenthesized) {
@@ -281,13 +287,15 @@ impl Binder<'_> {
             };
             let value = self.item(named.map_or(Item::Written(key), |at| items[at].1.clone()))?;
             let value = self.resolved(value)?;
+            if value.volatility.is_volatile() {
+                return Err(unrepeatable("in GROUP BY"));
+            }
             written.push(comparable_key(&value)?);
             self.scope().keys.push(value.sql.clone());
             if let Some(at) = named {
                 items[at].1 = Item::Key(value);
             }
         }
-        refuse_any(&[(self.volatile_calls > volatile_calls, "grouping by a volatile expression")])?;
         Ok(if written.is_empty() { String::new() } else { format!(" GROUP BY {}", written.join(", ")) })
     }
 }

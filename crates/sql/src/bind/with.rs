@@ -38,6 +38,8 @@ pub struct CommonTable {
     pub fields: Vec<Field>,
     pub rows: Rows,
     pub references: usize,
+    /// Whether it reads a row of an outer query.
+    pub is_correlated: bool,
 }
 
 #[derive(Clone)]
@@ -106,12 +108,13 @@ impl Binder<'_> {
 
     /// Makes a member of a WITH known, and returns its definition. Its siblings start at `first`.
     pub(super) fn common_table(&mut self, member: &Written, recursive: bool, first: usize) -> Result<String> {
-        self.as_subquery(|binder| binder.define_member(member, recursive, first))
+        let define = |binder: &mut Self| binder.define_member(member, recursive, first);
+        Ok(self.tracking(|binder| binder.as_subquery(define))?.0)
     }
 
     fn define_member(&mut self, member: &Written, recursive: bool, first: usize) -> Result<String> {
         let name = format!("\"with {}\"", self.new_source());
-        let (volatile_calls, copied_bytes) = (self.volatile_calls, self.copied_bytes);
+        let (references, copied_bytes) = (self.references(), self.copied_bytes);
         let union = as_union(member.query.body).filter(|_| recursive && member.query.is_bare());
         let (sql, is_fenced) = match union.filter(|(_, _, step)| mentions(step, &member.name)) {
             Some((anchor, quantifier, step)) => {
@@ -143,9 +146,11 @@ impl Binder<'_> {
                 (query.sql(), member.is_materialized)
             }
         };
+        let is_correlated = self.references() > references;
         let declared = self.common_tables.last_mut().expect("it was declared above");
+        declared.is_correlated = is_correlated;
         declared.rows = Rows::Named(name.clone(), sql.len() + self.copied_bytes - copied_bytes);
-        let once = is_fenced || self.volatile_calls > volatile_calls;
+        let once = is_fenced || self.volatility.is_volatile();
         Ok(format!("{name} AS {}({sql})", if once { "MATERIALIZED " } else { "" }))
     }
 
@@ -162,7 +167,7 @@ impl Binder<'_> {
             fail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
         }
         rename(&mut fields, &name, &member.columns)?;
-        self.common_tables.push(CommonTable { name, fields, rows, references: 0 });
+        self.common_tables.push(CommonTable { name, fields, rows, references: 0, is_correlated: false });
         Ok(())
     }
 }

@@ -233,8 +233,10 @@ impl<'a> Binder<'a> {
                     (Some(value), _) => self.assign(value, column)?,
                 };
                 self.constants.note(earlier_constants, &value);
-                values.push(value);
-                positions.push(position);
+                // PostgreSQL evaluates them in the order of the table's columns.
+                let at = positions.partition_point(|&earlier| earlier < position);
+                values.insert(at, value);
+                positions.insert(at, position);
             }
         }
         Ok((positions, values))
@@ -259,8 +261,9 @@ impl<'a> Binder<'a> {
         self.note_indexes(table);
         let source = self.new_source();
         let place = Place::Source(&source);
-        let (mut from, mut names) = self.sources(others, Namespace::of_table(name, table, place))?;
-        from.insert(0, format!("{} {source}", layout::table(table)));
+        let target = format!("{} {source}", layout::table(table));
+        let (from, mut names) =
+            self.sources(others, Some(target), Namespace::of_table(name, table, place))?;
 
         let scope = Scope::new(names.clone(), Clause::UPDATE);
         let ((filter, (assigned, values)), _) = self.within(scope, |binder| {

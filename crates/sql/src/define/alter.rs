@@ -194,7 +194,7 @@ impl Definer<'_> {
 
         // Old rows are not rewritten for a value that they all share: SQLite supplies it on reading.
         let mut shared = None;
-        if !varies && binder.volatile_calls == 0 {
+        if !varies && !value.volatility.is_volatile() {
             let value = self.runner.value(&value.clone().into_scalar(), Inputs::default())?;
             let cell = column.ty.to_cell(&value);
             shared =

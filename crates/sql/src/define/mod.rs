@@ -20,7 +20,7 @@ mod view;
 use std::sync::Arc;
 
 use sqlparser::ast::{self, Expr};
-use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type, Zone, fail};
+use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type, Volatility, Zone, fail};
 
 use self::tree::{Commented, Definition};
 use crate::{
@@ -153,7 +153,7 @@ impl<'a> Definer<'a> {
         let mut binder = self.binder();
         let value = binder.over_row(expr, self.catalog.table(table), STORED, purpose.clause())?;
         refuse_subquery(expr, purpose.clause())?;
-        if purpose != Purpose::Check && binder.mutable_calls > 0 {
+        if purpose != Purpose::Check && value.volatility != Volatility::Immutable {
             fail!(INVALID_OBJECT_DEFINITION, "functions in {} must be marked IMMUTABLE", purpose.clause());
         }
         if matches!(purpose, Purpose::Check | Purpose::Predicate) {

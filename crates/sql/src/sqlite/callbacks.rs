@@ -46,6 +46,9 @@ pub mod names {
     pub const SYSTEM: &str = "pg_system";
     /// `(handle, column)`
     pub const CELL: &str = "pg_cell";
+    /// `(key, value)` shelves a row of that one value, and gives its handle. `(key)` gives it again, or NULL.
+    pub const KEEP: &str = "pg_keep";
+    pub const KEPT: &str = "pg_kept";
 }
 
 /// Few, because a single one can be a comparison of megabytes.
@@ -145,6 +148,12 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         (ValueRef::Integer(row), ValueRef::Integer(at)) =>
             Ok(context.shelf.cells[context.shelf.rows[row as usize] + at as usize].clone()),
         _ => Ok(Held::Null),
+    });
+    scalar!(names::KEPT, volatile, |call, context| Ok(context.shelf.kept.get(text(call, 0)).copied()));
+    scalar!(names::KEEP, volatile, |call, context| {
+        let handle = context.shelve([held(call, 1).map_err(super::failure)?])? as i64;
+        context.shelf.kept.insert(text(call, 0).into(), handle);
+        Ok(handle)
     });
 
     for (name, distinct, moving) in

@@ -3,6 +3,7 @@
 use std::{fmt::Write, ops::Range, sync::Arc};
 
 use account::Metered;
+use host::Map;
 use rusqlite::types::Value as Held;
 use values::{Cell, Env, Result, SqlError, Type, Value};
 
@@ -106,6 +107,8 @@ pub struct Shelf {
     pub members: Vec<String>,
     /// Likewise, of each system table that has been read.
     pub system: Vec<(&'static str, Range<usize>)>,
+    /// The handle of the value of each subquery that runs only once, by the subquery's key.
+    pub kept: Map<String, i64>,
 }
 
 pub fn list(handles: impl IntoIterator<Item = usize>) -> String {

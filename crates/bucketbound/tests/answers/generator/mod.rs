@@ -1,14 +1,14 @@
 //! Seeded SQL whose answer is determined. Whatever has a LIMIT or a frame has a total order, floats
 //! are not summed, and where SQL may pick any of several equal values (1.0 or 1.00) they are spelt alike.
 
-mod definition;
 mod expression;
 mod grammar;
 mod query;
+mod rules;
 mod write;
 
-pub use definition::Definitions;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+pub use rules::Rules;
 
 use crate::wire::Request;
 

@@ -1,19 +1,19 @@
-//! Steps drawn from the grammar in `definitions.txt`.
+//! Steps drawn from a grammar such as `definitions.txt`, whose opening explains the notation.
 
 use std::collections::BTreeMap;
 
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-pub struct Definitions {
+pub struct Rules {
     rules: BTreeMap<String, Vec<String>>,
     random: StdRng,
     /// What the rules that are marked with `!` stand for in this step.
     fixed: BTreeMap<String, String>,
 }
 
-impl Definitions {
-    pub fn new(seed: u64) -> Self {
-        let grammar = include_str!("definitions.txt").replace("\n  ", " ");
+impl Rules {
+    pub fn new(grammar: &str, seed: u64) -> Self {
+        let grammar = grammar.replace("\n  ", " ");
         let rule = |line: &str| {
             let (name, choices) = line.split_once(" =").expect("a rule has a name");
             // A bar with another beside it is SQL's own.

@@ -1,0 +1,48 @@
+## both legs of a payment get one id
+CREATE SEQUENCE ids; CREATE TABLE orders (id int PRIMARY KEY, amount int); CREATE TABLE legs (tx bigint, ref uuid, side text, amount int)
+INSERT INTO orders SELECT n, n FROM generate_series(1, 1000) n
+INSERT INTO legs SELECT tx, ref, side, sign * amount FROM (SELECT nextval('ids') tx, gen_random_uuid() ref, amount FROM orders) t
+  CROSS JOIN (VALUES ('debit', 1), ('credit', -1)) v (side, sign)
+SELECT count(*), count(DISTINCT tx), count(DISTINCT ref), max(tx) FROM legs
+SELECT tx FROM legs GROUP BY tx HAVING sum(amount) <> 0
+UPDATE orders SET amount = b.n FROM (SELECT nextval('ids') n) b WHERE id < 4 RETURNING id, amount, b.n
+INSERT INTO orders VALUES (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET amount = (SELECT nextval('ids')) RETURNING *, (SELECT nextval('ids'))
+-- Nothing is kept from one statement to the next.
+BEGIN; DELETE FROM orders WHERE id < 3 RETURNING (SELECT nextval('ids')); DELETE FROM orders WHERE id < 5 RETURNING (SELECT nextval('ids')); COMMIT
+SELECT nextval('ids')
+
+## volatile calls in their order, and in corners
+CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, a bigint, b bigint); INSERT INTO t VALUES (1, 0, 0), (2, 1, 1), (3, 2, 2)
+UPDATE t SET b = nextval('s'), a = nextval('s') WHERE id = 3 RETURNING *
+SELECT setval('s', 1, false); SELECT id FROM t WHERE id = nextval('s')
+SELECT id, (WITH own AS (SELECT t.id) SELECT (SELECT id * 100 + nextval('s') * 0 FROM own)) FROM t
+SELECT id, (SELECT nextval('s')) + id FROM t ORDER BY a DESC
+SELECT n, id FROM t, generate_series(1, nextval('s') * 0 + 2) n; SELECT nextval('s')
+SELECT id, nextval('s') FROM t, LATERAL (SELECT id + 1) l LIMIT 1
+SELECT * FROM (SELECT id, nextval('s') FROM t) r LIMIT 1; SELECT nextval('s')
+SELECT sum(6 / a) FILTER (WHERE a <> 0) OVER (ORDER BY id), string_agg('x', ',') FILTER (WHERE a > 0) OVER () FROM t
+SELECT sum(nextval('s')) FILTER (WHERE id > 1) OVER () FROM t; SELECT nextval('s')
+SELECT count(*) FROM (SELECT DISTINCT random() < 0.5 FROM generate_series(1, 200) ORDER BY 1) r
+? SELECT sum(nextval('s')), sum(nextval('s')) FROM t
+? SELECT rank() OVER (PARTITION BY nextval('s') % 2 ORDER BY id) FROM t
+? SELECT sum(nextval('s')) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t
+
+## a column of USING is grouped if the column that it is cast from is
+CREATE TABLE a (id int PRIMARY KEY, f int, g varchar(5), h numeric(5,2)); CREATE TABLE b (f bigint, g varchar(9), h int); CREATE TABLE c (g text, f numeric)
+INSERT INTO a VALUES (1, 1, 'x', 1), (2, 1, 'x', 2), (3, 2, 'y', 2); INSERT INTO b VALUES (1, 'x', 1), (3, 'z', 2); INSERT INTO c VALUES ('x', 1)
+SELECT f, count(*) FROM a LEFT JOIN b USING (f) GROUP BY a.f
+SELECT f, count(*) FROM b RIGHT JOIN a USING (f) GROUP BY a.f HAVING f > 0 ORDER BY f
+SELECT f, count(*) FROM a JOIN b USING (f) GROUP BY b.f
+SELECT f, count(*) FROM a JOIN b USING (f) GROUP BY a.f
+SELECT a.f, count(*) FROM a LEFT JOIN b USING (f) GROUP BY f
+SELECT f + 1, count(*) FROM a LEFT JOIN b USING (f) GROUP BY f
+SELECT f, g FROM a LEFT JOIN b USING (f, g) GROUP BY id
+SELECT g, count(*) FROM a JOIN b USING (g) GROUP BY a.g
+SELECT g, count(*) FROM a LEFT JOIN c USING (g) GROUP BY a.g
+SELECT h, count(*) FROM b LEFT JOIN a USING (h) GROUP BY b.h
+SELECT f, count(*) FROM a LEFT JOIN b USING (f) LEFT JOIN c USING (f) GROUP BY a.f
+SELECT f, count(*) FROM a FULL JOIN b USING (f) GROUP BY id, b.f
+SELECT f, count(*) FROM a FULL JOIN b USING (f) FULL JOIN c USING (f) GROUP BY a.f, b.f, c.f
+SELECT f, count(*) FROM a FULL JOIN b USING (f) GROUP BY a.f
+CREATE VIEW v AS SELECT f FROM a LEFT JOIN b USING (f) GROUP BY id
+ALTER TABLE a DROP CONSTRAINT a_pkey

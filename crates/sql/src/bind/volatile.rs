@@ -1,0 +1,144 @@
+//! How often a volatile call is evaluated.
+//!
+//! SQLite's planner copies expressions, moves them between loops and runs subqueries again, as if every
+//! call gave the same value each time. With `nextval` that once gave the two legs of a payment different
+//! ids. So each [`Typed`] and [`Query`] carries its volatility, and a volatile one is written in a form
+//! that leaves SQLite no choice:
+//!
+//! | Where the call is | It is evaluated | By means of |
+//! |---|---|---|
+//! | A query's output | Once for each row, however often it is read | [`Binder::wrap`], [`Binder::fenced`] |
+//! | An entry of FROM that is joined | Once for each of the entry's own rows | [`Binder::materialized`] |
+//! | A subquery that reads no outer row | Once in the statement, when first needed | [`Binder::once`] |
+//! | WHERE or ON | Once for each row that passes the other conditions | [`Binder::filter`] |
+//! | AND or OR | Only if the operands before it leave the answer open | [`short_circuit`] |
+//!
+//! Where no such form exists, the statement is [refused](unrepeatable).
+
+use sqlparser::ast::{self, BinaryOperator, Expr};
+use values::{Result, SqlError, Volatility};
+
+use super::{
+    Binder, Typed,
+    expression::{boolean, connect},
+    join,
+    query::{Query, seen_as},
+    string,
+};
+use crate::{sqlite::names, syntax};
+
+/// Keeps SQLite from merging a subquery into its parent, which would copy its outputs into each use.
+pub const FENCE: &str = " LIMIT -1 OFFSET 0";
+
+pub fn most_volatile<'t>(values: impl IntoIterator<Item = &'t Typed>) -> Volatility {
+    values.into_iter().map(|value| value.volatility).max().unwrap_or(Volatility::Immutable)
+}
+
+/// The refusal of a volatile call that we would evaluate more or less often than PostgreSQL.
+pub fn unrepeatable(place: &str) -> SqlError {
+    SqlError::unsupported(
+        format_args!("a volatile function {place}"),
+        "Call the function in a subquery in FROM, and use its column here.",
+    )
+}
+
+/// `left AND right`, or OR, where `right` is evaluated only if `left` does not decide.
+pub fn short_circuit(left: &Typed, operator: &str, right: &Typed) -> Typed {
+    let (decisive, neutral) = if operator == "AND" { (0, 1) } else { (1, 0) };
+    let sql = format!(
+        "(CASE {0} WHEN {decisive} THEN {decisive} WHEN {neutral} THEN {1} ELSE (NULL {operator} {1}) END)",
+        left.sql, right.sql
+    );
+    Typed { volatility: most_volatile([left, right]), ..boolean(sql) }
+}
+
+impl Binder<'_> {
+    pub(super) fn note(&mut self, volatility: Volatility) {
+        self.volatility = self.volatility.max(volatility);
+    }
+
+    /// Runs `bind`, and also returns the volatility of the calls that it bound.
+    pub(super) fn tracking<T>(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Volatility)> {
+        let outer = std::mem::replace(&mut self.volatility, Volatility::Immutable);
+        let bound = bind(self);
+        let inner = self.volatility;
+        self.note(outer);
+        Ok((bound?, inner))
+    }
+
+    /// The rows of a volatile query, each made in full and once, when it is first needed.
+    pub(super) fn fenced(&mut self, query: Query) -> Query {
+        self.as_member(query, "")
+    }
+
+    /// The same, but made beforehand and kept. In a join's inner loop, SQLite would run it again and again.
+    pub(super) fn materialized(&mut self, query: Query) -> Query {
+        self.as_member(query, "MATERIALIZED ")
+    }
+
+    /// SQLite skips the outputs that nothing reads, unless they are a WITH member's. PostgreSQL does not.
+    fn as_member(&mut self, query: Query, mode: &str) -> Query {
+        let (member, source, sql) = (self.new_source(), self.new_source(), query.fenced_sql());
+        let rest = format!(" FROM (WITH {member} AS {mode}({sql}) SELECT * FROM {member}) {source}");
+        query.read_as(seen_as(&source, &query.outputs), rest)
+    }
+
+    /// Binds a subquery in an expression, and says whether it is volatile but reads no outer row. PostgreSQL
+    /// runs such a one only once, so the caller must pass it through [`Self::once`].
+    pub(super) fn expression_subquery(&mut self, query: &ast::Query) -> Result<(Query, bool)> {
+        let (references, outer) = (self.references(), self.volatility);
+        let query = self.subquery(query)?;
+        let is_correlated =
+            self.references() > references || self.common_tables.iter().any(|member| member.is_correlated);
+        let runs_once = query.volatility.is_volatile() && !is_correlated;
+        if runs_once {
+            self.volatility = outer.max(Volatility::Stable);
+        }
+        Ok((query, runs_once))
+    }
+
+    /// If `runs_once`, the first value of this SQL is kept for the whole statement. SQLite's own memory is not
+    /// enough: it has one for each copy of an expression, and RETURNING and ON CONFLICT start anew for each row.
+    pub(super) fn once(&mut self, sql: String, runs_once: bool) -> String {
+        if !runs_once {
+            return sql;
+        }
+        let key = string(&self.new_source());
+        format!("{}(coalesce({}({key}), {}({key}, {sql})), 0)", names::CELL, names::KEPT, names::KEEP)
+    }
+
+    /// The condition of a WHERE or an ON. Its volatile conjuncts go last, as they are costly for PostgreSQL.
+    pub(super) fn filter(&mut self, expr: &Expr, place: &str) -> Result<Typed> {
+        let (mut steady, mut volatile, mut pending) = (Vec::new(), Vec::new(), vec![expr]);
+        let is_alive = self.constants.keeps_operands(syntax::unparenthesized(expr));
+        while let Some(conjunct) = pending.pop() {
+            if let Expr::BinaryOp { left, op: BinaryOperator::And, right } = syntax::unparenthesized(conjunct)
+            {
+                pending.extend([&**right, left]);
+                continue;
+            }
+            let references = self.scope().references;
+            let is_whole = std::ptr::eq(conjunct, expr);
+            let condition = self.alive_if(is_whole || is_alive, |binder| {
+                binder.condition(conjunct, if is_whole { place } else { "AND" })
+            })?;
+            if !condition.volatility.is_volatile() {
+                steady.push(condition);
+                continue;
+            }
+            // SQLite would test a condition that reads no column in its outermost loop, and PostgreSQL tests it
+            // on the joined rows. So it is made to mention every relation. The CASE also keeps SQLite from
+            // evaluating `id = nextval(...)` just once, as the key for an index.
+            let scope = self.scope();
+            let relations = if scope.references == references { &scope.names.relations[..] } else { &[] };
+            let columns = relations.iter().filter_map(|entry| entry.fields.first());
+            let mentions = join(columns.map(|field| format!("WHEN 0 THEN {} ", field.value.sql)), "");
+            volatile.push(boolean(format!("(CASE {mentions}WHEN {} THEN 1 ELSE 0 END)", condition.sql)));
+        }
+        steady.append(&mut volatile);
+        Ok(if steady.len() == 1 { steady.remove(0) } else { connect(&steady, "AND") })
+    }
+}
