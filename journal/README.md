@@ -56,6 +56,7 @@ One entry for each decision: the problem, what we tried and measured, and what w
 - [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md)
 - [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md)
 - [A second look at SQL answers: constants, collations, and the parts of a WITH](a-second-look-at-answers.md)
+- [How often a volatile call is evaluated](volatile-calls.md)
 
 ## Speed and scale
 

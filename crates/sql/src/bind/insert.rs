@@ -178,8 +178,11 @@ impl Binder<'_> {
                     .map(|column| table.position(&syntax::name(column)))
                     .collect::<Result<Vec<_>>>()?;
                 let scope = Scope::new(Namespace::of_table(name.into(), table, Place::Bare), Clause::WHERE);
-                let given = |binder: &mut Self| {
-                    binder.inlining(true, |binder| binder.where_clause(predicate.as_ref()))
+                let given = |binder: &mut Self| match predicate {
+                    None => Ok(String::new()),
+                    Some(predicate) => binder.inlining(true, |binder| {
+                        Ok(format!(" WHERE {}", binder.condition(predicate, "WHERE")?.sql))
+                    }),
                 };
                 let sources = self.sources;
                 let (given, _) = self.within(scope, given)?;

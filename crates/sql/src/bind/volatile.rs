@@ -110,21 +110,33 @@ impl Binder<'_> {
         format!("{}(coalesce({}({key}), {}({key}, {sql})), 0)", names::CELL, names::KEPT, names::KEEP)
     }
 
-    /// The condition of a WHERE or an ON. Its volatile conjuncts go last, as they are costly for PostgreSQL.
-    pub(super) fn filter(&mut self, expr: &Expr, place: &str) -> Result<Typed> {
-        let (mut steady, mut volatile, mut pending) = (Vec::new(), Vec::new(), vec![expr]);
-        let is_alive = self.constants.keeps_operands(syntax::unparenthesized(expr));
-        while let Some(conjunct) = pending.pop() {
-            if let Expr::BinaryOp { left, op: BinaryOperator::And, right } = syntax::unparenthesized(conjunct)
-            {
-                pending.extend([&**right, left]);
+    /// The operands of an AND, and of any AND among them, each with whether its constants are sure to be alive.
+    fn conjuncts<'e>(&self, expr: &'e Expr) -> Vec<(&'e Expr, bool)> {
+        let (mut conjuncts, mut pending) = (Vec::new(), vec![(expr, true)]);
+        while let Some((written, is_alive)) = pending.pop() {
+            let mut chain = syntax::unparenthesized(written);
+            if !matches!(chain, Expr::BinaryOp { left: _, op: BinaryOperator::And, right: _ }) {
+                conjuncts.push((written, is_alive));
                 continue;
             }
+            let is_alive = is_alive && self.constants.keeps_operands(chain);
+            while let Expr::BinaryOp { left, op: BinaryOperator::And, right } = chain {
+                pending.push((right, is_alive));
+                chain = left;
+            }
+            pending.push((chain, is_alive));
+        }
+        conjuncts
+    }
+
+    /// The condition of a WHERE or an ON. Its volatile conjuncts go last, as they are costly for PostgreSQL.
+    pub(super) fn filter(&mut self, expr: &Expr, place: &str) -> Result<Typed> {
+        let (mut steady, mut volatile) = (Vec::new(), Vec::new());
+        let conjuncts = self.conjuncts(expr);
+        let place = if conjuncts.len() > 1 { "AND" } else { place };
+        for (conjunct, is_alive) in conjuncts {
             let references = self.scope().references;
-            let is_whole = std::ptr::eq(conjunct, expr);
-            let condition = self.alive_if(is_whole || is_alive, |binder| {
-                binder.condition(conjunct, if is_whole { place } else { "AND" })
-            })?;
+            let condition = self.alive_if(is_alive, |binder| binder.condition(conjunct, place))?;
             if !condition.volatility.is_volatile() {
                 steady.push(condition);
                 continue;

@@ -27,6 +27,12 @@ SELECT count(*) FROM (SELECT DISTINCT random() < 0.5 FROM generate_series(1, 200
 ? SELECT rank() OVER (PARTITION BY nextval('s') % 2 ORDER BY id) FROM t
 ? SELECT sum(nextval('s')) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t
 
+## conditions that are taken apart to place volatile calls
+CREATE TABLE t (k int, a int, b int); CREATE UNIQUE INDEX ON t (k) WHERE a > 0 AND (b > 0 AND b < 9)
+SELECT k FROM t WHERE a = 1 AND (false AND 1 / 0 = 1)
+SELECT k FROM t WHERE a = 1 AND (b = 1 AND k = 1 / 0)
+INSERT INTO t VALUES (1, 1, 1), (1, 2, 2) ON CONFLICT (k) WHERE a > 0 AND (b > 0 AND b < 9) DO NOTHING
+
 ## a column of USING is grouped if the column that it is cast from is
 CREATE TABLE a (id int PRIMARY KEY, f int, g varchar(5), h numeric(5,2)); CREATE TABLE b (f bigint, g varchar(9), h int); CREATE TABLE c (g text, f numeric)
 INSERT INTO a VALUES (1, 1, 'x', 1), (2, 1, 'x', 2), (3, 2, 'y', 2); INSERT INTO b VALUES (1, 'x', 1), (3, 'z', 2); INSERT INTO c VALUES ('x', 1)
