@@ -19,8 +19,8 @@ cargo test -p bucketbound --test answers -- --nocapture volatile
 
 | Of 3,200 statements | Differ from PostgreSQL 15 |
 |---|---|
-| Before | 889 |
-| After | 0, and under 1% are refused |
+| Before (one alternative of the grammar has changed since) | 889 |
+| After | 0. With `ROUNDS=250`, 0 of 25,000, and 200 are refused |
 
 ## The decision
 
