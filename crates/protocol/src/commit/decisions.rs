@@ -176,7 +176,7 @@ impl Decisions {
         let watched = state.in_doubt.remove(&txn);
         drop(state);
         if let Some(watched) = watched {
-            let _ = watched.outcome.0.1.set(decision);
+            assert!(watched.outcome.0.1.set(decision).is_ok(), "{txn:?} was in doubt after its decision");
         }
     }
 

@@ -66,6 +66,7 @@ impl Sequencer {
         }
         let unused = last.map_or(Some(0), |writer| writer.term.number.checked_add(1))?;
         let term = Term { number: unused.max(least), sequencer: self.me };
+        assert!(last.is_none_or(|writer| writer.term < term), "{term:?} would be started twice");
         terms.push_back(TermWriter::start(&self.context, term));
         if terms.len() > TERMS_KEPT {
             terms.pop_front().inspect(|oldest| oldest.end());
@@ -252,6 +253,7 @@ impl TermWriter {
     fn send(self: &Arc<Self>, now: Instant) -> usize {
         let mut state = self.state.lock();
         let position = state.next;
+        assert!(position.0 < state.stored_below.0 + WINDOW, "a write this far ahead could pass the seals");
         (state.next, state.sent_at) = (position.next(), Some(now));
         let (writer, body) = (self.clone(), log::encode(self.term, position, &state.listed));
         self.context.host.duty(async move {
@@ -269,6 +271,7 @@ impl TermWriter {
     /// Commits every transaction that was listed by the time `position` was sent.
     fn stored(&self, position: Position) {
         let (mut state, mut committed) = (self.state.lock(), Vec::new());
+        assert!(position < state.next, "{position:?} was never sent");
         state.stored_below = state.stored_below.max(position.next());
         while let Some(Unstored { txn, .. }) = state.unstored.pop_front_if(|it| it.first_position <= position)
         {

@@ -300,6 +300,10 @@ impl Members {
         let (gone, live): (Vec<_>, Vec<_>) = state.watched.iter().partition(|(_, watched)| watched.gone);
         let live: BTreeMap<_, _> =
             live.into_iter().map(|(&node, watched)| (node, watched.member.clone())).collect();
+        assert!(
+            gone.iter().all(|(node, _)| **node != self.log.writer()),
+            "a node that is gone ends its log instead"
+        );
         let mut roster = self.roster.write();
         let standing = |(node, member): (&IncarnationId, &Member)| (*node, member.cordoned);
         let same = live.iter().map(standing).eq(roster.live.iter().map(standing));

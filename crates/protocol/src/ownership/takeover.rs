@@ -118,6 +118,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
                     lease => return Err(NotAcquired::Held(lease.holder)),
                 },
             };
+            assert!(listing.survey.newest_lease <= Some(epoch), "epochs must never go back");
             let adopted = listing.survey.newest_lease == Some(epoch);
             let from = previous.as_ref().map(|previous| previous.holder);
             let claim = async {

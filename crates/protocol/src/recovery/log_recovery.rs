@@ -159,6 +159,7 @@ impl LogRecovery {
             try_join_all(point.segments.iter().map(|&name| segment::read_index(&self.bucket, writer, name)));
         let ((batches, seal), read) =
             tokio::try_join!(biased; seal(&self.bucket, writer, point.position, self.me), indexes)?;
+        assert!(seal >= point.position, "a log cannot end before its truncation point");
         let (mut segments, mut indexes) = (point.segments.clone(), Vec::new());
         for (name, index) in segments.iter().zip(read) {
             let Some(index) = index else { return Ok(Some(keys::segment(writer, name.id))) };
@@ -217,6 +218,7 @@ impl LogRecovery {
     /// ensure that each of the log's [shards](SealedLog::shards) has a snapshot from a later epoch.
     pub async fn collect(&self, sealed: &SealedLog) -> Result<(), Corrupt> {
         let (bucket, writer) = (&self.bucket.for_class(Class::Background), sealed.writer);
+        assert_ne!(writer, self.me, "a node must not delete the log that it is writing");
         let position = if broken("truncate-past-seal") { sealed.seal.next() } else { sealed.seal };
         if !sealed.chunks.is_empty() {
             let number = sealed.point_number + 1;

@@ -82,6 +82,8 @@ impl Compactor {
             self.host.timeout(every / 2 + self.host.jitter(every / 2), self.log.grown_to(bytes)).await;
             let (batches, aborted) = self.log.take_decided();
             let position = batches.last().map_or(point.position, |last| last.position.next());
+            assert_eq!(position.0, point.position.0 + batches.len() as u64, "truncation would skip a batch");
+            assert!(position <= self.log.durable_below(), "truncation would pass the durable prefix");
             let (id, covered) = (self.host.random(), self.covered.lock().clone());
             let upload;
             (segments, upload) =
@@ -157,6 +159,8 @@ fn compact(
         }
         level += 1;
     }
+    // Merging takes segments from the end, so any other order would reorder a shard's entries.
+    assert!(segments.last().is_none_or(|older| older.level >= level), "segments are out of order");
     let (name, index, body) = segment::encode(id, &frames);
     if level == TOP_LEVEL {
         frames.clear();

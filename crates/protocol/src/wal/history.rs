@@ -185,6 +185,10 @@ impl<S: Clone> History<S> {
             return Err(Rewound);
         }
         self.newest.counter += 1;
+        assert!(
+            self.unsettled.back().is_none_or(|last| last.tip.version < self.newest),
+            "versions must rise"
+        );
         let is_ready = delta.is_some();
         let entry = Entry {
             shard: self.shard.clone(),
@@ -217,6 +221,7 @@ impl<S: Clone> History<S> {
     /// that has nothing more to wait for.
     pub fn supply(&mut self, log: &Log, version: Version, delta: Bytes) {
         if let Some(deferred) = self.deferred.iter_mut().find(|it| it.entry.version == version) {
+            assert!(!deferred.is_ready, "{version:?} already has its delta");
             (deferred.entry.delta, deferred.is_ready) = (delta, true);
         }
         while let Some(Deferred { entry, prepare, gate, .. }) = self.deferred.pop_front_if(|it| it.is_ready) {
@@ -237,6 +242,10 @@ impl<S: Clone> History<S> {
     }
 
     fn settle(&mut self, count: usize) -> Vec<S> {
+        for Unsettled { tip, gate, .. } in self.unsettled.range(..count) {
+            assert_eq!(tip.version.epoch, self.newest.epoch, "a version was made under another lease");
+            assert!(!gate.is_deferred(), "{:?} would settle before it is logged", tip.version);
+        }
         let settled = self.unsettled.drain(..count).map(|version| Tip { depends_on: None, ..version.tip });
         settled.map(|tip| std::mem::replace(&mut self.settled, tip).state).collect()
     }
@@ -244,7 +253,7 @@ impl<S: Clone> History<S> {
     /// Drops an aborted prepare and every version built on it. Returns the later prepares among those
     /// versions: they depend on the aborted one, so they must abort too.
     pub fn rewind(&mut self, aborted: &Outcome) -> Vec<Outcome> {
-        assert_eq!(aborted.get(), Some(Decision::Abort));
+        assert_eq!(aborted.get(), Some(Decision::Abort), "only an abort may rewind a shard");
         let is_it = |version: &Unsettled<S>| {
             version.tip.depends_on.as_ref().is_some_and(|it| it.txn() == aborted.txn())
         };

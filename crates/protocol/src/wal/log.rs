@@ -73,6 +73,8 @@ struct Flight {
 struct State {
     open: Open,
     next: Position,
+    /// The end of the durable prefix. `flights` holds every position from here up to `next`.
+    durable_below: Position,
     flights: VecDeque<Flight>,
     /// Durable batches that the compactor has not taken yet, oldest first.
     durable: VecDeque<Written>,
@@ -115,6 +117,8 @@ impl Log {
     }
 
     pub(crate) fn append(&self, entry: Entry, prepare: Option<Outcome>) -> Gate {
+        // The compactor relies on this outcome to leave an aborted prepare out of its segment.
+        assert_eq!(entry.prepare, prepare.as_ref().map(Outcome::txn), "a prepare needs its own outcome");
         self.demand(|open| {
             open.bytes += entry.delta.len();
             self.pending_bytes.fetch_add(entry.delta.len(), Relaxed);
@@ -188,6 +192,11 @@ impl Log {
         (taken.into_iter().map(|written| written.batch).collect(), aborted)
     }
 
+    /// The first position that is not yet durable.
+    pub(crate) fn durable_below(&self) -> Position {
+        self.state.lock().durable_below
+    }
+
     /// Returns once some durable batch is waiting to be taken.
     pub(crate) async fn grown(&self) {
         while self.state.lock().durable.is_empty() {
@@ -242,6 +251,11 @@ impl Log {
         }
         let Open { entries, prepares, decisions, bytes, demand, gate } = mem::take(&mut state.open);
         let position = state.next;
+        assert_eq!(
+            position.0,
+            state.durable_below.0 + state.flights.len() as u64,
+            "the log skipped a position"
+        );
         state.next = position.next();
         let batch = Arc::new(Batch { writer: self.writer, position, entries, decisions });
         let written = Written { batch: batch.clone(), prepares, bytes };
@@ -269,10 +283,13 @@ impl Log {
         if let Some(flight) =
             state.flights.iter_mut().find(|flight| flight.written.batch.position == position)
         {
+            assert!(!flight.ours, "{position:?} was written twice");
             flight.ours = true;
             gates.extend(broken("ack-with-gap").then(|| flight.gate.clone()));
         }
         while let Some(flight) = state.flights.pop_front_if(|flight| flight.ours) {
+            assert_eq!(flight.written.batch.position, state.durable_below, "the durable prefix has a gap");
+            state.durable_below = state.durable_below.next();
             self.durable_bytes.fetch_add(flight.written.bytes, Relaxed);
             self.pending_bytes.fetch_sub(flight.written.bytes, Relaxed);
             state.durable.push_back(flight.written);
