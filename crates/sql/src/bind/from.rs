@@ -380,12 +380,14 @@ impl Binder<'_> {
         joining: &mut Joining,
     ) -> Result<Source> {
         let scope = Scope::new(before.clone(), Clause::Plain("functions in FROM"));
+        let references = self.references();
         let (arguments, scope) =
             self.within(scope, |binder| binder.expressions(arguments.iter().copied()))?;
         let (is_lateral, is_volatile) = (scope.references > 0, most_volatile(&arguments).is_volatile());
         let mut source = self.function_rows(name, arguments, with_ordinality, alias, is_lateral)?;
         joining.keeps_order |= is_volatile && is_lateral;
         if is_volatile && !is_lateral {
+            self.note_kept_rows(self.references() > references);
             let query = self.materialized(Query::new(source.fields, format!(" FROM {}", source.sql)));
             source = self.derived(&query);
         }

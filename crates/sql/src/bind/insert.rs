@@ -36,8 +36,10 @@ impl Binder<'_> {
             self.constants.found.truncate(earlier_constants);
         }
         let earlier_reads = self.reads.len();
-        let on_conflict =
-            insert.on_conflict.map(|clause| self.on_conflict(table, &name, clause)).transpose()?;
+        let on_conflict = insert
+            .on_conflict
+            .map(|clause| self.row_by_row(|binder| binder.on_conflict(table, &name, clause)))
+            .transpose()?;
         let names = Namespace::of_table(name, table, Place::Input(0));
         let returning = self.returning(insert.returning, names)?;
         // Conflicts are settled row by row, so a subquery would see the rows before, as it must not.

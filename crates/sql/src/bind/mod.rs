@@ -208,6 +208,8 @@ pub struct Binder<'a> {
     reads: Vec<Id>,
     /// That of the most volatile call so far, in the innermost expression or query that is being bound.
     volatility: Volatility,
+    /// How many volatile WITH members and functions in FROM rely on SQLite to keep their rows.
+    kept_rows: usize,
     writes: bool,
     locks_rows: bool,
     reads_in_zone: bool,
@@ -248,6 +250,7 @@ impl<'a> Binder<'a> {
             used: Vec::new(),
             reads: Vec::new(),
             volatility: Volatility::Immutable,
+            kept_rows: 0,
             writes: false,
             locks_rows: false,
             reads_in_zone: false,

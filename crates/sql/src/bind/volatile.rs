@@ -86,16 +86,35 @@ impl Binder<'_> {
         query.read_as(seen_as(&source, &query.outputs), rest)
     }
 
+    /// For volatile rows that PostgreSQL makes once in a statement. SQLite keeps them only while one query runs,
+    /// and RETURNING and ON CONFLICT run a query for each row.
+    pub(super) fn note_kept_rows(&mut self, is_correlated: bool) {
+        self.kept_rows += usize::from(!is_correlated);
+    }
+
+    /// Binds expressions that the runner evaluates row by row.
+    pub(super) fn row_by_row<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let kept_rows = self.kept_rows;
+        let bound = bind(self)?;
+        if self.kept_rows > kept_rows {
+            return Err(SqlError::unsupported(
+                "a volatile WITH member or function in FROM, in a correlated subquery of RETURNING or ON CONFLICT,",
+                "Call the function in a WITH before the statement.",
+            ));
+        }
+        Ok(bound)
+    }
+
     /// Binds a subquery in an expression, and says whether it is volatile but reads no outer row. PostgreSQL
     /// runs such a one only once, so the caller must pass it through [`Self::once`].
     pub(super) fn expression_subquery(&mut self, query: &ast::Query) -> Result<(Query, bool)> {
-        let (references, outer) = (self.references(), self.volatility);
+        let (references, outer, kept_rows) = (self.references(), self.volatility, self.kept_rows);
         let query = self.subquery(query)?;
         let is_correlated =
             self.references() > references || self.common_tables.iter().any(|member| member.is_correlated);
         let runs_once = query.volatility.is_volatile() && !is_correlated;
         if runs_once {
-            self.volatility = outer.max(Volatility::Stable);
+            (self.volatility, self.kept_rows) = (outer.max(Volatility::Stable), kept_rows);
         }
         Ok((query, runs_once))
     }

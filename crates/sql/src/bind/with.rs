@@ -150,6 +150,9 @@ impl Binder<'_> {
         let declared = self.common_tables.last_mut().expect("it was declared above");
         declared.is_correlated = is_correlated;
         declared.rows = Rows::Named(name.clone(), sql.len() + self.copied_bytes - copied_bytes);
+        if self.volatility.is_volatile() {
+            self.note_kept_rows(is_correlated);
+        }
         let once = is_fenced || self.volatility.is_volatile();
         Ok(format!("{name} AS {}({sql})", if once { "MATERIALIZED " } else { "" }))
     }

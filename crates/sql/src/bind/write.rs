@@ -175,7 +175,12 @@ impl<'a> Binder<'a> {
         names: Namespace,
     ) -> Result<Option<Vec<Field>>> {
         let Some(list) = list else { return Ok(None) };
-        Ok(Some(self.within(Scope::new(names, Clause::RETURNING), |binder| binder.outputs(list))?.0))
+        Ok(Some(
+            self.within(Scope::new(names, Clause::RETURNING), |binder| {
+                binder.row_by_row(|binder| binder.outputs(list))
+            })?
+            .0,
+        ))
     }
 
     /// The query behind COPY TO.

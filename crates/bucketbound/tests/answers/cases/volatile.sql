@@ -27,6 +27,24 @@ SELECT count(*) FROM (SELECT DISTINCT random() < 0.5 FROM generate_series(1, 200
 ? SELECT rank() OVER (PARTITION BY nextval('s') % 2 ORDER BY id) FROM t
 ? SELECT sum(nextval('s')) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t
 
+## volatile calls in WITH, in definitions, and under correlation
+CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, a bigint); INSERT INTO t VALUES (1, 0), (2, 1), (3, 2)
+WITH RECURSIVE r (n, x) AS (SELECT 1, nextval('s') UNION ALL SELECT n + 1, nextval('s') FROM r WHERE n < 3) SELECT * FROM r, t
+WITH RECURSIVE r (n, x) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, (SELECT nextval('s')) FROM r WHERE n < 4) SELECT * FROM r
+SELECT id, (WITH one AS (SELECT nextval('s') n) SELECT n + id FROM one) FROM t
+SELECT id, (SELECT (SELECT nextval('s')) + id) FROM t
+SELECT id, (SELECT sum(n) FROM (SELECT id + nextval('s') * 0 n) one, t other) FROM t
+WITH one AS (SELECT nextval('s') n) UPDATE t SET a = (SELECT n FROM one) RETURNING a, (SELECT n + id FROM one)
+UPDATE t SET a = 0 RETURNING (SELECT (SELECT nextval('s')) + id)
+SELECT id FROM t WHERE id = (SELECT nextval('s') * 0 + 1) OR a = (SELECT nextval('s'))
+SELECT id FROM t WHERE (id, a) IN (SELECT id, nextval('s') * 0 FROM t)
+SELECT id, a FROM t ORDER BY id LIMIT nextval('s') * 0 + 2
+ALTER TABLE t ADD b bigint DEFAULT nextval('s'), ADD u uuid DEFAULT gen_random_uuid(); SELECT count(DISTINCT b), count(DISTINCT u) FROM t
+CREATE VIEW v AS SELECT id, gen_random_uuid() u, (SELECT random()) r FROM t; SELECT count(DISTINCT x.u), count(DISTINCT x.r), bool_or(x.r = y.r) FROM v x, v y
+SELECT nextval('s')
+? UPDATE t SET a = 0 RETURNING (WITH one AS (SELECT nextval('s') n) SELECT n + id FROM one)
+? INSERT INTO t (id) VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET a = (SELECT n + t.id FROM unnest(ARRAY[nextval('s')]) n) RETURNING a
+
 ## conditions that are taken apart to place volatile calls
 CREATE TABLE t (k int, a int, b int); CREATE UNIQUE INDEX ON t (k) WHERE a > 0 AND (b > 0 AND b < 9)
 SELECT k FROM t WHERE a = 1 AND (false AND 1 / 0 = 1)
