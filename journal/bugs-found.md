@@ -213,6 +213,18 @@ None of these lost or changed an answer. The stories are in `sim/src/stories/sta
 | A role with only SELECT on a database could hold its lock, by reading it slowly in a transaction that wrote elsewhere | The tests of slow readers only read | Such a part [gives way](sharing-a-node.md#locks) to anyone who waits |
 | A write that was canceled while it waited for the bucket still counted against its database's turn | The queue's test never left it early | A waiter refunds its bytes when it is dropped |
 
+## Where a cancellation lands
+
+Each was first put to PostgreSQL 15. The tests are in `front/tests/front/cancels.rs`.
+
+| Bug | Why our tests missed it | Fix |
+|---|---|---|
+| **A cancel request during COPY was ignored, and the rows committed.** So was `statement_timeout` | We cancelled only calls to the backend. A session that waited for rows counted as idle | The COPY fails at its next message, as in PostgreSQL |
+| A cancel request that came too late for one commit was forgotten, and the later transactions of the same query committed | The test of a late cancel had nothing behind it | It holds until the request ends. A timeout still ends with the call that it timed |
+| A cancellation while a long text was scanned dropped its BEGIN and left the session idle, so a write behind it committed alone. So did one on a Close before BEGIN, or one that was reported on a statement before BEGIN | The test of BEGIN had only short text, and the model let a fault on BEGIN leave no block | The rule for 40001 now holds for every error that is not a statement's own: a request that opens a block leaves a failed one. PostgreSQL does stay idle if it is cancelled while it parses `BEGIN; ...`. We answer as it does a moment later, which is safe |
+| After a timeout in `BEGIN; ...; SAVEPOINT s; ...; COMMIT`, ROLLBACK TO got 3B001 | A cancelled call has no answers, so the error went to the first statement, and the model allows 57014 anywhere | The statements before the newest savepoint run again, within a time limit. Never sending such a transaction whole would have cost every savepoint a round trip |
+| COPY took repeated options, options that its format ignores, and a NULL text that holds the delimiter | We compared only valid options with PostgreSQL | They get PostgreSQL's errors. `conversations.txt` has 26 |
+
 ## Tests that were wrong
 
 | Test | What happened | Replacement |

@@ -4,7 +4,7 @@ use std::{
     ops::Deref,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -23,6 +23,7 @@ pub struct Interrupt {
     /// In nanoseconds on this machine's clock, or zero for none. It is known ahead so that it can be
     /// sent along with the work, which must stop by then even if this machine has died.
     deadline: AtomicU64,
+    timed_out: AtomicBool,
 }
 
 impl Interrupt {
@@ -56,6 +57,16 @@ impl Interrupt {
                 None => _ = self.wait().await,
             }
         }
+    }
+
+    pub(crate) fn time_out(&self) {
+        let error = SqlError::new(SqlState::CANCELED, "canceling statement due to statement timeout");
+        self.timed_out.fetch_or(self.set(error).is_ok(), Relaxed);
+    }
+
+    /// Whether it was set by a timeout, which unlike a cancel request concerns only the work that was timed.
+    pub(crate) fn has_timed_out(&self) -> bool {
+        self.timed_out.load(Relaxed)
     }
 
     /// For work whose answer nobody would hear.

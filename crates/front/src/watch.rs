@@ -5,7 +5,6 @@ use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
 
 use futures::future::BoxFuture;
 use host::{Host, Instant};
-use values::{SqlError, SqlState};
 
 use crate::Cancel;
 
@@ -58,9 +57,7 @@ impl Watch {
                 () = self.until(step_ends) => left = left.map(|left| left.saturating_sub(STEP)),
             }
             if left == Some(Duration::ZERO) {
-                cancel
-                    .set(SqlError::new(SqlState::CANCELED, "canceling statement due to statement timeout"))
-                    .ok();
+                cancel.time_out();
                 break work.await;
             }
         };

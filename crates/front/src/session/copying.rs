@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use host::Instant;
 use sql::{
     Arguments, Column, DatabaseId, Formats,
     scan::{Copy, Direction, Query},
@@ -15,6 +16,7 @@ use super::{Origin, Session, TEXT, fairness::TURN, pending::Reply};
 use crate::{
     Backend, Routed,
     copy::{Reader, field_format},
+    limits::Limit,
     wire::Frame,
 };
 
@@ -33,6 +35,9 @@ pub struct CopyIn {
     columns: u64,
     reader: Reader,
     origin: Origin,
+    /// When the rows must have arrived. Only a `statement_timeout` that somebody chose sets one, since
+    /// the default must not fail a load for coming over a slow link.
+    deadline: Option<Instant>,
 }
 
 impl CopyIn {
@@ -69,13 +74,27 @@ impl<B: Backend> Session<'_, B> {
         self.replies.copy_in(format, described.parameters.len());
         let columns = Column::fingerprint(described.columns.as_deref().unwrap_or_default());
         let (reader, origin) = (Reader::new(options.clone(), described.parameters), self.position.origin);
+        let deadline = self
+            .timeout(Limit::StatementTimeout, &database)
+            .filter(|_| {
+                !self.access.is_default(Limit::StatementTimeout, &database, &self.settings.current.limits)
+            })
+            .map(|limit| self.front.host.now() + limit);
+        let query = query.clone();
         self.copying =
-            Some(Box::new(CopyIn { database, confined_to, query: query.clone(), columns, reader, origin }));
+            Some(Box::new(CopyIn { database, confined_to, query, columns, reader, origin, deadline }));
         Ok(())
     }
 
     pub(super) async fn continue_copy(&mut self, mut frame: Frame<'_>) -> Result<()> {
         let copy = self.take_copy();
+        // As in PostgreSQL, a cancellation is reported when the client next sends rows or ends them.
+        if matches!(frame.tag, b'd' | b'c') {
+            if copy.deadline.is_some_and(|deadline| self.front.host.now() >= deadline) {
+                self.cancel.time_out();
+            }
+            self.cancel.get().cloned().map_or(Ok(()), Err)?;
+        }
         match frame.tag {
             b'c' => return self.finish_copy(*copy).await,
             b'f' => fail!(CANCELED, "COPY from stdin failed: {}", frame.body.text()?),

@@ -42,7 +42,8 @@ impl<B: Backend> Session<'_, B> {
         if name.is_empty() {
             self.statements.remove(name);
         }
-        let (mut scanned, bytes) = self.scan(text, types.len()).await?;
+        let (mut scanned, bytes) =
+            self.scan(text, types.len()).await.inspect_err(|_| self.look_for_begin(text))?;
         let statement = scanned.pop();
         self.spend_on(statement.as_ref().and_then(|it| it.as_ref().ok()), 1).await?;
         if !scanned.is_empty() {
@@ -366,7 +367,8 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) async fn close(&mut self, body: Fields<'_>) -> Result<()> {
-        self.spend(0).await?;
+        // Drivers put Close in front of BEGIN, which an error here would drop. The next statement gets the error.
+        self.spend(0).await.ok();
         match body.object()? {
             Object::Statement(name) => self.statements.remove(name),
             Object::Portal(name) => self.close_portal(name).await?,

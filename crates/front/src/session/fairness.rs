@@ -20,6 +20,8 @@ pub const TURN: u32 = 256;
 const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// Scanning more than this would take milliseconds, so it is done on another thread.
 const LONG_TEXT_BYTES: usize = 256 << 10;
+/// Room for the comments and settings that a script has before its BEGIN.
+const HEAD_BYTES: usize = 4 << 10;
 /// Ample for shorter text, unless it is full of mistakes or stands for far more than it says.
 const BRIEF_SCAN_STEPS: u64 = 200_000;
 /// Parsing is far slower than scanning.
@@ -181,9 +183,12 @@ impl<B: Backend> Session<'_, B> {
         if self.seat.line.ended.initialized() {
             fail!(CANCELED, "canceling statement because its session is ending");
         }
-        if self.spent >= TURN || self.has_overrun_its_turn() {
+        let is_turn_over = self.spent >= TURN || self.has_overrun_its_turn();
+        if is_turn_over {
             self.spent = 0;
             Box::pin(self.end_turn()).await;
+        }
+        if is_turn_over || self.waited {
             self.cancel.get().cloned().map_or(Ok(()), Err)?;
         }
         self.make_room(0).await?;
@@ -223,6 +228,17 @@ impl<B: Backend> Session<'_, B> {
             self.make_room(bytes).await?;
             self.cancel.get().cloned().map_or(Ok(()), Err)?;
         }
+    }
+
+    /// Notes whether a BEGIN is among the first statements of text that we could not scan or parse to its end.
+    /// Only its head is looked at, since the client may have asked us to stop.
+    pub(super) fn look_for_begin(&mut self, text: &str) {
+        let (head, mut scanned) = (&text[..text.floor_char_boundary(HEAD_BYTES)], Vec::new());
+        let briefly = RunOptions { budget: Some(BRIEF_SCAN_STEPS), ..RunOptions::new(ALWAYS_THERE) };
+        // The last statement is probably cut short. Those before it are scanned all the same.
+        self.front.engine.on_account(&briefly, || Scanner::default().scan(head, 0, &mut scanned)).ok();
+        self.opens_block |=
+            scanned.iter().any(|it| matches!(it, Ok(Scanned::Control(Control::Begin { .. }))));
     }
 
     /// `None` if it takes too long for this thread.

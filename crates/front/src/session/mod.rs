@@ -45,7 +45,7 @@ use self::{
     pending::{Describe, Pending, Reply},
     portal::{PortalId, Portals},
     prepared::Statements,
-    rewind::InDoubt,
+    rewind::{InDoubt, concerns_them_all},
     transaction::{Block, Status},
 };
 use crate::{
@@ -113,7 +113,7 @@ struct Session<'a, B: Backend> {
     position: Position,
     /// An error has made us drop messages up to the next Sync.
     skipping: bool,
-    /// Whether the query that is being served begins a block, and ends none.
+    /// Whether the request that is being served begins a block and, as far as we have read, leaves it open.
     opens_block: bool,
     in_doubt: Option<Box<InDoubt>>,
     pending: Pending,
@@ -218,6 +218,12 @@ impl<'a, B: Backend> Session<'a, B> {
         let in_transaction = self.block.is_begun() || self.copying.is_some();
         let idle_timeout = in_transaction.then(|| self.idle_limit()).flatten();
         let idle_deadline = idle_timeout.map(|timeout| self.front.host.now() + timeout);
+        // A cancel request is void if it comes too late for one request, or too early for the next.
+        // A COPY is still running while it waits for rows.
+        let is_idle = self.copying.is_none();
+        if is_idle {
+            self.renew_cancel();
+        }
         let was_under_way = loop {
             let draining = self.front.registry.draining();
             if draining.is_some_and(|deadline| !in_transaction || self.front.host.now() >= deadline) {
@@ -237,8 +243,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
         };
         self.block.received = None;
-        // A cancel request that found the session idle is void.
-        if !was_under_way {
+        if is_idle && !was_under_way {
             self.renew_cancel();
         }
         Ok(())
@@ -326,7 +331,7 @@ impl<'a, B: Backend> Session<'a, B> {
 
     async fn query(&mut self, text: &str) -> Result<()> {
         self.statements.remove("");
-        let (mut scanned, _) = self.scan(text, 0).await?;
+        let (mut scanned, _) = self.scan(text, 0).await.inspect_err(|_| self.look_for_begin(text))?;
         let is_control = scanned.iter().all(|it| matches!(it, Ok(Scanned::Control(_))));
         self.show_running(
             if scanned.iter().all(activity::may_be_shown) { text } else { activity::HIDDEN },
@@ -340,7 +345,8 @@ impl<'a, B: Backend> Session<'a, B> {
         // PostgreSQL parses everything first. An error undoes all but what a COMMIT before it has kept.
         let commits = |it: &Result<Scanned>| matches!(it, Ok(Scanned::Control(Control::Commit { .. })));
         if let Some(commit) = scanned.iter().position(commits).filter(|commit| commit + 1 < scanned.len()) {
-            Box::pin(self.check_syntax(&scanned[commit + 1..])).await?;
+            let checked = Box::pin(self.check_syntax(&scanned[commit + 1..])).await;
+            checked.inspect_err(|_| self.look_for_begin(text))?;
         }
         if scanned.is_empty() {
             self.replies.empty_query();
@@ -403,7 +409,7 @@ impl<'a, B: Backend> Session<'a, B> {
         self.replies.error(Severity::Error, &error);
         self.copying = None;
         // The client may have sent the rest of the block already, and that must not commit by itself.
-        if self.opens_block && error.state == SqlState::RETRY && matches!(self.block.status, Status::Idle) {
+        if self.opens_block && concerns_them_all(&error) && matches!(self.block.status, Status::Idle) {
             self.block.status = Status::Open;
         }
         self.abort(error);

@@ -109,6 +109,16 @@ impl Pending {
         self.gaps.iter().any(|gap| gap.mark.savepoint.is_some())
     }
 
+    /// How many statements came before the newest savepoint that any of them is under.
+    pub fn count_before_newest_savepoint(&self) -> usize {
+        let follows_savepoint =
+            |&index: &usize| match (self.savepoint_of(index - 1), self.savepoint_of(index)) {
+                (Some(before), Some(now)) => !before.is_within(now),
+                (_, now) => now.is_some(),
+            };
+        (1..self.len()).rfind(follows_savepoint).unwrap_or(0)
+    }
+
     pub fn sets_sequence(&self) -> bool {
         self.batch.statements.iter().any(|routed| routed.statement.sets_sequence())
     }

@@ -39,6 +39,11 @@ impl Savepoint {
         std::iter::successors(Some(self), |savepoint| savepoint.outer.as_ref())
     }
 
+    /// Whether this is `other`, or was made under it.
+    pub fn is_within(self: &Arc<Self>, other: &Arc<Self>) -> bool {
+        self.outwards().any(|savepoint| Arc::ptr_eq(savepoint, other))
+    }
+
     /// The transaction's, before it had any savepoint.
     pub fn outermost_modes(self: &Arc<Self>) -> Modes {
         self.outwards().last().map_or(self.modes, |outermost| outermost.modes)

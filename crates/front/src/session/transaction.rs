@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use host::Host;
 use sql::scan::{Control, Modes, Scanned};
 use values::{Result, SqlError, SqlState, fail};
@@ -26,6 +27,9 @@ use super::{
 use crate::{
     Backend, Cancel, Ending, Outcome, Routed, Transaction, audit::Change, limits::Limit, wire::Severity,
 };
+
+/// How long statements may run again after a cancel request, to keep a savepoint that follows them.
+const RERUN_AFTER_CANCEL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub enum Status {
@@ -143,22 +147,22 @@ impl<B: Backend> Session<'_, B> {
         if self.pending.is_empty() {
             return Ok(());
         }
-        let Batch { statements, time_limit } = self.take_batch();
+        let batch = self.take_batch();
+        let outcome = self.run_batch(batch, early_counts).await;
+        self.take_outcome(outcome)?.map_or(Ok(()), Err)
+    }
+
+    /// Runs the pending statements, or the first few of them, in the interactive transaction.
+    async fn run_batch(&mut self, Batch { statements, time_limit }: Batch, early_counts: bool) -> Outcome {
         let used = statements.iter().map(|routed| &routed.database).chain(&self.block.least_patient);
         let patience =
             |database: &&Arc<str>| self.timeout(Limit::IdleInTransaction, database).unwrap_or(Duration::MAX);
         self.block.least_patient = used.min_by_key(patience).cloned();
         let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
-        let mut run = Box::pin(run_between_savepoints(
-            transaction,
-            statements,
-            &self.pending,
-            early_counts,
-            &self.cancel,
-        ));
-        let outcome = self.watch.limit(time_limit, &self.cancel, run.as_mut()).await;
-        drop(run);
-        self.take_outcome(uncommitted(outcome))?.map_or(Ok(()), Err)
+        // Erasing its type keeps the session's future within the compiler's limit on nesting.
+        let run = run_between_savepoints(transaction, statements, &self.pending, early_counts, &self.cancel)
+            .boxed();
+        uncommitted(self.watch.limit(time_limit, &self.cancel, pin!(run)).await)
     }
 
     /// Gets true answers for the pending statements, which an error is about to undo.
@@ -186,18 +190,38 @@ impl<B: Backend> Session<'_, B> {
         if ending == Ending::Rollback {
             outcome = uncommitted(outcome);
         }
-        let Some(again) = again.filter(|_| self.failed_under_savepoint(&outcome)) else {
-            return self.take_outcome(outcome);
-        };
-        self.pending.put_back(again);
-        Box::pin(self.end_interactive(ending)).await
+        match (again, &outcome.error) {
+            (Some(again), Some(error)) if error.state == SqlState::CANCELED && outcome.answers.is_empty() => {
+                outcome = Box::pin(self.rerun_up_to_savepoint(again, error.clone())).await;
+            }
+            (Some(again), _) if self.failed_under_savepoint(&outcome) => {
+                self.pending.put_back(again);
+                return Box::pin(self.end_interactive(ending)).await;
+            }
+            _ => {}
+        }
+        self.take_outcome(outcome)
+    }
+
+    /// A cancelled call does not say which statement was slow, and an error on the first one would lose the
+    /// savepoints. So the statements before the newest savepoint run again, interactively. If they are
+    /// slow, the cancellation falls among them. Otherwise it falls on the next, which is not run again.
+    async fn rerun_up_to_savepoint(&mut self, mut batch: Batch, cancellation: SqlError) -> Outcome {
+        batch.statements.truncate(self.pending.count_before_newest_savepoint());
+        if !self.cancel.has_timed_out() {
+            batch.time_limit = batch.time_limit.into_iter().chain([RERUN_AFTER_CANCEL]).min();
+        }
+        self.renew_cancel();
+        let Outcome { answers, error } = self.run_batch(batch, false).await;
+        let error = error.filter(|error| error.state != SqlState::CANCELED).unwrap_or(cancellation);
+        Outcome { answers, error: Some(error) }
     }
 
     fn failed_under_savepoint(&self, outcome: &Outcome) -> bool {
-        // These say nothing of the data. If they come before any answer, there is no work to lose.
+        // These say nothing of the data. If 40001 comes before any answer, there is no work to lose.
         let is_refusal = |error: &SqlError| match error.state {
             SqlState::OUTCOME_UNKNOWN => true,
-            state => outcome.answers.is_empty() && [SqlState::RETRY, SqlState::CANCELED].contains(&state),
+            state => outcome.answers.is_empty() && state == SqlState::RETRY,
         };
         outcome.error.as_ref().is_some_and(|error| !is_refusal(error))
             && self.pending.savepoint_of(outcome.answers.len()).is_some()
@@ -226,7 +250,10 @@ impl<B: Backend> Session<'_, B> {
         if outcome.error.as_ref().is_some_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
             self.report_changes("unknown");
         }
-        self.renew_cancel();
+        // A cancel request that came too late for this call still stops the rest of the client's request.
+        if outcome.error.is_some() || self.cancel.has_timed_out() {
+            self.renew_cancel();
+        }
         let filled = self.fill_gaps(outcome);
         self.count_replies();
         filled
@@ -326,7 +353,7 @@ impl<B: Backend> Session<'_, B> {
             self.warn(SqlState::ACTIVE_TRANSACTION, "there is already a transaction in progress");
         }
         self.set_modes(modes)?;
-        self.block.status = Status::Open;
+        (self.block.status, self.opens_block) = (Status::Open, true);
         self.block.start(&self.front.host);
         Ok(())
     }
@@ -357,6 +384,7 @@ impl<B: Backend> Session<'_, B> {
         if let Some(savepoint) = self.block.savepoint.as_ref().filter(|_| ending == Ending::Rollback) {
             self.block.modes = savepoint.outermost_modes();
         }
+        self.opens_block = false;
         let handed_on = chain.then(|| self.all_modes()).transpose()?;
         self.end_transaction(ending).await?;
         unknown.map_or(Ok(()), Err)?;
@@ -389,13 +417,12 @@ async fn run_between_savepoints(
     early_counts: bool,
     cancel: &Cancel,
 ) -> Outcome {
-    let (mut statements, mut all) = (statements.into_iter(), Outcome::default());
+    let (count, mut statements, mut all) = (statements.len(), statements.into_iter(), Outcome::default());
     while statements.len() > 0 && all.error.is_none() {
-        let first = pending.len() - statements.len();
+        let first = count - statements.len();
         pending.savepoint_of(first).inspect(|savepoint| savepoint.mark(transaction));
         let is_marked = |&at: &usize| pending.savepoint_of(at).is_none_or(|savepoint| savepoint.is_marked());
-        let stretch =
-            statements.by_ref().take((first..pending.len()).take_while(is_marked).count()).collect();
+        let stretch = statements.by_ref().take((first..count).take_while(is_marked).count()).collect();
         let outcome = transaction.run(stretch, early_counts && statements.len() == 0, cancel).await;
         all.answers.extend(outcome.answers);
         all.error = outcome.error;

@@ -5,6 +5,7 @@ use values::SqlState;
 
 use crate::{
     Server,
+    cancels::cancel,
     databases::Fault,
     wire::{Wire, encode, startup},
 };
@@ -63,12 +64,6 @@ async fn a_failed_commit_ends_the_transaction_and_undoes_its_settings() {
     wire.check("Q DELETE FROM t; DELETE FROM t", "C(DELETE 0) E(23503) Z(I)").await;
     server.databases.fail_next(Fault::FailCommit(SqlState::FOREIGN_KEY_VIOLATION));
     wire.check("P - DELETE FROM t | B - - | E - | S", "1 2 C(DELETE 0) E(23503) Z(I)").await;
-}
-
-async fn cancel(server: &Server, key: &[u8]) {
-    let mut other = Wire::new(server.accept().0);
-    other.write(&[&16_u32.to_be_bytes(), &80_877_102_u32.to_be_bytes(), key].concat()).await;
-    other.expect("closed").await;
 }
 
 #[tokio::test]

@@ -98,55 +98,109 @@ pub fn parse(mut cursor: Cursor, mut scan: impl FnMut(&[Token]) -> Result<Query>
     Ok(Copy { direction, query, options: options(&mut cursor)? })
 }
 
+/// The options that the client gave, before defaults are filled in.
+#[derive(Default)]
+struct Given {
+    format: Option<CopyFormat>,
+    delimiter: Option<u8>,
+    null: Option<String>,
+    header: Option<bool>,
+    quote: Option<u8>,
+    escape: Option<u8>,
+    freeze: Option<bool>,
+    encoding: Option<()>,
+}
+
 /// Both spellings: `WITH (FORMAT csv, HEADER)` and the older `WITH CSV HEADER`.
 fn options(cursor: &mut Cursor) -> Result<CopyOptions> {
+    let mut given = Given::default();
     cursor.eat("with");
-    let parenthesised = cursor.eat_kind(Kind::Open);
-    let (mut format, mut header) = (CopyFormat::Text, false);
-    let (mut delimiter, mut null, mut quote, mut escape) = (None, None, None, None);
-    while !(cursor.rest.is_empty() || parenthesised && cursor.eat_kind(Kind::Close)) {
-        let mut option = cursor.name()?;
-        if option == "format" {
-            option = cursor.value()?;
+    if cursor.eat_kind(Kind::Open) {
+        cursor.list(|cursor| given.read(cursor, true))?;
+        cursor.expect(&[")"])?;
+        cursor.finish()?;
+    }
+    while !cursor.rest.is_empty() {
+        given.read(cursor, false)?;
+    }
+    given.complete()
+}
+
+impl Given {
+    fn read(&mut self, cursor: &mut Cursor, parenthesised: bool) -> Result<()> {
+        let (start, option) = (*cursor, cursor.name()?);
+        if !parenthesised {
+            cursor.eat("as");
         }
-        cursor.eat("as");
         match option.as_str() {
-            "text" => format = CopyFormat::Text,
-            "csv" => format = CopyFormat::Csv,
-            "binary" => format = CopyFormat::Binary,
-            "delimiter" => delimiter = Some(one_byte(cursor, &option)?),
-            "quote" => quote = Some(one_byte(cursor, &option)?),
-            "escape" => escape = Some(one_byte(cursor, &option)?),
-            "null" => null = Some(cursor.string()?),
-            "header" => header = switch(cursor),
-            "freeze" => drop(switch(cursor)),
-            "encoding" if cursor.eat_any(&["'utf8'", "'utf-8'"]) => {}
-            _ => {
-                return Err(SqlError::unsupported(
-                    format_args!("the COPY option \"{option}\""),
-                    "COPY takes FORMAT, DELIMITER, NULL, HEADER, QUOTE, ESCAPE and FREEZE.",
-                ));
-            }
+            "format" if parenthesised => once(&mut self.format, format(&cursor.value()?)?),
+            "csv" | "binary" if !parenthesised => once(&mut self.format, format(&option)?),
+            "format" | "csv" | "binary" => Err(start.unexpected()),
+            "delimiter" => once(&mut self.delimiter, one_byte(cursor, &option)?),
+            "quote" => once(&mut self.quote, one_byte(cursor, &option)?),
+            "escape" => once(&mut self.escape, one_byte(cursor, &option)?),
+            "null" => once(&mut self.null, cursor.string()?),
+            "header" => once(&mut self.header, switch(cursor)),
+            "freeze" => once(&mut self.freeze, switch(cursor)),
+            "encoding" if cursor.eat_any(&["'utf8'", "'utf-8'"]) => once(&mut self.encoding, ()),
+            _ => Err(SqlError::unsupported(
+                format_args!("the COPY option \"{option}\""),
+                "COPY takes FORMAT, DELIMITER, NULL, HEADER, QUOTE, ESCAPE and FREEZE.",
+            )),
         }
-        cursor.eat_kind(Kind::Comma);
     }
-    cursor.finish()?;
-    let is_csv = format == CopyFormat::Csv;
-    let quote = quote.unwrap_or(b'"');
-    let delimiter = delimiter.unwrap_or(if is_csv { b',' } else { b'\t' });
-    let clashes = if is_csv {
-        delimiter == quote
-    } else {
-        delimiter.is_ascii_alphanumeric() || b"\\.".contains(&delimiter)
-    };
-    if clashes {
-        fail!(INVALID_PARAMETER, "COPY delimiter cannot be \"{}\"", delimiter as char);
+
+    /// Refuses options that the format would ignore, or that would make the data ambiguous.
+    fn complete(self) -> Result<CopyOptions> {
+        let (format, header) = (self.format.unwrap_or(CopyFormat::Text), self.header.unwrap_or(false));
+        let (is_csv, is_binary) = (format == CopyFormat::Csv, format == CopyFormat::Binary);
+        if is_binary && (self.delimiter.is_some() || self.null.is_some()) {
+            fail!(SYNTAX_ERROR, "cannot specify DELIMITER or NULL in BINARY mode");
+        }
+        if is_binary && header {
+            fail!(NOT_SUPPORTED, "cannot specify HEADER in BINARY mode");
+        }
+        if !is_csv && (self.quote.is_some() || self.escape.is_some()) {
+            fail!(NOT_SUPPORTED, "COPY quote and escape are available only in CSV mode");
+        }
+        let quote = self.quote.unwrap_or(b'"');
+        let delimiter = self.delimiter.unwrap_or(if is_csv { b',' } else { b'\t' });
+        let clashes = if is_csv {
+            delimiter == quote
+        } else {
+            delimiter.is_ascii_alphanumeric() || b"\\.".contains(&delimiter)
+        };
+        if clashes {
+            fail!(INVALID_PARAMETER, "COPY delimiter cannot be \"{}\"", delimiter as char);
+        }
+        let null = self.null.unwrap_or_else(|| if is_csv { "" } else { "\\N" }.into());
+        if null.len() > MAX_NULL_BYTES {
+            fail!(LIMIT_EXCEEDED, "the COPY null representation may have at most {MAX_NULL_BYTES} bytes");
+        }
+        if null.contains(['\n', '\r']) {
+            fail!(INVALID_PARAMETER, "COPY null representation cannot use newline or carriage return");
+        }
+        if null.bytes().any(|byte| byte == delimiter || is_csv && byte == quote) {
+            fail!(NOT_SUPPORTED, "COPY delimiter and quote must not appear in the NULL specification");
+        }
+        Ok(CopyOptions { format, delimiter, null, header, quote, escape: self.escape.unwrap_or(quote) })
     }
-    let null = null.unwrap_or_else(|| if is_csv { "" } else { "\\N" }.into());
-    if null.len() > MAX_NULL_BYTES {
-        fail!(LIMIT_EXCEEDED, "the COPY null representation may have at most {MAX_NULL_BYTES} bytes");
+}
+
+fn once<T>(option: &mut Option<T>, value: T) -> Result<()> {
+    if option.replace(value).is_some() {
+        fail!(SYNTAX_ERROR, "conflicting or redundant options");
     }
-    Ok(CopyOptions { format, delimiter, null, header, quote, escape: escape.unwrap_or(quote) })
+    Ok(())
+}
+
+fn format(name: &str) -> Result<CopyFormat> {
+    match name {
+        "text" => Ok(CopyFormat::Text),
+        "csv" => Ok(CopyFormat::Csv),
+        "binary" => Ok(CopyFormat::Binary),
+        _ => fail!(INVALID_PARAMETER, "COPY format \"{name:.100}\" not recognized"),
+    }
 }
 
 fn switch(cursor: &mut Cursor) -> bool {
@@ -155,7 +209,8 @@ fn switch(cursor: &mut Cursor) -> bool {
 
 fn one_byte(cursor: &mut Cursor, option: &str) -> Result<u8> {
     match cursor.string()?.as_bytes() {
-        &[byte] if byte != b'\n' && byte != b'\r' => Ok(byte),
+        b"\n" | b"\r" => fail!(INVALID_PARAMETER, "COPY {option} cannot be newline or carriage return"),
+        &[byte] => Ok(byte),
         _ => fail!(NOT_SUPPORTED, "COPY {option} must be a single one-byte character"),
     }
 }

@@ -3,7 +3,8 @@
 //! The model is told nothing of the faults, and takes them from the replies:
 //!
 //! - 40001 and 57014 may fall anywhere, and are then errors like any other. They may also leave a failed
-//!   block where there was none, if ReadyForQuery says so.
+//!   block where there was none, if ReadyForQuery says so. On a BEGIN they must, or the statements that were
+//!   sent behind it would commit one by one.
 //! - 40003 may fall only in a transaction that goes on to commit. Every later message up to that commit
 //!   is refused too, and the transaction's rows land once, between any two later transactions, or never.
 
@@ -47,7 +48,9 @@ impl Model<'_> {
             self.in_doubt.push(rows);
             self.doubt_until = Some(commit);
             self.transaction.savepoints.clear();
-        } else if self.transaction.block == Block::None && self.trace.ends_failed() {
+        } else if self.transaction.block == Block::None
+            && (self.trace.ends_failed() || matches!(running, Some(Sql::Begin { .. })))
+        {
             self.transaction.block = Block::Open;
         }
         Err(fault)
