@@ -12,6 +12,11 @@ use http_body_util::Full;
 use hyper::{Request, Response, StatusCode, body::Bytes, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use node::Node;
+use prometheus_client::{
+    encoding::prometheus_text,
+    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
 use tokio::{
     net::TcpListener,
     task::JoinHandle,
@@ -68,25 +73,33 @@ fn respond(path: &str, node: Option<&Arc<Node>>) -> Response<Full<Bytes>> {
             Ok(()) => (StatusCode::OK, "ready\n".into()),
             Err(trouble) => (StatusCode::SERVICE_UNAVAILABLE, trouble + "\n"),
         },
-        ("/metrics", Some(node)) => (StatusCode::OK, node.metrics() + &log_metrics() + &process_metrics()),
+        ("/metrics", Some(node)) => (StatusCode::OK, metrics(node)),
         _ => (StatusCode::NOT_FOUND, "try /metrics, /health or /ready\n".into()),
     };
-    let response = Response::builder().status(status).header("content-type", "text/plain; version=0.0.4");
+    let response = Response::builder().status(status).header("content-type", prometheus_text::CONTENT_TYPE);
     response.body(text.into()).expect("the headers are valid")
 }
 
-fn log_metrics() -> String {
-    let name = "bucketbound_log_lines_dropped_total";
-    let dropped = crate::logging::dropped_lines();
-    format!("# HELP {name} Lines that standard error did not take\n# TYPE {name} counter\n{name} {dropped}\n")
-}
-
-/// Under the names that every Prometheus client uses.
-fn process_metrics() -> String {
-    let Ok(Usage { cpu, resident_bytes }) = Usage::of(std::process::id()) else { return String::new() };
-    format!(
-        "# TYPE process_cpu_seconds_total counter\nprocess_cpu_seconds_total {}\n\
-         # TYPE process_resident_memory_bytes gauge\nprocess_resident_memory_bytes {resident_bytes}\n",
-        cpu.as_secs_f64()
-    )
+fn metrics(node: &Node) -> String {
+    let mut registry = Registry::default();
+    let ours = registry.sub_registry_with_prefix("bucketbound");
+    node.register_metrics(ours);
+    let dropped = ConstCounter::new(crate::logging::dropped_lines());
+    ours.register("log_lines_dropped", "Lines that standard error did not take", dropped);
+    // These have the names that every Prometheus client uses.
+    if let Ok(Usage { cpu, resident_bytes }) = Usage::of(std::process::id()) {
+        registry.register(
+            "process_cpu_seconds",
+            "User and system time",
+            ConstCounter::new(cpu.as_secs_f64()),
+        );
+        registry.register(
+            "process_resident_memory_bytes",
+            "Resident memory",
+            ConstGauge::new(resident_bytes),
+        );
+    }
+    let mut text = String::new();
+    prometheus_text::encode(&mut text, &registry).expect("a string takes any amount of text");
+    text
 }

@@ -24,7 +24,6 @@ use crate::{
         routes::Router,
     },
     health::Health,
-    metrics::Event,
     proof::Prover,
     rpc::{message::Notice, peers::Peers, server::Server},
     shard::{
@@ -248,7 +247,7 @@ impl Incarnations {
             let old = self.current();
             let cause = old.log.ended().await;
             tracing::warn!(incarnation = %old.me, cause, "fenced; starting a new incarnation");
-            self.shared.metrics.count(Event::Fence, cause, 1);
+            self.shared.metrics.fences.get_or_create(&[("cause", cause)]).inc();
             old.stop();
             // A node that is cut off could only refuse its clients, and a pool keeps any connection that answers.
             let cordoned = cause == CUT_OFF;

@@ -122,9 +122,9 @@ impl Node {
         self.incarnations.current().status(usize::MAX)
     }
 
-    /// In Prometheus's text format.
-    pub fn metrics(&self) -> String {
-        self.incarnations.current().metrics()
+    /// Adds the present values of the node's metrics to `registry`.
+    pub fn register_metrics(&self, registry: &mut prometheus_client::registry::Registry) {
+        self.incarnations.current().register_metrics(registry);
     }
 
     /// Why clients would do better at another node, if they would.

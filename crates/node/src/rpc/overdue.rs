@@ -17,7 +17,7 @@ use super::{
     message::{Request, Task},
     refusal::{Cause, Refusal},
 };
-use crate::{metrics::Event, shared::Shared};
+use crate::shared::Shared;
 
 pub const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// Counted in looks and not by the clock, so that a pause of our own is not held against anyone.
@@ -104,7 +104,8 @@ impl Shared {
         at: &dyn std::fmt::Display,
     ) {
         let given_up = looks >= GIVEN_UP_AT;
-        self.metrics.count(Event::Overdue, if given_up { "given up" } else { "still waiting" }, 1);
+        let cause = if given_up { "given up" } else { "still waiting" };
+        self.metrics.overdue_requests.get_or_create(&[("cause", cause)]).inc();
         let (now, mut next_line) = (self.host.now(), self.metrics.next_overdue_line.lock());
         if now >= next_line[usize::from(given_up)] {
             next_line[usize::from(given_up)] = now + LOG_EVERY;

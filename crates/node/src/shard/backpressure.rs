@@ -188,7 +188,7 @@ impl Backpressure {
         let patience = LEAST_PATIENCE.mul_f64(1.0 + bytes as f64 / PATIENT_BYTES);
         let Some(admitted) = self.host.timeout(patience, &mut waiter.admitted).await.and_then(Result::ok)
         else {
-            self.shared.metrics.refuse_write();
+            self.shared.metrics.refused_writes.inc();
             return Err(Cause::Overloaded);
         };
         self.health.check().map(|()| admitted)
