@@ -4,7 +4,6 @@
 //! can replay a whole cluster. For the same reason it uses [`Map`] and [`Set`], whose order does
 //! not vary between runs, and only `biased` selects.
 
-mod broken;
 mod fair;
 mod network;
 mod paused;
@@ -17,7 +16,6 @@ mod waits;
 
 use std::{sync::Arc, time::Duration};
 
-pub use broken::{broken, set_broken};
 pub use fair::{Debts, TenantThreads};
 use futures::future::BoxFuture;
 pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind};

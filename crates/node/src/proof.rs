@@ -60,11 +60,6 @@ impl<T> Proven<T> {
     pub fn observation(answer: T) -> Self {
         Self(answer)
     }
-
-    /// For the simulator's deliberate mistakes. A release build has no such way round.
-    pub fn forged(mistake: &'static str, answer: impl FnOnce() -> T) -> Option<Self> {
-        host::broken(mistake).then(|| Self(answer()))
-    }
 }
 
 impl Proven<Results> {

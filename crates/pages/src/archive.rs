@@ -6,7 +6,6 @@
 //! *later* owner may need what we call garbage, which is why the caller confirms before deleting.
 
 use std::{
-    cmp::Reverse,
     ops::Range,
     sync::{Arc, OnceLock, Weak},
 };
@@ -14,7 +13,7 @@ use std::{
 use bucket::{Created, Listed, envelope};
 use bytes::Bytes;
 use futures::future::join_all;
-use host::{Set, broken};
+use host::Set;
 use parking_lot::Mutex;
 
 use crate::{
@@ -110,10 +109,7 @@ impl PageStore {
         };
         let listed: Vec<_> =
             listed.iter().filter_map(|it| Some((SnapshotName::from_key(&it.key)?, it.size))).collect();
-        let newest = match broken("order-by-version") {
-            true => listed.iter().max_by_key(|(name, _)| (name.count, Reverse(name.epoch))),
-            false => listed.iter().max(),
-        };
+        let newest = listed.iter().max();
         let Some(&(name, size)) = newest else { return Ok((archive, Image::empty(), None)) };
 
         let key = name.key(prefix);
@@ -269,7 +265,7 @@ impl Archive {
         let first_new = self.newest.as_ref().map_or(0, |previous| previous.number);
         let new = root.needs().filter(|object| object.number >= first_new);
         let published: Set<_> = new.map(|object| object.key(&self.shelf.prefix)).collect();
-        abandoned.retain(|key| !published.contains(key) || broken("list-own-upload"));
+        abandoned.retain(|key| !published.contains(key));
         self.retired.extend(abandoned.into_iter().map(Retired::unneeded));
     }
 
@@ -287,17 +283,13 @@ impl Archive {
     /// the list is empty), does not need, sparing what live images use. The caller confirms, then
     /// deletes. Keys that it fails to delete turn up again in a later sweep.
     pub async fn garbage(&mut self) -> Vec<String> {
-        let may_collect = self.has_published || broken("inherited-snapshot");
-        let Some(newest) = self.newest.clone().filter(|_| may_collect) else { return Vec::new() };
+        let Some(newest) = self.newest.clone().filter(|_| self.has_published) else { return Vec::new() };
         let mut garbage = Vec::new();
-        if self.own_count() >= self.next_sweep || !self.has_published || broken("collect-after-handover") {
+        if self.own_count() >= self.next_sweep || !self.has_published {
             match self.orphans(&newest).await {
                 Ok(orphans) => (garbage, self.next_sweep) = (orphans, self.sweep_after(self.own_count())),
                 Err(error) => tracing::warn!(%error, "orphans cannot be told from what a snapshot needs"),
             }
-        }
-        if broken("list-own-upload") {
-            garbage.append(&mut self.uploads.unpublished);
         }
         let live: Vec<_> =
             self.superseded.iter().filter_map(|snapshot| Some(snapshot.upgrade()?.number)).collect();
@@ -339,8 +331,7 @@ impl Archive {
             true => {
                 SnapshotName::from_key(key).is_some_and(|name| name < newest.name && name.key(prefix) == key)
             }
-            false => manifest::uploader(folder, key)
-                .is_some_and(|epoch| epoch <= self.epoch || broken("collect-after-handover")),
+            false => manifest::uploader(folder, key).is_some_and(|epoch| epoch <= self.epoch),
         };
         let listed = folders.iter().zip(listings).flat_map(|(folder, listing)| {
             listing.into_iter().map(|listed| listed.key).filter(|key| is_outranked(folder, key))

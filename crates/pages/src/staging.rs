@@ -16,7 +16,7 @@ use std::sync::Arc;
 use bucket::envelope::{self, Corrupt};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use host::{Map, broken};
+use host::Map;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -168,8 +168,7 @@ impl Staging {
 
     /// Forgets those same objects, now that the snapshot is published.
     pub(crate) fn take_through(&self, image: &Image) -> Vec<Object> {
-        let is_passed =
-            |staged: &mut Staged| staged.generation <= image.0.generation || broken("collect-staged-early");
+        let is_passed = |staged: &mut Staged| staged.generation <= image.0.generation;
         self.staged.lock().extract_if(.., is_passed).map(|staged| staged.object).collect()
     }
 

@@ -157,58 +157,44 @@ async fn what_a_sleeper_uploads_after_our_first_sweep_goes_in_a_later_one() {
     assert_eq!(world.keys(), needed_by(&[&owner]).await);
 }
 
-/// Runs `story` with every rule kept, when it must end well, then with `variant`, when it must not.
-async fn only_fails_if(variant: &'static str, story: impl AsyncFn() -> bool) {
-    assert!(story().await);
-    host::set_broken(Some(variant));
-    assert_eq!(story().await, !cfg!(debug_assertions), "{variant}");
-}
+// Each of the next three tests must fail under a deliberate mistake: see crates/sim/mistakes.
 
 #[tokio::test(start_paused = true)]
 async fn a_later_epoch_outranks_any_count() {
-    only_fails_if("order-by-version", async || {
-        let (world, mut deposed) = published(1).await;
-        let mut owner = world.open(&world.node(0), 2).await.unwrap();
-        rewrite(&mut owner, 'a').await;
-        owner.publish().await;
-        deposed.publish().await;
-        world.open(&world.node(0), 3).await.unwrap().archive.newest() == owner.archive.newest()
-    })
-    .await;
+    let (world, mut deposed) = published(1).await;
+    let mut owner = world.open(&world.node(0), 2).await.unwrap();
+    rewrite(&mut owner, 'a').await;
+    owner.publish().await;
+    deposed.publish().await;
+    assert!(world.open(&world.node(0), 3).await.unwrap().archive.newest() == owner.archive.newest());
 }
 
 #[tokio::test(start_paused = true)]
 async fn nothing_is_collected_against_an_inherited_snapshot() {
-    only_fails_if("inherited-snapshot", async || {
-        let (world, mut deposed) = published(1).await;
-        let mut owner = world.open(&world.node(0), 2).await.unwrap();
-        rewrite(&mut deposed, 'a').await;
-        deposed.publish().await;
-        owner.collect().await;
-        read_afresh(&world).await.is_ok()
-    })
-    .await;
+    let (world, mut deposed) = published(1).await;
+    let mut owner = world.open(&world.node(0), 2).await.unwrap();
+    rewrite(&mut deposed, 'a').await;
+    deposed.publish().await;
+    owner.collect().await;
+    assert!(read_afresh(&world).await.is_ok());
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_objects_of_an_abandoned_manifest_are_spared_since_it_may_have_landed() {
-    only_fails_if("list-own-upload", async || {
-        let (world, mut owner) = published(1).await;
-        rewrite(&mut owner, 'a').await;
-        let landed = async {
-            while world.listed(PREFIX).len() < 2 {
-                world.host.sleep(Duration::from_micros(100)).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = landed => {}
-            _ = owner.archive.publish(&owner.tip, Bytes::new()) => panic!("it was answered as it landed"),
+    let (world, mut owner) = published(1).await;
+    rewrite(&mut owner, 'a').await;
+    let landed = async {
+        while world.listed(PREFIX).len() < 2 {
+            world.host.sleep(Duration::from_micros(100)).await;
         }
-        owner.collect().await;
-        read_afresh(&world).await.is_ok()
-    })
-    .await;
+    };
+    tokio::select! {
+        biased;
+        () = landed => {}
+        _ = owner.archive.publish(&owner.tip, Bytes::new()) => panic!("it was answered as it landed"),
+    }
+    owner.collect().await;
+    assert!(read_afresh(&world).await.is_ok());
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@
 //! - A [`Story`] says what happens to them. The storm draws faults at random, and the other
 //!   [`STORIES`] steer towards one race each, with [`Traps`].
 //! - [`Cluster::keep_serving`] checks that clients are answered while a fault lasts.
-//! - [`VARIANTS`] are deliberate mistakes, each of which some story must catch.
+//! - `mistakes/` holds deliberate mistakes, each of which some story must catch.
 
 mod aborts;
 mod bulk;
@@ -32,7 +32,6 @@ mod stories;
 mod storm;
 mod sweep;
 mod trap;
-mod variants;
 
 use std::time::Duration;
 
@@ -46,7 +45,6 @@ pub use setup::Setup;
 pub use store::{Census, SimulatedBucket, Weather};
 pub use stories::{KNOWN_TO_FAIL, STORIES};
 pub use trap::{Point, Side, Trap, Traps, Verb};
-pub use variants::{VARIANTS, Variant};
 
 const fn micros(micros: u64) -> Duration {
     Duration::from_micros(micros)

@@ -9,7 +9,7 @@ use std::{
 
 use clap::Parser;
 use indicatif::ProgressBar;
-use sim::{Census, Report, STORIES, Story, VARIANTS, Variant};
+use sim::{Census, Report, STORIES, Story};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
 /// Simulates clusters of real nodes under faults, and checks what their clients saw.
@@ -24,12 +24,9 @@ struct Args {
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
-    /// What happens to the cluster [default: storm, or what catches the --broken variant]
-    #[arg(long, value_parser = story)]
-    story: Option<Story>,
-    /// Make the nodes commit this deliberate mistake. Not in a release build
-    #[arg(long, value_parser = variant, value_name = "VARIANT")]
-    broken: Option<&'static Variant>,
+    /// What happens to the cluster
+    #[arg(long, default_value = "storm", value_parser = story)]
+    story: Story,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -40,14 +37,6 @@ fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
 fn story(name: &str) -> Result<Story, String> {
     let names = || STORIES.iter().map(|story| story.name).collect::<Vec<_>>().join(", ");
     Story::named(name).ok_or_else(|| format!("the stories are {}", names()))
-}
-
-fn variant(name: &str) -> Result<&'static Variant, String> {
-    if !cfg!(debug_assertions) {
-        return Err("a release build contains no deliberate mistakes".into());
-    }
-    let list = || VARIANTS.iter().map(|it| format!("\n  {:24}{}", it.name, it.mistake)).collect::<String>();
-    VARIANTS.iter().find(|variant| variant.name == name).ok_or_else(|| format!("the variants are{}", list()))
 }
 
 #[derive(Default)]
@@ -101,8 +90,7 @@ fn stamp(line: &mut Writer) -> fmt::Result {
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, seed, threads, story, broken } = Args::parse();
-    let story = story.or_else(|| Story::named(broken.map_or("storm", |it| it.story))).expect("it is listed");
+    let Args { seeds, seed, threads, story } = Args::parse();
     let seeds = seed.map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let mut progress = ProgressBar::new(seeds.end.saturating_sub(seeds.start));
@@ -115,7 +103,7 @@ fn main() -> ExitCode {
     }
 
     let (began, mut totals) = (Instant::now(), Totals::default());
-    story.sweep(seeds, broken.map(|variant| variant.name), threads, |report| {
+    story.sweep(seeds, threads, |report| {
         if let Err(failure) = &report.result {
             progress.suspend(|| println!("seed {}: {failure}", report.seed));
         }

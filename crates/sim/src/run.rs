@@ -67,9 +67,7 @@ impl Story {
         STORIES.iter().find(|story| story.name == name).copied()
     }
 
-    /// With a `variant`, the nodes make that deliberate mistake.
-    pub fn run(&self, seed: u64, variant: Option<&'static str>) -> Report {
-        host::set_broken(variant);
+    pub fn run(&self, seed: u64) -> Report {
         let executor = Executor::new(seed);
         let mut setup = Setup::draw(&executor.dice);
         (self.prepare)(&mut setup);
@@ -84,7 +82,6 @@ impl Story {
         };
         let (trace, simulated, census) = (executor.trace(), executor.now(), cluster.bucket.census());
         executor.clear();
-        host::set_broken(None);
         Report { seed, result, trace, simulated, census }
     }
 

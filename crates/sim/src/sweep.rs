@@ -17,7 +17,6 @@ impl Story {
     pub fn sweep(
         &self,
         seeds: Range<u64>,
-        variant: Option<&'static str>,
         threads: usize,
         judge: impl FnMut(Report) -> ControlFlow<()> + Send,
     ) {
@@ -25,7 +24,7 @@ impl Story {
         let next = || seeds.lock().next();
         let work = || {
             while let Some(seed) = next() {
-                let report = self.run(seed, variant);
+                let report = self.run(seed);
                 if judge.lock()(report).is_break() {
                     *seeds.lock() = 0..0;
                 }

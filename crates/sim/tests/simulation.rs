@@ -5,8 +5,8 @@ use std::{
     ops::{ControlFlow, Range},
 };
 
-use parking_lot::Mutex;
-use sim::{Census, Executor, Failure, KNOWN_TO_FAIL, STORIES, Setup, Story, VARIANTS, Verb};
+use mistakes::Patched;
+use sim::{Census, Executor, KNOWN_TO_FAIL, STORIES, Setup, Story, Verb};
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -19,7 +19,7 @@ fn storm() -> Story {
 /// Returns what the runs asked of the bucket.
 fn holds(story: Story, seeds: Range<u64>) -> Census {
     let (mut census, mut failures) = (Census::new(), Vec::new());
-    story.sweep(seeds, None, cores(), |report| {
+    story.sweep(seeds, cores(), |report| {
         census.extend(report.census);
         let Err(failure) = report.result else { return ControlFlow::Continue(()) };
         failures
@@ -72,36 +72,25 @@ fn the_promises_hold_in_every_story() {
     }
 }
 
-/// A node's own assertion does not count: the mistake must reach a client, or leave the cluster stuck.
+/// Builds the simulator a second time, with the mistakes patched in.
 #[test]
 fn every_deliberate_mistake_is_caught() {
-    let escapes = |variant: &&sim::Variant| {
-        let (story, mut caught_by) = (Story::named(variant.story).unwrap(), None);
-        story.sweep(0..500, Some(variant.name), cores().min(4), |report| {
-            if matches!(report.result, Ok(_) | Err(Failure::Panic(_))) {
-                return ControlFlow::Continue(());
-            }
-            caught_by = Some(report.seed);
-            ControlFlow::Break(())
-        });
+    let all = mistakes::all().unwrap();
+    let programs = Patched::write(&all).unwrap().build().unwrap();
+    let is_caught = |mistake: &mistakes::Mistake| {
+        let seed = programs.catch(mistake)?;
         // It must be the mistake that fails the run.
-        caught_by.map(|seed| holds(story, seed..seed + 1)).is_none()
+        holds(Story::named(&mistake.story).unwrap(), seed..seed + 1);
+        Ok(())
     };
-    let (untried, escaped) = (Mutex::new(VARIANTS.iter()), Mutex::new(Vec::new()));
-    let hunt = || {
-        let variants = std::iter::from_fn(|| untried.lock().next());
-        variants.filter(escapes).for_each(|variant| escaped.lock().push(variant.name));
-    };
-    std::thread::scope(|scope| (0..cores().div_ceil(4)).for_each(|_| _ = scope.spawn(hunt)));
-    let escaped = escaped.into_inner();
-    assert!(escaped.is_empty(), "no run noticed {escaped:?}");
+    mistakes::for_each(&all, is_caught).unwrap();
 }
 
 #[test]
 fn a_seed_replays_exactly_on_any_thread() {
     let traces = |threads| {
         let mut traces = BTreeMap::new();
-        storm().sweep(0..60, None, threads, |report| {
+        storm().sweep(0..60, threads, |report| {
             traces.insert(report.seed, report.trace);
             ControlFlow::Continue(())
         });

@@ -8,7 +8,6 @@
 
 use std::sync::Arc;
 
-use host::broken;
 use values::{Result, SqlError, SqlState};
 
 use super::{Origin, Position, Session, savepoint::Savepoint, transaction::Status};
@@ -59,10 +58,7 @@ impl<B: Backend> Session<'_, B> {
         let Mark { position, in_block, has_snapshot, savepoint, changes_to_statements, told } = mark;
         let reached = std::mem::replace(&mut self.position, position);
         let spans_requests = reached.request != position.request;
-        if error.state == SqlState::OUTCOME_UNKNOWN
-            && reached.next > position.next
-            && !broken("reread-in-doubt")
-        {
+        if error.state == SqlState::OUTCOME_UNKNOWN && reached.next > position.next {
             let bytes = reached.next - position.next;
             self.in_doubt =
                 Some(Box::new(InDoubt { bytes, error: error.clone(), ends_block: spans_requests }));

@@ -8,7 +8,7 @@ use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::future::join_all;
-use host::{Host, Instant, Map, Set, broken};
+use host::{Host, Instant, Map, Set};
 use parking_lot::Mutex;
 use protocol::{Decisions, IncarnationId, LogRecovery, Members, RecoveryPeers, Rights, TxnId, keys};
 use tokio::sync::oneshot;
@@ -85,7 +85,6 @@ impl Recovery {
             patience = patience.saturating_mul(1 + u32::from(is_overdue()));
             match response {
                 Some(Ok(Response { result: Ok(reply), .. })) => return Some(reply),
-                _ if broken("impatient-heirs") => return None,
                 _ if self.bucket.is_answering() => drop(passed_over.insert(node)),
                 // We would do no better.
                 _ => self.host.sleep(5 * CHECK_EVERY).await,
@@ -94,9 +93,7 @@ impl Recovery {
     }
 
     fn is_overdue(&self, began: Instant, patience: u32) -> bool {
-        let unit =
-            if broken("impatient-heirs") { Duration::from_millis(500) } else { self.bucket.patience() };
-        self.host.now() - began > unit * patience
+        self.host.now() - began > self.bucket.patience() * patience
     }
 
     /// Passes ourselves over as recovery owner if we are stuck, since there may be nobody else waiting who would.
@@ -143,7 +140,7 @@ impl Recovery {
         loop {
             self.host.sleep(CHECK_EVERY).await;
             let it_matters = !self.requested.lock().is_empty();
-            if it_matters && self.bucket.silence() > 0.5 && !broken("no-sounding") {
+            if it_matters && self.bucket.silence() > 0.5 {
                 let key = keys::probe(self.host.random());
                 let sounding = async { tokio::join!(biased; self.bucket.get(&key), self.prover.confirm()) };
                 self.host.timeout(4 * self.bucket.round_trip(), sounding).await;

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class};
-use host::{Host, Map, broken};
+use host::{Host, Map};
 use pages::{Archive, Image};
 use parking_lot::RwLock;
 use protocol::{Acquired, Epoch, History, IncarnationId, Members, NotAcquired, ShardId, Takeover};
@@ -171,9 +171,6 @@ impl Shards {
         let Acquired { epoch, lease, from, snapshot, deltas, version } = acquired;
         let (entries, logged_bytes) = (deltas.len(), deltas.iter().map(|delta| delta.len()).sum::<usize>());
         let (mut archive, mut image) = snapshot.state;
-        if broken("inherited-snapshot") {
-            self.snapshotter.collect(archive.garbage().await, None);
-        }
         if deltas.iter().any(|delta| self.shared.pages.should_stage(delta.len())) {
             archive.expect_orphans();
         }

@@ -13,7 +13,7 @@ use std::{
 
 use bucket::Bucket;
 use futures::{StreamExt, future::join_all, stream};
-use host::{Host, Instant, broken};
+use host::{Host, Instant};
 use protocol::{IncarnationId, Lease, Log, Members, Roster, ShardId};
 
 use super::{
@@ -220,11 +220,7 @@ impl Placement {
         // Once the create is sent, it may land at any time, so there is no going back.
         {
             let _not_collecting = shard.archive.lock().await;
-            shard.state.lock().tenure =
-                if broken("serve-until-stored") { Tenure::Serving } else { Tenure::Left };
-        }
-        if broken("adopt-again") {
-            self.shards.remove(&shard.id);
+            shard.state.lock().tenure = Tenure::Left;
         }
         let lease = Lease { holder: to, handed_over_at: Some(snapshot), for_load };
         if !lease.create(&self.bucket, &shard.id, shard.epoch.next()).await {
@@ -236,10 +232,6 @@ impl Placement {
         let adopt =
             Request::Owner { shard: shard.id.clone(), task: Task::Exists, creates: false, resolve: true };
         let _ = self.peers.call(to, adopt).await;
-        if broken("collect-after-handover") {
-            self.host.sleep(CALM).await;
-            self.snapshotter.collect(shard.archive.lock().await.garbage().await, None);
-        }
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use front::count_answers;
-use host::{Debts, Host, broken};
+use host::{Debts, Host};
 use pages::{Held, Image, Miss, OnMiss, PageError};
 use protocol::Tip;
 use sql::{Drawn, Engine, Run, RunOptions, Stop};
@@ -129,7 +129,6 @@ impl Runner {
         may_run: Option<Duration>,
     ) -> Result<(Guard, Tip<Image>, Ran), Refusal> {
         let wait = match patience {
-            _ if broken("no-lock-order") => Duration::from_secs(3600),
             Patience::Free | Patience::First => QUEUE_PATIENCE,
             Patience::Holding { least, .. } if shard.heat() >= least => HOLDER_PATIENCE,
             Patience::Holding { .. } => Duration::ZERO,

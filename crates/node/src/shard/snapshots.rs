@@ -14,10 +14,10 @@ use std::{
 };
 
 use bucket::{Bucket, Class, envelope};
-use host::{Host, Instant, broken};
+use host::{Host, Instant};
 use pages::Archive;
 use parking_lot::Mutex;
-use protocol::{Compactor, Durability, Gate, Log, ShardId, SnapshotId};
+use protocol::{Compactor, Durability, Log, ShardId, SnapshotId};
 use tokio::sync::{Notify, Semaphore};
 
 use super::{
@@ -192,10 +192,9 @@ impl Snapshotter {
         scheduled: bool,
     ) -> Result<SnapshotId, Refusal> {
         let mut archive = shard.archive.lock().await;
-        let too_early = broken("confirm-then-list").then(|| self.log.confirm());
         let published = self.publish(shard, &mut archive).await;
         if published.is_ok() {
-            self.collect(archive.garbage().await, too_early);
+            self.collect(archive.garbage().await);
         }
 
         let (backlog, mut state) = (&self.backlog, shard.state.lock());
@@ -256,13 +255,12 @@ impl Snapshotter {
     }
 
     /// The list was fixed first, so whoever takes over after we are confirmed starts from a
-    /// snapshot that needs none of it. Only a [deliberate mistake](broken) passes `too_early`.
-    pub fn collect(self: &Arc<Self>, garbage: Vec<String>, too_early: Option<Gate>) {
+    /// snapshot that needs none of it.
+    pub fn collect(self: &Arc<Self>, garbage: Vec<String>) {
         if !garbage.is_empty() {
             let this = self.clone();
             self.host.duty(async move {
-                let confirmed = || too_early.unwrap_or_else(|| this.log.confirm());
-                if broken("no-confirm") || confirmed().wait().await == Durability::Durable {
+                if this.log.confirm().wait().await == Durability::Durable {
                     this.bucket.for_class(Class::Background).delete(garbage).await;
                 }
             });

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use host::{Host, Instant, broken};
+use host::{Host, Instant};
 use pages::{Archive, Image, Published, Staging};
 use parking_lot::Mutex;
 use protocol::{Epoch, History, Outcome, ShardId, Tip, Version};
@@ -142,14 +142,13 @@ impl Shard {
     /// Returns the later prepares that went with it.
     pub fn rewind(&self, aborted: &Outcome) -> Vec<Outcome> {
         let mut state = self.state.lock();
-        self.rewinds.fetch_add(u64::from(!broken("era-outlives-rewind")), Ordering::Relaxed);
+        self.rewinds.fetch_add(1, Ordering::Relaxed);
         state.history.rewind(aborted)
     }
 
     /// A stretch of this shard's history in which no version was lost. Ask after taking the tip.
     pub fn era(&self) -> u64 {
-        let epoch = if broken("era-outlives-owner") { 0 } else { self.epoch.0 };
-        epoch.rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
+        self.epoch.0.rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
     }
 
     /// The tip's version as one number. Its epoch is an earlier owner's until we first write.

@@ -19,7 +19,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use host::{Host, broken};
+use host::Host;
 use protocol::{Decisions, IncarnationId, Outcome, ShardId, TxnId};
 
 use super::sequencing::Sequencing;
@@ -176,11 +176,6 @@ impl Coordinator {
     /// It cannot be canceled: once a prepare is appended, only a decision can say what happened.
     async fn decide(self: &Arc<Self>, plan: &Plan, mut locks: Locks<'_>) -> Result<Reply, Refusal> {
         let has_failed = locks.held.iter().any(|locked| locked.results.error.is_some());
-        if has_failed
-            && let Some(results) = Proven::forged("error-does-not-wait", || merge(plan, locks.take_answers()))
-        {
-            return Ok(Reply::Results(results));
-        }
         // A transaction that failed prepares too: its answers must be true of one moment.
         let goal = if has_failed && plan.goal == Goal::Commit { Goal::Rollback } else { plan.goal };
         if has_failed {
@@ -229,8 +224,7 @@ impl Coordinator {
         for _ in 0..ATTEMPTS {
             let mut order: Vec<_> = slowness.iter().copied().enumerate().collect();
             order.sort_by_cached_key(|&(index, slowness)| {
-                let shuffled = broken("no-lock-order").then(|| Token::new(&self.host).0);
-                (shuffled, Reverse(slowness), self.rank(&plan.parts[index].shard))
+                (Reverse(slowness), self.rank(&plan.parts[index].shard))
             });
             match self.lock_in_order(plan, &order, warmed, must_be_brief, cancel).await {
                 // Each reply has told us its shard's heat, so the next order is a better one.

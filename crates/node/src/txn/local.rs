@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use front::Cancel;
-use host::{Host, broken};
+use host::Host;
 use protocol::{Log, Ticket};
 
 use crate::{
@@ -74,7 +74,6 @@ impl LocalTransactions {
             self.health.unless_canceled(cancel, self.write(shard, &part, goal)).await?
         } else {
             let tip = shard.tip(self.host.now())?;
-            let tip = if broken("read-last-settled") { shard.settled() } else { tip };
             let mut effort = Effort::default();
             let run = self.runner.run_unlocked(shard, &tip.state, &part, goal, &mut effort);
             let ran = self.health.unless_canceled(cancel, run).await?;

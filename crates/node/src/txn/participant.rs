@@ -8,7 +8,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use bytes::Bytes;
-use host::{Host, Instant, Map, broken};
+use host::{Host, Instant, Map};
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::{Decision, Decisions, Durability, Gate, IncarnationId, Log, Outcome, Tip, TxnId};
@@ -84,7 +84,7 @@ impl Holds {
             if hold.lock.take_if(|_| has_lapsed).is_some() {
                 lapsed_at.insert(hold.bid.coordinator, now);
             }
-            !has_lapsed || broken("prepare-without-lock")
+            !has_lapsed
         });
     }
 }
@@ -157,8 +157,7 @@ impl Participant {
             return Err(Cause::LockBusy.into());
         }
         // It was planned when we seemed quieter. A queue of such would each hold the lock for a round trip.
-        if bid.last.is_some_and(|last| last < shard.heat()) && shard.is_wanted() && !broken("no-second-plan")
-        {
+        if bid.last.is_some_and(|last| last < shard.heat()) && shard.is_wanted() {
             return Err(Cause::LockBusy.into());
         }
         let mut ran = limit_size(ran, &tip.state, bid.goal);
@@ -182,7 +181,7 @@ impl Participant {
         let held_up_by = shard.state.lock().history.held_up_by();
         // Each payment that joined the chain would stall another shard.
         let is_stalled = |outcome| self.decisions.is_stalled(&outcome) || !self.bucket.is_answering();
-        is_late || (held_up_by.is_some_and(is_stalled) && !broken("endless-chains"))
+        is_late || held_up_by.is_some_and(is_stalled)
     }
 
     /// Runs a part again on the tip that its shard was rewound to under its lock. Returns the new answers.
@@ -198,10 +197,8 @@ impl Participant {
         };
         let mut ran = limit_size(ran, &tip.state, bid.goal);
         // The other shards have been told whether to keep their changes, which rests on this.
-        match (&hold.ran.image, &ran.image) {
-            (Some(_), None) if !broken("second-run-may-fail") => return Err(Cause::Rewound),
-            (None, Some(_)) if !broken("second-run-may-succeed") => return Err(Cause::Rewound),
-            _ => {}
+        if hold.ran.image.is_some() != ran.image.is_some() {
+            return Err(Cause::Rewound);
         }
         let rerun = Box::new(mem::take(&mut ran.results));
         let change = (bid.goal == Goal::Commit).then(|| ran.change(&tip.state)).flatten();
@@ -220,9 +217,8 @@ impl Participant {
     ) -> Result<Reply, Refusal> {
         let mut held = self.holds.take(hold).ok_or(Cause::LockBusy)?;
         let (newest, mut rerun) = (held.shard.state.lock().history.tip(), None);
-        if newest.version < held.tip.version && !broken("no-second-run") {
-            let results = Box::pin(self.run_again(&mut held, newest)).await?;
-            rerun = Some(results).filter(|_| !broken("first-answers-stand"));
+        if newest.version < held.tip.version {
+            rerun = Some(Box::pin(self.run_again(&mut held, newest)).await?);
         }
         let Hold { lock, shard, bid, tip, ran, change, turn, .. } = held;
         let mut written = None;
@@ -240,10 +236,7 @@ impl Participant {
         let outcome = self.decisions.watch(txn);
         let no_change = || Change { image: tip.state.clone(), delta: Bytes::new(), pointer: None };
         let change = change.unwrap_or_else(no_change);
-        let ticket = match broken("no-empty-prepare") && change.delta.is_empty() {
-            true => tip.read(&self.log),
-            false => self.writer.append(&shard, &bid.part, &tip, change, Some(outcome.clone()))?,
-        };
+        let ticket = self.writer.append(&shard, &bid.part, &tip, change, Some(outcome.clone()))?;
         drop((lock, turn));
         let pin = (goal == Goal::Pin).then_some(hold);
         if let Some((pin, written)) = pin.zip(written) {
@@ -265,9 +258,7 @@ impl Participant {
         }
         self.host.duty(self.clone().await_decision(shard, outcome, pin));
 
-        if !broken("vote-before-durable") {
-            self.await_durable(&ticket.gate).await?;
-        }
+        self.await_durable(&ticket.gate).await?;
         let dependency =
             self.health.within_deadline(protocol::dependency(txn, ticket.depends_on.as_ref())).await?;
         Ok(Reply::Vote(Vote { depends_on: dependency.map_err(|_| Cause::Rewound)?, rerun }))
@@ -295,7 +286,7 @@ impl Participant {
         pin.inspect(|&pin| self.pins.remove(pin));
         // The news must outrun the transactions that are still building on these, on other shards.
         let doomed = shard.rewind(&outcome);
-        for txn in doomed.iter().map(Outcome::txn).filter(|_| !broken("vote-skips-aborted")) {
+        for txn in doomed.iter().map(Outcome::txn) {
             self.decisions.learn(txn, Decision::Abort);
             self.peers.tell(txn.coordinator, Notice::Decided(txn, Decision::Abort));
         }

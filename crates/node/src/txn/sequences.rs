@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use front::Cancel;
-use host::{Host, broken};
+use host::Host;
 use pages::Image;
 use protocol::Log;
 use sql::Shortage;
@@ -81,7 +81,7 @@ impl Sequences {
             self.host.sleep(stall).await;
         }
         let Ran { mut results, .. } = ran;
-        if !self.is_covered(shard, &settled, shortage, &results) && !broken("grant-above-ceiling") {
+        if !self.is_covered(shard, &settled, shortage, &results) {
             // If it is in doubt, then at worst the sequence has a gap.
             let proof = self.prover.settle(ticket, false).await?;
             if results.error.is_some() {

@@ -17,7 +17,6 @@ use bucket::{
 };
 use bytes::Bytes;
 use futures::future::join_all;
-use host::broken;
 
 use super::set::TxnSet;
 use crate::{
@@ -76,7 +75,6 @@ async fn survey(bucket: &Bucket, prefix: &str) -> BTreeMap<Term, Survey> {
 /// Only a listing can show that the term has ended. Our seals may have gone into positions that had been
 /// trimmed, in which case there is a newer object beyond them.
 pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt> {
-    let window = if broken("one-seal") { 1 } else { WINDOW };
     let (mut tries, mut read) = (0, None::<(Position, TxnSet)>);
     loop {
         let Survey { occupied, last_object } =
@@ -84,10 +82,10 @@ pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt>
         let first = last_object.map_or(0, |last| last.0 + 1);
         let free =
             |count| (first..first + count).map(Position).filter(|it| occupied.binary_search(it).is_err());
-        let has_ended = free(window).next().is_none();
+        let has_ended = free(WINDOW).next().is_none();
         tries = FURTHEST_REACH.min(tries + 1);
 
-        let seals = free(if has_ended { 0 } else { window * tries });
+        let seals = free(if has_ended { 0 } else { WINDOW * tries });
         let seals =
             seals.map(async |position| bucket.create(&keys::decision(term, position), encode_seal()).await);
         // We read the last object while sealing, because it will probably still be the last afterwards.
@@ -96,7 +94,7 @@ pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt>
         if let (_, Some((position, body))) = tokio::join!(biased; join_all(seals), reading) {
             read = decode(term, position, &body)?.map(|listed| (position, listed));
         }
-        if has_ended || broken("no-last-listing") {
+        if has_ended {
             match read.take_if(|(position, _)| Some(*position) == last_object) {
                 Some((_, listed)) => return Ok(listed),
                 None if last_object.is_none() => return Ok(TxnSet::default()),
@@ -110,10 +108,7 @@ pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt>
 pub(crate) async fn trim(bucket: &Bucket, prefix: &str) {
     let mut garbage = Vec::new();
     for (term, Survey { occupied, last_object }) in survey(bucket, prefix).await {
-        let is_garbage = |&position: &Position| match last_object {
-            Some(last) if position <= last => position < last || broken("delete-last-decisions"),
-            _ => broken("delete-term-seals"),
-        };
+        let is_garbage = |&position: &Position| last_object.is_some_and(|last| position < last);
         garbage
             .extend(occupied.into_iter().filter(is_garbage).map(|position| keys::decision(term, position)));
     }

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, envelope::Corrupt};
-use host::{Host, Map, Set, broken};
+use host::{Host, Map, Set};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
@@ -94,7 +94,7 @@ impl Resolver {
         let cause = match report {
             Some(DecisionReport { decided, is_stuck }) => {
                 decided.into_iter().for_each(|(txn, decision)| self.decisions.learn(txn, decision));
-                if !is_stuck || broken("endless-trust") {
+                if !is_stuck {
                     return;
                 }
                 "its sequencer is stuck"

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use bucket::{Bucket, Class, Created};
-use host::{Host, Instant, Map, broken};
+use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -127,11 +127,11 @@ impl State {
     fn list(&mut self, proposal: Proposal, now: Instant) {
         let mut proposals = vec![proposal];
         while let Some(proposal @ Proposal { txn, .. }) = proposals.pop() {
-            if self.listed.contains(txn) || (self.expired.contains(txn) && !broken("list-expired")) {
+            if self.listed.contains(txn) || self.expired.contains(txn) {
                 continue;
             }
             let missing = proposal.depends_on.iter().find(|&&earlier| !self.listed.contains(earlier));
-            if let Some(&earlier) = missing.filter(|_| !broken("list-before-dependency")) {
+            if let Some(&earlier) = missing {
                 self.waiting[0].entry(earlier).or_default().push(proposal);
                 continue;
             }
@@ -146,7 +146,7 @@ impl State {
     fn decide(&mut self, txn: TxnId, is_overdue: bool) -> Option<Decision> {
         if self.committed.contains(txn) {
             return Some(Decision::Commit);
-        } else if self.listed.contains(txn) && !broken("expire-listed") {
+        } else if self.listed.contains(txn) {
             return None;
         } else if is_overdue || self.has_ended {
             self.expired.insert(txn);
@@ -257,9 +257,6 @@ impl TermWriter {
         (state.next, state.sent_at) = (position.next(), Some(now));
         let (writer, body) = (self.clone(), log::encode(self.term, position, &state.listed));
         self.context.host.duty(async move {
-            if broken("listed-is-commit") {
-                writer.stored(position);
-            }
             match writer.context.bucket.create(&keys::decision(writer.term, position), body).await {
                 Created::Ours => writer.stored(position),
                 Created::Taken(_) => writer.end(),

@@ -1,7 +1,5 @@
 //! What a participant checks before it votes for a transaction.
 
-use host::broken;
-
 use super::decisions::Outcome;
 use crate::names::{Decision, TxnId};
 
@@ -17,8 +15,7 @@ pub async fn dependency(txn: TxnId, nearest: Option<&Outcome>) -> Result<Option<
     let decision = match nearest.get() {
         Some(decision) => decision,
         None if nearest.txn().term == txn.term => return Ok(Some(nearest.txn())),
-        None if broken("ignore-other-terms") => return Ok(None),
         None => nearest.wait().await,
     };
-    if decision == Decision::Commit || broken("vote-skips-aborted") { Ok(None) } else { Err(Doomed) }
+    if decision == Decision::Commit { Ok(None) } else { Err(Doomed) }
 }

@@ -9,7 +9,6 @@
 use bucket::{Bucket, Listed, envelope::Corrupt};
 use bytes::Bytes;
 use futures::future::try_join_all;
-use host::broken;
 
 use super::lease::{Lease, SnapshotId, Survey};
 use crate::{
@@ -130,23 +129,14 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             // Rebuilding the state does not need the lease, so the first try runs while the claim is in
             // flight.
             let known: Vec<_> = previous.into_iter().chain([lease.clone()]).collect();
-            let first_try = async {
-                if broken("one-point-first") {
-                    Ok(None)
-                } else {
-                    self.recover_from(&listing, epoch, &known).await
-                }
-            };
+            let first_try = self.recover_from(&listing, epoch, &known);
             let (claimed, first_try) = tokio::join!(biased; claim, first_try);
             let claimed = claimed?;
-            if claimed
-                || (broken("claim-any-epoch") && lease.create(&self.bucket, self.shard, epoch.next()).await)
-            {
+            if claimed {
                 let (snapshot, deltas, version) = match first_try {
                     Ok(Some(recovered)) => recovered,
                     _ => self.recover(epoch, &known).await?,
                 };
-                let epoch = if claimed { epoch } else { epoch.next() };
                 return Ok(Acquired { epoch, lease, from, snapshot, deltas, version });
             }
         }
@@ -196,7 +186,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     ) -> Result<Option<Recovered<S::State>>, Damage> {
         let snapshot = self.snapshots.open(self.shard, &survey.snapshots, epoch).await?;
         let first = snapshot.id.map_or(0, |id| id.epoch.0);
-        if snapshot.id.is_some() && first >= epoch.0 && !broken("adopt-again") {
+        if snapshot.id.is_some() && first >= epoch.0 {
             // The snapshot shows that this epoch, or a later one, has already been served.
             return Ok(None);
         }
@@ -209,16 +199,13 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             return Err(Damage::Missing(keys::snapshots(self.shard)));
         }
 
-        let taken_over = (first..)
-            .zip(leases.windows(2))
-            .filter(|(_, pair)| pair[1].handed_over_at.is_none() || broken("replay-handed-epoch"))
-            .filter(|(number, _)| number + 1 == epoch.0 || !broken("last-log-only"));
+        let taken_over =
+            (first..).zip(leases.windows(2)).filter(|(_, pair)| pair[1].handed_over_at.is_none());
         let taken_over: Vec<_> = taken_over.map(|(number, pair)| (Epoch(number), pair[0].holder)).collect();
         let logs =
             try_join_all(taken_over.iter().map(|&(_, holder)| self.recovery.recover(holder, self.rights)))
                 .await?;
         let is_stale = logs.iter().any(|sealed| sealed.read_at > *began_at);
-        let is_stale = is_stale && !broken("one-point-first") && !broken("snapshot-before-point");
         let still_chosen = async { !is_stale || self.list().await.survey.snapshots == survey.snapshots };
 
         let read = taken_over.iter().zip(&logs);

@@ -14,7 +14,7 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use futures::future::try_join_all;
-use host::{Host, Instant, Map, broken};
+use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -120,13 +120,7 @@ impl LogRecovery {
                 closed = self.close(writer, &point, peers) => closed?.map(|key| (key, point.number)),
                 overtaken = self.overtaken(writer) => overtaken.map(|()| None)?,
             };
-            point = if broken("no-point-recheck") {
-                truncation::read(&self.bucket, &keys::truncation_point(writer, point.number + 1))
-                    .await?
-                    .unwrap_or(point)
-            } else {
-                truncation::newest(&self.bucket, writer).await?
-            };
+            point = truncation::newest(&self.bucket, writer).await?;
         }
     }
 
@@ -219,7 +213,7 @@ impl LogRecovery {
     pub async fn collect(&self, sealed: &SealedLog) -> Result<(), Corrupt> {
         let (bucket, writer) = (&self.bucket.for_class(Class::Background), sealed.writer);
         assert_ne!(writer, self.me, "a node must not delete the log that it is writing");
-        let position = if broken("truncate-past-seal") { sealed.seal.next() } else { sealed.seal };
+        let position = sealed.seal;
         if !sealed.chunks.is_empty() {
             let number = sealed.point_number + 1;
             let bare = TruncationPoint {
@@ -237,7 +231,7 @@ impl LogRecovery {
             .chain([keys::log(writer)])
         {
             let listed = bucket.list(&folder, None).await.into_iter().map(|object| object.key);
-            bucket.delete(listed.filter(|key| *key != the_seal || broken("delete-seal")).collect()).await;
+            bucket.delete(listed.filter(|key| *key != the_seal).collect()).await;
         }
         self.forget(writer);
         commit::log::trim(bucket, &keys::terms(writer)).await;

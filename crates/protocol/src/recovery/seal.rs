@@ -11,7 +11,7 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use futures::{StreamExt, stream};
-use host::{Map, broken};
+use host::Map;
 
 use crate::{
     keys,
@@ -48,7 +48,6 @@ pub(crate) async fn seal(
         while let Some((occupant, position)) = occupants.next().await {
             match occupant? {
                 Some(batch) => batches.push(batch),
-                None if broken("trust-own-seal") && sizes.contains_key(&position) => {}
                 None => return Ok((batches, Position(position))),
             }
         }
@@ -68,7 +67,6 @@ async fn occupy(
     let read = if let Some(size) = listed_size { bucket.get_sized(&key, size).await } else { None };
     let found = match read {
         Some(found) => found,
-        None if broken("claim-without-seal") => return Ok(None),
         None => match bucket.create(&key, envelope::wrap(&LogObject::Seal { by })).await {
             Created::Ours => return Ok(None),
             Created::Taken(found) => found,

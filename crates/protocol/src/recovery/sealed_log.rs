@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use bucket::{Bucket, envelope::Corrupt};
 use futures::future::try_join_all;
-use host::broken;
 
 use crate::{
     keys,
@@ -58,7 +57,6 @@ impl SealedLog {
             try_join_all(chunks.iter().map(|chunk| segment::read_chunk(bucket, self.writer, chunk))).await?;
         let mut entries = Vec::new();
         for (chunk, read) in chunks.iter().zip(read) {
-            let read = read.or_else(|| broken("missing-is-end").then(Vec::new));
             let read = read.ok_or_else(|| Damage::Missing(keys::segment(self.writer, chunk.segment)))?;
             entries.extend(read.into_iter().filter(|entry| entry.version.epoch == epoch));
         }

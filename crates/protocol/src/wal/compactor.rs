@@ -9,7 +9,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, Created, envelope};
-use host::{Host, Map, Set, broken};
+use host::{Host, Map, Set};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -100,9 +100,6 @@ impl Compactor {
                 TruncationPoint { number: point.number + 1, position, segments: names, sealed_index: None };
             let dropped = point.segments.iter().filter(|name| !next.segments.contains(name));
             let dropped: Vec<_> = dropped.map(|name| keys::segment(writer, name.id)).collect();
-            if broken("unnamed-segments") {
-                self.bucket.delete(dropped.clone()).await;
-            }
             if self.bucket.create(&keys::truncation_point(writer, next.number), envelope::wrap(&next)).await
                 != Created::Ours
             {

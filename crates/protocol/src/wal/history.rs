@@ -11,7 +11,6 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use host::broken;
 
 use super::{
     entry::Entry,
@@ -44,8 +43,8 @@ impl<S> Tip<S> {
     /// and the log has confirmed that we still owned the shard when we took this tip.
     pub fn read(&self, log: &Log) -> Ticket {
         // A deferred entry will first be sent after we took this tip, so it serves as the confirmation too.
-        let deferred = self.deferred.clone().filter(|_| !broken("read-past-deferred"));
-        Ticket { gate: deferred.unwrap_or_else(|| log.confirm()), depends_on: self.depends_on.clone() }
+        let gate = self.deferred.clone().unwrap_or_else(|| log.confirm());
+        Ticket { gate, depends_on: self.depends_on.clone() }
     }
 }
 
@@ -181,7 +180,7 @@ impl<S: Clone> History<S> {
         prepare: Option<Outcome>,
     ) -> Result<Ticket, Rewound> {
         let doomed = base.depends_on.as_ref().is_some_and(|outcome| outcome.get() == Some(Decision::Abort));
-        if doomed || (self.last().version != base.version && !broken("prepare-without-lock")) {
+        if doomed || self.last().version != base.version {
             return Err(Rewound);
         }
         self.newest.counter += 1;
@@ -261,9 +260,6 @@ impl<S: Clone> History<S> {
         let first = self.unsettled[index].tip.version;
         while let Some(dropped) = self.deferred.pop_back_if(|it| it.entry.version >= first) {
             dropped.gate.join(&Gate::decided(Durability::NeverSent));
-        }
-        if broken("reuse-versions") {
-            self.newest.counter = self.unsettled[index].tip.version.counter - 1;
         }
         let dropped = self.unsettled.drain(index..).skip(1);
         dropped.filter(|version| version.is_prepare).filter_map(|version| version.tip.depends_on).collect()

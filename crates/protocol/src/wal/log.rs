@@ -16,7 +16,7 @@ use std::{
 };
 
 use bucket::{Bucket, Class, Created, envelope};
-use host::{Host, Instant, Set, broken};
+use host::{Host, Instant, Set};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
@@ -131,13 +131,6 @@ impl Log {
     /// A retry of an earlier position would prove nothing, because its first attempt may have landed before
     /// the seal.
     pub fn confirm(&self) -> Gate {
-        if broken("resend-confirms")
-            && let Some(flight) = self.state.lock().flights.back()
-        {
-            return flight.gate.gate();
-        } else if broken("unconfirmed-read") && self.lag().is_zero() {
-            return Gate::decided(Durability::Durable);
-        }
         self.demand(|_| {})
     }
 
@@ -268,7 +261,6 @@ impl Log {
             let body = if bytes >= LARGE_BATCH { log.host.offload(encode).await } else { encode() };
             match log.bucket.create(&keys::position(log.writer, position), body).await {
                 Created::Ours => log.stored(position),
-                Created::Taken(_) if broken("taken-is-ours") => log.stored(position),
                 Created::Taken(_) => log.end("a successor sealed our log"),
             }
         });
@@ -285,7 +277,6 @@ impl Log {
         {
             assert!(!flight.ours, "{position:?} was written twice");
             flight.ours = true;
-            gates.extend(broken("ack-with-gap").then(|| flight.gate.clone()));
         }
         while let Some(flight) = state.flights.pop_front_if(|flight| flight.ours) {
             assert_eq!(flight.written.batch.position, state.durable_below, "the durable prefix has a gap");

@@ -12,7 +12,6 @@ use bucket::{
     Bucket,
     envelope::{self, Corrupt},
 };
-use host::broken;
 use serde::{Deserialize, Serialize};
 
 use super::segment::{Chunk, SegmentName};
@@ -54,10 +53,7 @@ pub(crate) async fn newest(bucket: &Bucket, writer: IncarnationId) -> Result<Tru
         // Between our LIST and our GET, the writer may have deleted this point, and a slow recovery may
         // have reused the key for a final point with a void seal. So we trust a final point only if a
         // second listing shows nothing newer.
-        if point.sealed_index.is_none()
-            || broken("no-second-listing")
-            || bucket.list_page(&folder, Some(&last.key), 1).await.is_empty()
-        {
+        if point.sealed_index.is_none() || bucket.list_page(&folder, Some(&last.key), 1).await.is_empty() {
             return Ok(point);
         }
     }

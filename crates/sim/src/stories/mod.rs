@@ -2,7 +2,7 @@
 //!
 //! A story fixes the order of a few requests and leaves the rest to the seed, so it outlives
 //! changes to the code that a failing seed would not. Under some seeds it goes astray, and the run
-//! is judged all the same. That it does reach its race is shown by the [variants](crate::VARIANTS).
+//! is judged all the same. That it does reach its race is shown by the deliberate mistakes.
 
 mod births;
 mod chains;
