@@ -65,6 +65,7 @@ fn forge(key: &str, body: &[u8], random: &mut SmallRng) -> Bytes {
         body.splice(ENVELOPE_HEADER.., lz4_flex::block::compress_prepend_size(&plain));
         reseal(&mut body);
     } else {
+        let key = key.trim_end_matches(".first");
         let nonce = u64::from_str_radix(&key[key.len() - 16..], 16).unwrap();
         let number = random.random_range(0..body.len().div_ceil(FRAME_BYTES));
         let (checksum, content) = body.chunks_mut(FRAME_BYTES).nth(number).unwrap().split_at_mut(8);
