@@ -42,14 +42,14 @@ impl Source {
 
 /// Notes an edit's insertions in the one source that it quotes, with `switch` in place of `BROKEN`.
 pub fn apply(edit: &str, switch: &str, sources: &mut [Source]) -> Result<()> {
-    let mut pieces = edit.split("{+");
-    let mut quoted = pieces.next().unwrap_or_default().to_owned();
-    let mut insertions = Vec::new();
-    for piece in pieces {
-        let (inserted, rest) = piece.split_once("+}").context("a {+ has no +}")?;
+    let (mut quoted, mut insertions, mut rest) = (String::new(), Vec::new(), edit);
+    while let Some((before, marked)) = rest.split_once("{+") {
+        let (inserted, after) = marked.split_once("+}").context("a {+ has no +}")?;
+        quoted += before;
         insertions.push((quoted.len(), format!(" {} ", inserted.replace("BROKEN", switch))));
-        quoted += rest;
+        rest = after;
     }
+    quoted += rest;
     let (code, offsets) = significant(&quoted);
     ensure!(!code.is_empty() && !insertions.is_empty(), "an edit must quote some code, and insert some");
 
