@@ -109,6 +109,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [A checker that knows only what clients saw](history-checker.md)
 - [Simulating the real node](simulation.md)
 - [Deliberate mistakes, and corrected tests reviewed](testing-the-tests.md)
+- [The mistakes live in a patched copy, not in the code that ships](mistakes-as-edits.md)
 - [Faults on real processes](chaos.md)
 - [Tests that passed by luck](tests-that-passed-by-luck.md)
 - [Fuzzing peers and objects through real nodes](fuzzing-peers-and-objects.md)
