@@ -29,9 +29,6 @@ use crate::{
     upload::Uploads,
 };
 
-/// Sections fetched as soon as a shard is opened: all of them up to 16 GiB.
-const EAGER_SECTIONS: usize = 128;
-
 /// One shard's snapshots, as written by the holder of one epoch.
 pub struct Archive {
     shelf: Arc<Shelf>,
@@ -128,10 +125,8 @@ impl PageStore {
         let note = manifest.note.clone();
         let contents = Contents::from(manifest);
         snapshot.cache(&contents);
-        // In one wave now, or each would add a round trip to some first transaction.
-        for &section in contents.root.sections.values().rev().take(EAGER_SECTIONS) {
-            let snapshot = snapshot.clone();
-            self.host.spawn(async move { drop(snapshot.section(&section).await) });
+        if !contents.root.objects.is_empty() {
+            self.prefetcher.enqueue(&archive.shelf);
         }
 
         let older = listed.iter().map(|(older, _)| older).filter(|older| **older < name);
@@ -165,7 +160,10 @@ impl Archive {
     fn snapshot(&self, manifest: &Manifest, bytes: usize, generation: Generation) -> Arc<Snapshot> {
         let Manifest { name, nonce, number, page_count, .. } = *manifest;
         let (shelf, bytes, superseded) = (self.shelf.clone(), bytes as u32, OnceLock::new());
-        Arc::new(Snapshot { shelf, name, nonce, number, bytes, page_count, generation, superseded })
+        let snapshot =
+            Arc::new(Snapshot { shelf, name, nonce, number, bytes, page_count, generation, superseded });
+        *self.shelf.newest.lock() = Arc::downgrade(&snapshot);
+        snapshot
     }
 
     /// Uploads what `image` changed, compacting as needed, then its manifest. `image` descends

@@ -6,10 +6,7 @@
 
 use std::{
     collections::hash_map::Entry,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, Weak, atomic::AtomicU64},
 };
 
 use host::Map;
@@ -22,6 +19,7 @@ use crate::{
     index::Index,
     manifest::{Object, ObjectNumber, Root},
     page::{PAGE_FOOTPRINT, Page, PageNumber},
+    snapshot::Snapshot,
 };
 
 /// What the table, the queues and the allocator spend on an entry and on the ghost it leaves.
@@ -79,7 +77,7 @@ pub fn memory(bytes: usize) -> Memory {
     Memory::with_options(options, BySize, FxBuildHasher, DefaultLifecycle::default())
 }
 
-/// Whether background warming would push nothing out.
+/// Whether fetching ahead would push nothing out.
 pub fn has_room(memory: &Memory) -> bool {
     (memory.weight() as f64) < memory.capacity() as f64 * (PROTECTED_SHARE - 0.1)
 }
@@ -88,8 +86,12 @@ pub fn has_room(memory: &Memory) -> bool {
 pub struct Shelf {
     pub store: Arc<PageStore>,
     pub prefix: Box<str>,
-    id: u64,
-    missed: AtomicBool,
+    pub id: u64,
+    /// How often a run has lacked a page, which is how the prefetcher tells who is busiest.
+    pub misses: AtomicU64,
+    /// What the prefetcher has set aside on the disk for this shard.
+    pub reserved_bytes: AtomicU64,
+    pub newest: Mutex<Weak<Snapshot>>,
     /// What waiting transactions have fetched, with how many hold it. It is looked at only when the
     /// cache fails, and lets a transaction make progress however small or busy the cache is.
     held: Mutex<Map<Key, (Cached, usize)>>,
@@ -97,12 +99,12 @@ pub struct Shelf {
 
 impl Shelf {
     pub fn new(store: Arc<PageStore>, prefix: &str, id: u64) -> Self {
-        Self { store, prefix: prefix.into(), id, missed: AtomicBool::new(false), held: Mutex::default() }
+        let (misses, reserved_bytes, newest, held) = Default::default();
+        Self { store, prefix: prefix.into(), id, misses, reserved_bytes, newest, held }
     }
 
-    /// True once.
-    pub fn is_first_miss(&self) -> bool {
-        !self.missed.swap(true, Ordering::Relaxed)
+    pub fn newest(&self) -> Option<Arc<Snapshot>> {
+        self.newest.lock().upgrade()
     }
 
     /// Counts as a use.
@@ -138,6 +140,12 @@ impl Shelf {
             held.entry(key).or_insert((cached, 0)).1 += 1;
         }
         Hold { shelf: self.clone(), keys }
+    }
+}
+
+impl Drop for Shelf {
+    fn drop(&mut self) {
+        self.store.prefetcher.forget(self);
     }
 }
 

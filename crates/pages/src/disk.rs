@@ -98,6 +98,14 @@ impl Disk {
         offset(self.slots.lock().by_piece.len())
     }
 
+    pub fn capacity_bytes(&self) -> Option<u64> {
+        self.file.get().map(|_| offset(self.capacity))
+    }
+
+    pub fn retain(&self, nonce: u64, piece: u32) -> bool {
+        self.slots.lock().touch((nonce, piece)).is_some()
+    }
+
     /// Whether a read is worth trying. Ranges start on a frame, and end on one or with the object.
     pub fn has(&self, nonce: u64, range: &Range<u64>) -> bool {
         let slots = self.slots.lock();

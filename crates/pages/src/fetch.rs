@@ -1,17 +1,21 @@
 //! Serving a miss: the page itself, and whatever is likely to be asked for next.
 //!
-//! Round trips in a row are what a cold shard costs, so a miss also brings the pages ahead of a
-//! scan, all of a small database, or the neighbourhood of a transaction that keeps missing. All such
-//! guesses share one allowance of memory, and a guess that fails is dropped: only the page that was
-//! needed can give an error.
+//! A lookup fetches the page that it needs and no more. A scan also gets the pages ahead of it, and a transaction
+//! that keeps missing gets their neighbourhood. All such guesses share one allowance of memory, and a guess that
+//! fails is dropped: only the page that was needed can give an error.
 
-use std::{collections::VecDeque, ops::Range, sync::mpsc::RecvTimeoutError, time::Duration};
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    sync::{atomic::Ordering::Relaxed, mpsc::RecvTimeoutError},
+    time::Duration,
+};
 
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
     Image, Miss, PageError, ReadFailure,
-    cache::{self, Cached, Hold, Key},
+    cache::{Cached, Hold, Key},
     manifest::{Place, Root},
     page::{PAGE_SIZE, Page, PageNumber},
     snapshot::Snapshot,
@@ -96,6 +100,7 @@ impl Image {
         let (base, page) = (self.0.base(), miss.page);
         let store = &base.shelf.store;
         store.count(|totals| totals.misses += 1);
+        base.shelf.misses.fetch_add(1, Relaxed);
         held.misses += 1;
 
         let (mut wanted, urgency) = self.guess(miss, held.misses);
@@ -114,9 +119,6 @@ impl Image {
             entries.push((Key::index(section.number), Cached::Section(index)));
         }
         held.add(base.shelf.hold(entries), None);
-        if wanted.is_empty() {
-            self.warm_around(page);
-        }
         // What the same request brings anyway needs no allowance, or each page might fetch it all once more.
         // A few lookups do without the rest of their frames, which would only crowd the cache.
         let mut alongside = match (root.place(page), extent) {
@@ -143,32 +145,13 @@ impl Image {
     fn guess(&self, Miss { page, mut ahead }: Miss, misses: usize) -> (Vec<PageNumber>, Urgency) {
         let base = self.0.base();
         let tuning = &base.shelf.store.tuning;
-        if base.page_count <= tuning.small_pages && base.shelf.is_first_miss() {
-            ((1..=base.page_count).collect(), Urgency::Demand)
-        } else if ahead.is_empty() && misses > PATIENT_MISSES {
+        if ahead.is_empty() && misses > PATIENT_MISSES {
             let Range { start, end } = neighbourhood(base, page);
             ((page..end).chain(start..page).collect(), Urgency::Guess)
         } else {
             ahead.truncate(tuning.read_ahead_pages);
             let urgency = if ahead.len() <= SHORT_READ_PAGES { Urgency::Demand } else { Urgency::Bulk };
             (ahead, urgency)
-        }
-    }
-
-    /// Warms in the background, as long as that pushes nothing out of the cache.
-    fn warm_around(&self, page: PageNumber) {
-        let base = self.0.base().clone();
-        let store = base.shelf.store.clone();
-        let Ok(permit) = store.warmers.clone().try_acquire_owned() else { return };
-        if cache::has_room(&store.memory) {
-            let wanted: Vec<_> =
-                neighbourhood(&base, page).filter(|&number| self.is_stored(number)).collect();
-            store.host.spawn(async move {
-                if let Ok(root) = base.root().await {
-                    let _ = base.load(&root, &wanted, Urgency::Guess).await;
-                }
-                drop(permit);
-            });
         }
     }
 

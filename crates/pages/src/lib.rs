@@ -30,6 +30,7 @@ mod image;
 mod index;
 mod manifest;
 mod page;
+mod prefetch;
 mod publish;
 mod snapshot;
 mod staging;

@@ -268,6 +268,24 @@ impl Snapshot {
         self.shelf.store.compute(size, move || pages.into_iter().map(inflate).collect()).await
     }
 
+    /// Caches those of an object's `stored` pages that still have their place in it.
+    pub async fn cache_live(&self, object: &Object, stored: Arc<Vec<Packed>>) -> Result<(), PageError> {
+        let numbers: Vec<_> = stored.iter().map(|it| it.number).filter(|&it| it <= self.page_count).collect();
+        let places = self.places(&*self.root().await?, &numbers).await?;
+        let (shelf, object) = (self.shelf.clone(), object.number);
+        let inflate = move || {
+            let live = stored
+                .iter()
+                .zip(places)
+                .filter(|(_, place)| matches!(place, Place::Frame(it, _) if *it == object));
+            for (number, page) in live.filter_map(|(packed, _)| Some((packed.number, packed.inflate()?))) {
+                shelf.insert(Key(object, number), Cached::Page(page));
+            }
+        };
+        self.shelf.store.compute(numbers.len() * PAGE_SIZE, inflate).await;
+        Ok(())
+    }
+
     pub async fn read_frames(
         &self,
         object: &Object,

@@ -24,7 +24,9 @@ use crate::{
     PageError, Tuning,
     cache::{self, Memory, Shelf},
     disk::Disk,
+    manifest::Object,
     page::PAGE_FOOTPRINT,
+    prefetch::Prefetcher,
 };
 
 /// Threads that may be reading the disk, writing it, and compressing. Each thread keeps megabytes of
@@ -34,13 +36,13 @@ const DISK_WRITERS: usize = 2;
 const COMPUTERS: usize = 6;
 /// Several bucket round trips. A read may wait this long for its turn, and as long again for the disk.
 const DISK_PATIENCE: Duration = Duration::from_millis(300);
-/// Neighbourhoods being warmed at once.
-const WARMERS: usize = 4;
 /// Bytes waiting for the disk are an eighth of the cache, within these. Beyond that, it does without.
 const LEAST_DISK_BACKLOG: usize = 16 << 20;
 const MOST_DISK_BACKLOG: usize = 64 << 20;
 /// About 100 us of compression. Less than this is not worth changing threads for.
 const OFFLOAD_BYTES: usize = 128 << 10;
+/// Up to this size, the time that a read takes is latency and not transfer.
+const SMALL_READ_BYTES: usize = 128 << 10;
 
 pub struct CacheConfig {
     pub memory_bytes: usize,
@@ -70,8 +72,10 @@ pub(crate) enum Urgency {
     Demand,
     /// A scan, a snapshot or an export is.
     Bulk,
-    /// Nobody is, so only pages that come many to a request are worth having.
+    /// A transaction may soon want them, so only pages that come many to a request are worth having.
     Guess,
+    /// Nobody is waiting.
+    Ahead,
 }
 
 pub(crate) enum Wanted {
@@ -101,7 +105,7 @@ pub struct PageStore {
     full_capacity: u64,
     /// Pages held beside the cache for scans, as permits.
     pub(crate) read_ahead: Arc<Semaphore>,
-    pub(crate) warmers: Arc<Semaphore>,
+    pub(crate) prefetcher: Prefetcher,
     disk: Option<Arc<Disk>>,
     disk_backlog: Arc<Semaphore>,
     disk_readers: Arc<Semaphore>,
@@ -136,7 +140,7 @@ impl PageStore {
             full_capacity: memory.capacity(),
             memory,
             read_ahead: Arc::new(Semaphore::new(read_ahead_pages)),
-            warmers: Arc::new(Semaphore::new(WARMERS)),
+            prefetcher: Prefetcher::new((config.memory_bytes / 8).min(MOST_DISK_BACKLOG / 2)),
             disk,
             disk_backlog: Arc::new(Semaphore::new(
                 (config.memory_bytes / 8).clamp(LEAST_DISK_BACKLOG, MOST_DISK_BACKLOG),
@@ -271,14 +275,18 @@ impl PageStore {
     ) -> Result<Bytes, PageError> {
         let bucket = self.bucket.for_class(match urgency {
             Urgency::Demand => Class::Read,
-            Urgency::Bulk => Class::Bulk,
-            Urgency::Guess => Class::Background,
+            Urgency::Bulk | Urgency::Guess => Class::Bulk,
+            Urgency::Ahead => Class::Background,
         });
+        let began = self.host.now();
         let found = match wanted {
             Wanted::Range(range) => bucket.get_range(key, range).await,
             Wanted::Whole(expected_bytes) => bucket.get_sized(key, expected_bytes).await,
         };
         let bytes = found.ok_or_else(|| PageError::Missing(key.to_owned()))?;
+        if urgency == Urgency::Demand && bytes.len() <= SMALL_READ_BYTES {
+            self.prefetcher.note_read(self.host.now() - began);
+        }
         self.count(|totals| {
             totals.bucket_reads += 1;
             totals.bucket_bytes_read += bytes.len() as u64;
@@ -296,6 +304,16 @@ impl PageStore {
             host.offload(move || disk.write(nonce, start, &bytes)).await;
             drop(permit);
         });
+    }
+
+    /// `None` without a disk that works.
+    pub(crate) fn disk_capacity(&self) -> Option<u64> {
+        self.disk.as_ref()?.capacity_bytes()
+    }
+
+    /// Whether the disk has this frame. If so, it counts as used.
+    pub(crate) fn retain_on_disk(&self, object: &Object, frame: usize) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.retain(object.nonce, frame as u32))
     }
 
     pub(crate) fn forget_on_disk(&self, nonce: u64, length: u32) {

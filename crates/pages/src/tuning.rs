@@ -25,11 +25,9 @@ pub struct Tuning {
     pub recent_extents: usize,
     /// A database larger than this spreads its objects over several key prefixes.
     pub wide_pages: u32,
-    /// A database no larger than this is fetched whole at its first miss.
-    pub small_pages: u32,
     /// The most that one miss reads ahead.
     pub read_ahead_pages: usize,
-    /// The aligned range around a miss that is warmed while the cache has room.
+    /// The aligned range around a miss that is fetched for a transaction that keeps missing.
     pub neighbourhood_pages: u32,
     /// An owner lists the bucket for orphans at its first snapshot, at this one, and then sixteen
     /// times more rarely.
@@ -49,7 +47,6 @@ impl Default for Tuning {
             section_pages: 32 << 10,
             recent_extents: 4096,
             wide_pages: 16 << 10,
-            small_pages: 512,
             read_ahead_pages: 2048,
             neighbourhood_pages: 1024,
             sweep_snapshots: 16,
@@ -71,7 +68,6 @@ impl Tuning {
             section_pages: 4,
             recent_extents: 3,
             wide_pages: 8,
-            small_pages: 4,
             read_ahead_pages: 8,
             neighbourhood_pages: 4,
             sweep_snapshots: 2,

@@ -14,7 +14,7 @@ use std::{
 use account::{Account, Refusal, Terms};
 use common::{Cost, PREFIX, ROUND_TRIP, World, exported, rows, table};
 use host::Host;
-use pages::{Connection, Held, OnMiss, PAGE_SIZE, PageError, ReadFailure, Tuning};
+use pages::{CacheConfig, Connection, Held, OnMiss, PAGE_SIZE, PageError, ReadFailure, Tuning};
 
 const MIB: usize = 1 << 20;
 
@@ -50,9 +50,10 @@ async fn a_small_database_is_one_put_to_publish_and_one_get_to_read() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_megabyte_comes_whole_at_its_first_miss() {
+async fn a_first_answer_fetches_only_what_it_needs() {
     let world = loaded(6000, Tuning::default()).await;
-    let read = async { world.open(&world.node(64 * MIB), 2).await?.ask("PRAGMA integrity_check").await };
+    let read =
+        async { world.open(&world.node(64 * MIB), 2).await?.ask("SELECT k FROM t WHERE id = 77").await };
     assert_eq!(cost_of(&world, read).await.get, 2);
 }
 
@@ -88,7 +89,7 @@ async fn a_cold_shard_appends_without_a_miss_and_looks_up_with_one() {
 
 #[tokio::test(start_paused = true)]
 async fn scans_read_ahead_in_either_direction_and_through_an_index() {
-    // Without warming, so that only read-ahead can help. The table has 10,000 pages, the index 700.
+    // Without neighbourhoods, so that only read-ahead can help. The table has 10,000 pages, the index 700.
     let world = loaded(200_000, Tuning { neighbourhood_pages: 1, ..Tuning::default() }).await;
     for (scan, most) in [
         ("SELECT count(v) FROM t", 15),
@@ -112,12 +113,27 @@ async fn transactions_that_miss_the_same_page_share_one_get() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cache_with_room_is_warmed_around_a_miss() {
-    let world = loaded(20_000, Tuning::default()).await;
-    let owner = world.open(&world.node(64 * MIB), 2).await.unwrap();
-    owner.ask("SELECT k FROM t WHERE id = 777").await.unwrap();
-    world.host.sleep(2 * ROUND_TRIP).await;
-    assert_eq!(cost_of(&world, owner.ask("SELECT k FROM t WHERE id = 12345")).await.get, 0);
+async fn the_rest_is_fetched_ahead_once_the_link_is_idle() {
+    let (world, folder) = (loaded(20_000, Tuning::default()).await, tempfile::tempdir().unwrap());
+    for (memory_bytes, disk) in [(64 * MIB, None), (MIB, Some((folder.path().into(), 1 << 30)))] {
+        let owner = world.open(&world.node_with(CacheConfig { memory_bytes, disk }), 2).await.unwrap();
+        assert_eq!(world.cost(world.host.sleep(2 * ROUND_TRIP)).await.1.get, 0);
+        world.host.sleep(Duration::from_secs(5)).await;
+        assert_eq!(cost_of(&world, owner.ask("SELECT count(v) FROM t")).await.get, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_fetched_ahead_while_transactions_queue_for_the_link() {
+    let world = World::on(World::new(1, Tuning::default()).host, 4 * ROUND_TRIP, Tuning::default());
+    world.load(0, 100_000).await;
+    let owner = world.open(&world.node(256 * MIB), 2).await.unwrap();
+    let lookups = async {
+        for id in 1..=50 {
+            owner.ask(&format!("SELECT k FROM t WHERE id = {id} * 1900")).await.unwrap();
+        }
+    };
+    assert_eq!(world.cost(lookups).await.1.get, 50);
 }
 
 #[tokio::test(start_paused = true)]
