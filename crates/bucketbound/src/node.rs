@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, ensure};
 use bucket::Bucket;
 use host::{Host, Tcp, units};
-use node::{ClusterKey, Config, Node, SecureNetwork, Tuning};
+use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Tuning};
 use tokio::net::TcpListener;
 
 use crate::{
@@ -39,7 +39,7 @@ pub struct Args {
     /// Where to serve /metrics, /health and /ready [default: nowhere]
     #[arg(long, env = "BUCKETBOUND_HTTP_LISTEN", value_name = "ADDR")]
     http_listen: Option<String>,
-    /// A folder for cached pages. Losing it costs only time [default: no disk cache]
+    /// A folder for cached pages and the node's id. Losing it costs only time [default: no disk cache]
     #[arg(long, env = "BUCKETBOUND_CACHE_DIR", value_name = "DIR")]
     cache_dir: Option<PathBuf>,
     /// The most that the cache folder holds
@@ -128,8 +128,10 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
 
     let bucket = args.location.open(&host)?.with_resends(!args.no_resends);
     let key = adopt(&bucket).await.context("refusing this bucket")?;
+    let advertise = args.advertise.unwrap_or_else(|| peers.address().to_string());
     let config = Config {
-        advertise: args.advertise.unwrap_or_else(|| peers.address().to_string()),
+        id: node_id(args.cache_dir.as_deref(), &advertise),
+        advertise,
         memory_bytes: args.memory as usize,
         disk_cache: args.cache_dir.map(|dir| (dir, args.cache_size)),
         front: front::Config {
@@ -146,6 +148,23 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     let clients = socket.listen(4096).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!(address = %clients.local_addr()?, "accepting clients");
     Ok((node, clients))
+}
+
+/// The id is kept with the cache, so that a disk's databases follow it to a new address. Like the rest of
+/// the folder, the file may be lost or damaged at no cost but time.
+fn node_id(cache_dir: Option<&Path>, address: &str) -> NodeId {
+    let Some(dir) = cache_dir else { return NodeId::of_address(address) };
+    let file = dir.join("node-id");
+    let kept = std::fs::read_to_string(&file).ok().and_then(|text| NodeId::parse(text.trim()));
+    kept.unwrap_or_else(|| {
+        let id = NodeId::of_address(address);
+        if let Err(error) =
+            std::fs::create_dir_all(dir).and_then(|()| std::fs::write(&file, format!("{id}\n")))
+        {
+            tracing::warn!(%error, file = %file.display(), "cannot keep the node's id");
+        }
+        id
+    })
 }
 
 /// Clients must not be able to take the files that peers, the bucket and the cache need.

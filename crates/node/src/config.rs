@@ -2,14 +2,24 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use protocol::{Location, NodeId};
+
 #[derive(Clone)]
 pub struct Config {
+    /// What shards are placed by. It should stay the same for as long as the caches do.
+    pub id: NodeId,
     /// Where peers reach us.
     pub advertise: String,
     pub memory_bytes: usize,
     pub disk_cache: Option<(PathBuf, u64)>,
     pub front: front::Config,
     pub tuning: Tuning,
+}
+
+impl Config {
+    pub(crate) fn location(&self) -> Location {
+        Location { node: self.id, address: self.advertise.as_str().into() }
+    }
 }
 
 /// When things are done. No setting here can change an answer.

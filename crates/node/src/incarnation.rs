@@ -78,8 +78,7 @@ impl Incarnation {
         let (host, bucket) = (shared.host.scope(), shared.bucket.clone());
         let me = IncarnationId(host.random());
         let log = Log::start(&host, &bucket, me, &shared.config.tuning.protocol);
-        let members =
-            Members::join(&host, &bucket, &log, shared.config.advertise.as_str().into(), cordoned).await;
+        let members = Members::join(&host, &bucket, &log, shared.config.location(), cordoned).await;
         let decisions = Decisions::new(&host, &bucket);
         let cx = Context { shared: shared.clone(), host, bucket, me, log, members, decisions };
         let incarnation = Arc::new_cyclic(|this| Self::assemble(&cx, this));

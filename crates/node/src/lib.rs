@@ -45,6 +45,7 @@ pub use admin::{
 };
 pub use config::{Config, Tuning};
 pub use gateway::client::Client;
+pub use protocol::NodeId;
 pub use rpc::{
     secure::{ClusterKey, SecureNetwork},
     status::{Doubt, NodeStatus, ShardStatus},

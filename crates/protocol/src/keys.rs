@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster/format, cluster/key           written once, by the first node
-//! nodes/<incarnation>-at-<address>      heartbeat; also -cordoned and -gone
+//! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -cordoned and -gone
 //! <hash>/db/<shard>/image/...           snapshots (written by the page store)
 //! <hash>/db/<shard>/lease/<epoch>       newest first
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)

@@ -28,6 +28,28 @@ impl fmt::Debug for IncarnationId {
     }
 }
 
+/// Identifies a node across its incarnations and restarts. Shards are placed by it, so that they return to
+/// the caches that hold them. It is only a hint: nothing goes wrong if it changes, or if two nodes share one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+impl NodeId {
+    pub fn parse(text: &str) -> Option<Self> {
+        u64::from_str_radix(text, 16).ok().map(Self)
+    }
+
+    /// The id of a node that has none on its disk. It then takes the place of whichever node had that address.
+    pub fn of_address(address: &str) -> Self {
+        Self(xxh3_64(address.as_bytes()))
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
 /// Identifies a shard by its database's name. Dropping a database and creating it again continues the same
 /// shard's history.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use lab::{
     client::{Connection, Failure, Login, Style},
     history::{Action, Connect, Outcome, Plan, Row, Table, Workload, database_name},
 };
-use node::{Config, Node, NodeStatus};
+use node::{Config, Node, NodeId, NodeStatus};
 use pages::{CacheConfig, PageStore};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, oneshot};
@@ -133,7 +133,9 @@ impl Cluster {
         let caches = CacheConfig { memory_bytes: setup.cache_bytes, disk: None };
         let pages = PageStore::with_tuning(host.clone(), bucket.clone(), caches, setup.pages);
         let (front, tuning) = (front::Config::default(), setup.node.clone());
-        let config = Config { advertise, memory_bytes: setup.memory_bytes, disk_cache: None, front, tuning };
+        let id = NodeId(self.dice.bits());
+        let config =
+            Config { id, advertise, memory_bytes: setup.memory_bytes, disk_cache: None, front, tuning };
 
         let joined = Arc::<SetOnce<_>>::default();
         self.machines.lock()[node] = Some(Started { process, node: joined.clone() });

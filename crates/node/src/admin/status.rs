@@ -42,6 +42,7 @@ impl Incarnation {
         busiest.sort_by(|a, b| b.transactions_per_second.total_cmp(&a.transactions_per_second));
         busiest.truncate(most_shards);
         NodeStatus {
+            id: self.shared.config.id.to_string(),
             incarnation: self.me.to_string(),
             address: self.shared.config.advertise.clone(),
             trouble: self.trouble(),

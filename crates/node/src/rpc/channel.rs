@@ -5,7 +5,7 @@
 //! transaction is about to wait for the log's batch window anyway, so on a busy link it waits a
 //! fraction of that for others to share the cost.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
 use front::UNCOUNTED_BYTES;
@@ -36,7 +36,7 @@ const TRICKLE: usize = 256;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Card {
     pub node: IncarnationId,
-    pub address: Arc<str>,
+    pub location: protocol::Location,
     pub cordoned: bool,
 }
 

@@ -148,7 +148,7 @@ impl Peers {
 
     pub(super) fn card(&self) -> Card {
         let cordoned = self.members.roster().is_cordoned(self.me);
-        Card { node: self.me, address: self.shared.config.advertise.as_str().into(), cordoned }
+        Card { node: self.me, location: self.shared.config.location(), cordoned }
     }
 
     /// Says whether we want shards, in the bucket and, sooner, to each peer.

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
+    pub id: String,
     pub incarnation: String,
     pub address: String,
     /// Why it is refusing work, if it is.

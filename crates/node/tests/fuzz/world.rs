@@ -154,6 +154,7 @@ impl World {
         let caches = CacheConfig { memory_bytes: 8 << 20, disk: None };
         let pages = PageStore::with_tuning(host.clone(), bucket.clone(), caches, pages::Tuning::tiny());
         let config = Config {
+            id: node::NodeId::of_address(address),
             advertise: address.into(),
             memory_bytes: 64 << 20,
             disk_cache: None,

@@ -12,11 +12,11 @@ use tokio::sync::Notify;
 
 use super::{
     heartbeat::{self, Beat},
-    roster::{Member, Roster},
+    roster::{Location, Member, Roster},
 };
 use crate::{
     keys,
-    names::IncarnationId,
+    names::{IncarnationId, NodeId},
     wal::{Durability, Log},
 };
 
@@ -65,7 +65,7 @@ pub struct Members {
     host: Host,
     bucket: Bucket,
     log: Arc<Log>,
-    address: Arc<str>,
+    location: Location,
     state: Mutex<State>,
     roster: RwLock<Arc<Roster>>,
     /// The number of the last completed listing. The lock is held while listing, so concurrent callers
@@ -81,14 +81,14 @@ impl Members {
         host: &Host,
         bucket: &Bucket,
         log: &Arc<Log>,
-        address: Arc<str>,
+        location: Location,
         cordoned: bool,
     ) -> Arc<Self> {
         let members = Arc::new(Self {
             host: host.clone(),
             bucket: bucket.for_class(Class::Heartbeat),
             log: log.clone(),
-            address,
+            location,
             state: Mutex::default(),
             roster: RwLock::default(),
             listing: tokio::sync::Mutex::new(0),
@@ -111,7 +111,7 @@ impl Members {
         marks
             .into_iter()
             .filter(|(_, marks)| !marks.gone)
-            .filter_map(|(node, marks)| Some((node, marks.beat?.0)))
+            .filter_map(|(node, marks)| Some((node, marks.beat?.0.address)))
             .collect()
     }
 
@@ -140,9 +140,10 @@ impl Members {
     }
 
     /// Records what a peer has told us about itself, which reaches us sooner than a listing would.
-    pub fn meet(&self, node: IncarnationId, address: Arc<str>, cordoned: bool) {
+    pub fn meet(&self, node: IncarnationId, location: Location, cordoned: bool) {
         let mut state = self.state.lock();
-        let member = Member { address, cordoned, beat_at: self.host.now() };
+        let member =
+            Member { node: location.node, address: location.address, cordoned, beat_at: self.host.now() };
         let met_at = state.listings_begun;
         let watched = state.watched.entry(node).or_insert_with(|| Watched::new(member, met_at));
         (watched.member.cordoned, watched.met_at) = (cordoned, met_at);
@@ -179,7 +180,7 @@ impl Members {
     }
 
     pub async fn cordon(&self, cordoned: bool) {
-        self.meet(self.log.writer(), self.address.clone(), cordoned);
+        self.meet(self.log.writer(), self.location.clone(), cordoned);
         self.publish_cordon(cordoned).await;
     }
 
@@ -193,7 +194,8 @@ impl Members {
 
     async fn beat(&self) {
         let sent_at = self.host.now();
-        let key = mark(self.log.writer(), &format!("at-{}", keys::escape(&self.address)));
+        let Location { node, address } = &self.location;
+        let key = mark(self.log.writer(), &format!("at-{node}-{}", keys::escape(address)));
         let body = heartbeat::body(self.state.lock().beats, self.host.random());
         self.bucket.put(&key, body).await;
         let mut state = self.state.lock();
@@ -271,8 +273,13 @@ impl Members {
         state.watched.retain(|node, watched| seen.contains_key(node) || watched.met_at >= listing);
         let mut cordon_to_publish = None;
         for (node, marks) in seen {
-            let (address, beat) = marks.beat.unwrap_or_default();
-            let member = Member { address, cordoned: marks.cordoned, beat_at: now };
+            let (location, beat) = marks.beat.unwrap_or_default();
+            let member = Member {
+                node: location.node,
+                address: location.address,
+                cordoned: marks.cordoned,
+                beat_at: now,
+            };
             let watched = state.watched.entry(node).or_insert_with(|| Watched::new(member, 0));
             watched.announced = marks.gone;
             if node == me {
@@ -321,10 +328,15 @@ fn mark(node: IncarnationId, kind: &str) -> String {
 /// What a listing shows of one node.
 #[derive(Default)]
 struct Marks {
-    /// The node's address and its heartbeat.
-    beat: Option<(Arc<str>, Beat)>,
+    /// The node's location and its heartbeat.
+    beat: Option<(Location, Beat)>,
     cordoned: bool,
     gone: bool,
+}
+
+fn parse_location(text: &str) -> Option<Location> {
+    let (node, address) = text.split_once('-')?;
+    Some(Location { node: NodeId::parse(node)?, address: keys::unescape(address)?.into() })
 }
 
 fn read_marks(listed: Vec<Listed>) -> BTreeMap<IncarnationId, Marks> {
@@ -334,8 +346,8 @@ fn read_marks(listed: Vec<Listed>) -> BTreeMap<IncarnationId, Marks> {
         let Some(marks) = IncarnationId::parse(node).map(|node| seen.entry(node).or_default()) else {
             continue;
         };
-        match kind.strip_prefix("at-").and_then(keys::unescape) {
-            Some(address) => marks.beat = Some((address.into(), Beat { etag, size })),
+        match kind.strip_prefix("at-").and_then(parse_location) {
+            Some(location) => marks.beat = Some((location, Beat { etag, size })),
             None if kind == "cordoned" => marks.cordoned = true,
             None if kind == "gone" => marks.gone = true,
             None => {}

@@ -21,4 +21,4 @@ mod members;
 mod roster;
 
 pub use members::Members;
-pub use roster::{Member, Roster};
+pub use roster::{Location, Member, Roster};

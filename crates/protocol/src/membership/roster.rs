@@ -5,11 +5,20 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use host::Instant;
+use serde::{Deserialize, Serialize};
 
-use crate::names::{IncarnationId, ShardId};
+use crate::names::{IncarnationId, NodeId, ShardId};
+
+/// Where an incarnation runs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Location {
+    pub node: NodeId,
+    pub address: Arc<str>,
+}
 
 #[derive(Clone, Debug)]
 pub struct Member {
+    pub node: NodeId,
     pub address: Arc<str>,
     /// Whether the node is shutting down, or is cut off from its peers. It keeps the shards that it holds,
     /// and is given no new work.
@@ -48,13 +57,44 @@ impl Roster {
     }
 
     /// Rendezvous hashing: picks the candidate with the highest weight for `subject`. When a node joins or
-    /// leaves, only that node's share of the subjects moves.
+    /// leaves, only that node's share of the subjects moves. Nodes that have the same id, as those started
+    /// from copies of one disk do, divide that id's share by their incarnations.
     fn rendezvous(&self, subject: u64, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
-        let weight = |node: &IncarnationId| {
-            let product = u128::from(node.0 ^ subject) * 0x9e37_79b9_7f4a_7c15;
+        let weight = |id: u64| {
+            let product = u128::from(id ^ subject) * 0x9e37_79b9_7f4a_7c15;
             ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9)
         };
         let candidates = self.live.iter().filter(|(node, member)| !member.cordoned && eligible(**node));
-        candidates.map(|(&node, _)| node).max_by_key(weight)
+        candidates.max_by_key(|(it, member)| (weight(member.node.0), weight(it.0))).map(|(&it, _)| it)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn homes(members: &[(u64, &str)]) -> Vec<u64> {
+        let member = |&(incarnation, address): &(u64, &str)| {
+            let node = NodeId::of_address(address);
+            let member =
+                Member { node, address: address.into(), cordoned: false, beat_at: Instant::default() };
+            (IncarnationId(NodeId::of_address(&incarnation.to_string()).0 << 8 | incarnation), member)
+        };
+        let roster = Roster { live: members.iter().map(member).collect(), ..Roster::default() };
+        let home = |number| roster.home(&ShardId(format!("m{number}").into()), |_| true).unwrap().0 & 0xff;
+        (0..900).map(home).collect()
+    }
+
+    #[test]
+    fn a_restarted_node_is_home_to_the_same_shards() {
+        let (before, after) =
+            (homes(&[(1, "a"), (2, "b"), (3, "c")]), homes(&[(11, "a"), (12, "b"), (13, "c")]));
+        assert!(before.iter().zip(after).all(|(before, after)| before + 10 == after));
+    }
+
+    #[test]
+    fn nodes_with_one_id_share_the_shards() {
+        let homes = homes(&[(1, "a"), (2, "a"), (3, "a")]);
+        assert!((1..=3).all(|node| homes.iter().filter(|&&home| home == node).count() > 200));
     }
 }

@@ -253,8 +253,11 @@ impl Cluster {
     }
 
     fn first_in_line(&self, choose: impl FnOnce(&Roster) -> Option<IncarnationId>) -> Step<usize> {
-        let member = Member { address: "".into(), cordoned: false, beat_at: self.world.now() };
-        let live = self.machines().filter_map(|node| Some((self.life_of(node)?, member.clone()))).collect();
+        let member = |machine| {
+            let node = node::NodeId::parse(&self.status(machine)?.id)?;
+            Some(Member { node, address: "".into(), cordoned: false, beat_at: self.world.now() })
+        };
+        let live = self.machines().filter_map(|node| Some((self.life_of(node)?, member(node)?))).collect();
         let first = choose(&Roster { live, ..Roster::default() }).ok_or(Halt::Astray)?;
         self.machines().find(|&node| self.life_of(node) == Some(first)).ok_or(Halt::Astray)
     }
