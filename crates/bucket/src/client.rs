@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use crate::{
     Allowance, Class, Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Report, Store,
     flow::{self, Request, Scheduler, Verb},
+    stall::Outstanding,
 };
 
 /// Each key counts against its prefix's 3,500 writes a second, which commits need too. A hundred
@@ -32,6 +33,7 @@ pub struct Bucket {
     pub(crate) host: Host,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) scheduler: Arc<Scheduler>,
+    pub(crate) outstanding: Arc<Mutex<Outstanding>>,
     shared: Arc<Shared>,
     class: Class,
     rank: u64,
@@ -47,7 +49,8 @@ struct Shared {
 impl Bucket {
     pub fn new(host: Host, store: Arc<dyn Store>) -> Self {
         let scheduler = Scheduler::new(host.clone());
-        Self { host, store, scheduler, shared: Arc::default(), class: Class::Read, rank: u64::MAX }
+        let (outstanding, shared) = Default::default();
+        Self { host, store, scheduler, outstanding, shared, class: Class::Read, rank: u64::MAX }
     }
 
     /// Turns hedging on or off. Without it, a request is sent again only when it fails or is silent for a second.
@@ -102,7 +105,7 @@ impl Bucket {
 
     /// Sends the same bytes until the key is occupied, by us or by someone else.
     pub async fn create(&self, key: &str, body: Bytes) -> Created {
-        let (request, mut conflicts) = (self.request(Verb::Put, body.len(), 0), 0);
+        let (request, mut conflicts) = (self.request(Verb::Create, body.len(), 0), 0);
         while let Some(found) = self.create_or_read(key, request, &body).await {
             // We may have collided with our own earlier attempt, or with a write that then failed.
             match found {
@@ -175,11 +178,6 @@ impl Bucket {
     /// Whether reads and writes are getting through, however slowly.
     pub fn is_answering(&self) -> bool {
         self.silence() < 1.0
-    }
-
-    /// Whether small requests in general are taking several times as long as they should.
-    pub fn is_queueing(&self) -> bool {
-        self.scheduler.state().timing.is_queueing()
     }
 
     pub fn counts(&self) -> Counts {

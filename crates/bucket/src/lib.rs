@@ -15,6 +15,7 @@ mod probe;
 mod rehearsal;
 mod retry;
 mod s3;
+mod stall;
 mod striped;
 
 use std::ops::Range;
@@ -28,6 +29,7 @@ pub use latency::Latency;
 pub use memory::MemoryStore;
 pub use rehearsal::Rehearsal;
 pub use s3::S3Store;
+pub use stall::{NARROWEST_LINK, Trial, Unanswered};
 pub use striped::Striped;
 
 /// The most keys that S3 lists, or deletes, in one request.

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::{
     Bucket, Fault, Listed, Reply,
     flow::{self, Connection, Permit, Request, RetryReason, Sent, Slot},
+    stall::Awaited,
 };
 
 /// Attempts at one request that may be in flight together.
@@ -89,12 +90,13 @@ impl Bucket {
         send: impl Fn() -> Reply<T>,
     ) -> (T, Vec<Attempt<T>>) {
         let (slot, mut attempts, mut failures) = (Mutex::new(None), Vec::<Attempt<T>>::new(), 0);
-        let mut next = self.scheduler.acquire(request, true).boxed();
+        let (mut next, mut awaited) = (self.scheduler.acquire(request, true).boxed(), None);
         loop {
             let (Attempt { sent, .. }, reply) = tokio::select! {
                 biased;
                 ended = first_to_end(&mut attempts) => ended,
                 Permit { sent, connection, slot: granted } = &mut next => {
+                    awaited = awaited.or_else(|| self.await_answer(key, &request));
                     if granted.is_some() {
                         *slot.lock() = granted;
                     }
@@ -119,6 +121,7 @@ impl Bucket {
                 Err(fault) => {
                     self.scheduler.state().failed(&request, &fault, failures == 0, self.host.now());
                     self.note_fault(key, fault);
+                    awaited.iter().for_each(Awaited::note_failure);
                     let pause = self.host.sleep(self.host.jitter(flow::backoff(failures)));
                     let retry = self.next_attempt(request, RetryReason::Failure, sent, attempts.len(), &slot);
                     next = pause.then(|()| retry).boxed();

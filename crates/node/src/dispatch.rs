@@ -56,6 +56,7 @@ impl Handler for Incarnation {
             }
             Notice::Decided(txn, decision) => self.decisions.learn(txn, decision),
             Notice::Propose(proposal) => self.sequencing.sequencer.propose(proposal),
+            Notice::Stalled(stall) => self.host.duty(self.watchdog.clone().judge(*stall)),
         }
     }
 

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use bucket::Bucket;
+use bucket::NARROWEST_LINK;
 use front::Cancel;
 use host::Host;
 use protocol::{Log, Members};
@@ -21,20 +21,12 @@ use crate::{
     shared::Context,
 };
 
-/// With the log this far behind, new work is refused at once rather than left to time out.
-pub const LOG_STUCK: Duration = Duration::from_secs(2);
-
 /// How long an answer waits for the bucket or a decision: well past the time it takes to force one.
 const ANSWER_DEADLINE: Duration = Duration::from_secs(5);
-
-/// Uploads are awaited for this many of the bucket's longest silences, which is 5 s on an idle link, and as
-/// long again for each 256 KiB that the node has to send.
-const SILENCES: u32 = 10;
 
 /// Judges whether the incarnation can work, and bounds every wait for the bucket.
 pub struct Health {
     host: Host,
-    bucket: Bucket,
     log: Arc<Log>,
     members: Arc<Members>,
     /// The bytes of large changes that are being uploaded.
@@ -45,18 +37,18 @@ impl Health {
     pub fn new(cx: &Context) -> Arc<Self> {
         Arc::new(Self {
             host: cx.host.clone(),
-            bucket: cx.bucket.clone(),
             log: cx.log.clone(),
             members: cx.members.clone(),
             staging_bytes: AtomicUsize::default(),
         })
     }
 
-    /// Fails if new work would be in vain, because we have lost our lease or our log is stuck.
+    /// Fails if new work would be in vain, because we have lost our lease or our log is so far behind that
+    /// no answer would be in time. A log that is merely slow serves slowly.
     pub fn check(&self) -> Result<(), Cause> {
         if self.host.is_stopped() || !self.members.lease_is_running() {
             Err(Cause::Fenced)
-        } else if self.log.lag() > LOG_STUCK {
+        } else if self.log.lag() > ANSWER_DEADLINE {
             Err(Cause::BucketSlow)
         } else {
             Ok(())
@@ -85,53 +77,30 @@ impl Health {
         }
     }
 
-    /// Waits for the bucket's word, but not for ever and not beyond this this.
-    #[track_caller]
-    pub fn within_deadline<T>(
-        &self,
-        wait: impl Future<Output = T>,
-    ) -> impl Future<Output = Result<T, Cause>> {
-        let here = host::waiting_here();
-        async move {
-            tokio::select! {
-                biased;
-                done = wait => Ok(done),
-                () = self.host.stopped() => Err(Cause::Fenced),
-                () = self.patience() => Err(Cause::BucketSlow),
-                never = here => match never {},
-            }
+    /// Waits for the bucket's word, but not for ever and not beyond this incarnation.
+    pub async fn within_deadline<T>(&self, wait: impl Future<Output = T>) -> Result<T, Cause> {
+        tokio::select! {
+            biased;
+            done = self.host.timeout(ANSWER_DEADLINE, wait) => done.ok_or(Cause::BucketSlow),
+            () = self.host.stopped() => Err(Cause::Fenced),
         }
     }
 
-    /// Ends sooner if our own log is stuck, since then we are probably cut off from the bucket.
-    async fn patience(&self) {
-        let deadline = self.host.now() + ANSWER_DEADLINE;
-        self.host.sleep(LOG_STUCK).await;
-        while self.host.now() < deadline && self.log.lag() < LOG_STUCK {
-            self.host.sleep(LOG_STUCK / 8).await;
-        }
-    }
-
-    /// Waits for uploads that have been counted, for as long as they could take on the link as it is.
+    /// Waits for uploads that have been counted. If they are stuck and the fault is ours, we are replaced
+    /// before this gives up.
     pub async fn await_uploads(&self, uploads: impl Future<Output = ()>) -> Result<(), Cause> {
-        let (began, mut longest_wait) = (self.host.now(), Duration::ZERO);
         let uploads = pin!(uploads);
-        let mut uploads = pin!(host::excused(uploads));
-        while self.host.timeout(LOG_STUCK / 8, &mut uploads).await.is_none() {
-            let patience = self.bucket.patience() * SILENCES;
-            // A crowded link makes the log lag too, and that alone is no reason to put a load in doubt.
-            match self.check() {
-                Err(Cause::BucketSlow) if self.log.lag() < patience => {}
-                health => health?,
-            }
-            // Those that began after ours share the link with it too.
-            let bytes = self.staging_bytes.load(Relaxed);
-            longest_wait = longest_wait.max(patience * (1 + (bytes >> 18) as u32));
-            if self.host.now() - began > longest_wait {
-                tracing::warn!(bytes, "gave up waiting for an upload");
-                return Err(Cause::BucketSlow);
+        let (began, mut uploads, mut most_bytes) = (self.host.now(), pin!(host::excused(uploads)), 0);
+        loop {
+            // Uploads that began after ours share the link with it too.
+            most_bytes = self.staging_bytes.load(Relaxed).max(most_bytes);
+            // Giving up puts a load in doubt, so there is ample room for other nodes' share and for retries.
+            let longest =
+                4 * ANSWER_DEADLINE + 10 * Duration::from_secs_f64(most_bytes as f64 / NARROWEST_LINK);
+            match self.within_deadline(&mut uploads).await {
+                Err(Cause::BucketSlow) if self.host.now() - began < longest => {}
+                ended => return ended,
             }
         }
-        Ok(())
     }
 }

@@ -22,10 +22,15 @@ use crate::{
         isolation::{CUT_OFF, Isolation},
         recovery::Recovery,
         routes::Router,
+        watchdog::Watchdog,
     },
     health::Health,
     proof::Prover,
-    rpc::{message::Notice, peers::Peers, server::Server},
+    rpc::{
+        message::{Notice, Stall},
+        peers::Peers,
+        server::Server,
+    },
     shard::{
         backpressure::Backpressure, open::Shards, pins::Pins, placement::Placement, run::Runner,
         snapshots::Snapshotter, turns::Turns, uploads::Uploads, write::Writer,
@@ -54,6 +59,7 @@ pub struct Incarnation {
     pub health: Arc<Health>,
     pub prover: Arc<Prover>,
     pub peers: Arc<Peers>,
+    pub watchdog: Arc<Watchdog>,
     pub router: Arc<Router>,
     pub recovery: Arc<Recovery>,
     pub cleanup: Arc<Cleanup>,
@@ -72,17 +78,24 @@ pub struct Incarnation {
     pub views: Arc<Views>,
 }
 
+/// Why the last incarnation ended. The next one stays cordoned until that trouble is over.
+#[derive(Default)]
+struct Handicap {
+    is_cut_off: bool,
+    stall: Option<Stall>,
+}
+
 impl Incarnation {
-    /// If it begins `cordoned`, it takes no shards until it has reached its peers.
-    async fn begin(shared: &Arc<Shared>, cordoned: bool) -> Arc<Self> {
+    async fn begin(shared: &Arc<Shared>, handicap: Handicap) -> Arc<Self> {
         let (host, bucket) = (shared.host.scope(), shared.bucket.clone());
         let me = IncarnationId(host.random());
         let log = Log::start(&host, &bucket, me, &shared.config.tuning.protocol);
+        let cordoned = handicap.is_cut_off || handicap.stall.is_some();
         let members = Members::join(&host, &bucket, &log, shared.config.location(), cordoned).await;
         let decisions = Decisions::new(&host, &bucket);
         let cx = Context { shared: shared.clone(), host, bucket, me, log, members, decisions };
         let incarnation = Arc::new_cyclic(|this| Self::assemble(&cx, this));
-        incarnation.start_tasks(&cx);
+        incarnation.start_tasks(&cx, handicap);
         incarnation.peers.greet_peers().await;
         tracing::info!(incarnation = %me, address = shared.config.advertise, "joined the cluster");
         incarnation
@@ -94,9 +107,9 @@ impl Incarnation {
         let health = Health::new(cx);
         let prover = Prover::new(cx, &health);
         let peers = Peers::new(cx, this.clone());
+        let watchdog = Watchdog::new(cx, &peers);
         let router = Router::new(cx, &peers);
-        let recovery =
-            Recovery::new(cx, &health, &prover, &peers, LogRecovery::new(host, bucket, cx.me, &resolver));
+        let recovery = Recovery::new(cx, &health, &peers, LogRecovery::new(host, bucket, cx.me, &resolver));
         let cleanup = Cleanup::new(cx, &router, &recovery);
         let turns = Turns::new(cx, &health);
         let pins = Pins::new(cx);
@@ -140,6 +153,7 @@ impl Incarnation {
             health,
             prover,
             peers,
+            watchdog,
             router,
             recovery,
             cleanup,
@@ -159,18 +173,18 @@ impl Incarnation {
         }
     }
 
-    fn start_tasks(self: &Arc<Self>, cx: &Context) {
+    fn start_tasks(self: &Arc<Self>, cx: &Context, handicap: Handicap) {
         let host = &self.host;
         host.duty(self.resolver.clone().resolve_late(PeerSequencers(self.sequencing.clone())));
         host.duty(Server::new(cx, &self.peers, self.clone()).accept_peers());
         host.duty(self.peers.clone().watch_links());
         host.duty(self.clone().follow_roster());
-        host.duty(Isolation::new(cx, &self.peers).watch_isolation());
+        host.duty(Isolation::new(cx, &self.peers).watch_isolation(handicap.is_cut_off));
+        host.duty(self.watchdog.clone().run(handicap.stall));
         host.duty(self.snapshotter.clone().keep_snapshots());
         host.duty(self.backpressure.clone().serve_writers());
         host.duty(self.clone().sweep());
         host.duty(self.snapshotter.clone().lend_cache());
-        host.duty(self.recovery.clone().sound_bucket());
         host.duty(self.placement.clone().balance());
         host.duty(self.admission.clone().serve_queues(host.clone()));
     }
@@ -229,7 +243,7 @@ pub struct Incarnations {
 
 impl Incarnations {
     pub async fn start(shared: &Arc<Shared>) -> Arc<Self> {
-        let current = RwLock::new(Incarnation::begin(shared, false).await);
+        let current = RwLock::new(Incarnation::begin(shared, Handicap::default()).await);
         let incarnations = Arc::new(Self { shared: shared.clone(), current });
         shared.host.duty(incarnations.clone().reincarnate());
         incarnations
@@ -249,13 +263,14 @@ impl Incarnations {
             self.shared.metrics.fences.get_or_create(&[("cause", cause)]).inc();
             old.stop();
             // A node that is cut off could only refuse its clients, and a pool keeps any connection that answers.
-            let cordoned = cause == CUT_OFF;
-            if cordoned {
+            let is_cut_off = cause == CUT_OFF;
+            if is_cut_off {
                 self.shared.front.turn_away()
             } else {
                 self.shared.front.reopen()
             }
-            let (next, ()) = tokio::join!(biased; Incarnation::begin(&self.shared, cordoned), old.members.announce_gone(old.me));
+            let handicap = Handicap { is_cut_off, stall: old.watchdog.stall().filter(|_| !is_cut_off) };
+            let (next, ()) = tokio::join!(biased; Incarnation::begin(&self.shared, handicap), old.members.announce_gone(old.me));
             *self.current.write() = next;
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster/format, cluster/key           written once, by the first node
-//! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -cordoned and -gone
+//! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
 //! <hash>/db/<shard>/image/...           snapshots (written by the page store)
 //! <hash>/db/<shard>/lease/<epoch>       newest first
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
@@ -10,7 +10,7 @@
 //! <hash>/truncation/<incarnation>/<number>   truncation points
 //! <hash>/segment/<incarnation>/<id>     compacted stretches of log
 //! <hash>/decision/<incarnation>/<term>/<position>   decisions and seals
-//! <hash>/probe/...                      for a moment, while a starting node tests the bucket
+//! <hash>/probe/...                      for a moment, while a node tests the bucket
 //! ```
 
 use std::fmt::Write;
@@ -85,11 +85,6 @@ pub(crate) fn decision(of: Term, position: Position) -> String {
 pub(crate) fn parse_decision(key: &str) -> Option<(Term, Position)> {
     let ("decision", sequencer, term) = parse(key.rsplit_once('/')?.0)? else { return None };
     Some((Term { sequencer, number: term }, Position(number(key)?)))
-}
-
-/// A key that is never written, under a random prefix. Reading it tests whether the bucket answers.
-pub fn probe(random: u64) -> String {
-    format!("{}/probe/absent", spread(random.to_le_bytes()))
 }
 
 /// The folder that holds a shard's snapshots and leases. The snapshots sort first and the newest lease

@@ -35,7 +35,7 @@ pub use commit::{
     Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, Outcome, Proposal, Resolver, Sequencer,
     Sequencers, dependency,
 };
-pub use membership::{Location, Member, Members, Roster};
+pub use membership::{Beat, Location, Member, Members, Roster};
 pub use names::{Decision, Epoch, IncarnationId, NodeId, Position, ShardId, Term, TxnId, Version};
 pub use ownership::{Acquired, Lease, NotAcquired, Opened, Rights, SnapshotId, Snapshots, Takeover};
 pub use recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog};

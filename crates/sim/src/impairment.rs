@@ -38,6 +38,8 @@ pub enum Effect {
         to: Duration,
         over: Duration,
     },
+    /// It moves this many bytes a second.
+    Crawl(u32),
     /// 500, with no effect.
     Fail,
     /// No effect, and no answer.
@@ -92,6 +94,7 @@ impl Impairments {
                 Effect::Ramp { to, over } => {
                     self.world.sleep(to.mul_f64(age.div_duration_f64(over).min(1.0))).await
                 }
+                Effect::Crawl(rate) => self.world.sleep(Duration::from_secs(bytes as u64) / rate).await,
                 Effect::Fail => return Err(Fault::Unknown("500 Internal Server Error".into())),
                 Effect::Lose => std::future::pending().await,
             }

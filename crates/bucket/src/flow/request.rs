@@ -57,12 +57,19 @@ impl Class {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verb {
     Get,
     List,
     Put,
+    Create,
     Delete,
+}
+
+impl Verb {
+    pub fn has_body(self) -> bool {
+        matches!(self, Self::Put | Self::Create)
+    }
 }
 
 /// A bucket can fail or fill up in one direction alone, so each is judged apart.
@@ -88,14 +95,14 @@ impl Request {
     pub(super) fn direction(&self) -> Direction {
         match self.verb {
             Verb::Get | Verb::List => Direction::Read,
-            Verb::Put | Verb::Delete => Direction::Write,
+            Verb::Put | Verb::Create | Verb::Delete => Direction::Write,
         }
     }
 
     /// Uploads of pages come in crowds, so the bar is lower for them. On a narrow link, a crowd of
     /// middling ones that each took itself for a straggler would multiply until none got through.
     pub fn is_transfer(&self) -> bool {
-        let is_upload = self.class >= Class::Bulk && self.verb == Verb::Put;
+        let is_upload = self.class >= Class::Bulk && self.verb.has_body();
         self.bytes > if is_upload { SMALL_BYTES / 8 } else { SMALL_BYTES }
     }
 }

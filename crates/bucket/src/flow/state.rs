@@ -158,7 +158,7 @@ impl State {
         let (request, direction) = (waiter.request, waiter.request.direction() as usize);
         let usage = &mut self.limits.classes[request.class as usize];
         usage.report.in_flight += 1;
-        usage.report.bytes_sent += if request.verb == Verb::Put { request.bytes as u64 } else { 0 };
+        usage.report.bytes_sent += if request.verb.has_body() { request.bytes as u64 } else { 0 };
         if waiter.needs_slot {
             usage.requests[direction] += 1;
             usage.transfers[direction] += usize::from(request.is_transfer());
@@ -169,13 +169,13 @@ impl State {
         *match request.verb {
             Verb::Get => get,
             Verb::List => list,
-            Verb::Put => put,
+            Verb::Put | Verb::Create => put,
             Verb::Delete => delete,
         } += 1;
         self.rate.send(now);
         self.responses[direction].awaited_since.get_or_insert(now);
         self.serials += 1;
-        if waiter.needs_slot && request.verb == Verb::Put {
+        if waiter.needs_slot && request.verb.has_body() {
             self.outstanding.insert((request.class, self.serials), now);
         }
         Some((waiter, Sent { at: now, serial: self.serials }))
@@ -186,7 +186,7 @@ impl State {
     }
 
     pub(super) fn release_slot(&mut self, request: &Request, sent: Sent, now: Instant) {
-        if request.is_transfer() && request.class == Class::Bulk && request.verb == Verb::Put {
+        if request.is_transfer() && request.class == Class::Bulk && request.verb.has_body() {
             self.timing.note_at_least(request, now - sent.at);
         }
         self.outstanding.remove(&(request.class, sent.serial));

@@ -15,7 +15,8 @@ const MOST_DOUBTS: usize = 100;
 impl Incarnation {
     pub fn trouble(&self) -> Option<String> {
         let cordoned = self.members.roster().is_cordoned(self.me);
-        let cordoned = cordoned.then(|| "it is shutting down, or cut off from its peers".into());
+        let cordoned = cordoned
+            .then(|| "it is shutting down, cut off from its peers, or was replaced for being slow".into());
         self.health.check().err().map(|cause| cause.to_string()).or(cordoned)
     }
 

@@ -60,14 +60,8 @@ impl Cleanup {
     }
 
     async fn clean_up(self: &Arc<Self>, dead: IncarnationId) -> Result<(), bucket::envelope::Corrupt> {
-        let wind_up = async {
-            tokio::select! {
-                biased;
-                sealed = self.recovery.logs.recover(dead, &*self.recovery) => sealed,
-                never = self.recovery.call_for_help(dead) => match never {},
-            }
-        };
-        let (sealed, ()) = tokio::join!(biased; wind_up, self.members.announce_gone(dead));
+        let recovery = self.recovery.logs.recover(dead, &*self.recovery);
+        let (sealed, ()) = tokio::join!(biased; recovery, self.members.announce_gone(dead));
         let sealed = sealed?;
         let mut waiting: Vec<_> = sealed.shards().map(|(shard, epoch)| (shard.clone(), epoch)).collect();
         loop {

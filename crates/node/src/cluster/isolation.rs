@@ -43,8 +43,7 @@ impl Isolation {
 
     /// A node on the smaller side of a partition gives its shards up, by ending its own log. It
     /// comes back cordoned, and takes no clients until it reaches most of its peers again.
-    pub async fn watch_isolation(self: Arc<Self>) {
-        let mut cut_off = self.members.roster().is_cordoned(self.me);
+    pub async fn watch_isolation(self: Arc<Self>, mut cut_off: bool) {
         let mut in_majority_at = self.host.now();
         loop {
             self.host.sleep(Duration::from_millis(500)).await;
@@ -59,7 +58,7 @@ impl Isolation {
             if cut_off && with_us.len() > beyond.len() {
                 cut_off = false;
                 self.shared.front.reopen();
-                self.peers.cordon(false).await;
+                self.peers.uncordon().await;
             } else if !cut_off && now - in_majority_at > patience {
                 return self.log.end(CUT_OFF);
             }

@@ -7,3 +7,4 @@ pub mod cleanup;
 pub mod isolation;
 pub mod recovery;
 pub mod routes;
+pub mod watchdog;

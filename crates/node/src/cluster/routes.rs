@@ -20,8 +20,9 @@ use crate::{
     shared::{Context, Shared},
 };
 
-/// Once a shard's home has been silent this long, another node may claim it if it is an orphan.
-const ANYONE_MAY_CLAIM: Duration = Duration::from_secs(2);
+/// A route to a node that has been silent this long is forgotten. Another node then looks in the bucket for
+/// who holds the shard, and claims it if it is an orphan.
+const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// The home, the holder, and the holder's successor.
 const REDIRECTS: usize = 4;
 
@@ -90,11 +91,13 @@ impl Router {
     /// Our best guess at who owns a shard, or should.
     pub fn route(&self, shard: &ShardId) -> Route {
         let roster = self.members.roster();
-        if let Some(node) = self.hint(shard).holder.filter(|holder| roster.live.contains_key(holder)) {
+        let answers = |node| node == self.me || self.peers.silent_for(node, self.host.now()) < FORGET_AFTER;
+        if let Some(node) = self.hint(shard).holder.filter(|&it| roster.live.contains_key(&it) && answers(it))
+        {
             return Route { node, resolve: node == self.me };
         }
         let home = roster.home(shard, |_| true).unwrap_or(self.me);
-        if home == self.me || self.peers.silent_for(home, self.host.now()) < ANYONE_MAY_CLAIM {
+        if answers(home) {
             return Route { node: home, resolve: false };
         }
         let answering = |node| node == self.me || !self.peers.is_silent(node);

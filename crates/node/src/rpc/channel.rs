@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use front::UNCOUNTED_BYTES;
 use host::{Host, Instant};
 use parking_lot::Mutex;
-use protocol::IncarnationId;
+use protocol::{Beat, IncarnationId};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -24,7 +24,7 @@ use super::{
 };
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
-const PREAMBLE: [u8; 8] = *b"BKBPEER\x08";
+const PREAMBLE: [u8; 8] = *b"BKBPEER\x09";
 /// Above the largest result and the largest pipeline.
 const LARGEST_FRAME: usize = 1 << 30;
 /// A buffer that has grown past this is not kept.
@@ -37,7 +37,7 @@ const TRICKLE: usize = 256;
 pub struct Card {
     pub node: IncarnationId,
     pub location: protocol::Location,
-    pub cordoned: bool,
+    pub beat: Beat,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

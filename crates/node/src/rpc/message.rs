@@ -207,6 +207,15 @@ pub enum Notice {
     Unpin(Token, Option<Token>),
     Decided(TxnId, Decision),
     Propose(Proposal),
+    Stalled(Box<Stall>),
+}
+
+/// A node's report that requests like `trial` have been taking `delay` for a while.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stall {
+    pub node: IncarnationId,
+    pub trial: bucket::Trial,
+    pub delay: Duration,
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.

@@ -147,14 +147,23 @@ impl Peers {
     }
 
     pub(super) fn card(&self) -> Card {
-        let cordoned = self.members.roster().is_cordoned(self.me);
-        Card { node: self.me, location: self.shared.config.location(), cordoned }
+        Card { node: self.me, location: self.shared.config.location(), beat: self.members.beat() }
     }
 
-    /// Says whether we want shards, in the bucket and, sooner, to each peer.
-    pub async fn cordon(&self, cordoned: bool) {
-        self.members.cordon(cordoned).await;
+    pub async fn begin_to_leave(&self) {
+        self.members.begin_to_leave();
+        self.announce().await;
+    }
+
+    pub async fn uncordon(&self) {
+        self.members.uncordon();
+        self.announce().await;
+    }
+
+    /// Sends our heartbeat to each peer, which is sooner than the bucket would show it, and then stores it.
+    async fn announce(&self) {
         self.links.read().iter().for_each(|(&peer, link)| link.send(&Frame::Hello(self.card(), peer)));
+        self.members.store_beat().await;
     }
 
     pub async fn watch_links(self: Arc<Self>) {

@@ -107,7 +107,7 @@ impl Server {
                     Frame::Notice(notice) => self.handler.notice(notice),
                     Frame::Ping => here(),
                     Frame::Hello(card, expected) if expected == self.me => {
-                        self.members.meet(card.node, card.location, card.cordoned)
+                        self.members.meet(card.node, card.location, card.beat)
                     }
                     Frame::Hello(..) => {}
                     Frame::Here(..) | Frame::Working(_) | Frame::Return(..) => {

@@ -39,6 +39,8 @@ const PATIENT_BYTES: f64 = 500.0;
 const PROMISE_TERM: Duration = Duration::from_millis(100);
 /// A payment sends less than this.
 const LIGHT_BYTES: usize = 2 << 10;
+/// However slow the bucket is, a few payments are let in, so that a node serves slowly and does not stop.
+const LEAST_WINDOW: usize = 4 * LIGHT_BYTES;
 const SERVE_EVERY: Duration = Duration::from_millis(5);
 
 /// The way that a write takes to the bucket.
@@ -230,7 +232,7 @@ impl Backpressure {
     pub async fn serve_writers(self: Arc<Self>) {
         loop {
             let Allowance { commit_bytes, upload_bytes, longest_lag, .. } = self.bucket.allowance();
-            let logged = if self.log.lag() > longest_lag { 0 } else { commit_bytes };
+            let logged = if self.log.lag() > longest_lag { 0 } else { commit_bytes }.max(LEAST_WINDOW);
             // Twice the window, so that the next upload is ready when one ends.
             self.windows
                 .iter()

@@ -237,7 +237,7 @@ impl Placement {
 
     /// Takes no more shards, and gives away those that are in use, busiest first.
     pub async fn hand_everything_over(self: &Arc<Self>) {
-        self.peers.cordon(true).await;
+        self.peers.begin_to_leave().await;
         let now = self.host.now();
         let mut shards = self.active_shards(now);
         shards.sort_by_key(|&(_, rate)| Reverse(rate as u32));

@@ -1,7 +1,7 @@
 //! Writes this node's heartbeat, watches the others' heartbeats, and publishes the roster.
 //!
-//! A node has up to three *marks* under `nodes/`: its heartbeat, whose key holds its address, a mark that
-//! it is cordoned, and a mark that it is gone. One LIST shows them all.
+//! A node has up to two *marks* under `nodes/`. Its heartbeat holds all that it says of itself, and the other
+//! is written by whoever declares it gone. One LIST shows them all.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use super::{
-    heartbeat::{self, Beat},
+    heartbeat::Beat,
     roster::{Location, Member, Roster},
 };
 use crate::{
@@ -25,12 +25,13 @@ const LEASE_TERM: Duration = Duration::from_secs(15);
 /// With these two periods, an idle node makes about one request a second.
 const BEAT_EVERY: Duration = Duration::from_secs(4);
 const WATCH_EVERY: Duration = Duration::from_millis(1400);
-/// A node whose log has been stuck this long stops renewing, so that others take its shards.
-const STUCK: Duration = Duration::from_secs(3);
 
 struct Watched {
     member: Member,
-    beat: Option<Beat>,
+    /// The newest heartbeat that a listing has shown.
+    stored: Option<Beat>,
+    /// The newest that we know of, which the node may have told us directly.
+    newest: Beat,
     /// How long its heartbeat has been unchanged, counting only the time when we could reach the bucket
     /// ourselves.
     still_for: Duration,
@@ -43,22 +44,36 @@ struct Watched {
 }
 
 impl Watched {
-    fn new(member: Member, met_at: u64) -> Self {
-        Self { member, beat: None, still_for: Duration::ZERO, met_at, gone: false, announced: false }
+    fn new(Location { node, address }: Location, newest: Beat, now: Instant) -> Self {
+        let member = Member { node, address, cordoned: newest.cordoned, beat_at: now };
+        Self {
+            member,
+            stored: None,
+            newest,
+            still_for: Duration::ZERO,
+            met_at: 0,
+            gone: false,
+            announced: false,
+        }
+    }
+
+    fn hear(&mut self, beat: Beat) {
+        if beat.is_after(self.newest) {
+            (self.newest, self.member.cordoned) = (beat, beat.cordoned);
+        }
     }
 }
 
 #[derive(Default)]
 struct State {
     watched: BTreeMap<IncarnationId, Watched>,
-    beats: u64,
+    /// Our own newest heartbeat, which may not be stored yet.
+    beat: Beat,
+    is_leaving: bool,
     listings_begun: u64,
     listed_at: Option<Instant>,
-    /// When we sent the last heartbeat that arrived. A slow reply must not lengthen the term.
+    /// When our last heartbeat was answered, which is about when our peers could first see it.
     renewed_at: Instant,
-    /// The cordon state that we still have to publish. A delayed retry can undo a change to the mark, so we
-    /// check it in every listing and write it again.
-    cordon_to_publish: Option<bool>,
 }
 
 pub struct Members {
@@ -94,10 +109,8 @@ impl Members {
             listing: tokio::sync::Mutex::new(0),
             changed: Notify::new(),
         });
-        members.beat().await;
-        if cordoned {
-            members.cordon(true).await;
-        }
+        members.advance(|_| cordoned);
+        members.store_beat().await;
         members.refresh().await;
         host.duty(members.clone().renew());
         host.duty(members.clone().watch());
@@ -140,13 +153,12 @@ impl Members {
     }
 
     /// Records what a peer has told us about itself, which reaches us sooner than a listing would.
-    pub fn meet(&self, node: IncarnationId, location: Location, cordoned: bool) {
-        let mut state = self.state.lock();
-        let member =
-            Member { node: location.node, address: location.address, cordoned, beat_at: self.host.now() };
+    pub fn meet(&self, node: IncarnationId, location: Location, beat: Beat) {
+        let (now, mut state) = (self.host.now(), self.state.lock());
         let met_at = state.listings_begun;
-        let watched = state.watched.entry(node).or_insert_with(|| Watched::new(member, met_at));
-        (watched.member.cordoned, watched.met_at) = (cordoned, met_at);
+        let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat, now));
+        watched.met_at = met_at;
+        watched.hear(beat);
         self.publish(&state);
     }
 
@@ -179,27 +191,36 @@ impl Members {
         self.bucket.delete(marks.into_iter().map(|object| object.key).collect()).await;
     }
 
-    pub async fn cordon(&self, cordoned: bool) {
-        self.meet(self.log.writer(), self.location.clone(), cordoned);
-        self.publish_cordon(cordoned).await;
+    /// Our newest heartbeat, for telling peers directly.
+    pub fn beat(&self) -> Beat {
+        self.state.lock().beat
     }
 
-    async fn publish_cordon(&self, cordoned: bool) {
-        let me = self.log.writer();
-        match cordoned {
-            true => self.bucket.put(&mark(me, "cordoned"), envelope::wrap(&me)).await,
-            false => self.bucket.delete(vec![mark(me, "cordoned")]).await,
-        }
+    /// Cordons us for good. Peers hear of it when the heartbeat is next [stored](Self::store_beat).
+    pub fn begin_to_leave(&self) {
+        self.state.lock().is_leaving = true;
+        self.advance(|_| true);
     }
 
-    async fn beat(&self) {
-        let sent_at = self.host.now();
+    /// Lifts the cordon that we joined with, unless we are leaving.
+    pub fn uncordon(&self) {
+        self.advance(|state| state.is_leaving);
+    }
+
+    fn advance(&self, is_cordoned: impl FnOnce(&State) -> bool) {
+        let beat = {
+            let mut state = self.state.lock();
+            state.beat = state.beat.next(is_cordoned(&state));
+            state.beat
+        };
+        self.meet(self.log.writer(), self.location.clone(), beat);
+    }
+
+    pub async fn store_beat(&self) {
         let Location { node, address } = &self.location;
         let key = mark(self.log.writer(), &format!("at-{node}-{}", keys::escape(address)));
-        let body = heartbeat::body(self.state.lock().beats, self.host.random());
-        self.bucket.put(&key, body).await;
-        let mut state = self.state.lock();
-        (state.renewed_at, state.beats) = (sent_at, state.beats + 1);
+        self.bucket.put(&key, self.beat().encode(self.host.random())).await;
+        self.state.lock().renewed_at = self.host.now();
     }
 
     async fn renew(self: Arc<Self>) {
@@ -207,18 +228,11 @@ impl Members {
             self.host.sleep(BEAT_EVERY).await;
             // After a long gap our log has probably been sealed, and a heartbeat would mislead our peers.
             // So we confirm first.
-            while self.log.lag() > STUCK || !self.lease_is_running() {
-                if self.log.confirm().wait().await != Durability::Durable {
-                    return;
-                }
-                // The log is not sealed, so we may renew our lease. We do so despite a slow log if all our
-                // requests are queueing: a successor would do no better, and its recovery would add to the
-                // load on the bucket.
-                if self.log.lag() <= STUCK || self.bucket.is_queueing() {
-                    break;
-                }
+            if !self.lease_is_running() && self.log.confirm().wait().await != Durability::Durable {
+                return;
             }
-            self.beat().await;
+            self.advance(|state| state.beat.cordoned);
+            self.store_beat().await;
         }
     }
 
@@ -237,10 +251,6 @@ impl Members {
                 if self.state.lock().watched.get(&node).is_some_and(|watched| !watched.announced) {
                     self.announce_gone(node).await;
                 }
-            }
-            let cordon_to_publish = self.state.lock().cordon_to_publish.take();
-            if let Some(cordoned) = cordon_to_publish {
-                self.publish_cordon(cordoned).await;
             }
         }
     }
@@ -271,27 +281,16 @@ impl Members {
             self.log.end("our peers have removed us");
         }
         state.watched.retain(|node, watched| seen.contains_key(node) || watched.met_at >= listing);
-        let mut cordon_to_publish = None;
         for (node, marks) in seen {
             let (location, beat) = marks.beat.unwrap_or_default();
-            let member = Member {
-                node: location.node,
-                address: location.address,
-                cordoned: marks.cordoned,
-                beat_at: now,
-            };
-            let watched = state.watched.entry(node).or_insert_with(|| Watched::new(member, 0));
+            let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat, now));
             watched.announced = marks.gone;
-            if node == me {
-                cordon_to_publish =
-                    Some(watched.member.cordoned).filter(|&cordoned| cordoned != marks.cordoned);
-            } else if watched.met_at < listing {
-                watched.member.cordoned = marks.cordoned;
-            }
-            if watched.beat.as_ref().is_some_and(|last| !beat.is_news_after(last)) && node != me {
+            watched.hear(beat);
+            if watched.stored.is_some_and(|last| !beat.is_after(last)) && node != me {
                 watched.still_for += watched_for;
             } else {
-                (watched.beat, watched.still_for, watched.member.beat_at) = (Some(beat), Duration::ZERO, now);
+                (watched.stored, watched.still_for, watched.member.beat_at) =
+                    (Some(beat), Duration::ZERO, now);
             }
             if marks.gone {
                 self.give_up(node, watched, "the bucket says so");
@@ -299,7 +298,6 @@ impl Members {
                 self.give_up(node, watched, "its heartbeat has expired");
             }
         }
-        state.cordon_to_publish = cordon_to_publish;
         self.publish(&state);
     }
 
@@ -330,7 +328,6 @@ fn mark(node: IncarnationId, kind: &str) -> String {
 struct Marks {
     /// The node's location and its heartbeat.
     beat: Option<(Location, Beat)>,
-    cordoned: bool,
     gone: bool,
 }
 
@@ -341,14 +338,13 @@ fn parse_location(text: &str) -> Option<Location> {
 
 fn read_marks(listed: Vec<Listed>) -> BTreeMap<IncarnationId, Marks> {
     let mut seen: BTreeMap<IncarnationId, Marks> = BTreeMap::new();
-    for Listed { key, etag, size } in listed {
+    for Listed { key, size, .. } in listed {
         let Some((node, kind)) = key[keys::NODES.len()..].split_once('-') else { continue };
         let Some(marks) = IncarnationId::parse(node).map(|node| seen.entry(node).or_default()) else {
             continue;
         };
         match kind.strip_prefix("at-").and_then(parse_location) {
-            Some(location) => marks.beat = Some((location, Beat { etag, size })),
-            None if kind == "cordoned" => marks.cordoned = true,
+            Some(location) => marks.beat = Some((location, Beat::of_size(size))),
             None if kind == "gone" => marks.gone = true,
             None => {}
         }

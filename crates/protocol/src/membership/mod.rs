@@ -5,8 +5,8 @@
 //! still for a lease term. It measures that on its own clock, so clocks need not agree. Being gone is
 //! final: a node that learns that it is gone must start a new incarnation.
 //!
-//! A node that is shutting down, or is cut off from its peers, *cordons* itself. It keeps the shards
-//! that it holds, and is given no new ones.
+//! A node that is shutting down, is cut off from its peers, or has been replaced for being slow, *cordons*
+//! itself. It keeps the shards that it holds, claims no others, and is given none.
 //!
 //! The [`Roster`] is one node's view of all this. It assigns each shard, and each dead node's log, to a
 //! live node by rendezvous hashing, so nodes with the same view agree without exchanging messages.
@@ -20,5 +20,6 @@ mod heartbeat;
 mod members;
 mod roster;
 
+pub use heartbeat::Beat;
 pub use members::Members;
 pub use roster::{Location, Member, Roster};

@@ -49,6 +49,11 @@ pub trait Snapshots: Sync {
 /// Decides when we may claim a shard from its holder. Safety does not depend on the answer.
 pub trait Rights: RecoveryPeers {
     fn is_gone(&self, holder: IncarnationId) -> impl Future<Output = bool> + Send;
+
+    /// The node that should claim `shard` in our place, because we are cordoned.
+    fn claims_instead(&self, _shard: &ShardId) -> Option<IncarnationId> {
+        None
+    }
 }
 
 pub struct Acquired<S> {
@@ -119,6 +124,9 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             };
             assert!(listing.survey.newest_lease <= Some(epoch), "epochs must never go back");
             let adopted = listing.survey.newest_lease == Some(epoch);
+            if let Some(other) = self.rights.claims_instead(self.shard).filter(|_| !adopted) {
+                return Err(NotAcquired::Held(other));
+            }
             let from = previous.as_ref().map(|previous| previous.holder);
             let claim = async {
                 if let Some(holder) = from {

@@ -151,7 +151,7 @@ pub async fn a_sequencer_shuts_down_during_a_recovery(cluster: &Cluster) -> Step
 /// One death is enough, if the others hear of its leaving late.
 pub async fn a_sequencer_is_slow_to_say_that_it_leaves(cluster: &Cluster) -> Step {
     harm_the_sequencer(cluster, 1, LONGEST_STALL, async |sequencer| {
-        let mark = cluster.traps.stall(Point::before(Verb::Put, "-cordoned").by(sequencer));
+        let mark = cluster.traps.stall(Point::before(Verb::Put, "nodes/").by(sequencer));
         let release = async {
             cluster.sleep(millis(600)).await;
             drop(mark);

@@ -3,7 +3,7 @@
 
 use std::{cell::Cell, time::Duration};
 
-use futures::{future::join_all, join};
+use futures::{future::join_all, join, try_join};
 use lab::{
     bucket::Capacity,
     client::{Connection, Login},
@@ -37,8 +37,21 @@ pub fn nine(setup: &mut Setup) {
     setup.shape.probe_interval = millis(400);
 }
 
+/// It is replaced once, and takes nothing back until it is prompt again.
 pub async fn one_nodes_bucket_is_slow(cluster: &Cluster) -> Step {
-    impair_an_owner(cluster, Effect::Delay(millis(3500))).await
+    let [owner, ..] = cluster.cast()?;
+    let stays_away = async {
+        cluster.sleep(ANSWERED_WITHIN).await;
+        let holds_shards =
+            async || cluster.status(owner).is_some_and(|it| it.shards > 0 && it.trouble.is_none());
+        match cluster.until(ANSWERED_WITHIN, holds_shards).await {
+            true => Err(Halt::Wrong("a node that is still slow has taken shards back".into())),
+            false => Ok(()),
+        }
+    };
+    try_join!(impair_an_owner(cluster, Effect::Delay(millis(3500))), stays_away)?;
+    let is_back = async || cluster.status(owner).is_some_and(|it| it.trouble.is_none());
+    cluster.until(ANSWERED_WITHIN, is_back).await.then_some(()).ok_or(Halt::Wrong("it stays cordoned".into()))
 }
 
 /// There is no latency at which a node neither serves nor is replaced.
@@ -73,6 +86,34 @@ pub async fn every_nodes_bucket_is_slow(cluster: &Cluster) -> Step {
         Ok(())
     };
     cluster.keep_leases(cluster.keep_serving(fault)).await
+}
+
+/// Whoever took the database over would be stuck in the same place, and its other databases with it.
+pub async fn one_key_is_slow_for_everyone(cluster: &Cluster) -> Step {
+    create_blobs(cluster).await?;
+    let uploads = Requests { about: "/db/d0/", ..Requests::default() };
+    let _lost = cluster.bucket.impairments.add(uploads, cluster.dice.pick(&[Effect::Fail, Effect::Lose]));
+    let large = insert(cluster, 0, 100);
+    let stuck = async {
+        let _ = join!(commit(cluster, 0, &large), cluster.sleep(FAULT_LASTS));
+        commit(cluster, 0, &insert(cluster, 1, 100)).await
+    };
+    cluster.keep_leases(stuck).await
+}
+
+/// Nothing shows that it is moving, for a minute. The other nodes' links are wide.
+pub async fn a_large_upload_crawls(cluster: &Cluster) -> Step {
+    create_blobs(cluster).await?;
+    let [owner, other, _] = cluster.cast()?;
+    let _narrow = cluster
+        .bucket
+        .impairments
+        .add(Requests { node: Some(owner), ..Requests::default() }, Effect::Crawl(100_000));
+    let load = async {
+        let loaded = async { cluster.log_in(other).await?.query(&insert(cluster, 0, 6000)).await }.await;
+        loaded.map(drop).map_err(|failure| Halt::Wrong(format!("the load ended with {failure}")))
+    };
+    cluster.keep_leases(load).await
 }
 
 /// Its log and its heartbeat work, but a large write waits for its upload, and all later ones for that.
@@ -144,7 +185,8 @@ pub async fn the_bucket_blips_under_large_writers(cluster: &Cluster) -> Step {
     let write = async |database: u32| {
         let sql = || format!("DELETE FROM d{database}.blobs; {}", insert(cluster, database, 8000));
         while !is_over.get() {
-            let _ = async { cluster.log_in(0).await?.query(&sql()).await }.await;
+            let is_ok = async { cluster.log_in(0).await?.query(&sql()).await }.await.is_ok();
+            cluster.sleep(millis(if is_ok { 0 } else { 1000 })).await;
         }
     };
     let blip = async {

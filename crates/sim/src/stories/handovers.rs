@@ -44,9 +44,9 @@ pub async fn a_newcomer_is_told_who_holds_its_shards(cluster: &Cluster) -> Step 
 pub async fn a_shard_arrives_at_a_node_that_is_leaving(cluster: &Cluster) -> Step {
     let (giver, taker) = (0, 1);
     let handover = cluster.traps.stall(Point::before(Verb::Create, "/lease/").by(giver));
-    let leaving = cluster.traps.stall(Point::before(Verb::Put, "-cordoned").by(taker));
     cluster.join(taker).await;
     cluster.reach(&handover).await?;
+    let leaving = cluster.traps.stall(Point::before(Verb::Put, "nodes/").by(taker));
     let meanwhile = async move {
         cluster.reach(&leaving).await?;
         drop(handover);
@@ -81,21 +81,28 @@ pub async fn decisions_arrive_out_of_order_at_a_handover(cluster: &Cluster) -> S
     Ok(())
 }
 
-/// A node that was cut off comes back cordoned, until it reaches its peers. A copy of that
-/// mark once kept it cordoned for ever, or outlived it.
+/// A node that was cut off comes back cordoned, until it reaches its peers. A late copy of what it
+/// wrote then once kept it cordoned for ever, or outlived it.
 pub async fn a_mark_lands_after_it_was_taken_back(cluster: &Cluster) -> Step {
     let [node, ..] = cluster.cast()?;
+    let (before, is_well) =
+        (cluster.incarnation(node)?, || cluster.status(node).is_some_and(|it| it.trouble.is_none()));
     cluster.set_isolated(node, true);
-    cluster.expect(async || !cluster.bucket.keys("-cordoned").is_empty()).await?;
-    let mark = cluster.bucket.keys("-cordoned").remove(0);
-    let bucket = cluster.bucket.store(node, &cluster.executor.world());
+    cluster.expect(async || cluster.incarnation(node).is_ok_and(|now| now != before)).await?;
+    let marks = format!("nodes/{}-", cluster.incarnation(node)?);
+    let (mark, bucket) =
+        (cluster.bucket.keys(&marks).remove(0), cluster.bucket.store(node, &cluster.executor.world()));
     let body = bucket.get(&mark, None).await.ok().flatten().ok_or(Halt::Astray)?;
     cluster.set_isolated(node, false);
-    cluster.expect(async || cluster.bucket.keys(&mark).is_empty()).await?;
-    if cluster.dice.chance(0.5) {
+    cluster.expect(async || is_well()).await?;
+    let dies = cluster.dice.chance(0.5);
+    if dies {
         cluster.kill(node);
-        cluster.expect(async || cluster.bucket.keys(mark.trim_end_matches("cordoned")).is_empty()).await?;
+        cluster.expect(async || cluster.bucket.keys(&marks).is_empty()).await?;
     }
     bucket.put(&mark, body).await.map_err(|_| Halt::Astray)?;
+    if !dies && cluster.until(secs(10), async || !is_well()).await {
+        return Err(Halt::Wrong("a late heartbeat brought a cordon back".into()));
+    }
     tidy(cluster).await.map_err(Halt::Wrong)
 }

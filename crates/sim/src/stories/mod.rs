@@ -43,17 +43,11 @@ macro_rules! stories {
 /// Stories of outages that have not been mended yet. The tests leave them out, and a mend takes its story off.
 pub const KNOWN_TO_FAIL: &[&str] = &[
     "storm_of_lasting_faults",
-    "one_nodes_bucket_is_slow",
-    "one_nodes_bucket_has_any_latency",
-    "one_nodes_bucket_slows_gradually",
     "every_nodes_bucket_is_slow",
-    "one_nodes_uploads_fail",
     // Retries of transfers.
     "an_upload_is_lost_after_a_stall",
     "a_download_is_lost_after_a_stall",
     "the_bucket_blips_under_large_writers",
-    // Partitions.
-    "nine_nodes_split_five_to_four",
     // Roles.
     "the_owner_of_the_roles_is_paused",
 ];
@@ -81,6 +75,8 @@ pub const STORIES: &[Story] = &stories![
     gray::one_nodes_bucket_slows_gradually in gray::prepare,
     gray::every_nodes_bucket_is_slow in gray::prepare,
     gray::one_nodes_uploads_fail in gray::prepare,
+    gray::one_key_is_slow_for_everyone in gray::prepare,
+    gray::a_large_upload_crawls in gray::with_room_for_megabytes,
     gray::an_upload_is_lost_after_a_stall in gray::with_room_for_megabytes,
     gray::a_download_is_lost_after_a_stall in gray::with_room_for_megabytes,
     gray::the_bucket_blips_under_large_writers in gray::alone_with_room_for_megabytes,

@@ -1,0 +1,151 @@
+//! A node keeps its lease only while it gets its work done, and its peers are the judge.
+//!
+//! A heartbeat shows that one small object can be written. It says nothing of a log that takes seconds,
+//! or of uploads that all fail. So a node watches the requests that its work depends on, and when one kind
+//! has been slow for a while, it *reports a stall* to a few peers. Each of them tries the same request,
+//! and declares the node gone if it does much better itself.
+//!
+//! A node cannot tell its own trouble from the bucket's, which is why it never judges itself. If the
+//! bucket is slow for everyone, or one key is, no peer does better, and the node serves on as well as it can.
+//!
+//! The report goes over the peer links, because the heartbeat would travel by the very path that is slow.
+//! A node that reaches neither the bucket nor its peers loses its lease when its heartbeat expires.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use bucket::{Bucket, Unanswered};
+use futures::{StreamExt, stream};
+use host::Host;
+use parking_lot::Mutex;
+use protocol::{IncarnationId, Members};
+
+use crate::{
+    rpc::{
+        message::{Notice, Stall},
+        peers::Peers,
+    },
+    shared::Context,
+};
+
+/// A request that takes longer is slow. At about this latency, a node's votes begin to miss their deadline.
+const SLOW: Duration = Duration::from_millis(400);
+/// Slowness without a break for this long is a stall. A node that was replaced must be prompt for as long.
+const STALL: Duration = Duration::from_secs(8);
+/// The trials in such a time. They are one [`SLOW`] apart.
+const TRIALS: usize = (STALL.as_millis() / SLOW.as_millis()) as usize;
+/// A peer must be this many times faster, this many times running, to replace a node.
+const MARGIN: u32 = 4;
+/// More than one peer is asked, because it may be stalled itself.
+const JUDGES: usize = 3;
+
+pub struct Watchdog {
+    host: Host,
+    bucket: Bucket,
+    me: IncarnationId,
+    members: Arc<Members>,
+    peers: Arc<Peers>,
+    /// The stall that we are reporting, or that our last incarnation was replaced for.
+    stall: Mutex<Option<Stall>>,
+}
+
+impl Watchdog {
+    pub fn new(cx: &Context, peers: &Arc<Peers>) -> Arc<Self> {
+        Arc::new(Self {
+            host: cx.host.clone(),
+            bucket: cx.bucket.clone(),
+            me: cx.me,
+            members: cx.members.clone(),
+            peers: peers.clone(),
+            stall: Mutex::default(),
+        })
+    }
+
+    /// What our next incarnation must get over before it takes shards.
+    pub fn stall(&self) -> Option<Stall> {
+        self.stall.lock().clone()
+    }
+
+    /// Gets over the stall that we `inherited`, if any, and then watches for the next.
+    pub async fn run(self: Arc<Self>, inherited: Option<Stall>) {
+        if let Some(stall) = inherited {
+            *self.stall.lock() = Some(stall.clone());
+            self.get_over(&stall).await;
+            tracing::info!(key = stall.trial.key, "our requests are prompt again");
+            *self.stall.lock() = None;
+            self.peers.uncordon().await;
+        }
+        loop {
+            self.host.sleep(SLOW / 2).await;
+            if let Some(suspect) = self.bucket.any_older_than(SLOW) {
+                self.follow(suspect).await;
+            }
+        }
+    }
+
+    /// Tries requests like `suspect` until they are prompt, and reports the stall if that takes long. It gives
+    /// up in the end, because a key that is slow for everyone must not hide a stall that is ours.
+    async fn follow(&self, suspect: Unanswered) {
+        let (began, small) = (self.host.now(), suspect.trial.small());
+        let trial = async |turn: usize| {
+            self.host.sleep(SLOW * turn as u32).await;
+            self.bucket.time(&small, STALL / 2).await.unwrap_or(STALL / 2)
+        };
+        let mut trials = pin!(stream::iter(0..2 * TRIALS).map(trial).buffer_unordered(2 * TRIALS));
+        let mut report_at = began + STALL;
+        while let Some(took) = trials.next().await {
+            let stall = match self.bucket.stalled_for(&suspect) {
+                _ if took > SLOW => Stall { node: self.me, trial: small.clone(), delay: took },
+                // Only its size, or its very key, can be at fault.
+                delay if delay > SLOW => Stall { node: self.me, trial: suspect.trial.clone(), delay },
+                _ => return *self.stall.lock() = None,
+            };
+            if self.host.now() >= report_at {
+                report_at = self.host.now() + STALL / 4;
+                self.report(stall);
+            }
+        }
+    }
+
+    fn report(&self, stall: Stall) {
+        tracing::warn!(key = stall.trial.key, delay = ?stall.delay, "bucket requests have stalled");
+        let roster = self.members.roster();
+        let can_judge = |node: &_| !roster.is_cordoned(*node) && self.peers.is_connected(*node);
+        let judges = Vec::from_iter(roster.live.keys().copied().filter(can_judge));
+        let first = self.host.random() as usize % judges.len().max(1);
+        for &judge in judges.iter().cycle().skip(first).take(JUDGES.min(judges.len())) {
+            self.peers.tell(judge, Notice::Stalled(Box::new(stall.clone())));
+        }
+        *self.stall.lock() = Some(stall);
+    }
+
+    /// Replaces a stalled peer if we are well ourselves, and do much better at the request that it names.
+    pub async fn judge(self: Arc<Self>, Stall { node, trial, delay }: Stall) {
+        let limit = delay / MARGIN;
+        for _ in 0..MARGIN {
+            // A trial can miss what ails every node, but then our own requests show it.
+            let is_well =
+                self.bucket.any_older_than(SLOW).is_none_or(|it| self.bucket.stalled_for(&it) < limit);
+            if !is_well || self.bucket.time(&trial, limit).await.is_none() {
+                return;
+            }
+        }
+        // If most nodes are stalled, the few that are well could not carry their load.
+        let roster = self.members.roster();
+        let cordoned = roster.live.values().filter(|member| member.cordoned).count();
+        if roster.live.contains_key(&node) && 2 * cordoned <= roster.live.len() {
+            self.members.declare_gone(node, "its bucket requests have stalled, and ours have not");
+            self.members.announce_gone(node).await;
+        }
+    }
+
+    /// Returns once the request that stalled has mostly been prompt for a while. On a bucket that is
+    /// slow for everyone, being twice as fast as in the stall has to do.
+    async fn get_over(&self, stall: &Stall) {
+        let mut prompt = 0;
+        while prompt < TRIALS {
+            let trial = self.bucket.time(&stall.trial, SLOW.max(stall.delay / 2));
+            let (took, ()) = tokio::join!(biased; trial, self.host.sleep(SLOW));
+            prompt = if took.is_some() { prompt + 1 } else { prompt.saturating_sub(2) };
+        }
+    }
+}
