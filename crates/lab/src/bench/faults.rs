@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -27,12 +27,22 @@ const ASK_AHEAD: Duration = Duration::from_millis(700);
 pub struct Fault {
     harm: Harm,
     at: Duration,
+    /// It strikes whichever node is sequencer at the time, and not the next node in turn.
+    strikes_sequencer: bool,
+}
+
+impl Fault {
+    pub fn is_cut(&self) -> bool {
+        matches!(self.harm, Harm::Cut(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Harm {
     Kill,
     Pause(Duration),
+    /// From its peers, both ways. It still reaches the bucket and its clients.
+    Cut(Duration),
     Restart,
 }
 
@@ -40,35 +50,53 @@ impl FromStr for Fault {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let (harm, times) = text.split_once('@').unwrap_or_default();
+        let strikes_sequencer = text.ends_with(":sequencer");
+        let (harm, times) = text.trim_end_matches(":sequencer").split_once('@').unwrap_or_default();
         let (harm, at) = match (harm, times.split_once('+')) {
             ("kill", None) => (Harm::Kill, times),
             ("restart", None) => (Harm::Restart, times),
             ("pause", Some((at, length))) => (Harm::Pause(duration(length)?), at),
-            _ => return Err("expected kill@20s, pause@20s+25s or restart@20s".into()),
+            ("cut", Some((at, length))) => (Harm::Cut(duration(length)?), at),
+            _ => return Err("expected kill@20s, pause@20s+25s, cut@20s+25s or restart@20s".into()),
         };
-        Ok(Self { harm, at: duration(at)? })
+        Ok(Self { harm, at: duration(at)?, strikes_sequencer })
     }
 }
 
 pub async fn inject(bench: &Bench, stage: &Stage) -> Result<()> {
     let faults = stage.options.trouble.fault.iter().enumerate().map(async |(index, fault)| {
-        let nodes = bench.target.cluster().context("faults need --nodes")?.nodes();
-        let node = &nodes[index % nodes.len()];
-        let moment = stage.measured.start + fault.at;
+        let cluster = bench.target.cluster().context("faults need --nodes")?;
+        let (nodes, manifest, moment) =
+            (cluster.nodes(), cluster.manifest(), stage.measured.start + fault.at);
         sleep_until(moment - ASK_AHEAD).await;
-        let owned = bench.owners().await?.iter().map(|owner| *owner == Some(node.index)).collect();
+        let victim = async { if fault.strikes_sequencer { manifest.sequencer().await } else { Ok(index) } };
+        let (victim, owners) = tokio::try_join!(victim, bench.owners())?;
+        let node = &nodes[victim % nodes.len()];
+        let owned = owners.iter().map(|owner| *owner == Some(node.index)).collect();
         sleep_until(moment).await;
         let (outage_micros, stall_micros) = Default::default();
         let since = Instant::now();
         let watch = Watch { harm: fault.harm, node: node.index, owned, since, outage_micros, stall_micros };
         stage.outages.0.write().push(watch);
         match fault.harm {
-            Harm::Kill => node.kill().await,
+            Harm::Kill => {
+                // Its proxy must refuse connections, as its own port will.
+                OptionFuture::from(bench.target.wires().map(|wires| wires.unplug(node.index))).await;
+                node.kill().await;
+            }
             Harm::Pause(length) => {
                 node.pause().await;
                 sleep(length).await;
                 node.resume();
+            }
+            Harm::Cut(length) => {
+                let wires = bench.target.wires().context("a cut must be planned before the nodes start")?;
+                let both_ways = |peer| [(node.index, peer), (peer, node.index)];
+                let peers = (0..nodes.len()).filter(|&peer| peer != node.index);
+                let directions = Vec::from_iter(peers.flat_map(both_ways));
+                wires.cut(&directions);
+                sleep(length).await;
+                wires.mend(&directions);
             }
             Harm::Restart => {
                 node.terminate(Duration::from_secs(60)).await;
@@ -125,6 +153,7 @@ impl Outages {
             let (harm, length) = match watch.harm {
                 Harm::Kill => ("kill", Duration::ZERO),
                 Harm::Pause(length) => ("pause", length),
+                Harm::Cut(length) => ("cut", length),
                 Harm::Restart => ("restart", Duration::ZERO),
             };
             FaultReport {

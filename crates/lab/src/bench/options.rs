@@ -241,7 +241,8 @@ pub struct ClientOptions {
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Trouble, timed from the end of the warm-up")]
 pub struct TroubleOptions {
-    /// Faults for the local nodes in turn: kill@20s, pause@20s+25s, or restart@20s (by SIGTERM)
+    /// Faults for the local nodes in turn: kill@20s, pause@20s+25s, cut@20s+25s (from its peers), or restart@20s
+    /// (by SIGTERM). With :sequencer at its end, a fault strikes the node that decides payments
     #[arg(long, env = "BUCKETBOUND_FAULT", value_delimiter = ',', conflicts_with_all = ["addresses", "postgres"])]
     pub fault: Vec<Fault>,
     /// Requests to the local bucket that take up to a second

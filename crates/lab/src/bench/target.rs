@@ -7,12 +7,14 @@ use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
 
 use super::{
+    faults::Fault,
     options::{Options, TargetOptions},
     pool::{Dialect, Servers},
     rival,
 };
 use crate::{
     bucket::Control,
+    chaos::Wires,
     client::Login,
     cluster::{self, Cache, Cluster, Storage},
     postgres::Postgres,
@@ -25,7 +27,7 @@ pub struct Target {
 }
 
 enum Started {
-    Cluster { cluster: Box<Cluster>, _directory: Option<TempDir> },
+    Cluster { cluster: Box<Cluster>, wires: Option<Wires>, _directory: Option<TempDir> },
     Postgres(Postgres),
 }
 
@@ -34,10 +36,13 @@ impl Target {
         let target = &options.target;
         let mut bucket = target.bucket_url.as_deref().map(Control::new);
         let (addresses, ours) = if let Some(nodes) = target.nodes {
-            let (cluster, directory) = start_cluster(target, nodes.into()).await?;
+            // Proxies cost processor time, so the nodes have them only if one is to be cut off.
+            let has_cut = options.trouble.fault.iter().any(Fault::is_cut);
+            let wires = if has_cut { Some(Wires::new(nodes.into()).await?) } else { None };
+            let (cluster, directory) = start_cluster(target, nodes.into(), wires.as_ref()).await?;
             bucket = Some(cluster.control()?.clone());
             let addresses = cluster.sql_addresses().iter().map(ToString::to_string).collect();
-            (addresses, Some(Started::Cluster { cluster: Box::new(cluster), _directory: directory }))
+            (addresses, Some(Started::Cluster { cluster: Box::new(cluster), wires, _directory: directory }))
         } else if target.postgres {
             // Twice over, since the last stage's sessions may still be ending.
             let most = options.clients.connections.unwrap_or(1_500)
@@ -57,6 +62,13 @@ impl Target {
     pub fn cluster(&self) -> Option<&Cluster> {
         match &self.ours {
             Some(Started::Cluster { cluster, .. }) => Some(cluster),
+            _ => None,
+        }
+    }
+
+    pub fn wires(&self) -> Option<&Wires> {
+        match &self.ours {
+            Some(Started::Cluster { wires, .. }) => wires.as_ref(),
             _ => None,
         }
     }
@@ -112,7 +124,11 @@ impl Target {
     }
 }
 
-async fn start_cluster(target: &TargetOptions, nodes: usize) -> Result<(Cluster, Option<TempDir>)> {
+async fn start_cluster(
+    target: &TargetOptions,
+    nodes: usize,
+    wires: Option<&Wires>,
+) -> Result<(Cluster, Option<TempDir>)> {
     let (path, temporary) = match &target.dir {
         Some(path) => (path.clone(), None),
         None => {
@@ -123,7 +139,9 @@ async fn start_cluster(target: &TargetOptions, nodes: usize) -> Result<(Cluster,
     let binary = target.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let mut options = cluster::Options::new(binary, path, nodes);
     options.storage = Storage::Local { latency: target.latency, capacity: target.capacity };
-    for node in &mut options.nodes {
+    for (index, node) in options.nodes.iter_mut().enumerate() {
+        node.peer = wires.map(|wires| wires.peer_address(index));
+        node.advertise = wires.map(|wires| wires.proxy_address(index).to_string());
         node.binary.clone_from(&target.node_binary);
         node.args =
             target.node_flags.iter().flat_map(|flags| flags.split_whitespace()).map(Into::into).collect();

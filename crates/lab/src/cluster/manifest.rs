@@ -45,8 +45,27 @@ impl Manifest {
         Ok(serde_json::from_slice(&text)?)
     }
 
-    /// Which of these nodes says that it owns each database, according to `bucketbound status`.
+    /// Which of these nodes says that it owns each database.
     pub async fn owners(&self) -> anyhow::Result<BTreeMap<String, usize>> {
+        let mut owners = BTreeMap::new();
+        for (index, status) in self.statuses().await? {
+            let owned = status["busiest"].as_array().into_iter().flatten();
+            owners.extend(owned.filter_map(|shard| Some((shard["database"].as_str()?.to_owned(), index))));
+        }
+        Ok(owners)
+    }
+
+    /// Which of these nodes writes the highest term that any of them has heard of.
+    pub async fn sequencer(&self) -> anyhow::Result<usize> {
+        let statuses = self.statuses().await?;
+        let terms = statuses.iter().filter_map(|(_, it)| it["term"][0].as_u64().zip(it["term"][1].as_str()));
+        let (_, sequencer) = terms.max().context("there has been no payment, so there is no sequencer")?;
+        let found = statuses.iter().find(|(_, status)| status["incarnation"] == sequencer);
+        Ok(found.context("the sequencer does not answer")?.0)
+    }
+
+    /// What `bucketbound status` says of each of these nodes, with its index.
+    async fn statuses(&self) -> anyhow::Result<Vec<(usize, serde_json::Value)>> {
         let NodeEntry { argv, env, .. } = self.nodes.first().context("there are no nodes")?;
         let bucket = argv.iter().skip_while(|word| *word != "--bucket").take(2);
         let mut status = tokio::process::Command::new(&argv[0]);
@@ -63,14 +82,11 @@ impl Manifest {
         );
 
         let said: serde_json::Value = serde_json::from_slice(&output.stdout)?;
-        let mut owners = BTreeMap::new();
-        for node in said["nodes"].as_array().into_iter().flatten() {
-            let index =
-                self.nodes.iter().position(|entry| entry.argv.iter().any(|word| node["address"] == *word));
-            let owned = node["status"]["busiest"].as_array().into_iter().flatten();
-            owners.extend(owned.filter_map(|shard| Some((shard["database"].as_str()?.to_owned(), index?))));
-        }
-        Ok(owners)
+        let with_index = |node: &serde_json::Value| {
+            let is_it = |entry: &NodeEntry| entry.argv.iter().any(|word| node["address"] == *word);
+            Some((self.nodes.iter().position(is_it)?, node["status"].clone()))
+        };
+        Ok(said["nodes"].as_array().into_iter().flatten().filter_map(with_index).collect())
     }
 
     /// It appears whole, and only its owner can read it, since it may hold a password.
