@@ -1,4 +1,8 @@
-//! How work learns that nobody wants it any more.
+//! How work learns that nobody wants it any more, and the one deadline that travels with a request.
+//!
+//! Work sets no timer for its deadline. It only waits for its [`Cancel`] to be set. Where the client is
+//! connected, the session's own timer does that (`watch.rs`). Each call to a peer carries the time that is
+//! left, and there the periodic check of the links does it.
 
 use std::{
     ops::Deref,
@@ -34,7 +38,7 @@ impl Interrupt {
         self.deadline.store(deadline, Relaxed);
     }
 
-    fn deadline(&self) -> Option<Instant> {
+    pub fn deadline(&self) -> Option<Instant> {
         let nanoseconds = self.deadline.load(Relaxed);
         (nanoseconds > 0).then(|| Instant(Duration::from_nanos(nanoseconds)))
     }
@@ -42,21 +46,6 @@ impl Interrupt {
     /// The deadline as another machine can understand it.
     pub fn time_left(&self, host: &Host) -> Option<Duration> {
         self.deadline().map(|deadline| deadline - host.now())
-    }
-
-    /// Whether the work should stop. Only [`Interrupt::get`] says why, and it may not know yet.
-    pub fn is_due(&self, host: &Host) -> bool {
-        self.initialized() || self.time_left(host) == Some(Duration::ZERO)
-    }
-
-    /// Ends once the work should stop.
-    pub async fn due(&self, host: &Host) {
-        while !self.is_due(host) {
-            match self.time_left(host) {
-                Some(time) => _ = host.timeout(time, self.wait()).await,
-                None => _ = self.wait().await,
-            }
-        }
     }
 
     pub(crate) fn time_out(&self) {

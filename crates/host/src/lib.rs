@@ -9,10 +9,8 @@ mod network;
 mod paused;
 mod real;
 mod time;
-mod timers;
 pub mod units;
 mod usage;
-mod waits;
 
 use std::{sync::Arc, time::Duration};
 
@@ -23,7 +21,6 @@ pub use real::RealMachine;
 pub use time::Instant;
 use tokio::sync::{SetOnce, oneshot};
 pub use usage::Usage;
-pub use waits::{Trail, excused, waiting_here};
 
 pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
 pub type Set<K> = rustc_hash::FxHashSet<K>;
@@ -132,20 +129,11 @@ impl Host {
     }
 
     /// `None` if `limit` passes first. Work that is ready at once costs no timer.
-    #[track_caller]
-    pub fn timeout<T>(
-        &self,
-        limit: Duration,
-        work: impl Future<Output = T>,
-    ) -> impl Future<Output = Option<T>> {
-        let here = waiting_here();
-        async move {
-            tokio::select! {
-                biased;
-                done = work => Some(done),
-                () = async { self.sleep(limit).await } => None,
-                never = here => match never {},
-            }
+    pub async fn timeout<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            done = work => Some(done),
+            () = async { self.sleep(limit).await } => None,
         }
     }
 
@@ -168,36 +156,30 @@ impl Host {
 
     /// Runs blocking or long work on another thread. The work finishes even if the caller gives up.
     /// Work that a client can lengthen belongs on [`TenantThreads`] instead.
-    #[track_caller]
     pub fn offload<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> impl Future<Output = T> {
-        self.hand_over(Machine::offload, work, waiting_here())
+        self.hand_over(Machine::offload, work)
     }
 
     /// The same at a tenant's priority, for copying what it has already been allowed to hold in memory.
-    #[track_caller]
     pub fn offload_for_tenant<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> impl Future<Output = T> {
-        self.hand_over(Machine::offload_for_tenant, work, waiting_here())
+        self.hand_over(Machine::offload_for_tenant, work)
     }
 
     async fn hand_over<T: Send + 'static>(
         &self,
         offload: impl FnOnce(&(dyn Machine + 'static), Box<dyn FnOnce() + Send>),
         work: impl FnOnce() -> T + Send + 'static,
-        here: impl Future<Output = std::convert::Infallible>,
     ) -> T {
         let (done, result) = oneshot::channel();
         offload(&*self.machine, Box::new(move || drop(done.send(work()))));
-        tokio::select! {
-            biased;
-            // Only a machine that is shutting down drops work, and the caller goes with it.
-            Ok(value) = result => value,
-            never = here => match never {},
-        }
+        // Only a machine that is shutting down drops work, and the caller goes with it.
+        let Ok(value) = result.await else { return std::future::pending().await };
+        value
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::BoxFuture;
 
-use crate::{Instant, Machine, timers};
+use crate::{Instant, Machine};
 
 /// Used only for its pool of blocking threads. [`TenantThreads`](crate::TenantThreads) bounds how many are busy.
 static FOR_TENANTS: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
@@ -45,7 +45,7 @@ impl Machine for RealMachine {
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        timers::sleep(&self.runtime, duration)
+        Box::pin(tokio::time::sleep(duration))
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

@@ -96,7 +96,7 @@ impl Incarnation {
             Task::Run(part, goal) => self.local.run_alone(&shard, part, goal, cancel).await,
             Task::Coordinate(plan) => Box::pin(self.coordinator.coordinate(&plan, cancel)).await,
             // Requests that a cut held up arrive long after their caller left, and nobody would release these locks.
-            Task::Lock(_) if cancel.is_due(&self.host) => Err(Refusal::Canceled),
+            Task::Lock(_) if cancel.initialized() => Err(Refusal::Canceled),
             Task::Lock(bid) => {
                 Box::pin(self.health.unless_canceled(cancel, self.participant.lock(&shard, bid))).await
             }

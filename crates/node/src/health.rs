@@ -56,7 +56,7 @@ impl Health {
     }
 
     /// Drops `work` where it stands once its caller has given up, so it must not append anything.
-    /// Work that is ready at once is never refused, and costs no timer.
+    /// Work that is ready at once is never refused.
     pub async fn unless_canceled<T>(
         &self,
         cancel: &Cancel,
@@ -65,19 +65,15 @@ impl Health {
         tokio::select! {
             biased;
             done = work => done,
-            refusal = async { Box::pin(self.until_canceled(cancel)).await } => Err(refusal),
+            _ = cancel.wait() => Err(Refusal::Canceled),
+            () = self.host.stopped() => Err(Cause::Fenced.into()),
         }
     }
 
-    async fn until_canceled(&self, cancel: &Cancel) -> Refusal {
-        tokio::select! {
-            biased;
-            () = cancel.due(&self.host) => Refusal::Canceled,
-            () = self.host.stopped() => Cause::Fenced.into(),
-        }
-    }
-
-    /// Waits for the bucket's word, but not for ever and not beyond this incarnation.
+    /// Waits for the bucket or for a decision, but not for ever and not beyond this incarnation.
+    ///
+    /// The request's own deadline cannot end this wait. Once a write is in the log, its client should hear
+    /// whether it committed, and only a bucket that does not answer makes that unknown.
     pub async fn within_deadline<T>(&self, wait: impl Future<Output = T>) -> Result<T, Cause> {
         tokio::select! {
             biased;
@@ -89,8 +85,7 @@ impl Health {
     /// Waits for uploads that have been counted. If they are stuck and the fault is ours, we are replaced
     /// before this gives up.
     pub async fn await_uploads(&self, uploads: impl Future<Output = ()>) -> Result<(), Cause> {
-        let uploads = pin!(uploads);
-        let (began, mut uploads, mut most_bytes) = (self.host.now(), pin!(host::excused(uploads)), 0);
+        let (began, mut uploads, mut most_bytes) = (self.host.now(), pin!(uploads), 0);
         loop {
             // Uploads that began after ours share the link with it too.
             most_bytes = self.staging_bytes.load(Relaxed).max(most_bytes);

@@ -177,7 +177,7 @@ impl Incarnation {
         let host = &self.host;
         host.duty(self.resolver.clone().resolve_late(PeerSequencers(self.sequencing.clone())));
         host.duty(Server::new(cx, &self.peers, self.clone()).accept_peers());
-        host.duty(self.peers.clone().watch_links());
+        host.duty(self.peers.clone().check_links());
         host.duty(self.clone().follow_roster());
         host.duty(Isolation::new(cx, &self.peers).watch_isolation(handicap.is_cut_off));
         host.duty(self.watchdog.clone().run(handicap.stall));
@@ -208,7 +208,7 @@ impl Incarnation {
     async fn sweep(self: Arc<Self>) {
         for round in 0u64.. {
             self.host.sleep(Duration::from_millis(100)).await;
-            self.participant.holds.lapse(self.host.now());
+            self.participant.holds.lapse(self.host.now(), &self.peers);
             if round % 10 == 0 {
                 self.shared.metrics.log_events(&self.resolver);
             }

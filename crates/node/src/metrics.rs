@@ -27,17 +27,15 @@ pub struct Metrics {
     pub fences: Labelled<Counter>,
     pub takeovers: Labelled<Counter>,
     pub forced_decisions: Labelled<Counter>,
-    pub overdue_requests: Labelled<Counter>,
+    pub overdue_requests: Counter,
     /// How many takeovers for each reason have yet to be logged, and the first of them.
     unlogged: Mutex<BTreeMap<Reason, (u64, ShardId)>>,
-    /// When we may next log a request that is overdue, and one that is given up.
-    pub next_overdue_line: Mutex<[host::Instant; 2]>,
 }
 
 impl Default for Metrics {
     fn default() -> Self {
         let (outcomes, fences, takeovers, forced_decisions, overdue_requests) = Default::default();
-        let (refused_writes, unlogged, next_overdue_line) = Default::default();
+        let (refused_writes, unlogged) = Default::default();
         let latencies = Labelled::new_with_constructor(|| Histogram::new(LATENCIES));
         let metrics = Self {
             outcomes,
@@ -48,7 +46,6 @@ impl Default for Metrics {
             forced_decisions,
             overdue_requests,
             unlogged,
-            next_overdue_line,
         };
         // These series start at zero, or an alarm on their rate would miss the first event.
         for outcome in ["success", "error", "retry", "unknown"] {

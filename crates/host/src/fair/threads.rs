@@ -95,7 +95,7 @@ impl TenantThreads {
                 drop((work, claim));
                 let _ = done.send(outcome);
             }));
-            if let Some(value) = crate::excused(result).await.ok()? {
+            if let Some(value) = result.await.ok()? {
                 return Some(value);
             }
         }

@@ -151,12 +151,9 @@ impl Visitor {
             }
             first.into_iter().for_each(|notice| outbox.send(&Frame::Notice(notice)));
             outbox.send(&Frame::Call(0, request, None));
-            loop {
-                match inbox.next(|| {}).await? {
-                    Frame::Working(_) => {}
-                    Frame::Return(_, response) => return Ok(response.result),
-                    _ => return Err(io::ErrorKind::InvalidData.into()),
-                }
+            match inbox.next(|| {}).await? {
+                Frame::Return(_, response) => Ok(response.result),
+                _ => Err(io::ErrorKind::InvalidData.into()),
             }
         };
         let ended = tokio::select! {

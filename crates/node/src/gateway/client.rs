@@ -1,10 +1,9 @@
 //! A client connection's side of a transaction: split it by shard, send it on, and try again when
 //! that is both safe and likely to help.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed};
-use host::Host;
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::ShardId;
@@ -19,7 +18,6 @@ use crate::{
     proof::Proven,
     rpc::{
         message::{Footing, Reply, Request, Task},
-        overdue::Label,
         plan::{Goal, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
     },
@@ -28,6 +26,9 @@ use crate::{
 
 /// We retry for this long before we leave it to the client. It outlasts a handover.
 const RETRY_FOR: Duration = Duration::from_millis(1000);
+/// Every wait on a request's path has a bound of a few seconds. This is the net under them: a request that has
+/// not replied this long after it was told to stop is given up.
+const OVERDUE_AFTER: Duration = Duration::from_secs(30);
 const PEER_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -86,8 +87,22 @@ impl Client {
         creates: bool,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
-        let label = Label::of_task(shard, &task);
-        self.node.shared.watch(label, pin!(self.retry(shard, task, creates, cancel)), || {}).await?
+        let (may_commit, has_deadline) = (task.may_commit(), !matches!(task, Task::Exists | Task::Revision));
+        let overdue = async {
+            if has_deadline {
+                cancel.wait().await;
+            }
+            // A commit may be waiting for its upload, which takes minutes on a narrow link.
+            self.node.shared.host.sleep(OVERDUE_AFTER * if may_commit { 20 } else { 1 }).await;
+        };
+        tokio::select! {
+            biased;
+            reply = self.retry(shard, task, creates, cancel) => return reply,
+            () = overdue => {}
+        }
+        tracing::warn!(database = %shard, "gave up a request that is overdue");
+        self.node.shared.metrics.overdue_requests.inc();
+        Err(if may_commit { Refusal::Unknown(Cause::Overdue) } else { Refusal::Retry(Cause::Overdue) })
     }
 
     async fn retry(
@@ -102,7 +117,7 @@ impl Client {
             let consulted =
                 Box::pin(incarnation.health.unless_canceled(cancel, incarnation.views.consult(task))).await;
             return match consulted {
-                Err(Refusal::Canceled) => Err(Box::pin(why_canceled(&incarnation.host, cancel)).await),
+                Err(Refusal::Canceled) => Err(why_canceled(cancel)),
                 consulted => consulted,
             };
         }
@@ -155,7 +170,7 @@ impl Client {
             host.sleep(host.jitter(pause)).await;
             pause = (pause * 2).min(Duration::from_millis(50));
         }
-        Err(Box::pin(why_canceled(host, cancel)).await)
+        Err(why_canceled(cancel))
     }
 
     pub async fn ask_cancellably(&self, part: &Part, task: Task, cancel: &Cancel) -> Result<Reply, Refusal> {
@@ -329,13 +344,10 @@ fn on_nothing(shard: &ShardId) -> RunOptions<'_> {
     RunOptions { last: false, budget: Some(100_000), ..RunOptions::new(&shard.0) }
 }
 
-/// Only the session knows, and its timer may be a moment behind. If it has not given up at all, then a
-/// clock has jumped, or the owner took us for gone.
-async fn why_canceled(host: &Host, cancel: &Cancel) -> Refusal {
-    match host.timeout(Duration::from_millis(100), cancel.wait()).await {
-        Some(error) => Refusal::Failed(Box::new(error.clone())),
-        None => Cause::Unreachable.into(),
-    }
+/// Only the session knows why. If it has not given up at all, then the owner's clock has jumped, or the owner
+/// took us for gone.
+fn why_canceled(cancel: &Cancel) -> Refusal {
+    cancel.get().map_or(Cause::Unreachable.into(), |error| Refusal::Failed(Box::new(error.clone())))
 }
 
 pub fn new_part(shard: ShardId) -> Part {

@@ -24,7 +24,7 @@ use super::{
 };
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
-const PREAMBLE: [u8; 8] = *b"BKBPEER\x09";
+const PREAMBLE: [u8; 8] = *b"BKBPEER\x0a";
 /// Above the largest result and the largest pipeline.
 const LARGEST_FRAME: usize = 1 << 30;
 /// A buffer that has grown past this is not kept.
@@ -51,8 +51,6 @@ pub enum Frame {
     Call(u64, Request, Option<Duration>),
     /// The caller has given that call up, though it still waits for the reply.
     Cancel(u64),
-    /// The callee still has that call.
-    Working(u64),
     Return(u64, Response),
     Notice(Notice),
     /// Announces a [large](super::large) call or return, whose encoding follows in pieces.

@@ -1,14 +1,17 @@
 //! Our connection to one peer, and whether it is answering.
 //!
-//! A paused or cut-off node keeps its sockets open, so a call can hang with no error. We ping a
-//! peer that goes quiet while we wait for it. Soon after, new calls are refused, so that its
-//! trouble does not spread through the locks that their callers hold; later, the rest are failed.
-//! For as long as it cannot be dialed, we try to reach it by a [relay](super::relay).
+//! A paused or cut-off node keeps its sockets open, so a call can hang with no error. We ping a peer that goes
+//! quiet while we wait for it. If it stays silent for longer than our *patience*, nobody waits for it under a
+//! lock. Soon after, new calls are refused, and in the end we hang up, which fails the rest. For as long as it
+//! cannot be dialed, we try to reach it by a [relay](super::relay).
+//!
+//! Patience starts short, because others wait while we do. It follows how long pings take, so that a slow
+//! network only makes things slow. One late answer can at most double it, and it has a fixed bound.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, mem, sync::Arc, time::Duration};
 
 use front::Cancel;
-use host::{ConnectError, Instant, Map, Stream, excused};
+use host::{ConnectError, Instant, Map, Stream};
 use parking_lot::Mutex;
 use protocol::IncarnationId;
 use tokio::sync::{Notify, oneshot};
@@ -17,16 +20,15 @@ use super::{
     channel::{Frame, Haste, Inbox, Outbox},
     large::{Assembly, Large},
     message::{Request, Response},
-    overdue::GIVEN_UP_AT,
     peers::{CallError, Peers},
 };
 
-const PING_AFTER: Duration = Duration::from_millis(150);
-pub const SILENT_AFTER: Duration = Duration::from_millis(500);
+/// How often [`Peers::check_links`] looks at every link. No call sets a timer of its own.
+pub const CHECK_EVERY: Duration = Duration::from_millis(100);
+pub const LEAST_PATIENCE: Duration = Duration::from_millis(200);
 pub const HANG_UP_AFTER: Duration = Duration::from_millis(2500);
-/// While we wait for a peer we ping it this often however much it says, or it would take us for gone.
-pub const REASSURE_EVERY: Duration = Duration::from_millis(500);
-const REDIAL_EVERY: Duration = Duration::from_millis(250);
+/// A peer counts as silent after this many times our patience with it, and always by the time that we hang up.
+pub const SILENT_AFTER_PATIENCES: f64 = 2.5;
 
 enum Returned {
     Whole(Response),
@@ -35,15 +37,8 @@ enum Returned {
 
 struct Connection {
     outbox: Arc<Outbox>,
-    calls: Map<u64, Call>,
+    calls: Map<u64, oneshot::Sender<Returned>>,
     path: Path,
-}
-
-struct Call {
-    /// `None` once it has been failed. It stays until its reply comes, which would otherwise look like an error.
-    respond: Option<oneshot::Sender<Returned>>,
-    /// How often we have looked since the peer last said that it has the call.
-    looks: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,17 +47,43 @@ enum Path {
     Relayed,
 }
 
+/// When a check pings the peer.
+#[derive(Clone, Copy)]
+pub enum Ping {
+    /// If it has calls of ours, and has said nothing since the last check.
+    IfQuiet,
+    /// If it has calls of ours, which it would cancel if it took us for gone. Also if its last pings were slow.
+    IfAwaited,
+    Always,
+}
+
 /// Why a peer is not worth dialing again.
 type Gone = &'static str;
 
 struct State {
     connection: Option<Connection>,
     last_call: u64,
-    heard_at: Instant,
-    pinged_at: Instant,
-    /// Since when it has owed us a sign of peers.
+    /// Whether anything has arrived since the last check.
+    was_heard: bool,
+    /// When we sent the ping that it has yet to answer.
+    pinged_at: Option<Instant>,
+    /// Since when it has owed us a sign of life.
     awaited_since: Option<Instant>,
+    patience: Duration,
+    /// See [`Peers::is_rejoining`].
+    rejoining_until: Instant,
     load: u32,
+}
+
+impl State {
+    fn silent_for(&self, now: Instant) -> Duration {
+        self.awaited_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// How much longer it may say nothing before new calls are refused.
+    fn until_silent(&self, now: Instant) -> Duration {
+        self.patience.mul_f64(SILENT_AFTER_PATIENCES).saturating_sub(self.silent_for(now))
+    }
 }
 
 pub struct Link {
@@ -76,16 +97,40 @@ impl Link {
         let state = State {
             connection: None,
             last_call: 0,
-            heard_at: now,
-            pinged_at: now,
+            was_heard: false,
+            pinged_at: None,
             awaited_since: Some(now),
+            patience: LEAST_PATIENCE,
+            rejoining_until: Instant::default(),
             load: 0,
         };
         Self { state: Mutex::new(state), connected: Notify::new(), hang_up: Notify::new() }
     }
 
     pub fn silent_for(&self, now: Instant) -> Duration {
-        self.state.lock().awaited_since.map_or(Duration::ZERO, |since| now - since)
+        self.state.lock().silent_for(now)
+    }
+
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.state.lock().until_silent(now).is_zero()
+    }
+
+    /// Whether it has been silent for a while, and we have no connection to it.
+    pub fn is_down(&self, now: Instant) -> bool {
+        !self.is_connected() && self.is_silent(now)
+    }
+
+    /// Every dial that is under way now will have ended, or been repeated, by the time that this runs out.
+    pub fn begin_rejoining(&self, now: Instant) {
+        self.state.lock().rejoining_until = now + HANG_UP_AFTER;
+    }
+
+    pub fn is_rejoining(&self, now: Instant) -> bool {
+        now < self.state.lock().rejoining_until
+    }
+
+    pub fn patience(&self) -> Duration {
+        self.state.lock().patience
     }
 
     pub fn load(&self) -> u32 {
@@ -120,17 +165,17 @@ impl Link {
             let connected = self.connected.notified();
             let patience = {
                 let mut state = self.state.lock();
-                let silent_for = state.awaited_since.map_or(Duration::ZERO, |since| peers.host.now() - since);
-                if silent_for >= SILENT_AFTER || peers.host.is_stopped() {
+                let until_silent = state.until_silent(peers.host.now());
+                if until_silent.is_zero() || peers.host.is_stopped() {
                     return Err(CallError::NotSent);
                 }
                 state.last_call += 1;
                 let id = state.last_call;
                 if let Some(connection) = &mut state.connection {
-                    connection.calls.insert(id, Call { respond: Some(respond), looks: 0 });
+                    connection.calls.insert(id, respond);
                     break (connection.outbox.clone(), id);
                 }
-                SILENT_AFTER - silent_for
+                until_silent
             };
             peers.host.timeout(patience, connected).await;
         };
@@ -149,7 +194,7 @@ impl Link {
         };
         let returned = tokio::select! {
             biased;
-            returned = excused(returned) => returned,
+            returned = returned => returned,
             never = canceled => never,
         };
         unwanted.0.take_if(|_| returned.is_ok());
@@ -167,23 +212,25 @@ impl Link {
         }
     }
 
+    /// Pings the peer if we are waiting for it and it has gone quiet, and hangs up if it stays silent.
     /// `lost_time` is how long we were not running ourselves, which is not the peer's fault.
-    pub fn check(&self, now: Instant, lost_time: Duration, ping_anyway: bool) {
+    pub fn check(&self, now: Instant, lost_time: Duration, ping: Ping) {
         let state = &mut *self.state.lock();
         let Some(connection) = &state.connection else { return };
-        let is_due = now - state.heard_at > PING_AFTER || now - state.pinged_at > REASSURE_EVERY;
-        match &mut state.awaited_since {
-            Some(since) => {
-                *since = now.min(*since + lost_time);
-                if now - *since > HANG_UP_AFTER {
-                    self.hang_up();
-                }
-            }
-            None if ping_anyway || (!connection.calls.is_empty() && is_due) => {
-                connection.outbox.send(&Frame::Ping);
-                (state.awaited_since, state.pinged_at) = (Some(now), now);
-            }
-            None => {}
+        let (is_quiet, is_awaited) = (!mem::take(&mut state.was_heard), !connection.calls.is_empty());
+        let is_due = match ping {
+            Ping::IfQuiet => is_awaited && is_quiet,
+            Ping::IfAwaited => is_awaited || state.patience > LEAST_PATIENCE,
+            Ping::Always => true,
+        };
+        for since in [&mut state.pinged_at, &mut state.awaited_since].into_iter().flatten() {
+            *since = now.min(*since + lost_time);
+        }
+        if state.silent_for(now) > HANG_UP_AFTER {
+            self.hang_up();
+        } else if is_due && state.pinged_at.is_none() {
+            connection.outbox.send(&Frame::Ping);
+            (state.pinged_at, state.awaited_since) = (Some(now), Some(now));
         }
     }
 
@@ -265,9 +312,11 @@ impl Link {
             if path == Path::Relayed {
                 tracing::warn!(%peer, "reaching a peer through a third node");
             }
-            self.state.lock().connection =
-                Some(Connection { outbox: outbox.clone(), calls: Map::default(), path });
-            self.heard(peers.host.now());
+            {
+                let mut state = self.state.lock();
+                state.connection = Some(Connection { outbox: outbox.clone(), calls: Map::default(), path });
+                (state.pinged_at, state.awaited_since) = (None, None);
+            }
             self.connected.notify_waiters();
             let mut assembly = Assembly::default();
             loop {
@@ -279,8 +328,7 @@ impl Link {
                             self.respond(large.heading.call, Returned::InPieces(Box::new(large)))?;
                         }
                     }
-                    Frame::Working(id) => self.reassure(id),
-                    Frame::Here(_, load) => self.state.lock().load = load,
+                    Frame::Here(_, load) => self.ping_answered(peers.host.now(), load),
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 }
             }
@@ -295,35 +343,24 @@ impl Link {
 
     fn heard(&self, now: Instant) {
         let mut state = self.state.lock();
-        (state.heard_at, state.awaited_since) = (now, None);
+        (state.was_heard, state.awaited_since) = (true, state.pinged_at.map(|_| now));
+    }
+
+    /// Patience becomes twice what the ping took, but it grows by at most double and shrinks by at most a quarter.
+    fn ping_answered(&self, now: Instant, load: u32) {
+        let state = &mut *self.state.lock();
+        let Some(pinged_at) = state.pinged_at.take() else { return };
+        let patience = ((now - pinged_at) * 2).clamp(state.patience * 3 / 4, state.patience * 2);
+        state.patience = patience.clamp(LEAST_PATIENCE, HANG_UP_AFTER.div_f64(SILENT_AFTER_PATIENCES));
+        (state.awaited_since, state.load) = (None, load);
     }
 
     /// A reply to no call means that some call will get none, and its caller would wait for ever.
     fn respond(&self, id: u64, returned: Returned) -> io::Result<()> {
         let caller =
             self.state.lock().connection.as_mut().and_then(|connection| connection.calls.remove(&id));
-        if let Some(respond) = caller.ok_or(io::ErrorKind::InvalidData)?.respond {
-            let _ = respond.send(returned);
-        }
+        let _ = caller.ok_or(io::ErrorKind::InvalidData)?.send(returned);
         Ok(())
-    }
-
-    fn reassure(&self, id: u64) {
-        if let Some(call) =
-            self.state.lock().connection.as_mut().and_then(|connection| connection.calls.get_mut(&id))
-        {
-            call.looks = 0;
-        }
-    }
-
-    /// A peer that answers pings may still have lost a call. Returns whether there was one.
-    pub fn fail_forgotten_calls(&self) -> bool {
-        let (mut state, mut failed) = (self.state.lock(), false);
-        for call in state.connection.iter_mut().flat_map(|connection| connection.calls.values_mut()) {
-            call.looks = call.looks.saturating_add(1);
-            failed |= call.respond.take_if(|_| call.looks > GIVEN_UP_AT).is_some();
-        }
-        failed
     }
 }
 
@@ -340,7 +377,7 @@ async fn dial(
         if !peers.members.roster().live.contains_key(&peer) {
             return Ok(None);
         }
-        *next_dial = peers.host.now() + REDIAL_EVERY;
+        *next_dial = peers.host.now() + LEAST_PATIENCE;
         match peers.host.timeout(HANG_UP_AFTER, peers.shared.network.connect(address)).await {
             Some(Ok(stream)) => return Ok(Some(stream)),
             Some(Err(ConnectError::Refused)) => return Err("its port refuses"),
@@ -378,9 +415,10 @@ impl Drop for Closing<'_> {
         let now = peers.host.now();
         let mut state = link.state.lock();
         let connection = state.connection.take();
-        let since = state.awaited_since.get_or_insert(now);
+        state.awaited_since.get_or_insert(now);
         if for_good {
-            *since = Instant(now.0.saturating_sub(SILENT_AFTER)).min(*since);
+            // Callers who are waiting for a connection then give up at once.
+            state.patience = Duration::ZERO;
         }
         drop((state, connection));
         link.connected.notify_waiters();

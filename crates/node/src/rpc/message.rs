@@ -253,7 +253,8 @@ pub enum Reply {
     /// A hint, which no client is told.
     Revision(u128),
     Sessions(front::Report),
-    Term(Term),
+    /// With the sequencer's lag.
+    Term(Term, Duration),
     Report(DecisionReport),
     Snapshot(Epoch),
     LogRecovered {

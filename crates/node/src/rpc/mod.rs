@@ -4,10 +4,10 @@
 //! the node itself takes the same path without the network, so no other code asks whether a shard is local.
 
 pub mod channel;
+pub mod incoming;
 pub mod large;
 pub mod link;
 pub mod message;
-pub mod overdue;
 pub mod peers;
 pub mod plan;
 pub mod refusal;

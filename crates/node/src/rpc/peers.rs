@@ -8,21 +8,19 @@ use std::{
 
 use front::Cancel;
 use host::{Host, Instant};
-use parking_lot::RwLock;
-use protocol::{Decision, IncarnationId, Members};
+use parking_lot::{Mutex, RwLock};
+use protocol::{Decision, Decisions, IncarnationId, Members};
 
 use super::{
     channel::{Card, Frame, Haste},
-    link::{Link, SILENT_AFTER},
+    incoming::Incoming,
+    link::{CHECK_EVERY, LEAST_PATIENCE, Link, Ping},
     message::{Handler, Notice, Request, Response},
-    overdue::{GIVEN_UP_AT, LOOK_EVERY},
 };
 use crate::shared::{Context, Shared};
 
-pub const CHECK_EVERY: Duration = Duration::from_millis(100);
-const ROUNDS_PER_LOOK: usize = (LOOK_EVERY.as_millis() / CHECK_EVERY.as_millis()) as usize;
-/// Every so many checks, one peer is pinged though we are not waiting for it.
-const IDLE_PING: usize = 4;
+/// Every so many checks, we ping the peers that we are waiting for however much they say, and one other in turn.
+const CHECKS_PER_PING: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallError {
@@ -39,8 +37,11 @@ pub struct Peers {
     pub(super) host: Host,
     pub(super) me: IncarnationId,
     pub(super) members: Arc<Members>,
+    decisions: Arc<Decisions>,
     handler: Weak<dyn Handler>,
     pub(super) links: RwLock<BTreeMap<IncarnationId, Arc<Link>>>,
+    /// The connections that peers have made to us.
+    callers: Mutex<Vec<Weak<Incoming>>>,
 }
 
 impl Peers {
@@ -50,8 +51,10 @@ impl Peers {
             host: cx.host.clone(),
             me: cx.me,
             members: cx.members.clone(),
+            decisions: cx.decisions.clone(),
             handler,
             links: RwLock::default(),
+            callers: Mutex::default(),
         })
     }
 
@@ -106,7 +109,35 @@ impl Peers {
     }
 
     pub fn is_silent(&self, node: IncarnationId) -> bool {
-        self.silent_for(node, self.host.now()) >= SILENT_AFTER
+        self.links.read().get(&node).is_some_and(|link| link.is_silent(self.host.now()))
+    }
+
+    /// Whether we were lately cut off from most of the cluster, this peer included.
+    ///
+    /// Links come back one by one. A node that joined a cross-shard transaction before they all had would take
+    /// a healthy sequencer for silent and seal its term, or would spread a term that others cannot reach.
+    pub fn is_rejoining(&self, node: IncarnationId) -> bool {
+        self.links.read().get(&node).is_some_and(|link| link.is_rejoining(self.host.now()))
+    }
+
+    /// How long a peer is given to answer from memory.
+    pub fn patience(&self, node: IncarnationId) -> Duration {
+        self.links.read().get(&node).map_or(LEAST_PATIENCE, |link| link.patience())
+    }
+
+    /// Our patience with most of the cluster, which a few slow peers cannot lengthen.
+    pub fn usual_patience(&self) -> Duration {
+        let mut patiences = Vec::from_iter(self.links.read().values().map(|link| link.patience()));
+        patiences.push(LEAST_PATIENCE);
+        let middle = patiences.len() / 2;
+        *patiences.select_nth_unstable(middle).1
+    }
+
+    /// The calls of a new connection, which are checked for as long as the result is kept.
+    pub(super) fn add_caller(&self) -> Arc<Incoming> {
+        let incoming = Arc::default();
+        self.callers.lock().push(Arc::downgrade(&incoming));
+        incoming
     }
 
     /// Starts keeping a link to a peer before anyone needs it.
@@ -166,26 +197,37 @@ impl Peers {
         self.members.store_beat().await;
     }
 
-    pub async fn watch_links(self: Arc<Self>) {
+    /// The one liveness check, of our links to peers and of theirs to us. It also enforces their calls' deadlines.
+    pub async fn check_links(self: Arc<Self>) {
         for round in 0usize.. {
             let due = self.host.now() + CHECK_EVERY;
             self.host.sleep_until(due).await;
-            let (now, roster, links) = (self.host.now(), self.members.roster(), self.links.read());
+            let now = self.host.now();
+            self.callers
+                .lock()
+                .retain(|caller| caller.upgrade().inspect(|caller| caller.check(now)).is_some());
+
+            let (roster, links) = (self.members.roster(), self.links.read());
             // If one peer is silent, we need to know whether the trouble is ours.
-            let worried =
-                round % IDLE_PING == 0 && links.values().any(|link| link.silent_for(now) > SILENT_AFTER);
+            let is_worried = links.values().any(|link| link.is_silent(now));
             for (index, (peer, link)) in links.iter().enumerate() {
                 // One that has been given up may still answer pings, and never its calls.
                 if !roster.live.contains_key(peer) {
                     link.hang_up();
                 }
-                let its_turn = round % IDLE_PING == 0 && round / IDLE_PING % links.len() == index;
-                link.check(now, now - due, worried || its_turn);
-                if round % ROUNDS_PER_LOOK == 0 && link.fail_forgotten_calls() {
-                    let at = format_args!("node {peer}, which says nothing of it");
-                    self.shared.report_overdue("between nodes", None, GIVEN_UP_AT, &at);
-                }
+                let ping = match round % CHECKS_PER_PING {
+                    0 if is_worried || round / CHECKS_PER_PING % links.len() == index => Ping::Always,
+                    0 => Ping::IfAwaited,
+                    _ => Ping::IfQuiet,
+                };
+                link.check(now, now - due, ping);
             }
+            let down = Vec::from_iter(links.values().filter(|link| link.is_down(now)));
+            if 2 * down.len() > links.len() + 1 {
+                down.iter().for_each(|link| link.begin_rejoining(now));
+            }
+            let answering = links.values().filter(|link| !link.is_silent(now));
+            self.decisions.allow_for_peers(answering.map(|link| link.patience()).max().unwrap_or_default());
         }
     }
 }

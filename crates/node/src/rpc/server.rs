@@ -1,29 +1,19 @@
-//! The calls that one peer has open with us. Their work stops when the peer cancels them, and when
-//! the peer itself is gone: otherwise a statement could hold its database's lock for ever.
+//! Accepts peers' connections, and runs each call on them in a task of its own. Every call gets a reply.
 
-use std::{
-    io,
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use front::{Cancel, no_room};
-use host::{Host, Map, Stream};
-use parking_lot::Mutex;
+use host::{Host, Stream};
 use protocol::{IncarnationId, Members};
 use tokio::io::AsyncReadExt;
 
 use super::{
     channel::{Frame, Haste, Inbox, Outbox},
+    incoming::Incoming,
     large::{Assembly, Large},
-    link::{HANG_UP_AFTER, REASSURE_EVERY},
+    link::CHECK_EVERY,
     message::{Handler, Request, Response},
-    overdue::Label,
-    peers::{CHECK_EVERY, Peers},
+    peers::Peers,
     refusal::{Cause, Refusal},
     relay::OPENING,
 };
@@ -76,7 +66,8 @@ impl Server {
         let ((mut reader, mut writer), outbox) = (tokio::io::split(stream), Arc::new(Outbox::new()));
         let here = || outbox.send(&Frame::Here(self.me, self.handler.load()));
         here();
-        let incoming = Arc::<Incoming>::default();
+        let incoming = self.peers.add_caller();
+        let _closing = Closing(&incoming);
         let listen = async {
             let opening = reader.read_u64().await?.to_be_bytes();
             if opening == OPENING {
@@ -84,7 +75,7 @@ impl Server {
             }
             let (mut inbox, mut assembly) = (Inbox::new(opening.chain(&mut reader)), Assembly::default());
             loop {
-                match inbox.next(|| incoming.hear()).await? {
+                match inbox.next(|| incoming.heard()).await? {
                     Frame::Call(id, request, time_left) => {
                         let (this, outbox, incoming) = (self.clone(), outbox.clone(), incoming.clone());
                         let cancel = incoming.open(id);
@@ -110,7 +101,7 @@ impl Server {
                         self.members.meet(card.node, card.location, card.beat)
                     }
                     Frame::Hello(..) => {}
-                    Frame::Here(..) | Frame::Working(_) | Frame::Return(..) => {
+                    Frame::Here(..) | Frame::Return(..) => {
                         return Err(io::ErrorKind::InvalidData.into());
                     }
                 }
@@ -120,7 +111,6 @@ impl Server {
             biased;
             ended = outbox.pump(&mut writer, &self.host, self.peers.beat()) => ended,
             ended = listen => ended,
-            never = incoming.watch(&self.host) => match never {},
         }?;
         // Only a caller that wants a relay ends the above without an error.
         self.peers.relay(reader.unsplit(writer)).await
@@ -134,15 +124,10 @@ impl Server {
         time_left: Option<Duration>,
         cancel: Cancel,
     ) {
-        // A little more, so that a caller that is alive is the first to know, even if its clock is slower.
-        let grace = |time: Duration| time.saturating_add(time / 500 + Duration::from_millis(20));
-        cancel.allow(&self.host, time_left.map(grace));
+        cancel.allow(&self.host, time_left);
         let haste = Haste::of_return(&request);
         let tenant = request.tenant().cloned();
-        let (label, reassure) = (Label::of(&request), || outbox.send(&Frame::Working(id)));
-        let response =
-            self.shared.watch(label, pin!(self.handler.handle(request, Some(cancel))), reassure).await;
-        let response = response.unwrap_or_else(|refusal| Response { result: Err(refusal), heat: None });
+        let response = self.handler.handle(request, Some(cancel)).await;
         outbox.send_for(&self.host, id, tenant, haste, Frame::Return(id, response));
     }
 
@@ -164,58 +149,11 @@ impl Server {
     }
 }
 
-#[derive(Default)]
-pub struct Incoming {
-    calls: Mutex<Map<u64, Cancel>>,
-    heard: AtomicBool,
-}
+/// Cancels a connection's calls however its task ends.
+struct Closing<'a>(&'a Incoming);
 
-impl Incoming {
-    pub fn open(&self, id: u64) -> Cancel {
-        let cancel = Cancel::default();
-        self.calls.lock().insert(id, cancel.clone());
-        cancel
-    }
-
-    pub fn close(&self, id: u64) {
-        self.calls.lock().remove(&id);
-    }
-
-    pub fn cancel(&self, id: u64) {
-        self.calls.lock().get(&id).inspect(|cancel| cancel.abandon());
-    }
-
-    pub fn hear(&self) {
-        self.heard.store(true, Relaxed);
-    }
-
-    /// Never ends. Abandons the open calls when the peer falls silent, as one that is paused or cut off
-    /// does, and when this future is dropped with the connection.
-    pub async fn watch(&self, host: &Host) -> std::convert::Infallible {
-        let calls = Abandoning(self);
-        // Counted in rounds and not by the clock, so that a pause of our own is not held against the peer.
-        let mut quiet_for = Duration::ZERO;
-        loop {
-            host.sleep(REASSURE_EVERY).await;
-            quiet_for =
-                if self.heard.swap(false, Relaxed) { Duration::ZERO } else { quiet_for + REASSURE_EVERY };
-            if quiet_for >= HANG_UP_AFTER {
-                calls.abandon();
-            }
-        }
-    }
-}
-
-struct Abandoning<'a>(&'a Incoming);
-
-impl Abandoning<'_> {
-    fn abandon(&self) {
-        self.0.calls.lock().values().for_each(|cancel| cancel.abandon());
-    }
-}
-
-impl Drop for Abandoning<'_> {
+impl Drop for Closing<'_> {
     fn drop(&mut self) {
-        self.abandon();
+        self.0.cancel_all();
     }
 }

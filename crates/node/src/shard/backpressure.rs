@@ -160,7 +160,7 @@ impl Backpressure {
             Route::Log if self.is_open(route) || self.may_pass_heavier_writers(bytes) => {
                 Ok(Admitted::default())
             }
-            _ => host::excused(Box::pin(self.queue_write(route, shard, bytes))).await,
+            _ => Box::pin(self.queue_write(route, shard, bytes)).await,
         }
     }
 

@@ -78,7 +78,7 @@ impl Shard {
                     return Err(Refusal::failed(SqlState::CONFIGURATION_LIMIT_EXCEEDED, message));
                 }
                 // Long enough to make room for many small writes, so that they do not all wake for each.
-                ahead => host::excused(host.sleep(ahead - BURST * 3 / 4)).await,
+                ahead => host.sleep(ahead - BURST * 3 / 4).await,
             }
         }
     }

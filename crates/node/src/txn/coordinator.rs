@@ -38,9 +38,6 @@ use crate::{
 };
 
 const RENEW_EVERY: Duration = Duration::from_millis(100);
-/// An owner that has not answered a ping for this long is not waited for, sooner than its link gives it up,
-/// since the locks that we hold meanwhile keep other databases waiting.
-const SILENCE_UNDER_LOCKS: Duration = Duration::from_millis(250);
 /// Each attempt may find another shard or page cold, or another shard out of order.
 const ATTEMPTS: usize = 8;
 /// No attempt begins after this, so that a refusal is prompt. Warming the parts starts it again, once.
@@ -252,7 +249,7 @@ impl Coordinator {
                 }
                 result => return result,
             }
-            if cancel.is_due(&self.host) {
+            if cancel.initialized() {
                 return Err(Refusal::Canceled);
             } else if self.host.now() >= deadline {
                 break;
@@ -297,9 +294,11 @@ impl Coordinator {
         must_be_brief: bool,
         cancel: &Cancel,
     ) -> Result<Locks<'a>, Refusal> {
+        // We give a silent owner up sooner than its link does, since the locks that we hold keep others waiting.
         let unreachable = |index: usize| {
-            self.peers.silent_for(self.router.route(&plan.parts[index].shard).node, self.host.now())
-                >= SILENCE_UNDER_LOCKS
+            let owner = self.router.route(&plan.parts[index].shard).node;
+            self.peers.silent_for(owner, self.host.now()) >= self.peers.patience(owner)
+                || self.peers.is_rejoining(owner)
         };
         if order.iter().any(|&(index, _)| unreachable(index)) {
             return Err(Cause::Unreachable.into());

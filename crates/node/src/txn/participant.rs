@@ -17,6 +17,7 @@ use values::{SqlError, SqlState};
 use crate::{
     health::Health,
     rpc::{
+        link::SILENT_AFTER_PATIENCES,
         message::{Bid, Notice, Patience, Reply, Vote},
         peers::Peers,
         plan::{Goal, Results, Token},
@@ -36,8 +37,6 @@ use crate::{
     shared::{Context, Shared},
 };
 
-/// A lock lapses when its coordinator has been quiet this long.
-const LOCK_TERM: Duration = Duration::from_millis(500);
 /// A lock that [gives way](Bid::gives_way) is safe for this long, in which brief parts can finish.
 const GIVE_WAY_AFTER: Duration = Duration::from_millis(100);
 /// Every database of the transaction may stay locked while this much is uploaded.
@@ -73,14 +72,16 @@ impl Holds {
         self.held.lock().entry(hold).and_modify(|hold| hold.renewed_at = now);
     }
 
-    pub fn lapse(&self, now: Instant) {
+    /// A lock lapses when its coordinator has been quiet for as long as makes a peer count as silent.
+    pub fn lapse(&self, now: Instant, peers: &Peers) {
         let mut lapsed_at = self.lapsed_at.lock();
         lapsed_at.retain(|_, at| now - *at < QUEUE_PATIENCE);
         self.held.lock().retain(|_, hold| {
             if hold.bid.gives_way && now - hold.granted_at >= GIVE_WAY_AFTER && hold.shard.is_wanted() {
                 return false;
             }
-            let has_lapsed = now - hold.renewed_at >= LOCK_TERM;
+            let term = peers.patience(hold.bid.coordinator).mul_f64(SILENT_AFTER_PATIENCES);
+            let has_lapsed = now - hold.renewed_at >= term;
             if hold.lock.take_if(|_| has_lapsed).is_some() {
                 lapsed_at.insert(hold.bid.coordinator, now);
             }
@@ -148,6 +149,8 @@ impl Participant {
         };
         if self.would_spread_trouble(shard) {
             return Err(Cause::BucketSlow.into());
+        } else if self.peers.is_rejoining(bid.coordinator) {
+            return Err(Cause::Unreachable.into());
         }
         let asked_at = self.host.now();
         let (lock, tip, ran) =

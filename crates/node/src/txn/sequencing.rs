@@ -3,14 +3,17 @@
 //! A coordinator sends its proposal to the sequencer, hears the decision from it, and tells the
 //! participants. Any node may be sequencer, but a busy shard is slow while its transactions alternate
 //! between terms. So every node uses the highest term that it has heard of, for as long as that term's
-//! sequencer answers. When it does not, all ask the same first in line for a higher one.
+//! sequencer is well. When it is not, all ask the same first in line for a higher one.
+//!
+//! A sequencer is never its own judge. It must answer about as promptly as most of our peers do, and the lag
+//! that it reports must not be much more than our own. So one slow node is replaced, and if all are slow, none is.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
 use protocol::{
-    DecisionQuery, DecisionReport, Decisions, IncarnationId, Members, Outcome, Sequencer, Sequencers,
+    DecisionQuery, DecisionReport, Decisions, IncarnationId, Log, Members, Outcome, Sequencer, Sequencers,
     ShardId, Term,
 };
 
@@ -26,13 +29,14 @@ use crate::{
 
 /// While we coordinate, we ask for the term this often. That is how we hear of a new one, and of trouble.
 const ASK_EVERY: Duration = Duration::from_millis(100);
-/// If this many in line cannot write to the bucket or be reached, the trouble is not theirs.
+/// How many nodes we ask to be sequencer before we give up. The last of them is ourselves.
 const CANDIDATES: usize = 4;
 
 /// Our choice of sequencer, and our own sequencer for whoever chooses us.
 pub struct Sequencing {
     host: Host,
     me: IncarnationId,
+    log: Arc<Log>,
     members: Arc<Members>,
     decisions: Arc<Decisions>,
     health: Arc<Health>,
@@ -50,6 +54,7 @@ impl Sequencing {
         Arc::new(Self {
             host: cx.host.clone(),
             me: cx.me,
+            log: cx.log.clone(),
             members: cx.members.clone(),
             decisions: cx.decisions.clone(),
             health: health.clone(),
@@ -109,7 +114,7 @@ impl Sequencing {
 
     async fn renew_term(self: &Arc<Self>) -> Result<(), Cause> {
         let mut passed_over = Set::default();
-        for _ in 0..CANDIDATES {
+        for candidate in 1..=CANDIDATES {
             let (now, patience, roster) =
                 (self.host.now(), self.patience_with_sequencer(), self.members.roster());
             let is_eligible =
@@ -119,13 +124,14 @@ impl Sequencing {
                 is_eligible(node) && roster.live.contains_key(&node) && !roster.is_cordoned(node)
             });
             // The first in line is where a shard without a name would be.
-            let node = incumbent.or_else(|| roster.home(&ShardId("".into()), is_eligible)).unwrap_or(self.me);
+            let node = incumbent.or_else(|| roster.home(&ShardId("".into()), is_eligible));
+            let node = node.filter(|_| candidate < CANDIDATES).unwrap_or(self.me);
             let least = current.map_or(0, |term| {
                 let goes_on = term.sequencer == node && !self.decisions.is_sealed(term);
                 term.number.saturating_add(u64::from(!goes_on))
             });
             match self.ask_sequencer(node, Request::Term { least }).await {
-                Some(Reply::Term(term)) => {
+                Some(Reply::Term(term, lag)) if lag <= self.tolerable_lag() => {
                     let mut highest = self.highest.lock();
                     *highest = highest.max(Some((term, self.host.now())));
                 }
@@ -141,11 +147,16 @@ impl Sequencing {
     /// Offers to be a peer's sequencer, if we reach the bucket.
     pub fn offer_term(&self, least: u64) -> Result<Reply, Refusal> {
         self.health.check()?;
-        Ok(Reply::Term(self.sequencer.open_term(least).ok_or(Cause::BucketSlow)?))
+        Ok(Reply::Term(self.sequencer.open_term(least).ok_or(Cause::BucketSlow)?, self.sequencer.lag()))
     }
 
     fn patience_with_sequencer(&self) -> Duration {
-        self.decisions.vote_deadline() / 3
+        self.decisions.write_patience().max(self.peers.usual_patience())
+    }
+
+    /// About twice what our own writes take, whether of late or at this moment.
+    fn tolerable_lag(&self) -> Duration {
+        self.decisions.write_patience().max(2 * self.log.lag())
     }
 
     /// A sequencer answers from memory, so it is not given long, and not that long twice running.
@@ -155,12 +166,10 @@ impl Sequencing {
         if self.unanswered.lock().is_some_and(|(silent, at)| silent == node && is_recent(at)) {
             return None;
         }
-        let mut call = pin!(self.peers.call(node, request));
+        let (mut call, patience) = (pin!(self.peers.call(node, request)), self.patience_with_sequencer());
         // Counted in rounds and not by the clock, so that a pause of our own is not held against it.
         for _ in 0..ROUNDS {
-            if let Some(response) =
-                self.host.timeout(self.patience_with_sequencer() / ROUNDS, &mut call).await
-            {
+            if let Some(response) = self.host.timeout(patience / ROUNDS, &mut call).await {
                 return response.ok()?.result.ok();
             }
         }
@@ -190,6 +199,10 @@ pub struct PeerSequencers(pub Arc<Sequencing>);
 impl Sequencers for PeerSequencers {
     fn is_gone(&self, node: IncarnationId) -> bool {
         self.0.members.roster().gone.contains(&node)
+    }
+
+    fn tolerable_lag(&self) -> Duration {
+        self.0.tolerable_lag()
     }
 
     async fn ask(&self, inquiry: DecisionQuery) -> Option<DecisionReport> {

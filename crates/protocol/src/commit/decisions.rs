@@ -18,8 +18,7 @@ use crate::names::{Decision, IncarnationId, Term, TxnId};
 const REMEMBER: Duration = Duration::from_secs(10);
 pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
 
-/// How long a coordinator waits for votes: time for the gap before a batch, and for a few retried PUTs.
-/// Every other wait for a decision is a fraction or a multiple of this.
+/// The vote deadline while peers are prompt: time for the gap before a batch, and for a few retried PUTs.
 pub(super) fn vote_deadline(bucket: &Bucket) -> Duration {
     // The batch gap also widens when we cannot reach the bucket at all. We ignore it then, so that our
     // outage does not keep other nodes waiting.
@@ -115,16 +114,35 @@ pub struct Decisions {
     bucket: Bucket,
     state: Mutex<State>,
     doubt: Notify,
+    /// How long the slowest peer that still answers is given to do so.
+    peer_patience: Mutex<Duration>,
 }
 
 impl Decisions {
     pub fn new(host: &Host, bucket: &Bucket) -> Arc<Self> {
         let (host, bucket) = (host.clone(), bucket.clone());
-        Arc::new(Self { host, bucket, state: Mutex::default(), doubt: Notify::new() })
+        Arc::new(Self {
+            host,
+            bucket,
+            state: Mutex::default(),
+            doubt: Notify::new(),
+            peer_patience: Mutex::default(),
+        })
     }
 
+    /// How long a coordinator waits for votes. Every other wait for a decision is a fraction or a multiple of this.
     pub fn vote_deadline(&self) -> Duration {
-        vote_deadline(&self.bucket)
+        vote_deadline(&self.bucket).max(3 * *self.peer_patience.lock())
+    }
+
+    /// Lengthens the vote deadline while some peer needs this long to answer.
+    pub fn allow_for_peers(&self, patience: Duration) {
+        *self.peer_patience.lock() = patience;
+    }
+
+    /// How long one write may take, going by our own requests to the bucket: 200 ms at 20-80 ms.
+    pub fn write_patience(&self) -> Duration {
+        vote_deadline(&self.bucket) / 3
     }
 
     /// Whether a transaction is still in doubt after twice the time that resolving it should take.

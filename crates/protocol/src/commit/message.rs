@@ -1,5 +1,7 @@
 //! What nodes send to a sequencer, and what it answers.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::names::{Decision, Term, TxnId};
@@ -25,7 +27,7 @@ pub struct DecisionQuery {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DecisionReport {
     pub decided: Vec<(TxnId, Decision)>,
-    /// Whether the sequencer can no longer write the term. If so, the asker must seal it to decide the
-    /// rest.
-    pub is_stuck: bool,
+    /// The sequencer's [lag](super::Sequencer::lag). It is `None` if the term has ended, and then the asker must
+    /// seal the term to decide the rest.
+    pub lag: Option<Duration>,
 }

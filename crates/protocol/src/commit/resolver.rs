@@ -26,6 +26,8 @@ const REREAD_EVERY: Duration = Duration::from_secs(10);
 /// How the resolver reaches sequencers on other nodes. An answer only saves us from sealing a term.
 pub trait Sequencers: Clone + Send + Sync + 'static {
     fn is_gone(&self, node: IncarnationId) -> bool;
+    /// A sequencer that reports more lag than this is much slower than we would be.
+    fn tolerable_lag(&self) -> Duration;
     /// Sends the query to its term's sequencer. Returns `None` if that node does not answer promptly.
     fn ask(&self, query: DecisionQuery) -> impl Future<Output = Option<DecisionReport>> + Send;
 }
@@ -92,9 +94,10 @@ impl Resolver {
         let report = sequencers.ask(query).await;
         self.state.lock().asking.remove(&term);
         let cause = match report {
-            Some(DecisionReport { decided, is_stuck }) => {
+            Some(DecisionReport { decided, lag }) => {
                 decided.into_iter().for_each(|(txn, decision)| self.decisions.learn(txn, decision));
-                if !is_stuck {
+                // Sealing aborts what is in flight, so we bear more lag for that than for new transactions.
+                if lag.is_some_and(|lag| lag <= sequencers.tolerable_lag() * 3 / 2) {
                     return;
                 }
                 "its sequencer is stuck"

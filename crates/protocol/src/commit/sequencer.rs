@@ -3,7 +3,7 @@
 //! No other node lists anything in that term, and a restarted sequencer never resumes it. So the sequencer
 //! can abort a transaction just by remembering never to list it, with no write to the bucket.
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, Created};
 use host::{Host, Instant, Map};
@@ -53,13 +53,10 @@ impl Sequencer {
         Self { context: Arc::new(Context { host, bucket, tuning, announce }), me, terms: Mutex::default() }
     }
 
-    /// Returns the term for new transactions, or `None` if our writes are not getting through. Its number
-    /// is at least `least`. A caller that knows that our term has been sealed asks for a higher number.
+    /// Returns the term for new transactions, or `None` if there are no more numbers. Its number is at least
+    /// `least`. A caller that knows that our term has been sealed asks for a higher number.
     pub fn open_term(&self, least: u64) -> Option<Term> {
         let mut terms = self.terms.lock();
-        if terms.iter().any(|writer| writer.is_lagging(&writer.state.lock())) {
-            return None;
-        }
         let last = terms.back();
         if let Some(writer) = last.filter(|writer| writer.has_room() && writer.term.number >= least) {
             return Some(writer.term);
@@ -78,11 +75,20 @@ impl Sequencer {
         self.writer(proposal.txn.term).inspect(|writer| writer.propose(proposal));
     }
 
+    /// How long it takes us to store a decision, at least. We do not judge this figure, because a node whose
+    /// requests slow down gradually takes that for normal. Each asker compares it with its own.
+    pub fn lag(&self) -> Duration {
+        let Context { host, bucket, .. } = &*self.context;
+        let oldest = self.terms.lock().iter().filter_map(|writer| writer.oldest_unstored()).min();
+        oldest.map_or(Duration::ZERO, |listed_at| host.now() - listed_at).max(bucket.round_trip())
+    }
+
     pub fn report(&self, query: DecisionQuery) -> DecisionReport {
-        match self.writer(query.term) {
-            Some(writer) => writer.report(query),
-            None => DecisionReport { decided: Vec::new(), is_stuck: true },
-        }
+        let Some(writer) = self.writer(query.term) else {
+            return DecisionReport { decided: Vec::new(), lag: None };
+        };
+        let (decided, has_ended) = writer.decide(query);
+        DecisionReport { decided, lag: (!has_ended).then(|| self.lag()) }
     }
 
     /// Whether more proposals are likely, so that leaving now would abort some transactions.
@@ -181,10 +187,10 @@ impl TermWriter {
             && state.listed.coordinators() <= MOST_COORDINATORS
     }
 
-    fn is_lagging(&self, state: &State) -> bool {
-        let Context { host, bucket, .. } = &*self.context;
-        let oldest = state.unstored.front().filter(|_| !state.has_ended);
-        oldest.is_some_and(|oldest| host.now() - oldest.listed_at > vote_deadline(bucket) / 2)
+    /// When the oldest transaction that we may yet commit was listed.
+    fn oldest_unstored(&self) -> Option<Instant> {
+        let state = self.state.lock();
+        state.unstored.front().filter(|_| !state.has_ended).map(|oldest| oldest.listed_at)
     }
 
     fn end(&self) {
@@ -210,14 +216,15 @@ impl TermWriter {
         }
     }
 
-    fn report(&self, DecisionQuery { late, overdue, .. }: DecisionQuery) -> DecisionReport {
+    /// Also says whether the term has ended.
+    fn decide(&self, DecisionQuery { late, overdue, .. }: DecisionQuery) -> (Vec<(TxnId, Decision)>, bool) {
         let mut state = self.state.lock();
         let asked =
             late.into_iter().map(|txn| (txn, false)).chain(overdue.into_iter().map(|txn| (txn, true)));
         let asked = asked.filter(|(txn, _)| txn.term == self.term);
         let decided =
             asked.filter_map(|(txn, is_overdue)| Some((txn, state.decide(txn, is_overdue)?))).collect();
-        DecisionReport { decided, is_stuck: state.has_ended || self.is_lagging(&state) }
+        (decided, state.has_ended)
     }
 
     async fn write(self: Arc<Self>) {

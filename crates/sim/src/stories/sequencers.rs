@@ -6,7 +6,12 @@ use futures::{future::join_all, join};
 use lab::history::{Action, Outcome};
 
 use super::{Step, chains::within, crowds::pay_through};
-use crate::{Cluster, Halt, cluster::list, millis, secs};
+use crate::{
+    Cluster, Halt, Setup,
+    cluster::{list, whole},
+    impairment::{Effect, Requests},
+    millis, secs,
+};
 
 /// For a transaction that touches none of the lost node's databases, retries included.
 const BYSTANDERS_STALL: Duration = secs(1);
@@ -65,6 +70,74 @@ pub async fn the_cluster_splits_in_two(cluster: &Cluster) -> Step {
     within(OUTAGE_IN_A_SPLIT, longest)
 }
 
+/// Every round trip between two nodes takes 220 ms, which is longer than a sequencer is first given to answer.
+pub async fn peers_are_220_ms_apart(cluster: &Cluster) -> Step {
+    pay_at_a_distance(cluster, millis(220)).await
+}
+
+/// This is longer than a lock is first held for a silent coordinator, and than votes are first waited for.
+pub async fn peers_are_700_ms_apart(cluster: &Cluster) -> Step {
+    pay_at_a_distance(cluster, millis(700)).await
+}
+
+/// A payment takes up to five round trips between nodes, and two to the bucket.
+async fn pay_at_a_distance(cluster: &Cluster, round_trip: Duration) -> Step {
+    let pair = |first| Some((cluster.owner(first)?, [first, first + 1]));
+    let payers = Vec::from_iter(cluster.databases().step_by(2).filter_map(pair));
+    let pay_for =
+        |time| join_all(payers.iter().map(move |&(node, pair)| time_payments(cluster, node, pair, time)));
+    let slow_down = async {
+        cluster.sleep(secs(1) + cluster.dice.up_to(secs(1))).await;
+        cluster.machines().for_each(|node| cluster.wires.set_lag(node, round_trip / 4));
+    };
+    let (at_first, ()) = join!(pay_for(secs(4) + 12 * round_trip), slow_down);
+    let (at_first, later) = (at_first.concat(), pay_for(secs(20)).await.concat());
+    let [at_first, later] = [at_first, later].map(|times| times.into_iter().max().unwrap_or_default());
+    tracing::info!(?at_first, ?later, "the longest payments");
+    within(secs(1) + 15 * round_trip, at_first)?;
+    within(millis(400) + 5 * round_trip, later)
+}
+
+/// The sequencer's requests to the bucket take longer and longer, too gradually for it to notice anything.
+pub async fn the_sequencers_bucket_slows_gradually(cluster: &Cluster) -> Step {
+    let pair = |first| Some((cluster.owner(first)?, cluster.owner(first + 1)?, [first, first + 1]));
+    cluster.run(0, &[0, 1].map(list).map(Action::Append)).await;
+    let victim = cluster.sequencer()?;
+    let pairs = cluster.databases().step_by(2).filter_map(pair);
+    let bystanders = Vec::from_iter(pairs.filter(|&(one, other, _)| one != victim && other != victim));
+    let pay_for = |time| {
+        join_all(bystanders.iter().map(move |&(node, _, pair)| time_payments(cluster, node, pair, time)))
+    };
+    let requests = Requests { node: Some(victim), ..Requests::default() };
+    let _slow = cluster.bucket.impairments.add(requests, Effect::Ramp { to: millis(800), over: secs(60) });
+    let meanwhile = pay_for(secs(60)).await;
+    let (longest, mut later) = (meanwhile.concat().into_iter().max(), pay_for(secs(5)).await.concat());
+    later.sort_unstable();
+    let (longest, median) = (longest.ok_or(Halt::Astray)?, later[later.len() / 2]);
+    tracing::info!(?longest, ?median, "the bystanders' payments");
+    within(millis(200), median)?;
+    within(BYSTANDERS_STALL, longest)
+}
+
+/// Enough databases for several payers who have none in common.
+pub fn prepare_payers(setup: &mut Setup) {
+    super::watched_trio(setup);
+    (setup.running, setup.shape.nodes, setup.shape.databases) = (5, 5, 12);
+}
+
+/// Sends one payment after another for some time. Returns how long each took to commit, retries included.
+async fn time_payments(cluster: &Cluster, node: usize, databases: [u32; 2], time: Duration) -> Vec<Duration> {
+    let Some(mut session) = cluster.workload.session(node).await else { return vec![Duration::MAX] };
+    let payment = whole(&databases.map(list).map(Action::Append));
+    let (ends, mut times) = (cluster.world.now() + time, Vec::new());
+    while cluster.world.now() < ends {
+        let began = cluster.world.now();
+        cluster.until(secs(30), async || session.run(&payment).await == Outcome::Committed).await;
+        times.push(cluster.world.now() - began);
+    }
+    times
+}
+
 async fn pause(cluster: &Cluster, node: usize) {
     cluster.pause(node);
     cluster.sleep(secs(3)).await;
@@ -101,7 +174,14 @@ async fn longest_stall(cluster: &Cluster, node: usize, merchants: [usize; 2]) ->
     let (ends, mut longest) = (cluster.world.now() + secs(6), Duration::ZERO);
     while cluster.world.now() < ends {
         let began = cluster.world.now();
-        cluster.until(secs(30), async || connection.query(&sql).await.is_ok()).await;
+        let mut pay = async || {
+            let refused = connection.query(&sql).await.err();
+            refused.inspect(|error| tracing::debug!(?merchants, %error, "a bystander is refused")).is_none()
+        };
+        cluster.until(secs(30), &mut pay).await;
+        if cluster.world.now() - began > BYSTANDERS_STALL / 2 {
+            tracing::debug!(?merchants, node, ?began, "a bystander was stalled");
+        }
         longest = longest.max(cluster.world.now() - began);
     }
     longest

@@ -1,0 +1,59 @@
+//! The calls that one peer has open with us.
+//!
+//! Their work stops when the peer cancels them, when their deadlines pass, and when the peer is gone.
+//! Otherwise a statement whose client's node has been paused could hold its database's lock for ever.
+
+use std::time::Duration;
+
+use front::Cancel;
+use host::{Instant, Map};
+use parking_lot::Mutex;
+
+use super::link::{CHECK_EVERY, HANG_UP_AFTER};
+
+#[derive(Default)]
+pub struct Incoming(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    calls: Map<u64, Cancel>,
+    /// Counted in checks and not by the clock, so that a pause of our own is not held against the peer.
+    silent_for: Duration,
+}
+
+impl Incoming {
+    pub fn open(&self, id: u64) -> Cancel {
+        let cancel = Cancel::default();
+        self.0.lock().calls.insert(id, cancel.clone());
+        cancel
+    }
+
+    pub fn close(&self, id: u64) {
+        self.0.lock().calls.remove(&id);
+    }
+
+    pub fn cancel(&self, id: u64) {
+        self.0.lock().calls.get(&id).inspect(|cancel| cancel.abandon());
+    }
+
+    pub fn cancel_all(&self) {
+        self.0.lock().calls.values().for_each(|cancel| cancel.abandon());
+    }
+
+    pub fn heard(&self) {
+        self.0.lock().silent_for = Duration::ZERO;
+    }
+
+    /// Cancels the calls that nobody wants any more. A peer pings us for as long as it waits for any.
+    ///
+    /// A deadline is acted on one check late, so that a caller that is alive is the first to notice it, and
+    /// can tell its client why the statement stopped.
+    pub fn check(&self, now: Instant) {
+        let State { calls, silent_for } = &mut *self.0.lock();
+        *silent_for += CHECK_EVERY;
+        let has_expired =
+            |cancel: &Cancel| cancel.deadline().is_some_and(|deadline| now - deadline > CHECK_EVERY);
+        let unwanted = calls.values().filter(|cancel| *silent_for > HANG_UP_AFTER || has_expired(cancel));
+        unwanted.for_each(|cancel| cancel.abandon());
+    }
+}
