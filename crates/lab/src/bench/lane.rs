@@ -175,16 +175,18 @@ impl Lane {
         connection: &mut Connection,
         think: Duration,
     ) -> Result<Vec<Answer>, Failure> {
-        let (style, ledger) = (self.stage.options.clients.style, &self.stage.ledger);
+        let (clients, ledger) = (&self.stage.options.clients, &self.stage.ledger);
         let mut say = async |statement| {
-            let answers = connection.send(style, &[statement]).await.map_err(Failure::before_commit)?;
-            sleep(think).await;
+            let answers =
+                connection.send(clients.style, &[statement]).await.map_err(Failure::before_commit)?;
+            wait_until(Instant::now() + think).await;
             Ok::<_, Failure>(answers)
         };
         say(Statement::new("BEGIN")).await?;
         let lookups = if let Job::Write(write) = job { write.lookups(ledger) } else { Vec::new() };
         let mut totals = Vec::new();
-        for lookup in lookups {
+        for mut lookup in lookups {
+            lookup.sql.push_str(if clients.interactive { " FOR UPDATE" } else { "" });
             let answers = say(lookup).await?;
             let Some(total) = answers.first().and_then(|answer| integer(only_row(answer).ok()?, 0).ok())
             else {

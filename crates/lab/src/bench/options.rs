@@ -114,16 +114,22 @@ impl Isolation {
 #[command(next_help_heading = "Data")]
 pub struct DataOptions {
     /// Merchants, with a database each
-    #[arg(long, env = "BUCKETBOUND_MERCHANTS", default_value_t = 40_000, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, env = "BUCKETBOUND_MERCHANTS", default_value_t = 40_000, default_value_if("interactive", "true", "1000"), value_parser = value_parser!(u32).range(1..))]
     pub merchants: u32,
     /// Skew of traffic and of data over merchants; 0 is even
-    #[arg(long, env = "BUCKETBOUND_ZIPF", default_value_t = 0.8, value_name = "EXPONENT")]
+    #[arg(
+        long,
+        env = "BUCKETBOUND_ZIPF",
+        default_value_t = 0.8,
+        default_value_if("interactive", "true", "0.6"),
+        value_name = "EXPONENT"
+    )]
     pub zipf: f64,
     /// Customers of all merchants together, per generator [default: 10 a merchant, at least 10,000]
-    #[arg(long, env = "BUCKETBOUND_CUSTOMERS")]
+    #[arg(long, env = "BUCKETBOUND_CUSTOMERS", default_value_if("interactive", "true", "500000"))]
     pub customers: Option<u32>,
     /// Invoices that each customer starts with
-    #[arg(long, env = "BUCKETBOUND_HISTORY", default_value_t = 2, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, env = "BUCKETBOUND_HISTORY", default_value_t = 2, default_value_if("interactive", "true", "1"), value_parser = value_parser!(u32).range(1..))]
     pub history: u32,
     /// Decides the data and the traffic [default: a fresh one]
     #[arg(long, env = "BUCKETBOUND_SEED")]
@@ -212,7 +218,7 @@ impl FromStr for Mix {
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Clients")]
 pub struct ClientOptions {
-    /// Connections, and in a closed loop clients [default: 0.15 s of the rate, from 256 to 16,000]
+    /// Connections, and in a closed loop clients [default: 0.15 s of the rate, or 0.3 s with --interactive, from 256 to 16,000]
     #[arg(long, env = "BUCKETBOUND_CONNECTIONS", value_parser = value_parser!(u32).range(1..))]
     pub connections: Option<u32>,
     /// Threads that generate traffic [default: one per 12,500 transactions a second, or 2,000 with --think]
@@ -225,8 +231,12 @@ pub struct ClientOptions {
     #[arg(long, env = "BUCKETBOUND_BEGIN")]
     pub begin: bool,
     /// Be interactive: read each total, then write it back, thinking this long after each statement
-    #[arg(long, env = "BUCKETBOUND_THINK", value_parser = duration)]
+    #[arg(long, env = "BUCKETBOUND_THINK", default_value_if("interactive", "true", "0s"), value_parser = duration)]
     pub think: Option<Duration>,
+    /// The interactive mix: a statement at a time, with FOR UPDATE. Changes the defaults to --think 0s
+    /// --merchants 1000 --zipf 0.6 --customers 500000 --history 1
+    #[arg(long, env = "BUCKETBOUND_INTERACTIVE")]
+    pub interactive: bool,
     /// How long to wait for one answer before dropping the connection
     #[arg(long, env = "BUCKETBOUND_TIMEOUT", default_value = "5s", value_parser = duration)]
     pub timeout: Duration,

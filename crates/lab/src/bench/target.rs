@@ -82,7 +82,7 @@ impl Target {
 
     /// Enough that a transaction seldom waits for one. PostgreSQL's are processes, and its reads brief.
     pub fn connections(&self, options: &Options, rate: Option<u32>) -> u32 {
-        let rate = rate.unwrap_or(0);
+        let rate = rate.unwrap_or(0).saturating_mul(if options.clients.interactive { 2 } else { 1 });
         options.clients.connections.unwrap_or(match self.servers.dialect {
             Dialect::Bucketbound => (rate / 20 * 3).clamp(256, 16_000),
             Dialect::Postgres(_) => (rate / 10).clamp(64, 1_500),

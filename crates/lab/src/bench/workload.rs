@@ -169,6 +169,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_interactive_mix_changes_only_defaults() {
+        let Options { data, clients, .. } = Options::from_flags("--nodes 8 --interactive --zipf 0").unwrap();
+        assert_eq!((data.merchants, data.zipf, clients.think), (1000, 0.0, Some(Duration::ZERO)));
+    }
+
+    #[test]
     fn the_defaults_are_the_month_end() {
         let options = Arc::new(Options::from_flags("--nodes 8").unwrap());
         let ledger = Arc::new(Ledger::new(&options.data, 1, "m".into()));
