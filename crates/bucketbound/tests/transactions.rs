@@ -2,7 +2,10 @@
 
 mod common;
 
-use std::path::Path;
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use common::{connect, options};
@@ -67,5 +70,78 @@ async fn a_write_too_large_to_prepare_is_refused_and_leaves_nothing() -> Result<
     client.query(small).await?;
     // A retry must hear that it is one, whatever else is wrong with it.
     assert_eq!(client.query(&format!("{small}; {large}")).await.unwrap_err().code(), Some("23505"));
+    Ok(())
+}
+
+/// Takes some tens of milliseconds, and gives the same answer whatever is in the table.
+const BRIEF: &str = "SELECT count(*) FROM generate_series(1, 100000) WHERE EXISTS (TABLE shop.t)";
+const ENDLESS: &str =
+    "WITH RECURSIVE n (i) AS (SELECT id FROM shop.t UNION ALL SELECT i FROM n) SELECT count(*) FROM n";
+const LIMIT: Duration = Duration::from_secs(1);
+
+/// Begins a transaction that writes, and whose statements together take three times their timeout.
+async fn outlast_the_limit(client: &mut Connection) -> Result<usize> {
+    client.query(&format!("SET statement_timeout = {}", LIMIT.as_millis())).await?;
+    client.query("BEGIN; INSERT INTO shop.t VALUES (2)").await?;
+    let (began, mut count) = (Instant::now(), 0);
+    while began.elapsed() < 3 * LIMIT {
+        client.query(BRIEF).await?;
+        count += 1;
+    }
+    Ok(count)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timeout_belongs_to_each_statement() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (_cluster, mut client, mut other) = node_with_two_clients(dir.path()).await?;
+    other.query("CREATE DATABASE shop; CREATE TABLE shop.t (id int); INSERT INTO shop.t VALUES (1)").await?;
+
+    // The database changes, so COMMIT runs them all again.
+    let count = outlast_the_limit(&mut client).await?;
+    other.query("INSERT INTO shop.t VALUES (3)").await?;
+    client.query("COMMIT").await?;
+
+    let script = vec![BRIEF; count].join(";");
+    client.query(&script).await?;
+    let long =
+        format!("SELECT count(*) FROM generate_series(1, {count}) a, generate_series(1, 200000) b, shop.t");
+    let raised = format!("TABLE shop.t; SET LOCAL statement_timeout = '5min'; {long}");
+    client.query(&raised).await?;
+
+    // The time that the others leave unused is not the endless one's to spend.
+    let began = Instant::now();
+    let lowered = format!("SET statement_timeout = 0; TABLE shop.t; SET statement_timeout = 200; {ENDLESS}");
+    for query in [format!("{ENDLESS}; {}", ["TABLE shop.t"; 100].join(";")), lowered] {
+        assert_eq!(client.query(&query).await.unwrap_err().code(), Some("57014"));
+    }
+    assert!(began.elapsed() < 10 * LIMIT);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_whose_databases_have_not_changed_does_not_run_again() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (_cluster, mut client, mut other) = node_with_two_clients(dir.path()).await?;
+    other.query("CREATE DATABASE shop; CREATE TABLE shop.t (id int); INSERT INTO shop.t VALUES (1)").await?;
+    other.query("CREATE DATABASE bank; CREATE TABLE bank.t (id int)").await?;
+
+    outlast_the_limit(&mut client).await?;
+    let began = Instant::now();
+    client.query("INSERT INTO bank.t VALUES (1) RETURNING id").await?;
+    client.query("COMMIT").await?;
+    assert!(began.elapsed() < LIMIT, "it took {:?}", began.elapsed());
+    assert_eq!(other.query("TABLE shop.t").await?[0].rows.len(), 2);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deferred_key_is_checked_though_nothing_runs_again() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (_cluster, mut client, _) = node_with_two_clients(dir.path()).await?;
+    let table = "CREATE TABLE shop.t (id int PRIMARY KEY, parent int REFERENCES shop.t INITIALLY DEFERRED)";
+    client.query(&format!("CREATE DATABASE shop; {table}")).await?;
+    client.query("BEGIN; INSERT INTO shop.t VALUES (1, 2)").await?;
+    assert_eq!(client.query("COMMIT").await.unwrap_err().code(), Some("23503"));
     Ok(())
 }

@@ -49,8 +49,7 @@ impl Interrupt {
     }
 
     pub(crate) fn time_out(&self) {
-        let error = SqlError::new(SqlState::CANCELED, "canceling statement due to statement timeout");
-        self.timed_out.fetch_or(self.set(error).is_ok(), Relaxed);
+        self.timed_out.fetch_or(self.set(sql::timed_out()).is_ok(), Relaxed);
     }
 
     /// Whether it was set by a timeout, which unlike a cancel request concerns only the work that was timed.

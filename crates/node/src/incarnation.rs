@@ -113,7 +113,7 @@ impl Incarnation {
         let cleanup = Cleanup::new(cx, &router, &recovery);
         let turns = Turns::new(cx, &health);
         let pins = Pins::new(cx);
-        let runner = Runner::new(cx, &health, &prover, &turns);
+        let runner = Runner::new(cx, &health, &prover, &turns, &pins);
         let snapshotter = Snapshotter::new(
             cx,
             &prover,

@@ -181,6 +181,16 @@ impl Image {
         Ok(())
     }
 
+    /// This image as a descendant of `other`, if that has the same content as our `ancestor`. The two may
+    /// differ in which snapshot they stand on.
+    pub fn moved(&self, ancestor: &Image, other: &Image) -> Option<Image> {
+        (ancestor.0.generation == other.0.generation).then(|| match (&self.0.base, &other.0.base) {
+            (Some(ours), Some(theirs)) if ours.number >= theirs.number => self.clone(),
+            (_, Some(theirs)) => self.standing_on(theirs, &mut Pruned::default()),
+            (_, None) => self.clone(),
+        })
+    }
+
     /// The same content, without the dirty pages that `snapshot` holds.
     pub(crate) fn standing_on(&self, snapshot: &Arc<Snapshot>, pruned: &mut Pruned) -> Image {
         let dirty = self.0.dirty.after(snapshot.generation, pruned);

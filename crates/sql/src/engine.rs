@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use values::{SqlError, SqlState};
 
 use crate::{
-    Answer, Arguments, Description, Drawn, Effect, Limits, Shortage, Statement,
+    Answer, Arguments, Description, Drawn, Effect, Limits, Progress, Shortage, Statement,
     database::{self, Management},
     syntax,
     worker::Worker,
@@ -39,6 +39,8 @@ pub struct RunOptions<'a> {
     pub on_miss: OnMiss,
     /// Polled while running. Once set, the run stops with [`Stop::Canceled`].
     pub cancel: Option<Arc<AtomicBool>>,
+    /// Told as each statement begins.
+    pub progress: Option<&'a Progress>,
     pub limits: Limits,
     /// Whose share of the pool the run draws from, if not the database's.
     pub payer: Option<&'a str>,
@@ -54,6 +56,7 @@ impl<'a> RunOptions<'a> {
             budget: None,
             on_miss: OnMiss::Stop,
             cancel: None,
+            progress: None,
             limits: Limits::default(),
             payer: None,
         }
@@ -82,7 +85,7 @@ pub enum Stop {
     /// and on what else is running, so unlike an error in a [`Run`] it is no answer to be compared
     /// with a replay's.
     OverLimit(Box<SqlError>),
-    /// The statement at this index needs a grant.
+    /// The statement at this index needs a grant, as may some after it.
     Short(usize, Shortage),
 }
 
@@ -222,7 +225,7 @@ fn run(
                 Err(error) => return Ok(Err(error)),
             };
             match worker.transact(&before, options, |open| {
-                open.set_missing(is_missing).run(ordinary, last, answers, drawn)
+                open.set_missing(is_missing).run(ordinary, last, options.progress, answers, drawn)
             })? {
                 // A stand-in is never kept, and `postgres` gets a file only when something is put in it.
                 Ok(_) if is_missing => {}

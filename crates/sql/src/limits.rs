@@ -1,7 +1,10 @@
 //! What a role or a database may take of a node.
 
+use std::time::Duration;
+
 use account::{Pool, Refusal};
 use pages::Image;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use values::{SqlError, SqlState};
 
@@ -36,6 +39,26 @@ impl Limits {
             _ => Ok(()),
         }
     }
+}
+
+/// How far a run has got, for another thread that holds each statement to its own timeout.
+#[derive(Default)]
+pub struct Progress(Mutex<(u64, Option<Duration>)>);
+
+impl Progress {
+    pub fn begin(&self, timeout: Option<Duration>) {
+        let mut current = self.0.lock();
+        *current = (current.0 + 1, timeout);
+    }
+
+    /// A number that changes with each statement, and the timeout of the one that is running.
+    pub fn current(&self) -> (u64, Option<Duration>) {
+        *self.0.lock()
+    }
+}
+
+pub fn timed_out() -> SqlError {
+    SqlError::new(SqlState::CANCELED, "canceling statement due to statement timeout")
 }
 
 /// For a transaction whose pages come to more than [`pages::MAX_WRITTEN_BYTES`].

@@ -19,14 +19,14 @@
 //! `COPY t (a, b) FROM STDIN` is a template too. Its arguments are the fields, row after row, and
 //! describing it gives the columns' types as its parameters.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::{BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
 use values::{Env, Type, Value};
 
 use crate::{
-    Answer, Naming, Shortage,
+    Naming,
     database::{DatabaseId, IDENTIFY, PROBE, STILL_ABSENT},
     sequence::Grants,
 };
@@ -55,6 +55,8 @@ pub struct Statement {
     pub confined_to: Option<DatabaseId>,
     /// Inside a READ ONLY transaction, where a write is error 25006.
     pub read_only: bool,
+    /// Its `statement_timeout`. The engine has no clock, so it [tells](crate::RunOptions::progress) its caller.
+    pub timeout: Option<Duration>,
     pub result_formats: Formats,
     /// The [fingerprint](crate::Column::fingerprint) of the columns that the client was told of, by
     /// which it reads the result or has written the rows of a COPY. If the statement now has others, it
@@ -141,6 +143,7 @@ impl Statement {
             naming: Naming::default(),
             confined_to: None,
             read_only: false,
+            timeout: None,
             result_formats: Formats::All(Format::Text),
             expected_columns: None,
             expected_parameters: None,
@@ -191,12 +194,6 @@ impl Statement {
     /// CREATE DATABASE: the one statement that claims a shard that has never had a lease.
     pub fn creates_database(&self) -> bool {
         self.effect == Effect::CreateDatabase
-    }
-
-    /// Adds the values that [`Shortage::reservation`] returned to those it will draw from. `None` if
-    /// `reserved` is the answer to something else, such as a counter that has been restarted since.
-    pub fn grant(&mut self, shortage: &Shortage, reserved: &Answer) -> Option<()> {
-        self.grants.as_mut()?.add(shortage, reserved)
     }
 
     /// From now on it takes sequence values only from grants, so that a replay draws the same ones.

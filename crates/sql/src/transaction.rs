@@ -7,7 +7,7 @@ use account::Metered;
 use values::{Category, Env, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
-    Answer, Column, Command, Description, Format, Formats, Source, Statement, Stop,
+    Answer, Column, Command, Description, Format, Formats, Progress, Source, Statement, Stop,
     catalog::MAX_CATALOG_BYTES,
     define::Definer,
     naming,
@@ -64,6 +64,7 @@ impl<'a> Transaction<'a> {
         &mut self,
         statements: &[&Statement],
         last: bool,
+        progress: Option<&Progress>,
         answers: &mut Vec<Answer>,
         drawn: &mut Vec<Drawn>,
     ) -> Result<bool> {
@@ -71,16 +72,19 @@ impl<'a> Transaction<'a> {
         if !one_read {
             self.connection.execute("BEGIN", ())?;
         }
-        for statement in statements {
+        for (index, statement) in statements.iter().enumerate() {
+            progress.inspect(|progress| progress.begin(statement.timeout));
             let answer = self.statement(statement).map_err(|error| self.explain(error, statement));
-            let mut context = self.connection.context();
-            if let Some(mut shortage) = context.counters.end(answers.len(), drawn) {
+            let (mut context, ends_run) =
+                (self.connection.context(), answer.is_err() || index + 1 == statements.len());
+            if let Some((first, mut shortage)) = context.counters.end(answers.len(), ends_run, drawn) {
                 shortage.confined_to = statement.confined_to;
-                context.stop = Some(Stop::Short(answers.len(), shortage));
+                context.stop = Some(Stop::Short(first, shortage));
                 fail!(CANCELED, "the run was stopped");
             }
             answers.push(answer?);
         }
+        progress.inspect(|progress| progress.begin(None));
         if last && (self.schema.has_deferrable_keys || self.schema.has_unvalidated_keys) {
             run::check_deferred(self.connection, &self.schema, None)?;
         }

@@ -23,6 +23,15 @@ async fn psycopg() {
     pays_once(installed("python/bin/python"), &["with_psycopg.py"]).await;
 }
 
+/// In quadratic time it would not end before its statements time out.
+#[tokio::test]
+#[ignore = "needs the drivers"]
+async fn psycopg_batches() {
+    let platform = Platform::start().await;
+    let mut client = platform.client(0, installed("python/bin/python"));
+    println!("{}", run(client.arg(programs().join("batches.py"))).await);
+}
+
 #[tokio::test]
 #[ignore = "needs the drivers"]
 async fn asyncpg() {

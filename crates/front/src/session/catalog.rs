@@ -117,7 +117,7 @@ impl<B: Backend> Session<'_, B> {
 
     async fn databases(&mut self, among: Option<Vec<Arc<str>>>, beside: &Arc<str>) -> Result<Vec<String>> {
         self.run_pending_in_passing().await?;
-        let limit = self.time_limit();
+        let limit = self.block.sent_time.and(self.time_limit()).limit();
         let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
         self.watch.limit(limit, &self.cancel, pin!(transaction.databases(among, beside, &self.cancel))).await
     }
@@ -130,7 +130,7 @@ impl<B: Backend> Session<'_, B> {
             return Ok(Vec::new());
         }
         self.run_pending_in_passing().await?;
-        let limit = self.time_limit();
+        let limit = self.block.sent_time.and(self.time_limit()).limit();
         let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
         self.watch.limit(limit, &self.cancel, pin!(roles::store::list_roles(transaction, &self.cancel))).await
     }

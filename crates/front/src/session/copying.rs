@@ -121,24 +121,30 @@ impl<B: Backend> Session<'_, B> {
         copy
     }
 
-    fn defer_rows(&mut self, copy: &CopyIn, fields: Arguments) -> Result<()> {
+    /// To its client a COPY is one statement, so only its first piece adds to the time that the batch has.
+    fn defer_rows(&mut self, copy: &CopyIn, fields: Arguments, is_first: bool) -> Result<()> {
         let mut statement = self.statement(&copy.query, fields, TEXT);
         (statement.expected_columns, statement.confined_to) = (Some(copy.columns), copy.confined_to);
         let (database, terms) = (copy.database.clone(), self.terms(&copy.database));
-        self.defer(Routed { database, statement, terms }, Reply::Silent)
+        let routed = Routed { database, statement, terms };
+        if is_first {
+            self.defer(routed, Reply::Silent)
+        } else {
+            self.defer_untimed(routed, Reply::Silent).map(drop)
+        }
     }
 
     /// Rows that do not fit are the client's mistake only if our description of the table was up to date.
     /// A COPY of no rows finds that out, and its error comes first.
     fn misfit(&mut self, copy: &CopyIn, error: SqlError) -> SqlError {
-        self.defer_rows(copy, Arguments::default()).err().unwrap_or(error)
+        self.defer_rows(copy, Arguments::default(), true).err().unwrap_or(error)
     }
 
     async fn finish_copy(&mut self, mut copy: CopyIn) -> Result<()> {
         self.check_access(|access| access.check(&copy.database, &copy.query))?;
         let (batches, rows) = copy.reader.finish().map_err(|error| self.misfit(&copy, error))?;
-        for fields in batches {
-            self.defer_rows(&copy, fields)?;
+        for (index, fields) in batches.into_iter().enumerate() {
+            self.defer_rows(&copy, fields, index == 0)?;
         }
         self.replies.command_complete(format_args!("COPY {rows}"));
         if copy.origin == Origin::Query { self.finish_request().await } else { Ok(()) }

@@ -292,7 +292,8 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) async fn describe_routed(&mut self, routed: Routed) -> Result<Description> {
-        let time_limit = self.timeout(Limit::StatementTimeout, &routed.database);
+        let time_limit =
+            self.block.sent_time.and(self.timeout(Limit::StatementTimeout, &routed.database)).limit();
         let describe = pin!(async {
             match &mut self.block.interactive {
                 Some(transaction) => transaction.describe(routed, &self.cancel).await,

@@ -69,8 +69,22 @@ struct Gap {
 #[derive(Clone, Default)]
 pub struct Batch {
     pub statements: Vec<Routed>,
-    /// The shortest that any of them has.
-    pub time_limit: Option<Duration>,
+    pub time: Allowance,
+}
+
+/// The sum of some statements' timeouts. A database's owner holds each statement to its own while it runs.
+/// The session cannot tell which one is running, so it gives up only once they have all had their time.
+#[derive(Clone, Copy, Default)]
+pub struct Allowance(pub Duration);
+
+impl Allowance {
+    pub fn and(self, timeout: Option<Duration>) -> Self {
+        Self(self.0.saturating_add(timeout.unwrap_or(Duration::MAX)))
+    }
+
+    pub fn limit(self) -> Option<Duration> {
+        Some(self.0).filter(|&sum| sum != Duration::MAX)
+    }
 }
 
 #[derive(Default)]
@@ -147,7 +161,15 @@ impl Pending {
 
 impl<B: Backend> Session<'_, B> {
     pub(super) fn defer(&mut self, routed: Routed, reply: Reply) -> Result<()> {
-        let time_limit = self.timeout(Limit::StatementTimeout, &routed.database);
+        let timeout = self.defer_untimed(routed, reply)?;
+        self.pending.batch.time = self.pending.batch.time.and(timeout);
+        Ok(())
+    }
+
+    /// Leaves the statement's timeout out of the batch's allowance, and returns it.
+    pub(super) fn defer_untimed(&mut self, mut routed: Routed, reply: Reply) -> Result<Option<Duration>> {
+        let timeout = self.timeout(Limit::StatementTimeout, &routed.database);
+        routed.statement.timeout = timeout;
         let pending = &mut self.pending;
         pending.bytes += routed.statement.size_in_bytes();
         if pending.gaps.len() == MAX_STATEMENTS || pending.bytes > MAX_BYTES {
@@ -168,10 +190,9 @@ impl<B: Backend> Session<'_, B> {
         if let Some(savepoint) = &mark.savepoint {
             pending.spares_portals = pending.spares_portals.max(savepoint.newest_portal);
         }
-        pending.batch.time_limit = pending.batch.time_limit.into_iter().chain(time_limit).min();
         pending.batch.statements.push(routed);
         pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, mark });
-        Ok(())
+        Ok(timeout)
     }
 
     /// Fills the gaps with the answers. A statement's error takes the session back and is returned

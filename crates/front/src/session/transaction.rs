@@ -19,7 +19,7 @@ use values::{Result, SqlError, SqlState, fail};
 
 use super::{
     Origin, Session, modes,
-    pending::{Batch, Pending},
+    pending::{Allowance, Batch, Pending},
     portal::State,
     prepared::Prepared,
     savepoint::Savepoint,
@@ -67,6 +67,8 @@ pub struct Block<T> {
     pub least_patient: Option<Arc<str>>,
     /// The text and arguments of the statements that it has sent on.
     sent_bytes: usize,
+    /// The time that those statements have. Any later call may run them all again, so it gets this on top.
+    pub sent_time: Allowance,
     started: Option<i64>,
     /// When the client's latest messages came, once something has asked.
     pub received: Option<i64>,
@@ -88,6 +90,7 @@ impl<T> Default for Block<T> {
             savepoint: None,
             least_patient: None,
             sent_bytes: 0,
+            sent_time: Allowance::default(),
             started: None,
             received: None,
         }
@@ -128,7 +131,7 @@ impl<B: Backend> Session<'_, B> {
         self.block.sent_bytes += self.pending.size_in_bytes();
         let (mut batch, megabytes) = (self.pending.take(), (self.block.sent_bytes >> 20) as u32);
         if batch.statements.is_empty() {
-            batch.time_limit = self.time_limit();
+            batch.time = batch.time.and(self.time_limit());
         }
         let is_default = |database: &str| {
             self.access.is_default(Limit::StatementTimeout, database, &self.settings.current.limits)
@@ -138,8 +141,11 @@ impl<B: Backend> Session<'_, B> {
             && is_default(self.current_database())
             && batch.statements.iter().all(|routed| is_default(&routed.database))
         {
-            batch.time_limit = batch.time_limit.map(|limit| limit * (1 + megabytes));
+            let timeouts = batch.statements.iter_mut().flat_map(|routed| &mut routed.statement.timeout);
+            timeouts.chain([&mut batch.time.0]).for_each(|time| *time = time.saturating_mul(1 + megabytes));
         }
+        batch.time = self.block.sent_time.and(batch.time.limit());
+        self.block.sent_time = batch.time;
         batch
     }
 
@@ -153,7 +159,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Runs the pending statements, or the first few of them, in the interactive transaction.
-    async fn run_batch(&mut self, Batch { statements, time_limit }: Batch, early_counts: bool) -> Outcome {
+    async fn run_batch(&mut self, Batch { statements, time }: Batch, early_counts: bool) -> Outcome {
         let used = statements.iter().map(|routed| &routed.database).chain(&self.block.least_patient);
         let patience =
             |database: &&Arc<str>| self.timeout(Limit::IdleInTransaction, database).unwrap_or(Duration::MAX);
@@ -162,7 +168,7 @@ impl<B: Backend> Session<'_, B> {
         // Erasing its type keeps the session's future within the compiler's limit on nesting.
         let run = run_between_savepoints(transaction, statements, &self.pending, early_counts, &self.cancel)
             .boxed();
-        uncommitted(self.watch.limit(time_limit, &self.cancel, pin!(run)).await)
+        uncommitted(self.watch.limit(time.limit(), &self.cancel, pin!(run)).await)
     }
 
     /// Gets true answers for the pending statements, which an error is about to undo.
@@ -182,10 +188,10 @@ impl<B: Backend> Session<'_, B> {
         if again.is_some() && self.pending.sets_sequence() {
             return Box::pin(self.end_interactive(ending)).await;
         }
-        let Batch { statements, time_limit } = self.take_batch();
+        let Batch { statements, time } = self.take_batch();
         let mut outcome = {
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
-            self.watch.limit(time_limit, &self.cancel, whole).await
+            self.watch.limit(time.limit(), &self.cancel, whole).await
         };
         if ending == Ending::Rollback {
             outcome = uncommitted(outcome);
@@ -208,8 +214,8 @@ impl<B: Backend> Session<'_, B> {
     /// slow, the cancellation falls among them. Otherwise it falls on the next, which is not run again.
     async fn rerun_up_to_savepoint(&mut self, mut batch: Batch, cancellation: SqlError) -> Outcome {
         batch.statements.truncate(self.pending.count_before_newest_savepoint());
-        if !self.cancel.has_timed_out() {
-            batch.time_limit = batch.time_limit.into_iter().chain([RERUN_AFTER_CANCEL]).min();
+        if self.cancel.initialized() && !self.cancel.has_timed_out() {
+            batch.time.0 = batch.time.0.min(RERUN_AFTER_CANCEL);
         }
         self.renew_cancel();
         let Outcome { answers, error } = self.run_batch(batch, false).await;
@@ -235,10 +241,10 @@ impl<B: Backend> Session<'_, B> {
         let Some(transaction) = self.block.interactive.take().filter(|_| ending == Ending::Commit) else {
             return Ok(None);
         };
-        let Batch { statements, time_limit } = self.take_batch();
+        let Batch { statements, time } = self.take_batch();
         let outcome = {
             let commit = pin!(transaction.commit(statements, &self.cancel));
-            self.watch.limit(time_limit, &self.cancel, commit).await
+            self.watch.limit(time.limit(), &self.cancel, commit).await
         };
         self.take_outcome(outcome)
     }

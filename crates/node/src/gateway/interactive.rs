@@ -3,7 +3,7 @@
 //! It holds no lock while its client thinks. Each statement runs on a private overlay at its
 //! shard's owner, and we keep it with a digest of its answer. COMMIT sends them all down the usual
 //! path, to be run again and compared. So `balance = balance + 1` never conflicts, and all locks
-//! are known before the first is taken.
+//! are known before the first is taken. A shard that has not changed meanwhile runs nothing again.
 //!
 //! Even a transaction that ends in ROLLBACK must not read half a payment. Before its answers
 //! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
@@ -50,6 +50,12 @@ impl Touched {
     fn push(&mut self, statement: Statement, digest: [u8; 16]) {
         self.steps.push(Step { statement, depth: self.standing.len(), digest });
         self.standing.push(self.steps.len() - 1);
+    }
+
+    /// For a part that may run on another version than the pinned one.
+    fn add_steps_to(&self, part: &mut Part) {
+        (part.earlier, part.depth) = (self.steps.clone(), self.standing.len());
+        part.ran_on = Some(self.pin).filter(|_| self.footing == Footing::Overlay);
     }
 
     /// Undoes all but the first `depth` steps. What the others drew from sequences that these made stays
@@ -146,10 +152,10 @@ impl Interactive {
                     }
                 }
                 Err(Refusal::Short(at, shortage)) if at < statements.len() => {
-                    self.reserve(index, &shortage, &mut statements[at], cancel).await?;
+                    self.reserve(index, &shortage, &mut statements[at..], cancel).await?;
                 }
                 Err(Refusal::NoSuchShard(absent)) if absent == shard && !self.touched[index].creates => {
-                    match self.client.refusal_of_absent(&self.part(index, Vec::new(), &statements)) {
+                    match self.client.refusal_of_absent(&self.part(index, &statements)) {
                         Some(error) if self.savepoints.is_empty() => {
                             return Err(Refusal::Failed(Box::new(error)));
                         }
@@ -239,23 +245,25 @@ impl Interactive {
         let is_first_read =
             !touched.revealed && reveal.when_settled && !statements.iter().all(Statement::may_write);
         let footing = if is_first_read { Footing::Tip } else { touched.footing };
-        let earlier = match footing {
-            Footing::Overlay => Vec::new(),
-            Footing::Tip | Footing::Pinned => {
-                touched.standing.iter().map(|&step| touched.steps[step].clone()).collect()
+        let mut part = self.part(index, statements);
+        match footing {
+            Footing::Overlay => {}
+            // The steps that were undone have been compared on this version already.
+            Footing::Pinned => {
+                let standing = touched.standing.iter().map(|&step| touched.steps[step].clone());
+                (part.earlier, part.depth) = (standing.collect(), touched.standing.len());
             }
-        };
-        let part = Arc::new(self.part(index, earlier, statements));
+            Footing::Tip => touched.add_steps_to(&mut part),
+        }
+        let part = Arc::new(part);
         let task = Task::Step { part: part.clone(), pin: touched.pin, footing, reveal };
         self.client.ask_cancellably(&part, task, cancel).await
     }
 
-    fn part(&self, index: usize, earlier: Vec<Step>, statements: &[Statement]) -> Part {
+    fn part(&self, index: usize, statements: &[Statement]) -> Part {
         let touched = &self.touched[index];
         let part = new_part(touched.shard.clone());
         Part {
-            depth: earlier.len(),
-            earlier,
             statements: statements.to_vec(),
             creates: part.creates || touched.creates,
             interactive: Some(self.token),
@@ -271,7 +279,7 @@ impl Interactive {
         for touched in indexes.into_iter().map(|index| &self.touched[index]) {
             let index = draft.part(touched.shard.clone());
             let part = &mut draft.parts[index];
-            (part.earlier, part.depth) = (touched.steps.clone(), touched.standing.len());
+            touched.add_steps_to(part);
             part.creates |= touched.creates;
             (part.interactive, part.terms) = (Some(self.token), touched.terms.clone());
             part.gateway = Some(self.client.node.current().me);
@@ -326,16 +334,16 @@ impl Interactive {
         &self,
         index: usize,
         shortage: &Shortage,
-        statement: &mut Statement,
+        statements: &mut [Statement],
         cancel: &Cancel,
     ) -> Result<(), Refusal> {
-        let mut part = self.part(index, Vec::new(), &[shortage.reservation(self.client.token().0)]);
+        let mut part = self.part(index, &[shortage.reservation(self.client.token().0)]);
         // It writes a few bytes. The transaction waits for its write rate when it commits.
         part.terms.write_rate = None;
         let part = Arc::new(part);
         let task = Task::Reserve(part.clone(), Box::new(shortage.clone()));
         match self.client.ask_cancellably(&part, task, cancel).await? {
-            Reply::Reserved(reserved) => Ok(statement.grant(shortage, &reserved).ok_or(Cause::Conflict)?),
+            Reply::Reserved(reserved) => Ok(shortage.grant(statements, &reserved).ok_or(Cause::Conflict)?),
             Reply::Results(results) => match results.into_inner().error {
                 Some(error) if error.state == SqlState::SEQUENCE_EXHAUSTED => {
                     Err(Refusal::Failed(Box::new(error)))

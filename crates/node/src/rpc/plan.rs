@@ -40,6 +40,9 @@ pub struct Part {
     pub earlier: Vec<Step>,
     /// How many of those stand.
     pub depth: usize,
+    /// A pin on which all the earlier steps have run, and whose overlay holds those that stand. On the
+    /// same version they need not run again.
+    pub ran_on: Option<Token>,
     pub statements: Vec<Statement>,
     /// Whether it may claim a shard that has never had a lease.
     pub creates: bool,
@@ -53,8 +56,8 @@ pub struct Part {
 impl Part {
     /// With nothing to do yet.
     pub fn new(shard: ShardId) -> Self {
-        let (earlier, statements, terms) = Default::default();
-        Self { shard, earlier, depth: 0, statements, creates: false, terms, interactive: None, gateway: None }
+        let (earlier, ran_on, statements, terms, interactive, gateway) = Default::default();
+        Self { shard, earlier, depth: 0, ran_on, statements, creates: false, terms, interactive, gateway }
     }
 
     pub fn tenant(&self) -> &Arc<str> {

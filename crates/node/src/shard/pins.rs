@@ -10,7 +10,10 @@ use protocol::{Epoch, IncarnationId, Members, Outcome, Tip};
 use super::{readers::Readers, state::Shard, written::Written};
 use crate::{
     proof::Proof,
-    rpc::{plan::Token, refusal::Cause},
+    rpc::{
+        plan::{Part, Token},
+        refusal::Cause,
+    },
     shared::Context,
 };
 
@@ -22,6 +25,8 @@ pub struct Pin {
     pub epoch: Epoch,
     pub base: Tip<Image>,
     pub overlay: Image,
+    /// How many statements have run on the overlay.
+    pub depth: usize,
     pub written: Written,
     pub basis: Basis,
     pub used_at: Instant,
@@ -61,6 +66,12 @@ impl Pins {
     /// If the shard has left us and come back, those who held it since have not spared the pin's pages.
     pub fn get(&self, token: Token, shard: &Shard) -> Result<Pin, Cause> {
         self.table.lock().get(&token).filter(|pin| pin.epoch == shard.epoch).cloned().ok_or(Cause::PinLost)
+    }
+
+    /// What the part's earlier steps made of `image`, if they have run on that very content before.
+    pub fn overlay_of(&self, part: &Part, shard: &Shard, image: &Image) -> Option<Image> {
+        let pin = self.get(part.ran_on?, shard).ok().filter(|pin| pin.depth == part.depth)?;
+        pin.overlay.moved(&pin.base.state, image)
     }
 
     /// Ends the pins that are forgotten, or evicted, or whose clients' nodes are gone.

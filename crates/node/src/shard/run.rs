@@ -3,17 +3,18 @@
 //! The usual statement takes microseconds, and runs where it is. One that misses a page lets go of
 //! its lock, fetches, and starts again. One that runs long starts again on a thread of its own.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use front::count_answers;
 use host::{Debts, Host};
 use pages::{Held, Image, Miss, OnMiss, PageError};
 use protocol::Tip;
-use sql::{Drawn, Engine, Run, RunOptions, Stop};
+use sql::{Drawn, Engine, Progress, Run, RunOptions, Stop};
 
 use super::{
     lock::{Guard, Queue},
+    pins::Pins,
     state::Shard,
     turns::{Contest, Turns},
 };
@@ -36,6 +37,8 @@ const INLINE_MISSES: u32 = 24;
 pub const QUEUE_PATIENCE: Duration = Duration::from_secs(2);
 /// Ends the deadlock that a change of heat can cause among those who were already waiting.
 const HOLDER_PATIENCE: Duration = Duration::from_millis(200);
+/// How often a long run is looked at, and so by how much a statement may overrun its timeout.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// What a part gave on one image.
 pub struct Ran {
@@ -87,16 +90,24 @@ pub struct Runner {
     health: Arc<Health>,
     prover: Arc<Prover>,
     turns: Arc<Turns>,
+    pins: Arc<Pins>,
 }
 
 impl Runner {
-    pub fn new(cx: &Context, health: &Arc<Health>, prover: &Arc<Prover>, turns: &Arc<Turns>) -> Arc<Self> {
+    pub fn new(
+        cx: &Context,
+        health: &Arc<Health>,
+        prover: &Arc<Prover>,
+        turns: &Arc<Turns>,
+        pins: &Arc<Pins>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
             health: health.clone(),
             prover: prover.clone(),
             turns: turns.clone(),
+            pins: pins.clone(),
         })
     }
 
@@ -216,6 +227,7 @@ impl Runner {
         lock: Option<&Guard>,
     ) -> Result<Result<Ran, Miss>, Refusal> {
         effort.long |= part.is_large();
+        let overlay = self.pins.overlay_of(part, shard, image);
         loop {
             let performed = if effort.long {
                 let slow = || Refusal::Slow(shard.id.clone());
@@ -231,7 +243,7 @@ impl Runner {
                 let run = Box::pin(async {
                     tokio::select! {
                         biased;
-                        performed = self.perform_at_length(shard, image, part, goal) => performed,
+                        performed = self.perform_at_length(shard, image, overlay.clone(), part, goal) => performed,
                         () = shard.await_rival(&self.host), if gives_way => Err(Cause::GaveWay),
                     }
                 });
@@ -242,7 +254,7 @@ impl Runner {
             } else {
                 let engine = &self.shared.engine;
                 self.briefly(part.tenant(), inline(shard, goal), |options| {
-                    perform(engine, image, part, options)
+                    perform(engine, image, overlay.as_ref(), part, options)
                 })
             };
             match performed {
@@ -274,19 +286,31 @@ impl Runner {
         &self,
         shard: &Shard,
         image: &Image,
+        overlay: Option<Image>,
         part: &Arc<Part>,
         goal: Goal,
     ) -> Result<Result<Ran, Halt>, Cause> {
         let (base, whole) = (image.clone(), part.clone());
-        let work = move |engine: &Engine, options: RunOptions| match perform(engine, &base, &whole, options) {
-            Err(Halt::Stopped(stop)) => Err(stop),
-            // Comparing a hundred megabytes of pages would hold a serving thread up too.
-            Ok(ran) if goal == Goal::Commit => {
-                Ok(Ok(Ran { delta: ran.image.as_ref().map(|image| image.delta_from(&base)), ..ran }))
+        // The wait for a thread counts against the first statement.
+        let progress = Arc::new(Progress::default());
+        progress.begin(part.all_statements().next().and_then(|first| first.timeout));
+        let watched = progress.clone();
+        let work = move |engine: &Engine, options: RunOptions| {
+            let options = RunOptions { progress: Some(&progress), ..options };
+            match perform(engine, &base, overlay.as_ref(), &whole, options) {
+                Err(Halt::Stopped(stop)) => Err(stop),
+                // Comparing a hundred megabytes of pages would hold a serving thread up too.
+                Ok(ran) if goal == Goal::Commit => {
+                    Ok(Ok(Ran { delta: ran.image.as_ref().map(|image| image.delta_from(&base)), ..ran }))
+                }
+                performed => Ok(performed),
             }
-            performed => Ok(performed),
         };
-        let done = self.at_length(shard, part.tenant(), image, goal, work).await?;
+        let done = tokio::select! {
+            biased;
+            done = self.at_length(shard, part.tenant(), image, goal, work) => done?,
+            () = overrun(&self.host, &watched) => Err(Stop::OverLimit(Box::new(sql::timed_out()))),
+        };
         Ok(done.unwrap_or_else(|stop| Err(Halt::Stopped(stop))))
     }
 
@@ -349,12 +373,38 @@ pub fn inline(shard: &Shard, goal: Goal) -> RunOptions<'_> {
     }
 }
 
-/// Replays the part's earlier steps, those that were undone too, and then runs its statements.
-fn perform(engine: &Engine, image: &Image, part: &Part, options: RunOptions) -> Result<Ran, Halt> {
+/// Ends when one statement of a run has taken longer than its timeout.
+async fn overrun(host: &Host, progress: &Progress) {
+    let ((mut watched, _), mut spent) = (progress.current(), Duration::ZERO);
+    loop {
+        let (running, timeout) = progress.current();
+        if mem::replace(&mut watched, running) != running {
+            spent = Duration::ZERO;
+        }
+        let (left, began) = (timeout.unwrap_or(Duration::MAX).saturating_sub(spent), host.now());
+        if left.is_zero() {
+            return;
+        }
+        host.sleep(left.min(LOOK_EVERY)).await;
+        // If the clock jumped or the process was paused, the statement did not run for that long.
+        spent += (host.now() - began).min(10 * LOOK_EVERY);
+    }
+}
+
+/// Replays the part's earlier steps, those that were undone too, and then runs its statements. Given the
+/// `overlay` that those steps made of this image, it goes on from there instead.
+fn perform(
+    engine: &Engine,
+    image: &Image,
+    overlay: Option<&Image>,
+    part: &Part,
+    options: RunOptions,
+) -> Result<Ran, Halt> {
+    let (image, earlier) = overlay.map_or((image, &part.earlier[..]), |overlay| (overlay, &[]));
     let mut options = RunOptions { limits: part.terms.limits, ..options };
-    let last = std::mem::replace(&mut options.last, false);
+    let last = mem::replace(&mut options.last, false);
     let mut standing: Vec<&Step> = Vec::new();
-    for step in &part.earlier {
+    for step in earlier {
         undo(engine, image, &mut standing, step.depth, &options)?;
         standing.push(step);
     }

@@ -81,6 +81,7 @@ impl Overlays {
             Footing::Tip => shard.tip(now).map(|base| Pin {
                 epoch: shard.epoch,
                 overlay: base.state.clone(),
+                depth: 0,
                 readers: shard.join_readers(&base.state),
                 base,
                 gateway: part.gateway,
@@ -111,7 +112,10 @@ impl Overlays {
             }
         };
         pin.used_at = now;
-        pin.overlay = ran.image.unwrap_or(pin.overlay);
+        if let Some(after) = ran.image {
+            let before = if footing == Footing::Overlay { pin.depth } else { part.depth };
+            (pin.overlay, pin.depth) = (after, before + part.statements.len());
+        }
         self.pins.insert(token, pin);
         Ok(reply)
     }

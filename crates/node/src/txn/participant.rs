@@ -243,6 +243,7 @@ impl Participant {
         drop((lock, turn));
         let pin = (goal == Goal::Pin).then_some(hold);
         if let Some((pin, written)) = pin.zip(written) {
+            let depth = ran.image.as_ref().map_or(0, |_| bid.part.depth + bid.part.statements.len());
             let overlay = ran.image.unwrap_or_else(|| tip.state.clone());
             let (epoch, used_at, readers) = (shard.epoch, self.host.now(), shard.join_readers(&tip.state));
             self.pins.insert(
@@ -251,6 +252,7 @@ impl Participant {
                     epoch,
                     base: tip,
                     overlay,
+                    depth,
                     written,
                     basis: Basis::Decision(outcome.clone()),
                     used_at,

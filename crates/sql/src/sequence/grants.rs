@@ -4,8 +4,11 @@
 //! the counter. A statement that calls `nextval` or `setval` stops with a [`Shortage`], a separate
 //! transaction does the work at once, and the statement runs again with a *grant* that stands for it.
 //! The grant stays with the statement, so a replay draws the same values and sets nothing.
+//!
+//! A batch runs again from its start after each shortage, so one shortage has to cover the whole batch.
+//! [`Lack`] finds out how many values that takes.
 
-use std::mem::discriminant;
+use std::{collections::BTreeMap, mem::discriminant};
 
 use serde::{Deserialize, Serialize};
 
@@ -15,13 +18,13 @@ use crate::{Answer, DatabaseId, Statement, catalog::Id};
 /// Where a counter stands: its last value, and whether that has been given out.
 pub(super) type Position = (i64, bool);
 
-/// What a statement needs of a sequence, beyond what it was granted.
+/// What some statements in a row need of one sequence, beyond what they were granted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Shortage {
     sequence: Id,
     life: i64,
-    /// How many calls in a row it is for.
-    calls: u32,
+    /// How many calls it is for, in the statement that stopped and in each of those after it.
+    calls: Vec<u32>,
     want: Want,
     /// That of the statement. The reservation runs on the newest version, which may be of another database.
     pub(crate) confined_to: Option<DatabaseId>,
@@ -47,7 +50,7 @@ impl Shortage {
         let (sequence, life) = (self.sequence.into(), self.life);
         let reserve = |count| call("SELECT bucketbound_reserve($1, $2, $3)", &[sequence, life, count]);
         let statement = match self.want {
-            Want::Values => reserve(self.calls.into()),
+            Want::Values => reserve(self.calls.iter().copied().map(i64::from).sum()),
             Want::Position(_) => reserve(0),
             Want::Setting((last, called)) => {
                 call("SELECT WHERE bucketbound_set($1, $2, $3)", &[life, last, called.into()])
@@ -64,18 +67,36 @@ impl Shortage {
         Some(call("SELECT WHERE bucketbound_covers($1, $2, $3)", &[self.sequence.into(), series, last]))
     }
 
-    fn grant(&self, reserved: &Answer) -> Option<Grant> {
-        let (left, given) = match (self.want, numbers(reserved)) {
-            (Want::Values, Some([next, increment, count, _])) => {
-                (u32::try_from(count).ok()?, Given::Values { next, increment })
+    /// Shares out what [`Shortage::reservation`] returned. `statements` begin with the one that stopped.
+    /// `None` if `reserved` is the answer to something else, such as a counter that has been restarted since.
+    pub fn grant(&self, statements: &mut [Statement], reserved: &Answer) -> Option<()> {
+        let (first, later) = statements.split_first_mut()?;
+        let grant = |left, given| Grant { sequence: self.sequence, life: self.life, left, given };
+        let only = match (self.want, numbers(reserved)) {
+            (Want::Values, Some([mut next, increment, count, _])) => {
+                // Values that later statements got earlier are lower than these, and a session's values must rise.
+                for grants in later.iter_mut().filter_map(|statement| statement.grants.as_mut()) {
+                    grants
+                        .given
+                        .retain(|it| it.life != self.life || !matches!(it.given, Given::Values { .. }));
+                }
+                let mut left = u32::try_from(count).ok()?;
+                for (statement, &calls) in statements.iter_mut().zip(&self.calls) {
+                    let share = calls.min(left);
+                    let values = (share > 0).then(|| grant(share, Given::Values { next, increment }));
+                    statement.grants.as_mut()?.given.extend(values);
+                    (next, left) = (next.wrapping_add(increment.wrapping_mul(share.into())), left - share);
+                }
+                return Some(());
             }
-            (Want::Setting(_), _) if reserved.count == 1 => (self.calls, Given::Settings),
+            (Want::Setting(_), _) if reserved.count == 1 => grant(*self.calls.first()?, Given::Settings),
             (Want::Position(seen), Some([last, _, called, _])) => {
-                (0, Given::Position { seen, real: (last, called == 1) })
+                grant(0, Given::Position { seen, real: (last, called == 1) })
             }
             _ => return None,
         };
-        Some(Grant { sequence: self.sequence, life: self.life, left, given })
+        first.grants.as_mut()?.given.push(only);
+        Some(())
     }
 }
 
@@ -114,10 +135,6 @@ impl Grants {
         Self { transaction, given: Vec::new() }
     }
 
-    pub fn add(&mut self, shortage: &Shortage, reserved: &Answer) -> Option<()> {
-        shortage.grant(reserved).map(|grant| self.given.push(grant))
-    }
-
     /// A grant from another life of the counter is void, since this one gives the same values to others.
     fn of(&mut self, counter: &Counter) -> impl Iterator<Item = &mut Grant> {
         let wanted = (counter.sequence, counter.life);
@@ -140,12 +157,6 @@ impl Grants {
         })
     }
 
-    /// The value that was granted last, unless the counter has been set since.
-    pub(super) fn last_value(&mut self, counter: &Counter) -> Option<i64> {
-        let Given::Values { next, increment } = self.of(counter).last()?.given else { return None };
-        Some(next.wrapping_sub(increment))
-    }
-
     /// Where the counter really stands. A replay on a later version than the first run's can see that for itself.
     pub(super) fn position(&mut self, counter: &Counter) -> Option<Position> {
         let here = (counter.last, counter.called);
@@ -156,38 +167,65 @@ impl Grants {
     }
 }
 
-/// What a run lacks. From its first shortage the run is lost, but it goes on with values that nobody
-/// will see, to learn how many calls the same reservation can serve.
+/// What a run lacks. From its first shortage the run is lost, but it goes on with made-up values that
+/// nobody will see, to learn how many calls the same reservation can serve.
+///
+/// Made-up values follow the last one that the run was granted, so unless another session draws meanwhile
+/// they are the very values that will be reserved. Only then does the run go on past the end of the
+/// statement. Otherwise it might reserve values for statements that the real run never reaches.
 #[derive(Default)]
 pub struct Lack {
     shortage: Option<Shortage>,
+    /// Whether the reservation can serve no further calls.
     is_complete: bool,
+    looks_ahead: bool,
+    /// Where this run's grants have left each counter, by its life. The stored counters do not show that.
+    granted: BTreeMap<i64, Position>,
 }
 
 impl Lack {
-    /// Notes a call that had no grant, and says whether it was the first.
-    pub(super) fn note(&mut self, counter: &Counter, want: Want) -> bool {
+    pub(super) fn note_granted(&mut self, counter: &Counter, position: Position) {
+        self.granted.insert(counter.life, position);
+    }
+
+    /// Whether an earlier statement ran short of this counter. Its reservation will void later grants.
+    pub(super) fn has_run_out(&self, counter: &Counter) -> bool {
+        self.shortage
+            .as_ref()
+            .is_some_and(|shortage| shortage.life == counter.life && shortage.calls.len() > 1)
+    }
+
+    /// Notes a call that had no grant. Returns where grants had left the counter, for made-up values to follow.
+    pub(super) fn note(&mut self, counter: &Counter, want: Want) -> Option<Position> {
+        let granted = self.granted.remove(&counter.life);
         let Some(shortage) = &mut self.shortage else {
-            self.shortage = Some(Shortage {
-                sequence: counter.sequence,
-                life: counter.life,
-                calls: 1,
-                want,
-                confined_to: None,
-            });
-            return true;
+            let (sequence, life) = (counter.sequence, counter.life);
+            self.shortage = Some(Shortage { sequence, life, calls: vec![1], want, confined_to: None });
+            self.looks_ahead = granted.is_some() && matches!(want, Want::Values);
+            return granted;
         };
         let is_same = shortage.sequence == counter.sequence;
         if is_same && discriminant(&shortage.want) == discriminant(&want) && !self.is_complete {
-            (shortage.calls, shortage.want) = (shortage.calls.saturating_add(1), want);
+            let calls = shortage.calls.last_mut().expect("each statement has a count");
+            (*calls, shortage.want) = (calls.saturating_add(1), want);
         } else {
             // Values drawn after a `setval` must be reserved after it, and a made-up value must never be set.
             self.is_complete |= is_same || shortage.sets();
         }
-        false
+        granted
     }
 
-    pub fn take(&mut self) -> Option<Shortage> {
-        std::mem::take(self).shortage
+    /// Ends the statement at this index. If the run should stop, returns the shortage and the index of its
+    /// first statement.
+    pub fn end_statement(&mut self, index: usize, ends_run: bool) -> Option<(usize, Shortage)> {
+        if ends_run {
+            self.granted.clear();
+        }
+        let shortage = self.shortage.as_mut()?;
+        if self.looks_ahead && !self.is_complete && !ends_run {
+            shortage.calls.push(0);
+            return None;
+        }
+        std::mem::take(self).shortage.map(|shortage| (index + 1 - shortage.calls.len(), shortage))
     }
 }

@@ -177,12 +177,18 @@ impl Counters {
         self.grants = statement.grants.as_deref().cloned();
     }
 
-    /// Ends the statement at this index, whether or not it failed. Notes what it drew, or gives what it lacked.
-    pub fn end(&mut self, statement: usize, drawn: &mut Vec<Drawn>) -> Option<Shortage> {
+    /// Ends the statement at this index, whether or not it failed, and notes what it drew. If the run has to
+    /// stop for a shortage, returns that with the index of its first statement.
+    pub fn end(
+        &mut self,
+        statement: usize,
+        ends_run: bool,
+        drawn: &mut Vec<Drawn>,
+    ) -> Option<(usize, Shortage)> {
         let unstored = self.loaded.drain(..).filter(|(counter, stored)| counter != stored);
         let moved = self.moved.drain(..).chain(unstored.map(|(counter, _)| counter));
         drawn.extend(moved.map(|Counter { life, last, called, .. }| Drawn { statement, life, last, called }));
-        self.lack.take()
+        self.lack.end_statement(statement, ends_run)
     }
 
     /// Begins a new life of a counter, in which `next` is the first value.
@@ -283,14 +289,15 @@ pub fn nextval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let sequence = context.catalog.sequence(arguments[0].int() as Id)?;
     let counters = &mut context.counters;
     let (counter, era) = (*counters.get(sequence.id), counters.era);
+    let has_run_out = counters.lack.has_run_out(&counter);
     if let Some(grants) = counters.grants_for(&counter) {
-        if let Some(value) = grants.draw(&counter) {
+        if let Some(value) = grants.draw(&counter).filter(|_| !has_run_out) {
+            counters.lack.note_granted(&counter, (value, true));
             return Ok(value.into());
         }
-        let granted = grants.last_value(&counter);
         // The values that are made up from here on must not collide with those that were granted.
-        if let (true, Some(last)) = (counters.lack.note(&counter, Want::Values), granted) {
-            counters.get(sequence.id).set(last, true, era);
+        if let Some((last, called)) = counters.lack.note(&counter, Want::Values) {
+            counters.get(sequence.id).set(last, called, era);
         }
     }
     Ok(counters.get(sequence.id).advance(sequence, 1, era)?.0.into())
@@ -306,6 +313,7 @@ pub fn setval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let (counter, era) = (*counters.get(*id), counters.era);
     if let Some(grants) = counters.grants_for(&counter) {
         if grants.set(&counter) {
+            counters.lack.note_granted(&counter, (last, called));
             return Ok(last.into());
         }
         counters.lack.note(&counter, Want::Setting((last, called)));

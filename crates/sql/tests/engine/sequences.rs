@@ -27,7 +27,7 @@ fn a_replay_draws_the_values_that_were_granted() {
 
     let tip = run(&engine, &pinned, "INSERT INTO invoices (cents) VALUES (1)").result.unwrap();
     let reserved = reserve(&engine, &tip, &shortage);
-    insert[0].grant(&shortage, &reserved.answers[0]).unwrap();
+    shortage.grant(&mut insert, &reserved.answers[0]).unwrap();
     let later =
         run(&engine, &reserved.result.unwrap(), "INSERT INTO invoices (cents) VALUES (1) RETURNING id");
     assert_eq!(show(&later), "id\n6\nINSERT 0 1");
@@ -44,12 +44,12 @@ fn a_grant_is_void_once_its_sequence_has_restarted() {
     let Database { engine, image: pinned, .. } = billing(1);
     let (mut insert, shortage) = without_a_grant(&engine, &pinned, "INSERT INTO invoices (cents) VALUES (1)");
     let reserved = reserve(&engine, &pinned, &shortage);
-    insert[0].grant(&shortage, &reserved.answers[0]).unwrap();
+    shortage.grant(&mut insert, &reserved.answers[0]).unwrap();
 
     let truncate = "TRUNCATE invoices RESTART IDENTITY CASCADE";
     let restarted = run(&engine, &reserved.result.unwrap(), truncate).result.unwrap();
     assert!(matches!(attempt(&engine, &restarted, &insert, &options(false)), Err(Stop::Short(0, _))));
-    assert_eq!(insert[0].grant(&shortage, &reserve(&engine, &restarted, &shortage).answers[0]), None);
+    assert_eq!(shortage.grant(&mut insert, &reserve(&engine, &restarted, &shortage).answers[0]), None);
 }
 
 #[test]
@@ -77,4 +77,28 @@ fn a_transaction_needs_no_grant_for_a_sequence_that_it_made() {
         image = attempt(&engine, &image, &[statement], &options(false)).unwrap().result.unwrap();
     }
     assert_eq!(show(&run(&engine, &image, "TABLE t")), "id\n1");
+}
+
+#[test]
+fn a_batch_needs_a_few_reservations_however_long_it_is() {
+    let Database { engine, image: pinned, .. } = billing(1);
+    let pair = "INSERT INTO invoices (cents) VALUES (1) RETURNING id; SELECT nextval('receipts');";
+    let pinned = run(&engine, &pinned, "CREATE SEQUENCE receipts").result.unwrap();
+    let mut batch = statements(&pair.repeat(500), 2000).unwrap();
+    batch.iter_mut().for_each(|statement| statement.draw_only_grants(1));
+
+    let (mut tip, mut reservations) = (pinned.clone(), 0);
+    let granted = loop {
+        match attempt(&engine, &pinned, &batch, &options(false)) {
+            Err(Stop::Short(at, shortage)) => {
+                let reserved = reserve(&engine, &tip, &shortage);
+                shortage.grant(&mut batch[at..], &reserved.answers[0]).unwrap();
+                (tip, reservations) = (reserved.result.unwrap(), reservations + 1);
+            }
+            run => break run.unwrap(),
+        }
+    };
+    assert_eq!(reservations, 4, "each sequence takes one for its first statement, and one for the rest");
+    assert_eq!(show(&granted), show(&run(&engine, &pinned, &pair.repeat(500))));
+    assert_eq!(show(&run(&engine, &tip, "SELECT nextval('receipts')")), "nextval\n501");
 }
