@@ -14,6 +14,9 @@ is sealed, and each holds all that was listed before. Anyone may seal any term a
 sequencer goes on listing without knowing. Two terms at once are a replaced sequencer, or a split.
 An owner that dies keeps the durable part of its log. A version is the tuple of transactions in it.
 
+A read of one shard runs on the newest durable version. The one named t runs on the tip instead, as a write
+that turns out to change nothing does.
+
 Clients begin as late and are answered as early as they could be. Every state is checked, against
 what a fresh cluster would recover, for atomicity, durability and strict serializability.
 """
@@ -42,6 +45,7 @@ AUDIT = {"P": Txn("ac", "ac", 1), "R": Txn("ab", "", 1), "w": Txn("b", "b")}
 CASES = {
     "chain": Case({"P": Txn("ab", "ab", 1), "Q": Txn("cb", "cb", 1), "r": Txn("c", "")}),
     "audit": Case(AUDIT | {"r": Txn("c", "")}, aborts=False),
+    "two-reads": Case({"P": Txn("ab", "ab", 1), "w": Txn("a", "a"), "r": Txn("a", ""), "t": Txn("b", "")}, 1),
     "aborted-audit": Case(AUDIT),
     "rewind": Case({"P": Txn("ab", "ab", 1), "v": Txn("a", "a"), "w": Txn("a", "a"), "r": Txn("b", "")}, 1),
     "takeover": Case({"P": Txn("ab", "ab", 1), "Q": Txn("ba", "a", 1)}, 1),
@@ -50,7 +54,7 @@ CASES = {
 }
 MISTAKES = {
     "no-empty-prepare": ("audit", "a shard that was only read votes without a prepare"),
-    "read-last-settled": ("chain", "a read runs on the settled version, not on the tip"),
+    "read-last-settled": ("chain", "a read runs on the settled version, not on the newest durable one"),
     "error-does-not-wait": ("audit", "a transaction that keeps nothing is answered at once"),
     "vote-skips-aborted": ("chain", "a vote leaves out a dependency that has aborted"),
     "vote-before-durable": ("takeover", "a shard votes when it has appended"),
@@ -145,6 +149,8 @@ class Model:
             state = self.change(state, name, log=shard.log + ((txn, version),), tip=version + (txn,))
         elif self.mistake == "read-last-settled":
             version = self.settled(shard, version, shard.heard.__contains__)
+        elif txn != "t":
+            version = self.settled(shard, version, lambda _: True)
         if name == order[0]:
             state = state._replace(earlier=state.earlier | {(txn, it) for it in state.acknowledged})
         yield f"{txn} runs on {name} after {version}", state._replace(ran=state.ran | {(txn, name, version)})
