@@ -66,9 +66,6 @@ pub struct Args {
     /// Do not hedge overdue bucket requests, for measuring what hedging buys
     #[arg(long, hide = true, env = "BUCKETBOUND_NO_RESENDS")]
     no_resends: bool,
-    /// Log writes in flight at once
-    #[arg(long, hide = true, env = "BUCKETBOUND_LOG_DEPTH")]
-    log_depth: Option<std::num::NonZeroUsize>,
     /// Snapshot and delete as early as the rules allow, for testing them
     #[arg(long, hide = true, env = "BUCKETBOUND_COLLECT_EAGERLY")]
     collect_eagerly: bool,
@@ -193,9 +190,6 @@ impl Args {
     fn tuning(&self) -> Tuning {
         let mut tuning = if self.collect_eagerly { Tuning::eager() } else { Tuning::default() };
         tuning.protocol.batch_window = self.batch_window;
-        if let Some(depth) = self.log_depth {
-            tuning.protocol.positions_in_flight = depth.get();
-        }
         tuning
     }
 }

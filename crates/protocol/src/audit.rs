@@ -85,7 +85,7 @@ impl Audit {
         match kind {
             "log" => {
                 let object = envelope::unwrap(key, body)?;
-                trace.positions.insert(Position(number), matches!(object, LogObject::Seal { .. }));
+                trace.positions.insert(Position(number), matches!(object, LogObject::Seal));
                 if let LogObject::Batch(batch) = object {
                     expect((batch.writer, batch.position) == (owner, Position(number)))?;
                     self.note_entries(owner, &batch.entries, None);

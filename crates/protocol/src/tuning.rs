@@ -7,8 +7,8 @@ pub struct Tuning {
     /// The shortest gap between two writes to a log. It trades latency against the cost of requests: a busy
     /// node makes one PUT per window, and so does the sequencer.
     pub batch_window: Duration,
-    /// How many log positions may be in flight at once. A PUT of 80 ms over a window of 10 ms needs 8, and
-    /// the rest absorb a slow PUT.
+    /// How far the log may run past a position that is not yet stored. The stored format allows at most 16,
+    /// and the simulator also tries fewer.
     pub positions_in_flight: usize,
     /// How often the log is compacted. This bounds the tail that recovery must read, to about 200 objects
     /// at the default window.
@@ -27,7 +27,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             batch_window: Duration::from_millis(10),
-            positions_in_flight: 64,
+            positions_in_flight: 16,
             compact_every: Duration::from_secs(2),
             compact_bytes: 64 << 20,
             trim_every: Duration::from_secs(1),

@@ -174,7 +174,7 @@ impl Backpressure {
     fn may_pass_heavier_writers(&self, bytes: usize) -> bool {
         let (budget, window) = (&self.shared.budget, &self.windows[Route::Log as usize]);
         bytes <= LIGHT_BYTES
-            && (budget.compaction..2 * budget.most_uncompacted).contains(&self.log.unrolled_bytes())
+            && (budget.compaction..2 * budget.most_uncompacted).contains(&self.log.uncompacted_bytes())
             && self.snapshotter.backlog.dirty_bytes() <= budget.dirty
             && self.log.pending_bytes() < window.load(Relaxed)
     }
@@ -211,7 +211,7 @@ impl Backpressure {
                 let dirty =
                     fullness(backlog.dirty_bytes().saturating_sub(excused), budget.dirty, budget.most_dirty);
                 let uncompacted =
-                    fullness(self.log.unrolled_bytes(), budget.compaction, budget.most_uncompacted);
+                    fullness(self.log.uncompacted_bytes(), budget.compaction, budget.most_uncompacted);
                 (window * (1.0 - dirty.max(uncompacted)), self.log.pending_bytes())
             }
             Route::Staged => {

@@ -110,23 +110,24 @@ impl Shard {
         }
     }
 
-    /// The version for a transaction to run on.
+    /// The version for a transaction that may write.
     pub fn tip(&self, now: Instant) -> Result<Tip<Image>, Cause> {
-        self.tip_with(now, |_| ()).map(|(tip, ())| tip)
+        self.serve(now, |state| state.history.tip())
     }
 
-    /// With something else from the same moment.
-    pub fn tip_with<T>(
-        &self,
-        now: Instant,
-        read: impl FnOnce(&State) -> T,
-    ) -> Result<(Tip<Image>, T), Cause> {
+    /// The version for a transaction that only reads. It waits for no write that is still on its way.
+    pub fn newest_durable(&self, now: Instant) -> Result<Tip<Image>, Cause> {
+        self.serve(now, |state| state.history.newest_durable())
+    }
+
+    /// Counts one use of the shard, unless we have stopped serving it.
+    pub fn serve<T>(&self, now: Instant, read: impl FnOnce(&State) -> T) -> Result<T, Cause> {
         let mut state = self.state.lock();
         if state.tenure != Tenure::Serving {
             return Err(Cause::Moving);
         }
         state.traffic.count_use(now);
-        Ok((state.history.tip(), read(&state)))
+        Ok(read(&state))
     }
 
     pub fn settled(&self) -> Tip<Image> {
@@ -151,9 +152,10 @@ impl Shard {
         self.epoch.0.rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
     }
 
-    /// The tip's version as one number. Its epoch is an earlier owner's until we first write.
+    /// The version that a read would see, as one number.
+    /// Its epoch is an earlier owner's until we first write.
     pub fn revision(&self) -> u128 {
-        let Version { epoch, counter } = self.state.lock().history.tip().version;
+        let Version { epoch, counter } = self.state.lock().history.newest_durable().version;
         u128::from(epoch.0) << 64 | u128::from(counter)
     }
 

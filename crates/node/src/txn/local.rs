@@ -73,7 +73,7 @@ impl LocalTransactions {
         let (ticket, appended, results) = if part.may_write() {
             self.health.unless_canceled(cancel, self.write(shard, &part, goal)).await?
         } else {
-            let tip = shard.tip(self.host.now())?;
+            let tip = shard.newest_durable(self.host.now())?;
             let mut effort = Effort::default();
             let run = self.runner.run_unlocked(shard, &tip.state, &part, goal, &mut effort);
             let ran = self.health.unless_canceled(cancel, run).await?;
@@ -142,7 +142,8 @@ impl LocalTransactions {
     }
 
     pub async fn exists(&self, shard: &Shard) -> Result<Reply, Refusal> {
-        let (tip, changes) = shard.tip_with(self.host.now(), |state| state.changes_of_existence)?;
+        let (tip, changes) =
+            shard.serve(self.host.now(), |state| (state.history.tip(), state.changes_of_existence))?;
         let existence = Existence { exists: !tip.state.is_empty(), epoch: shard.epoch, changes };
         Ok(Reply::Exists(self.prover.settle(tip.read(&self.log), false).await?.covers(existence)))
     }

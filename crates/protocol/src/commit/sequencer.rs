@@ -124,6 +124,7 @@ struct State {
     /// The position after the highest that is known to be stored.
     stored_below: Position,
     sent_at: Option<Instant>,
+    pacer: Pacer,
     has_ended: bool,
 }
 
@@ -172,7 +173,8 @@ struct TermWriter {
 impl TermWriter {
     fn start(context: &Arc<Context>, term: Term) -> Arc<Self> {
         let (work, grew) = (Notify::new(), Notify::new());
-        let writer = Arc::new(Self { context: context.clone(), term, state: Mutex::default(), work, grew });
+        let state = Mutex::new(State { pacer: Pacer::new(context.tuning.batch_window), ..State::default() });
+        let writer = Arc::new(Self { context: context.clone(), term, state, work, grew });
         context.host.duty(writer.clone().write());
         context.host.duty(writer.clone().trim());
         writer
@@ -228,8 +230,7 @@ impl TermWriter {
     }
 
     async fn write(self: Arc<Self>) {
-        let Context { host, bucket, tuning, .. } = &*self.context;
-        let mut pacer = Pacer::new(tuning.batch_window);
+        let Context { host, bucket, .. } = &*self.context;
         loop {
             let due = {
                 let state = self.state.lock();
@@ -241,23 +242,21 @@ impl TermWriter {
                     // There is nothing new to list, but the last PUT may be hanging. We hedge it by writing
                     // the next position.
                     Some(sent_at) if last.first_position < state.next => {
-                        pacer.next_send(bucket).max(sent_at + bucket.round_trip() * 3 / 2)
+                        state.pacer.next_send(bucket).max(sent_at + bucket.round_trip() * 3 / 2)
                     }
-                    _ => pacer.next_send(bucket),
+                    _ => state.pacer.next_send(bucket),
                 })
             };
             match (due, host.now()) {
                 (None, _) => self.work.notified().await,
                 (Some(due), now) if now < due => drop(host.timeout(due - now, self.work.notified()).await),
-                // We count each transaction three times, to keep the gap short. Cross-shard transactions
-                // are only a tenth of the load, and they already wait for the bucket twice.
-                (Some(_), now) => pacer.sent(now, 3 * self.send(now)),
+                (Some(_), now) => self.send(now),
             }
         }
     }
 
-    /// Starts the PUT of the next position. Returns how many transactions it is the first to list.
-    fn send(self: &Arc<Self>, now: Instant) -> usize {
+    /// Starts the PUT of the next position.
+    fn send(self: &Arc<Self>, now: Instant) {
         let mut state = self.state.lock();
         let position = state.next;
         assert!(position.0 < state.stored_below.0 + WINDOW, "a write this far ahead could pass the seals");
@@ -265,17 +264,20 @@ impl TermWriter {
         let (writer, body) = (self.clone(), log::encode(self.term, position, &state.listed));
         self.context.host.duty(async move {
             match writer.context.bucket.create(&keys::decision(writer.term, position), body).await {
-                Created::Ours => writer.stored(position),
+                Created::Ours => writer.stored(position, now),
                 Created::Taken(_) => writer.end(),
             }
         });
-        state.unstored.iter().rev().take_while(|it| it.first_position == position).count()
+        let new = state.unstored.iter().rev().take_while(|it| it.first_position == position).count();
+        // Payments are a tenth of the load and wait twice for the bucket, so each counts threefold.
+        state.pacer.sent(now, 3 * new);
     }
 
     /// Commits every transaction that was listed by the time `position` was sent.
-    fn stored(&self, position: Position) {
+    fn stored(&self, position: Position, sent_at: Instant) {
         let (mut state, mut committed) = (self.state.lock(), Vec::new());
         assert!(position < state.next, "{position:?} was never sent");
+        state.pacer.stored(self.context.host.now() - sent_at);
         state.stored_below = state.stored_below.max(position.next());
         while let Some(Unstored { txn, .. }) = state.unstored.pop_front_if(|it| it.first_position <= position)
         {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bucket::{
-    Bucket, Class, Created,
+    Bucket, Class, Created, Listed,
     envelope::{self, Corrupt},
 };
 use futures::future::try_join_all;
@@ -22,10 +22,10 @@ use super::{seal::seal, sealed_log::SealedLog};
 use crate::{
     commit::{self, Resolver},
     keys,
-    names::{Decision, IncarnationId, ShardId, TxnId},
+    names::{Decision, IncarnationId, Position, ShardId, TxnId},
     wal::{
-        Entry,
-        entry::Batch,
+        Entry, WINDOW,
+        entry::{Batch, seal_body},
         segment::{self, Chunk},
         truncation::{self, TruncationPoint},
     },
@@ -152,7 +152,7 @@ impl LogRecovery {
         let indexes =
             try_join_all(point.segments.iter().map(|&name| segment::read_index(&self.bucket, writer, name)));
         let ((batches, seal), read) =
-            tokio::try_join!(biased; seal(&self.bucket, writer, point.position, self.me), indexes)?;
+            tokio::try_join!(biased; seal(&self.bucket, writer, point.position), indexes)?;
         assert!(seal >= point.position, "a log cannot end before its truncation point");
         let (mut segments, mut indexes) = (point.segments.clone(), Vec::new());
         for (name, index) in segments.iter().zip(read) {
@@ -208,8 +208,8 @@ impl LogRecovery {
         self.resolver.resolve(prepares).await
     }
 
-    /// Deletes a dead incarnation's log, except for its seal, and trims its decision logs. The caller must
-    /// ensure that each of the log's [shards](SealedLog::shards) has a snapshot from a later epoch.
+    /// Deletes a dead incarnation's log, except for the seals that fence it, and trims its decision logs.
+    /// The caller must ensure that each of the log's [shards](SealedLog::shards) has a snapshot from a later epoch.
     pub async fn collect(&self, sealed: &SealedLog) -> Result<(), Corrupt> {
         let (bucket, writer) = (&self.bucket.for_class(Class::Background), sealed.writer);
         assert_ne!(writer, self.me, "a node must not delete the log that it is writing");
@@ -225,13 +225,15 @@ impl LogRecovery {
             // We can ignore the result, because any other node that took this number wrote the same point.
             bucket.create(&keys::truncation_point(writer, number), envelope::wrap(&bare)).await;
         }
-        let the_seal = keys::position(writer, position);
+        let fence = keys::position(writer, position)..keys::position(writer, Position(position.0 + WINDOW));
+        let seal_size = seal_body().len() as u64;
+        let is_garbage = |object: &Listed| !(fence.contains(&object.key) && object.size == seal_size);
         for folder in (0..keys::SEGMENT_PREFIXES)
             .map(|variant| keys::segments(writer, variant))
             .chain([keys::log(writer)])
         {
-            let listed = bucket.list(&folder, None).await.into_iter().map(|object| object.key);
-            bucket.delete(listed.filter(|key| *key != the_seal).collect()).await;
+            let garbage = bucket.list(&folder, None).await.into_iter().filter(is_garbage);
+            bucket.delete(garbage.map(|object| object.key).collect()).await;
         }
         self.forget(writer);
         commit::log::trim(bucket, &keys::terms(writer)).await;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bucket::envelope;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,8 @@ use crate::names::{Decision, IncarnationId, Position, ShardId, TxnId, Version};
 pub struct Entry {
     pub shard: ShardId,
     pub version: Version,
-    /// The version that this one builds on. Recovery skips an entry whose base was rewound by an abort.
+    /// The version that this one builds on. Recovery skips an entry whose base was rewound by an abort,
+    /// or was never stored.
     pub base: Version,
     /// The shard's settled version when the entry was made. If recovery has not reached that version by
     /// this entry, an object has been lost.
@@ -37,5 +39,10 @@ pub(crate) struct Batch {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum LogObject {
     Batch(Arc<Batch>),
-    Seal { by: IncarnationId },
+    /// It is shorter than any batch, so a listing shows which is which.
+    Seal,
+}
+
+pub(crate) fn seal_body() -> Bytes {
+    envelope::wrap(&LogObject::Seal)
 }

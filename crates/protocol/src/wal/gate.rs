@@ -1,25 +1,78 @@
 //! Handles for waiting until an entry, or a confirmation, is durable.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use tokio::sync::SetOnce;
+
+use crate::names::Position;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Durability {
     Durable,
-    /// The log ended with this position in flight, so the position may lie before the seal or after it.
+    /// The log ended while a position that it needs was in flight, and that may or may not have been stored.
     Unknown,
     /// The entry was never sent to the bucket, so it certainly did not take effect.
     NeverSent,
 }
 
-/// The durability of one position. The log sets it once, for everyone who waits for that position.
+/// A set of positions near the end of the log. They are told apart modulo 64, which is enough because a set
+/// never reaches back more than two windows.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Positions(u64);
+
+impl Positions {
+    pub fn with(self, position: Position) -> Self {
+        Self(self.0 | 1 << (position.0 % 64))
+    }
+
+    pub fn without(self, position: Position) -> Self {
+        Self(self.0 & !Self::default().with(position).0)
+    }
+
+    pub fn contains(self, position: Position) -> bool {
+        self.with(position) == self
+    }
+
+    pub fn among(self, others: Self) -> Self {
+        Self(self.0 & others.0)
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+}
+
+/// The durability of everything that needs the same positions. The log sets it once, for all who wait.
 #[derive(Clone, Default)]
-pub(crate) struct Fate(Arc<SetOnce<Durability>>);
+pub(super) struct Fate(Arc<Waiters>);
+
+#[derive(Default)]
+struct Waiters {
+    needs: Positions,
+    is_durable: AtomicBool,
+    durability: SetOnce<Durability>,
+}
 
 impl Fate {
-    pub fn open(&self, fate: Durability) {
-        let _ = self.0.set(fate);
+    pub fn needing(needs: Positions) -> Self {
+        Self(Arc::new(Waiters { needs, ..Waiters::default() }))
+    }
+
+    pub fn needs(&self) -> Positions {
+        self.0.needs
+    }
+
+    /// The log marks everything that has become durable before it wakes anyone. Otherwise one client could
+    /// be shown a version, and the next be given an older one as the newest that is durable.
+    pub fn mark_durable(&self) {
+        self.0.is_durable.store(true, Ordering::Release);
+    }
+
+    pub fn wake(&self, durability: Durability) {
+        let _ = self.0.durability.set(durability);
     }
 
     pub fn gate(&self) -> Gate {
@@ -27,7 +80,7 @@ impl Fate {
     }
 }
 
-/// Opens when the durability of a position is known. A deferred entry gets its gate before it has a
+/// Opens when the durability of an entry or a confirmation is known. A deferred entry gets its gate before it has a
 /// position, and the gate is joined to that position later.
 #[derive(Clone)]
 pub struct Gate(Way);
@@ -40,7 +93,8 @@ enum Way {
 
 impl Gate {
     pub(crate) fn decided(fate: Durability) -> Self {
-        Fate(Arc::new(fate.into())).gate()
+        let is_durable = (fate == Durability::Durable).into();
+        Fate(Arc::new(Waiters { needs: Positions::default(), is_durable, durability: fate.into() })).gate()
     }
 
     pub(crate) fn deferred() -> Self {
@@ -75,10 +129,19 @@ impl Gate {
 
     pub async fn wait(&self) -> Durability {
         self.logged().await;
-        *self.fate().expect("it has been logged").0.wait().await
+        *self.fate().expect("it has been logged").0.durability.wait().await
     }
 
     pub fn is_durable(&self) -> bool {
-        self.fate().is_some_and(|fate| fate.0.get() == Some(&Durability::Durable))
+        self.fate().is_some_and(|fate| fate.0.is_durable.load(Ordering::Acquire))
+    }
+
+    /// The positions that may still have to be stored before this gate opens.
+    pub(super) fn needs(&self) -> Positions {
+        if self.is_durable() {
+            Positions::default()
+        } else {
+            self.fate().expect("it has been logged").needs()
+        }
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! Transactions build on the tip without waiting for the bucket, so their answers wait instead. A version
 //! is *settled* when it is durable and the nearest prepare in it has committed. Those two facts cover every
-//! earlier version too, because durability is a prefix of the log, and a prepare commits only if all that
-//! it depends on do. So a [`Ticket`] holds just those two things, and a shard needs no list of waiters.
+//! earlier version too, because an entry is durable only if its base is, and a prepare commits only if all
+//! that it depends on do. So a [`Ticket`] holds just those two things, and a shard needs no list of waiters.
 //!
 //! A large change is uploaded outside the log, and its entry is *deferred* until the upload is done. The
 //! shard's later entries queue behind it so that they reach the log in order. Other shards do not wait.
@@ -29,22 +29,36 @@ pub struct Tip<S> {
     pub state: S,
     /// The nearest prepare in this version that is not known to have committed.
     pub depends_on: Option<Outcome>,
-    /// The gate of this version's entry, if the entry was still deferred when we took this tip.
-    deferred: Option<Gate>,
+    /// The gate of this version's entry.
+    gate: Gate,
 }
 
 impl<S> Tip<S> {
     /// The gate of this version's entry, for as long as the entry is waiting for an upload.
     pub fn deferred(&self) -> Option<&Gate> {
-        self.deferred.as_ref().filter(|gate| gate.is_deferred())
+        Some(&self.gate).filter(|gate| gate.is_deferred())
     }
 
     /// The ticket for an answer that changed nothing. The answer may be given once this version is settled,
     /// and the log has confirmed that we still owned the shard when we took this tip.
     pub fn read(&self, log: &Log) -> Ticket {
         // A deferred entry will first be sent after we took this tip, so it serves as the confirmation too.
-        let gate = self.deferred.clone().unwrap_or_else(|| log.confirm());
+        let gate = self.deferred().cloned().unwrap_or_else(|| log.confirm_after(&self.gate));
         Ticket { gate, depends_on: self.depends_on.clone() }
+    }
+
+    /// A copy that no longer names a prepare which is known to have committed.
+    fn current(&self) -> Self
+    where
+        S: Clone,
+    {
+        let depends_on = self.depends_on.as_ref().filter(|outcome| outcome.get() != Some(Decision::Commit));
+        Self {
+            version: self.version,
+            state: self.state.clone(),
+            depends_on: depends_on.cloned(),
+            gate: self.gate.clone(),
+        }
     }
 }
 
@@ -86,13 +100,12 @@ pub struct Rewound;
 
 struct Unsettled<S> {
     tip: Tip<S>,
-    gate: Gate,
     is_prepare: bool,
 }
 
 impl<S> Unsettled<S> {
     fn has_settled(&self) -> bool {
-        self.gate.is_durable()
+        self.tip.gate.is_durable()
             && self.tip.depends_on.as_ref().is_none_or(|outcome| outcome.get() == Some(Decision::Commit))
     }
 }
@@ -102,6 +115,8 @@ struct Deferred {
     entry: Entry,
     prepare: Option<Outcome>,
     gate: Gate,
+    /// The gate of the entry that it builds on.
+    base: Gate,
     /// Whether the entry has its delta, and is waiting only for the entries before it.
     is_ready: bool,
 }
@@ -121,7 +136,7 @@ pub struct History<S> {
 impl<S: Clone> History<S> {
     /// Starts `epoch` from a recovered version.
     pub fn new(shard: ShardId, epoch: Epoch, version: Version, state: S) -> Self {
-        let settled = Tip { version, state, depends_on: None, deferred: None };
+        let settled = Tip { version, state, depends_on: None, gate: Gate::decided(Durability::Durable) };
         Self {
             shard,
             settled,
@@ -131,13 +146,17 @@ impl<S: Clone> History<S> {
         }
     }
 
-    /// The newest version, which reads must use as well as writes. The settled version could be stale,
-    /// because a coordinator may have acknowledged a commit that we have not heard of yet.
+    /// The newest version, on which every write builds.
     pub fn tip(&self) -> Tip<S> {
-        let mut tip = self.last().clone();
-        tip.depends_on.take_if(|outcome| outcome.get() == Some(Decision::Commit));
-        tip.deferred = self.deferred.back().map(|last| last.gate.clone());
-        tip
+        self.last().current()
+    }
+
+    /// The oldest version that a read may use. We never acknowledge an entry, or vote for it, before it is
+    /// durable, so this version holds every commit that any client has heard of. The settled version might
+    /// not, because a coordinator can acknowledge a commit before we hear of it.
+    pub fn newest_durable(&self) -> Tip<S> {
+        let durable = self.unsettled.partition_point(|version| version.tip.gate.is_durable());
+        self.unsettled.range(..durable).next_back().map_or(&self.settled, |last| &last.tip).current()
     }
 
     pub fn tip_state(&self) -> &S {
@@ -198,21 +217,22 @@ impl<S: Clone> History<S> {
             delta: delta.unwrap_or_default(),
         };
         let gate = if is_ready && self.deferred.is_empty() {
-            log.append(entry, prepare.clone())
+            log.append(entry, prepare.clone(), &base.gate)
         } else {
             let gate = Gate::deferred();
             self.deferred.push_back(Deferred {
                 entry,
                 prepare: prepare.clone(),
                 gate: gate.clone(),
+                base: base.gate.clone(),
                 is_ready,
             });
             gate
         };
         let is_prepare = prepare.is_some();
         let depends_on = prepare.or_else(|| base.depends_on.clone());
-        let tip = Tip { version: self.newest, state, depends_on, deferred: None };
-        self.unsettled.push_back(Unsettled { tip, gate: gate.clone(), is_prepare });
+        let tip = Tip { version: self.newest, state, depends_on, gate: gate.clone() };
+        self.unsettled.push_back(Unsettled { tip, is_prepare });
         Ok(Ticket { gate, depends_on: base.depends_on.clone() })
     }
 
@@ -223,8 +243,10 @@ impl<S: Clone> History<S> {
             assert!(!deferred.is_ready, "{version:?} already has its delta");
             (deferred.entry.delta, deferred.is_ready) = (delta, true);
         }
-        while let Some(Deferred { entry, prepare, gate, .. }) = self.deferred.pop_front_if(|it| it.is_ready) {
-            gate.join(&log.append(entry, prepare));
+        while let Some(Deferred { entry, prepare, gate, base, .. }) =
+            self.deferred.pop_front_if(|it| it.is_ready)
+        {
+            gate.join(&log.append(entry, prepare, &base));
         }
     }
 
@@ -241,9 +263,9 @@ impl<S: Clone> History<S> {
     }
 
     fn settle(&mut self, count: usize) -> Vec<S> {
-        for Unsettled { tip, gate, .. } in self.unsettled.range(..count) {
+        for Unsettled { tip, .. } in self.unsettled.range(..count) {
             assert_eq!(tip.version.epoch, self.newest.epoch, "a version was made under another lease");
-            assert!(!gate.is_deferred(), "{:?} would settle before it is logged", tip.version);
+            assert!(!tip.gate.is_deferred(), "{:?} would settle before it is logged", tip.version);
         }
         let settled = self.unsettled.drain(..count).map(|version| Tip { depends_on: None, ..version.tip });
         settled.map(|tip| std::mem::replace(&mut self.settled, tip).state).collect()

@@ -1,9 +1,11 @@
 //! The log writer: one pipelined stream of create-if-absent writes for all of an incarnation's shards.
 //!
-//! A position is durable only when it and every earlier one are known to be ours. The bucket does the
-//! fencing: a successor puts a seal where we would write next, so our create fails however long we were
-//! paused. The log can therefore also confirm ownership. A position first sent after some moment becomes
-//! durable only if nobody had taken over by that moment.
+//! A position counts as soon as it is stored, so a slow PUT holds up only the shards that have an entry in
+//! it. An entry is durable once its own position is stored and the entry that it builds on is durable. A read
+//! is confirmed by *any* position that was first sent after it ran.
+//!
+//! The writer never sends a position [`WINDOW`] or more past one that it does not know to be its own. That is
+//! what lets a successor fence it with a bounded number of seals. `models/wal.py` checks these rules.
 
 use std::{
     collections::VecDeque,
@@ -22,7 +24,7 @@ use tokio::sync::{Notify, SetOnce};
 
 use super::{
     entry::{Batch, Entry, LogObject},
-    gate::{Durability, Fate, Gate},
+    gate::{Durability, Fate, Gate, Positions},
 };
 use crate::{
     commit::Outcome,
@@ -32,6 +34,9 @@ use crate::{
     tuning::Tuning,
 };
 
+/// Part of the stored format. It lets the log run for 160 ms past a slow PUT, which is time for a hedged
+/// request to overtake that. Each position costs a successor one PUT, and leaves one seal for ever.
+pub(crate) const WINDOW: u64 = 16;
 /// A batch this large is sent without waiting for its window, and encoded on another thread.
 const LARGE_BATCH: usize = 1 << 20;
 
@@ -48,6 +53,21 @@ impl Written {
     }
 }
 
+/// Those who wait for one position.
+#[derive(Default)]
+struct Waiting {
+    /// One for each set of positions that its entries need. Most need only this one.
+    entries: Vec<Fate>,
+    /// The reads that this position, or any later one, will confirm.
+    reads: Option<Fate>,
+}
+
+impl Waiting {
+    fn fail(self, durability: Durability) {
+        self.entries.iter().chain(&self.reads).for_each(|fate| fate.wake(durability));
+    }
+}
+
 /// The batch that is being filled for the next position.
 #[derive(Default)]
 struct Open {
@@ -57,28 +77,44 @@ struct Open {
     bytes: usize,
     /// How many appends and confirmations are waiting for this batch.
     demand: usize,
-    gate: Fate,
+    waiting: Waiting,
 }
 
-/// A batch that has been sent, and is not yet durable.
+/// A batch that has been sent, and is not yet part of the stored prefix of the log.
 struct Flight {
     written: Written,
-    gate: Fate,
+    waiting: Waiting,
     sent_at: Instant,
-    /// Whether the bucket has stored this batch. It is durable once all earlier ones are stored too.
-    ours: bool,
 }
 
 #[derive(Default)]
 struct State {
     open: Open,
     next: Position,
-    /// The end of the durable prefix. `flights` holds every position from here up to `next`.
-    durable_below: Position,
+    /// Every position from the first that is not known to be stored, up to `next`.
     flights: VecDeque<Flight>,
-    /// Durable batches that the compactor has not taken yet, oldest first.
+    /// Which of those are not known to be stored.
+    unstored: Positions,
+    /// The batches of the stored prefix that the compactor has not taken yet, oldest first.
     durable: VecDeque<Written>,
+    pacer: Pacer,
     ended: bool,
+}
+
+impl State {
+    fn durable_below(&self) -> Position {
+        Position(self.next.0 - self.flights.len() as u64)
+    }
+
+    /// A gate that opens when the open position is stored, and all that `earlier` is waiting for.
+    fn gate_after(&mut self, earlier: &Gate) -> Gate {
+        let needs = earlier.needs().among(self.unstored).with(self.next);
+        let fates = &mut self.open.waiting.entries;
+        match fates.iter().find(|fate| fate.needs() == needs) {
+            Some(fate) => fate.gate(),
+            None => fates.push_mut(Fate::needing(needs)).gate(),
+        }
+    }
 }
 
 pub struct Log {
@@ -101,14 +137,14 @@ impl Log {
             host: host.clone(),
             bucket: bucket.for_class(Class::Commit),
             writer,
-            state: Mutex::default(),
+            state: Mutex::new(State { pacer: Pacer::new(tuning.batch_window), ..State::default() }),
             durable_bytes: AtomicUsize::new(0),
             pending_bytes: AtomicUsize::new(0),
             work: Notify::new(),
             grew: Notify::new(),
             ended: SetOnce::new(),
         });
-        host.duty(log.clone().write(Pacer::new(tuning.batch_window), tuning.positions_in_flight));
+        host.duty(log.clone().write(tuning.positions_in_flight.min(WINDOW as usize)));
         log
     }
 
@@ -116,14 +152,17 @@ impl Log {
         self.writer
     }
 
-    pub(crate) fn append(&self, entry: Entry, prepare: Option<Outcome>) -> Gate {
+    /// `base` is the gate of the entry that this one builds on.
+    pub(crate) fn append(&self, entry: Entry, prepare: Option<Outcome>, base: &Gate) -> Gate {
         // The compactor relies on this outcome to leave an aborted prepare out of its segment.
         assert_eq!(entry.prepare, prepare.as_ref().map(Outcome::txn), "a prepare needs its own outcome");
-        self.demand(|open| {
+        self.demand(|state| {
+            let open = &mut state.open;
             open.bytes += entry.delta.len();
             self.pending_bytes.fetch_add(entry.delta.len(), Relaxed);
             open.entries.push(entry);
             open.prepares.extend(prepare);
+            state.gate_after(base)
         })
     }
 
@@ -131,19 +170,25 @@ impl Log {
     /// A retry of an earlier position would prove nothing, because its first attempt may have landed before
     /// the seal.
     pub fn confirm(&self) -> Gate {
-        self.demand(|_| {})
+        self.demand(|state| state.open.waiting.reads.get_or_insert_default().gate())
     }
 
-    fn demand(&self, add: impl FnOnce(&mut Open)) -> Gate {
+    /// Like [`Log::confirm`], but also waits for the entry whose gate is `entry`.
+    pub(crate) fn confirm_after(&self, entry: &Gate) -> Gate {
+        if entry.is_durable() { self.confirm() } else { self.demand(|state| state.gate_after(entry)) }
+    }
+
+    fn demand(&self, add: impl FnOnce(&mut State) -> Gate) -> Gate {
         let mut state = self.state.lock();
-        if !state.ended {
-            add(&mut state.open);
-            state.open.demand += 1;
-            if state.open.demand == 1 || state.open.bytes >= LARGE_BATCH {
-                self.work.notify_one();
-            }
+        if state.ended {
+            return Gate::decided(Durability::NeverSent);
         }
-        state.open.gate.gate()
+        let gate = add(&mut state);
+        state.open.demand += 1;
+        if state.open.demand == 1 || state.open.bytes >= LARGE_BATCH {
+            self.work.notify_one();
+        }
+        gate
     }
 
     /// Records a prepare's decision in the next batch. This is only a hint for recovery, so it does not
@@ -161,8 +206,8 @@ impl Log {
     pub fn end(&self, cause: &'static str) {
         let mut state = self.state.lock();
         state.ended = true;
-        state.open.gate.open(Durability::NeverSent);
-        state.flights.drain(..).for_each(|flight| flight.gate.open(Durability::Unknown));
+        mem::take(&mut state.open.waiting).fail(Durability::NeverSent);
+        state.flights.iter_mut().for_each(|flight| mem::take(&mut flight.waiting).fail(Durability::Unknown));
         let _ = self.ended.set(cause);
     }
 
@@ -185,9 +230,9 @@ impl Log {
         (taken.into_iter().map(|written| written.batch).collect(), aborted)
     }
 
-    /// The first position that is not yet durable.
+    /// The first position that is not known to be stored.
     pub(crate) fn durable_below(&self) -> Position {
-        self.state.lock().durable_below
+        self.state.lock().durable_below()
     }
 
     /// Returns once some durable batch is waiting to be taken.
@@ -203,56 +248,52 @@ impl Log {
     }
 
     /// How many bytes are durable, and stay in memory until they have been compacted.
-    pub fn unrolled_bytes(&self) -> usize {
+    pub fn uncompacted_bytes(&self) -> usize {
         self.durable_bytes.load(Relaxed)
     }
 
     /// Returns once this many bytes are waiting for the compactor, and it can take at least one batch.
     pub(crate) async fn grown_to(&self, bytes: usize) {
-        while self.unrolled_bytes() < bytes
+        while self.uncompacted_bytes() < bytes
             || !self.state.lock().durable.front().is_some_and(Written::is_decided)
         {
             self.grew.notified().await;
         }
     }
 
-    async fn write(self: Arc<Self>, mut pacer: Pacer, positions_in_flight: usize) {
+    async fn write(self: Arc<Self>, window: usize) {
         loop {
-            let (ready, large) = {
+            let due = {
                 let state = self.state.lock();
-                let ready =
-                    !state.ended && state.open.demand > 0 && state.flights.len() < positions_in_flight;
-                (ready, state.open.bytes >= LARGE_BATCH)
+                let is_ready = !state.ended && state.open.demand > 0 && state.flights.len() < window;
+                let is_large = state.open.bytes >= LARGE_BATCH;
+                is_ready
+                    .then(|| if is_large { Instant::default() } else { state.pacer.next_send(&self.bucket) })
             };
-            let (now, due) = (self.host.now(), pacer.next_send(&self.bucket));
-            if !ready {
-                self.work.notified().await;
-            } else if now < due && !large {
-                self.host.timeout(due - now, self.work.notified()).await;
-            } else {
-                pacer.sent(now, self.send(now));
+            match (due, self.host.now()) {
+                (None, _) => self.work.notified().await,
+                (Some(due), now) if now < due => {
+                    self.host.timeout(due - now, self.work.notified()).await;
+                }
+                (Some(_), now) => self.send(now),
             }
         }
     }
 
-    /// Closes the open batch and starts its PUT. Returns how many appends and confirmations were waiting
-    /// for it.
-    fn send(self: &Arc<Self>, now: Instant) -> usize {
+    /// Closes the open batch and starts its PUT.
+    fn send(self: &Arc<Self>, now: Instant) {
         let mut state = self.state.lock();
         if state.ended {
-            return 0;
+            return;
         }
-        let Open { entries, prepares, decisions, bytes, demand, gate } = mem::take(&mut state.open);
+        let Open { entries, prepares, decisions, bytes, demand, waiting } = mem::take(&mut state.open);
         let position = state.next;
-        assert_eq!(
-            position.0,
-            state.durable_below.0 + state.flights.len() as u64,
-            "the log skipped a position"
-        );
-        state.next = position.next();
+        assert!(position.0 < state.durable_below().0 + WINDOW, "a successor would not seal {position:?}");
+        (state.next, state.unstored) = (position.next(), state.unstored.with(position));
+        state.pacer.sent(now, demand);
         let batch = Arc::new(Batch { writer: self.writer, position, entries, decisions });
         let written = Written { batch: batch.clone(), prepares, bytes };
-        state.flights.push_back(Flight { written, gate, sent_at: now, ours: false });
+        state.flights.push_back(Flight { written, waiting, sent_at: now });
         drop(state);
 
         let log = self.clone();
@@ -264,30 +305,33 @@ impl Log {
                 Created::Taken(_) => log.end("a successor sealed our log"),
             }
         });
-        demand
     }
 
-    /// The durability rule: notes that `position` holds our batch, and extends the durable prefix as far as
-    /// there is no gap.
+    /// The durability rule. `position` holds our batch, so it confirms every read that was waiting when it
+    /// was sent, and makes durable every entry that needs no other position.
     fn stored(&self, position: Position) {
-        let mut gates = Vec::new();
-        let mut state = self.state.lock();
-        if let Some(flight) =
-            state.flights.iter_mut().find(|flight| flight.written.batch.position == position)
-        {
-            assert!(!flight.ours, "{position:?} was written twice");
-            flight.ours = true;
+        let (now, mut guard, mut ready) = (self.host.now(), self.state.lock(), Vec::new());
+        let state = &mut *guard;
+        assert!(state.unstored.contains(position), "{position:?} was written twice");
+        let unstored = state.unstored.without(position);
+        state.unstored = unstored;
+        for Flight { written, waiting, sent_at } in &mut state.flights {
+            ready.extend(waiting.reads.take_if(|_| written.batch.position <= position));
+            ready.extend(waiting.entries.extract_if(.., |fate| fate.needs().among(unstored).is_empty()));
+            if written.batch.position == position {
+                state.pacer.stored(now - *sent_at);
+            }
         }
-        while let Some(flight) = state.flights.pop_front_if(|flight| flight.ours) {
-            assert_eq!(flight.written.batch.position, state.durable_below, "the durable prefix has a gap");
-            state.durable_below = state.durable_below.next();
-            self.durable_bytes.fetch_add(flight.written.bytes, Relaxed);
-            self.pending_bytes.fetch_sub(flight.written.bytes, Relaxed);
-            state.durable.push_back(flight.written);
-            gates.push(flight.gate);
+        ready.iter().for_each(Fate::mark_durable);
+
+        let is_stored = |flight: &mut Flight| !unstored.contains(flight.written.batch.position);
+        while let Some(Flight { written, .. }) = state.flights.pop_front_if(is_stored) {
+            self.durable_bytes.fetch_add(written.bytes, Relaxed);
+            self.pending_bytes.fetch_sub(written.bytes, Relaxed);
+            state.durable.push_back(written);
         }
-        drop(state);
-        gates.iter().for_each(|gate| gate.open(Durability::Durable));
+        drop(guard);
+        ready.iter().for_each(|fate| fate.wake(Durability::Durable));
         self.work.notify_one();
         self.grew.notify_one();
     }

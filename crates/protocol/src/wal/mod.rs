@@ -4,12 +4,15 @@
 //! gathers entries into batches, and stores each batch at the next numbered *position* with a
 //! create-if-absent write. Many positions are in flight at once, so the rule is:
 //!
-//! > **A position is durable when it and every earlier position are known to hold our own batches.**
+//! > **An entry is durable when its position is known to hold our own batch, and the entry that it builds
+//! > on is durable.**
 //!
-//! The same rule fences a zombie, which is a node that was given up for dead and is still running. Its
-//! successor puts a *seal* in the first free position before serving anything. The zombie's create at
-//! that position fails, so nothing from there on becomes durable and no client is told of it. A batch
-//! may still land beyond the seal, but every reader stops at the seal. No clock is involved.
+//! The same rule fences a zombie, which is a node that was given up for dead and is still running. The
+//! writer stays within a fixed *window* of the first position that it does not know to be its own. Before
+//! serving anything, its successor puts a *seal* in the first free position, and in every free one within a
+//! window of that. Each position that the zombie may ever send is then taken: either by a batch that the
+//! successor has read, or by a seal, where the zombie's create fails and no client is told of it. No clock is
+//! involved.
 //!
 //! Transactions do not wait for the bucket while they hold a shard's lock. They build on the newest
 //! version in memory, the *tip*, and only their answers wait. [`History`] holds those versions, and
@@ -35,3 +38,4 @@ pub use entry::Entry;
 pub use gate::{Durability, Gate};
 pub use history::{History, Rewound, Settlement, Ticket, Tip};
 pub use log::Log;
+pub(crate) use log::WINDOW;

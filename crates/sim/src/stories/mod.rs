@@ -84,6 +84,8 @@ pub const STORIES: &[Story] = &stories![
     gray::the_owner_of_the_roles_is_paused in gray::prepare,
     sealing::the_owner_dies_with_a_gap_in_its_log in trio,
     sealing::a_deposed_owner_goes_on_serving in trio,
+    sealing::a_deposed_owner_writes_past_a_slow_position in trio,
+    sealing::writes_land_after_their_log_is_collected in trio,
     sealing::an_old_write_is_answered_after_the_seal in trio,
     sealing::a_write_lands_after_its_log_is_collected in trio,
     sealing::a_sealer_sleeps_while_the_log_is_truncated in trio,

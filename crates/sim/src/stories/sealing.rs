@@ -1,11 +1,11 @@
 //! Ending the log of a node that may not be dead.
 
-use futures::join;
+use futures::{future::join_all, join};
 
 use super::Step;
 use crate::{Cluster, Halt, Point, Verb, millis, secs};
 
-/// Later positions land, and are dead behind the seal that takes the gap.
+/// Later positions land. Their entries count, unless they build on one in the gap that a seal takes.
 pub async fn the_owner_dies_with_a_gap_in_its_log(cluster: &Cluster) -> Step {
     cluster.warm_up().await;
     let [owner, other, _] = cluster.cast()?;
@@ -22,6 +22,25 @@ pub async fn a_deposed_owner_goes_on_serving(cluster: &Cluster) -> Step {
     let _ignorance = cluster.make_zombie(owner);
     cluster.commit(other).await?;
     join!(cluster.read(owner, 0), cluster.serves(owner, 0));
+    Ok(())
+}
+
+/// Its writes to the sealed positions hang, and any later position that it stored would confirm its reads.
+pub async fn a_deposed_owner_writes_past_a_slow_position(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    let log = format!("/log/{}/", cluster.incarnation(owner)?);
+    cluster.sleep(secs(2)).await;
+    cluster.pause(owner);
+    let _ignorance = cluster.make_zombie(owner);
+    cluster.commit(other).await?;
+    let hang = |key| cluster.traps.stall(Point::before(Verb::Create, key).by(owner));
+    let _slow: Vec<_> = cluster.bucket.keys(&log).into_iter().map(hang).collect();
+    cluster.wake(owner);
+    let read_after = async |turn: u64| {
+        cluster.sleep(millis(45 * turn)).await;
+        cluster.read(owner, 0).await
+    };
+    join_all((0..24).map(read_after)).await;
     Ok(())
 }
 
@@ -63,6 +82,28 @@ pub async fn a_write_lands_after_its_log_is_collected(cluster: &Cluster) -> Step
         Ok(())
     };
     join!(cluster.serves(owner, 0), meanwhile).1
+}
+
+/// Each of them needs a seal of its own, since a position counts whatever became of those before it.
+pub async fn writes_land_after_their_log_is_collected(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    let heartbeat = format!("nodes/{}", cluster.incarnation(owner)?);
+    cluster.sleep(secs(2)).await;
+    cluster.slow_clock(owner);
+    let _first = cluster.traps.stall_one_key(Point::before(Verb::Create, "/log/").by(owner));
+    let all = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(owner));
+    let meanwhile = async {
+        cluster.reach(&all).await?;
+        let _ignorance = cluster.make_zombie(owner);
+        cluster.commit(other).await?;
+        join!(cluster.read(owner, 0), async {
+            let collected = cluster.expect(async || cluster.bucket.keys(&heartbeat).is_empty()).await;
+            drop(all);
+            collected
+        })
+        .1
+    };
+    join!(cluster.read(owner, 0), meanwhile).1
 }
 
 /// It wakes to seal a position that has been deleted, and to take a truncation point's freed number.

@@ -1,4 +1,4 @@
-//! Transactions that go round the log. In the first stories every write is taken for a large one.
+//! Transactions that bypass the log. In the first stories every write is taken for a large one.
 //! In the others they really are large, and the link to the bucket is narrow.
 
 use std::cell::Cell;
@@ -7,7 +7,7 @@ use futures::{future::join_all, join};
 use lab::{
     bucket::Capacity,
     client::Failure,
-    history::{Action, Outcome},
+    history::{Action, Outcome, Row},
 };
 use rand::{Rng, SeedableRng, distr::Alphanumeric, rngs::SmallRng};
 
@@ -30,7 +30,9 @@ pub async fn the_owner_dies_during_an_upload(cluster: &Cluster) -> Step {
     let write = [Action::Append(list(0))];
     let read = async {
         cluster.reach(&upload).await?;
-        cluster.read(other, 0).await;
+        // A plain read does not see the write at all. A write that changes nothing does, as it runs on the tip.
+        let no_change = [Action::Read(list(0)), Action::Extend(Row { key: list(0).key + 1, ..list(0) })];
+        join!(cluster.read(other, 0), cluster.run(other, &no_change));
         Ok(())
     };
     let kill = async {
