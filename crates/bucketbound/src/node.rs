@@ -69,6 +69,9 @@ pub struct Args {
     /// Snapshot and delete as early as the rules allow, for testing them
     #[arg(long, hide = true, env = "BUCKETBOUND_COLLECT_EAGERLY")]
     collect_eagerly: bool,
+    /// How long a changed database waits for its snapshot, to shorten benchmarks
+    #[arg(long, hide = true, env = "BUCKETBOUND_SNAPSHOT_AFTER", value_parser = units::duration)]
+    snapshot_after: Option<Duration>,
     /// Let this file make the clock jump, drift or stand still, as `chaos` does
     #[cfg(feature = "lab")]
     #[arg(long, hide = true, env = "BUCKETBOUND_CLOCK_FILE")]
@@ -190,6 +193,7 @@ impl Args {
     fn tuning(&self) -> Tuning {
         let mut tuning = if self.collect_eagerly { Tuning::eager() } else { Tuning::default() };
         tuning.protocol.batch_window = self.batch_window;
+        tuning.snapshot_after = self.snapshot_after.unwrap_or(tuning.snapshot_after);
         tuning
     }
 }

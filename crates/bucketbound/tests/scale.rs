@@ -12,8 +12,12 @@ fn figures_of(case: &str) -> Vec<String> {
 
 #[test]
 fn every_database_answers_after_all_nodes_restart() {
-    let bars = figures_of("restart --nodes 4 --merchants 50 --rate 200 --warm-up 1s --askers 16");
-    assert!(bars.contains(&"until all 50 have".to_owned()), "{bars:?}");
+    let bars = figures_of(
+        "restart --nodes 4 --merchants 50 --rate 200 --size 20MB --warm-up 1s --interval 300ms --askers 16",
+    );
+    for round in ["kept", "empty", "twice", "slow"] {
+        assert!(bars.contains(&format!("{round}: until all have")), "{bars:?}");
+    }
 }
 
 #[test]

@@ -19,6 +19,9 @@ pub struct Capacity {
     /// Connections that the local bucket keeps open. Any more are closed without an answer
     #[arg(long, global = true, env = "BUCKETBOUND_CONNECTION_LIMIT", value_name = "COUNT")]
     pub connection_limit: Option<u64>,
+    /// Bytes a second, each way, for the keys under one in six of the hashed prefixes, as if one of six servers were slow
+    #[arg(long, global = true, env = "BUCKETBOUND_SLOW_SIXTH", value_parser = units::bandwidth, value_name = "BYTES")]
+    pub slow_sixth: Option<u64>,
 }
 
 impl Capacity {
@@ -28,6 +31,7 @@ impl Capacity {
             bandwidth: self.bandwidth.or(other.bandwidth),
             request_limit: self.request_limit.or(other.request_limit),
             connection_limit: self.connection_limit.or(other.connection_limit),
+            slow_sixth: self.slow_sixth.or(other.slow_sixth),
         }
     }
 
@@ -37,6 +41,7 @@ impl Capacity {
             ("bandwidth", self.bandwidth),
             ("request-limit", self.request_limit),
             ("connection-limit", self.connection_limit),
+            ("slow-sixth", self.slow_sixth),
         ];
         flags.into_iter().filter_map(|(name, limit)| Some(format!("--{name}={}", limit?))).collect()
     }

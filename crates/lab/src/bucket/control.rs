@@ -21,7 +21,7 @@ pub struct Stats {
     pub objects: u64,
     pub bytes: u64,
     /// All that crossed the link, headers and abandoned requests included. A census has only the
-    /// bodies that arrived whole, and none of the figures below.
+    /// bodies that arrived whole or were asked for, and none of the figures below.
     pub bytes_received: u64,
     pub bytes_sent: u64,
     /// Open now. A connection counts from its first byte.

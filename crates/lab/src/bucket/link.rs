@@ -35,6 +35,8 @@ const CATCH_UP: Duration = Duration::from_millis(5);
 pub struct Link {
     inbound: Direction,
     outbound: Direction,
+    /// A second link, inbound and outbound, which only the keys of the slow sixth cross.
+    slow_sixth: [Direction; 2],
     /// Zero for no limit.
     connection_limit: AtomicU64,
     connections: AtomicU64,
@@ -57,7 +59,20 @@ impl Link {
         for direction in [&self.inbound, &self.outbound] {
             direction.resize(capacity.bandwidth.unwrap_or(0));
         }
+        self.slow_sixth.iter().for_each(|direction| direction.resize(capacity.slow_sixth.unwrap_or(0)));
         self.connection_limit.store(capacity.connection_limit.unwrap_or(0), Relaxed);
+    }
+
+    /// Carries bytes of a request for a key in `folder`, or of its answer, to or from the slow sixth if it lies there.
+    pub async fn reach_server(&self, folder: &str, is_answer: bool, bytes: u64) {
+        let direction = &self.slow_sixth[usize::from(is_answer)];
+        let is_slow = u8::from_str_radix(folder, 16).is_ok_and(|hash| hash % 6 == 0);
+        let mut left = if is_slow { bytes as usize } else { 0 };
+        while let Some(quantum) = direction.quantum().filter(|_| left > 0) {
+            let mut booking = direction.book(quantum.min(left));
+            std::future::poll_fn(|context| booking.poll(context)).await;
+            left = left.saturating_sub(quantum);
+        }
     }
 
     /// Fills in the totals that only the link knows.

@@ -118,6 +118,11 @@ impl State {
         change(self.requests.lock().entry(kind).or_default());
     }
 
+    async fn reach_server(&self, path: &str, is_answer: bool, bytes: u64) {
+        let folder = path.split('/').nth(1 + self.prefix_depth).unwrap_or_default();
+        self.link.reach_server(folder, is_answer, bytes).await;
+    }
+
     fn resize(&self, capacity: Capacity) {
         let capacity = capacity.or(self.capacity);
         self.link.resize(capacity);

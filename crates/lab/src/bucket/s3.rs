@@ -24,6 +24,8 @@ const MOST_KEYS: usize = ::bucket::KEYS_PER_REQUEST;
 const MOST_OBJECT_BYTES: usize = 1 << 30;
 /// Up to this, the page cache is quicker than handing the work to another thread.
 const INLINE_BYTES: u64 = 256 << 10;
+/// What HTTP adds to an answer.
+const HEADER_BYTES: u64 = 500;
 
 /// The access key id behind a request.
 #[derive(Clone, Default)]
@@ -44,6 +46,7 @@ impl Operations {
         effect: impl FnOnce(Arc<State>, Vec<String>) -> Effect,
     ) -> S3Result<S3Response<T>> {
         let fate = self.admit(extensions.get().map_or("", |Client(id)| id), verb, &paths);
+        self.0.reach_server(paths.first().map_or("", String::as_str), true, HEADER_BYTES).await;
         let (before, after) = self.0.latency.draw(rand::random());
         let effect_at = Instant::now() + before + fate.delays.0;
         let reply_at = effect_at + after + fate.delays.1;
@@ -120,6 +123,7 @@ impl S3 for Operations {
         let path = path(&bucket, &key);
         let body = self.receive(body.map_or_else(Body::empty, Body::from), content_length).await?;
         self.0.count(&path, |stats| stats.bytes_received += body.size());
+        self.0.reach_server(&path, false, body.size()).await;
 
         self.request(&request.extensions, verb, vec![path], async move |state, paths| {
             let stored =
@@ -140,6 +144,8 @@ impl S3 for Operations {
                 part.as_ref().map(|part| format!("bytes {}-{}/{}", part.start, part.end - 1, facts.size));
             let part = part.unwrap_or(0..facts.size);
             let length = part.end - part.start;
+            state.count(&paths[0], |stats| stats.bytes_sent += length);
+            state.reach_server(&paths[0], true, length).await;
             let body = match state.budget.reserve(length) {
                 Some(room) => Body::from(room.fill(on_disk(length, move || record.read(part)).await?)).into(),
                 None => StreamingBlob::wrap(bodies::download(record, part)),

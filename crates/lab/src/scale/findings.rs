@@ -77,6 +77,20 @@ impl Findings {
         }
     }
 
+    /// The requests, and the bodies that went each way, for each kind of object.
+    pub fn note_traffic(&mut self, prefix: &str, requests: &Census) {
+        for (kind, stats) in requests {
+            let counts = [("PUT", stats.put), ("GET", stats.get), ("LIST", stats.list)];
+            for (verb, count) in counts.into_iter().filter(|(_, count)| *count > 0) {
+                self.note(format!("{prefix}{verb} {kind}"), count as f64, "");
+            }
+            let ways = [("fetched", stats.bytes_sent), ("stored", stats.bytes_received)];
+            for (way, bytes) in ways.into_iter().filter(|(_, bytes)| *bytes >= 10_000) {
+                self.note(format!("{prefix}{kind} {way}"), bytes as f64 / 1e6, "MB");
+            }
+        }
+    }
+
     fn add(&mut self, figure: Figure) {
         let Figure { name, value, unit, at_most, at_least } = &figure;
         let verdict = if figure.is_missed() { "MISSED" } else { "met" };

@@ -10,6 +10,7 @@ mod documents;
 mod findings;
 mod merchants;
 mod pressure;
+mod restart;
 mod serve;
 mod site;
 mod soak;
@@ -34,8 +35,8 @@ pub struct Args {
 enum Case {
     /// Create many databases with their schema, and count requests once the cluster is idle
     Idle(merchants::Idle),
-    /// Kill every node under month-end load, restart them with empty disks, and ask every database
-    Restart(merchants::Restart),
+    /// Kill every node under month-end load, over real data and a finite bucket, and restart them
+    Restart(restart::Restart),
     /// Time the first read and the first commit on a large and on a small cold database
     Cold(cold::Cold),
     /// Kill the owner of a large database under load

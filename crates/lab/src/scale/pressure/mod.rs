@@ -17,12 +17,10 @@ use anyhow::{Context, Result};
 use tokio::time::{sleep, timeout};
 
 pub use self::{bulk::Bulk, overload::Overload, squeeze::Squeeze, timeline::Second};
-use super::Site;
+use super::{Site, site::WIDE_LINK};
 use crate::{bench::Bench, bucket::Capacity, cluster::Cluster, scale::Findings};
 
 const MB: f64 = 1e6;
-/// Too wide to matter. But a bucket that starts with a link gives its sockets a link's small buffers.
-const WIDE_LINK: u64 = 10_000_000_000;
 /// For the nodes to finish rewriting what has just been loaded.
 const COMPACTION_TIME: Duration = Duration::from_millis(2500);
 /// Open-loop clients that give up soon, so that the backlog which is measured is not their own.
@@ -70,7 +68,12 @@ fn cluster_of(bench: &Bench) -> Result<&Cluster> {
 }
 
 async fn lift_limits(cluster: &Cluster) -> Result<()> {
-    let none = Capacity { bandwidth: Some(0), request_limit: Some(0), connection_limit: Some(0) };
+    let none = Capacity {
+        bandwidth: Some(0),
+        request_limit: Some(0),
+        connection_limit: Some(0),
+        slow_sixth: Some(0),
+    };
     cluster.control()?.set_capacity(none).await
 }
 
