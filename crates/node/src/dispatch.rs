@@ -81,6 +81,11 @@ impl Incarnation {
         let cancel = &cancel;
         let may_wait = !matches!(task, Task::Lock(Bid { patience: Patience::Holding { .. }, .. }));
         let admitted = async {
+            if let Task::Coordinate(plan) = &task
+                && self.shards.is_home_of_closed(&shard)
+            {
+                Box::pin(self.coordinator.open_all(plan, cancel)).await?;
+            }
             let shard = self.shards.open(&shard, creates, resolve, may_wait).await?;
             if task.begins_transaction() {
                 self.admission.admit(&self.host, Stage::Shards).await?;

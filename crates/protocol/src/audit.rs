@@ -15,8 +15,8 @@ use host::{Map, Set};
 use crate::{
     commit::{self, set::TxnSet},
     keys,
-    names::{Decision, Epoch, IncarnationId, Position, ShardId, Term, TxnId, Version},
-    ownership::{Lease, SnapshotId},
+    names::{Decision, Epoch, IncarnationId, Position, ShardId, SnapshotId, Term, TxnId, Version},
+    ownership::Lease,
     wal::{Entry, entry::LogObject, segment, truncation::TruncationPoint},
 };
 

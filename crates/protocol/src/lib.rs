@@ -36,8 +36,10 @@ pub use commit::{
     Sequencers, dependency,
 };
 pub use membership::{Beat, Location, Member, Members, Roster};
-pub use names::{Decision, Epoch, IncarnationId, NodeId, Position, ShardId, Term, TxnId, Version};
-pub use ownership::{Acquired, Lease, NotAcquired, Opened, Rights, SnapshotId, Snapshots, Takeover};
+pub use names::{
+    Decision, Epoch, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, TxnId, Version,
+};
+pub use ownership::{Acquired, Lease, NotAcquired, Opened, Rights, Snapshots, Takeover};
 pub use recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog};
 pub use tuning::Tuning;
-pub use wal::{Compactor, Durability, Entry, Gate, History, Log, Rewound, Settlement, Ticket, Tip};
+pub use wal::{Compactor, Durability, Entry, Gate, History, Holding, Log, Rewound, Settlement, Ticket, Tip};

@@ -95,6 +95,13 @@ pub struct Version {
     pub counter: u64,
 }
 
+/// Snapshots are ordered by their writer's epoch, then by its own count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SnapshotId {
+    pub epoch: Epoch,
+    pub count: u64,
+}
+
 /// Identifies one decision log. A new term is numbered above every term that its first user has heard of,
 /// and nodes prefer the highest, so they come to agree on one. Safety needs only that no term is started
 /// twice.

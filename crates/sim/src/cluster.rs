@@ -122,6 +122,11 @@ impl Cluster {
 
     /// Starts a node with empty caches, unless one is there. It may get its predecessor's port.
     pub fn start(&self, node: usize) {
+        self.start_as(node, NodeId(self.dice.bits()));
+    }
+
+    /// As [`Cluster::start`], with the id that an earlier node left on its disk.
+    pub fn start_as(&self, node: usize, id: NodeId) {
         if self.started(node).is_some() {
             return;
         }
@@ -133,7 +138,6 @@ impl Cluster {
         let caches = CacheConfig { memory_bytes: setup.cache_bytes, disk: None };
         let pages = PageStore::with_tuning(host.clone(), bucket.clone(), caches, setup.pages);
         let (front, tuning) = (front::Config::default(), setup.node.clone());
-        let id = NodeId(self.dice.bits());
         let config =
             Config { id, advertise, memory_bytes: setup.memory_bytes, disk_cache: None, front, tuning };
 

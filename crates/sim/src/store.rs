@@ -69,6 +69,7 @@ struct Conditions {
     effort: Duration,
     busy_until: Instant,
     census: Census,
+    bytes_read: usize,
 }
 
 pub struct SimulatedBucket {
@@ -117,6 +118,11 @@ impl SimulatedBucket {
 
     pub fn census(&self) -> Census {
         self.conditions.lock().census.clone()
+    }
+
+    /// What the answers to all GETs and LISTs have held.
+    pub fn bytes_read(&self) -> usize {
+        self.conditions.lock().bytes_read
     }
 
     fn draw_fate(&self, node: usize, verb: Verb) -> Fate {
@@ -283,6 +289,7 @@ impl Access {
         let reply = effect.await;
         if is_read {
             let answer_bytes = reply.as_ref().map_or(0, T::bytes);
+            self.bucket.conditions.lock().bytes_read += answer_bytes;
             impairments.apply(event, answer_bytes).await?;
         }
         self.bucket.count(event);

@@ -14,6 +14,10 @@ use crate::{
     shared::{Context, Shared},
 };
 
+/// While no more nodes than this are dead, everyone reads their logs' indexes ahead, so that even the first
+/// takeover from each is one round trip. With more, that would be every index times every node.
+const FEW_DEAD: usize = 8;
+
 /// Cleans up after the dead nodes whose recovery we own.
 pub struct Cleanup {
     shared: Arc<Shared>,
@@ -38,9 +42,11 @@ impl Cleanup {
         })
     }
 
-    /// Starts on each dead node that hashes to us, unless we are already at work on it.
+    /// Starts on each dead node that hashes to us, or on all if they are few, unless we are already at work on it.
     pub fn follow(self: &Arc<Self>, roster: &Roster) {
-        for &dead in roster.gone.iter().filter(|&&dead| self.is_recovery_owner(dead)) {
+        for &dead in
+            roster.gone.iter().filter(|&&dead| roster.gone.len() <= FEW_DEAD || self.is_recovery_owner(dead))
+        {
             if self.in_progress.lock().insert(dead) {
                 let this = self.clone();
                 self.host.duty(async move {
@@ -61,12 +67,17 @@ impl Cleanup {
 
     async fn clean_up(self: &Arc<Self>, dead: IncarnationId) -> Result<(), bucket::envelope::Corrupt> {
         let recovery = self.recovery.logs.recover(dead, &*self.recovery);
-        let (sealed, ()) = tokio::join!(biased; recovery, self.members.announce_gone(dead));
+        let announce = async {
+            if self.is_recovery_owner(dead) {
+                self.members.announce_gone(dead).await;
+            }
+        };
+        let (sealed, ()) = tokio::join!(biased; recovery, announce);
         let sealed = sealed?;
         let mut waiting: Vec<_> = sealed.shards().map(|(shard, epoch)| (shard.clone(), epoch)).collect();
         loop {
             self.host.sleep(self.host.jitter(self.shared.config.tuning.clean_up_after)).await;
-            // If a node has joined that the dead one hashes to, it is doing the same.
+            // The rest is for one node alone, and that may have changed since we began.
             if !self.is_recovery_owner(dead) {
                 return Ok(());
             }

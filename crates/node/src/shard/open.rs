@@ -188,6 +188,7 @@ impl Shards {
         };
         self.shared.metrics.took_over(id, cause, from);
         tracing::debug!(shard = %id, epoch = epoch.0, entries, cause, "took a shard over");
+        self.snapshotter.note_snapshot(&shard, snapshot.id, snapshot.version);
         let chain = epoch.0 - snapshot.id.map_or(0, |id| id.epoch.0);
         if entries > 0 || chain >= LONG_CHAIN {
             self.snapshotter.note_change(&shard, &mut shard.state.lock(), logged_bytes);

@@ -17,7 +17,7 @@ use bucket::{Bucket, Class, envelope};
 use host::{Host, Instant};
 use pages::Archive;
 use parking_lot::Mutex;
-use protocol::{Compactor, Durability, Log, ShardId, SnapshotId};
+use protocol::{Compactor, Durability, Holding, Log, ShardId, SnapshotId, Version};
 use tokio::sync::{Notify, Semaphore};
 
 use super::{
@@ -130,6 +130,11 @@ impl Snapshotter {
         }
     }
 
+    /// Lets the log drop what the shard's newest snapshot covers, and name that snapshot to a successor.
+    pub fn note_snapshot(&self, shard: &Shard, snapshot: Option<SnapshotId>, covered: Version) {
+        self.compactor.hold(&shard.id, Holding { epoch: shard.epoch, snapshot, covered });
+    }
+
     pub fn snapshot_soon(&self, shard: &Arc<Shard>) {
         self.backlog.schedule(shard, &mut shard.state.lock(), self.host.now());
     }
@@ -232,7 +237,7 @@ impl Snapshotter {
                 Ok(published) => published,
                 Err(error) => return Err(self.runner.blame(shard, error).await),
             };
-            self.compactor.cover(&shard.id, through);
+            self.note_snapshot(shard, archive.newest().map(Snapshotted::id), through);
             // Without the shard's lock, which a slow write may hold for a minute.
             let mut state = shard.state.lock();
             state.covered = Some(through);

@@ -19,6 +19,10 @@ impl Snapshotted<'_> {
 impl Snapshots for Snapshotted<'_> {
     type State = (Archive, Image);
 
+    fn key(&self, shard: &ShardId, id: SnapshotId) -> String {
+        SnapshotName { epoch: id.epoch.0, count: id.count }.key(&keys::shard(shard))
+    }
+
     async fn open(
         &self,
         shard: &ShardId,

@@ -258,6 +258,11 @@ impl Coordinator {
         Err(Cause::LockBusy.into())
     }
 
+    /// Opens all of a plan's shards and fetches their pages together, where locking would find them one by one.
+    pub async fn open_all(self: &Arc<Self>, plan: &Plan, cancel: &Cancel) -> Result<(), Refusal> {
+        self.warm_all(plan, &mut vec![Slowness::default(); plan.parts.len()], cancel).await
+    }
+
     /// Runs every part without a lock, which fetches its pages and shows how slow it is.
     async fn warm_all(
         self: &Arc<Self>,

@@ -74,10 +74,11 @@ impl LocalTransactions {
             self.health.unless_canceled(cancel, self.write(shard, &part, goal)).await?
         } else {
             let tip = shard.newest_durable(self.host.now())?;
-            let mut effort = Effort::default();
+            // Asked for now, the confirmation travels while we fetch any pages that are missing.
+            let (ticket, mut effort) = (tip.read(&self.log), Effort::default());
             let run = self.runner.run_unlocked(shard, &tip.state, &part, goal, &mut effort);
             let ran = self.health.unless_canceled(cancel, run).await?;
-            (tip.read(&self.log), false, ran.results)
+            (ticket, false, ran.results)
         };
         drop(self.turns.finish_turn(&part, goal));
         // Freed now, its memory is reused while still in the processor's cache.

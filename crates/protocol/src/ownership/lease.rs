@@ -11,15 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     keys,
-    names::{Epoch, IncarnationId, ShardId},
+    names::{Epoch, IncarnationId, ShardId, SnapshotId},
 };
-
-/// Snapshots are ordered by their writer's epoch, then by its own count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SnapshotId {
-    pub epoch: Epoch,
-    pub count: u64,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
@@ -58,6 +51,10 @@ pub(crate) struct Survey {
 }
 
 impl Survey {
+    pub fn has_same_snapshots(&self, other: &Self) -> bool {
+        self.snapshots.iter().map(|it| &it.key).eq(other.snapshots.iter().map(|it| &it.key))
+    }
+
     pub async fn take(bucket: &Bucket, shard: &ShardId) -> Self {
         const PAGE: usize = 100;
         let (prefix, mut snapshots) = (keys::shard(shard), Vec::<Listed>::new());

@@ -16,9 +16,12 @@
 //! In both cases [`Takeover`] rebuilds the shard from the newest snapshot and the log entries after
 //! it. Those may lie in several dead nodes' logs, because a successor can die before it has made a
 //! snapshot of its own.
+//!
+//! A sealed log says which epoch its writer held and which snapshot it had last published. A successor
+//! that has read this sends its claim and all its reads at once, so a takeover is one round trip.
 
 mod lease;
 mod takeover;
 
-pub use lease::{Lease, SnapshotId};
+pub use lease::Lease;
 pub use takeover::{Acquired, NotAcquired, Opened, Rights, Snapshots, Takeover};

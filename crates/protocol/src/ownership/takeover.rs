@@ -5,22 +5,28 @@
 //! *before* we list the snapshots. In the other order, we could pair an old snapshot with a point that
 //! relies on a newer one, and lose the entries in between. To save round trips we start from an earlier
 //! listing, and keep the result only if a listing made after the points shows the same snapshots.
+//!
+//! That earlier listing need not be a real one. If we have a dead holder's sealed log in memory, we *predict*
+//! the listing from it, and send the claim, the reads and the real listing together. `models/takeover.py`
+//! shows why the real one cannot be left out.
 
 use bucket::{Bucket, Listed, envelope::Corrupt};
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 
-use super::lease::{Lease, SnapshotId, Survey};
+use super::lease::{Lease, Survey};
 use crate::{
     keys,
-    names::{Epoch, IncarnationId, ShardId, Version},
+    names::{Epoch, IncarnationId, ShardId, SnapshotId, Version},
     recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog},
-    wal::Entry,
+    wal::{Entry, Holding},
 };
 
 /// An object that we are about to read is deleted only when another node makes progress. If that happens
 /// this many times in a row, we conclude that the object is lost.
 const ATTEMPTS: usize = 8;
+/// The size that a predicted listing gives a snapshot's manifest. Only the bucket's scheduler uses it.
+const USUAL_MANIFEST_BYTES: u64 = 32 << 10;
 
 /// A snapshot's content, or the empty shard.
 pub struct Opened<S> {
@@ -32,6 +38,9 @@ pub struct Opened<S> {
 /// How to read snapshots. The page store implements this, so that the protocol need not know their format.
 pub trait Snapshots: Sync {
     type State: Send;
+
+    /// The key under which a listing would show a snapshot.
+    fn key(&self, shard: &ShardId, id: SnapshotId) -> String;
 
     /// Opens the newest of the listed snapshots, for the holder of `epoch`.
     fn open(
@@ -91,10 +100,16 @@ pub struct Takeover<'a, S, R> {
     pub shard: &'a ShardId,
 }
 
-struct DatedSurvey {
+struct Listing {
     survey: Survey,
-    /// When the listing began, as counted by [`LogRecovery::moment`].
-    began_at: u64,
+    source: Source,
+}
+
+enum Source {
+    /// A real listing, and when it began, as counted by [`LogRecovery::moment`].
+    Bucket { began_at: u64 },
+    /// A prediction, from what a dead holder left in its log.
+    SealedLog(Holding),
 }
 
 type Recovered<S> = (Opened<S>, Vec<Bytes>, Version);
@@ -109,6 +124,9 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         may_create: bool,
     ) -> Result<Acquired<S::State>, NotAcquired> {
         let ours = Lease { holder: me, handed_over_at: None, for_load: false };
+        if let Some(acquired) = self.acquire_as_predicted(&ours).await {
+            return Ok(acquired);
+        }
         for _ in 0..ATTEMPTS {
             let listing = self.list().await;
             let (epoch, lease, previous) = match listing.survey.newest_lease {
@@ -116,7 +134,10 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
                 None => return Err(NotAcquired::NoSuchShard),
                 Some(epoch) => match Lease::read(&self.bucket, self.shard, epoch).await? {
                     lease if lease.holder == me => (epoch, lease, None),
-                    lease if self.rights.is_gone(lease.holder).await => {
+                    lease
+                        if self.recovery.has_recovered(lease.holder)
+                            || self.rights.is_gone(lease.holder).await =>
+                    {
                         (epoch.next(), ours.clone(), Some(lease))
                     }
                     lease => return Err(NotAcquired::Held(lease.holder)),
@@ -151,6 +172,35 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         Err(NotAcquired::Contended)
     }
 
+    /// Takes the shard in one round trip, if nothing has happened to it since its last holder's log said so.
+    /// Otherwise the caller starts from a listing, and adopts the lease if we did create it.
+    async fn acquire_as_predicted(&self, ours: &Lease) -> Option<Acquired<S::State>> {
+        let (holder, holding) = self.recovery.last_holder(self.shard)?;
+        if self.rights.claims_instead(self.shard).is_some() {
+            return None;
+        }
+        let listed = |id| Listed {
+            key: self.snapshots.key(self.shard, id),
+            size: USUAL_MANIFEST_BYTES,
+            etag: String::new(),
+        };
+        let snapshots = holding.snapshot.into_iter().map(listed).collect();
+        let survey = Survey { newest_lease: Some(holding.epoch), snapshots };
+        let listing = Listing { survey, source: Source::SealedLog(holding) };
+        // How the holder came by the shard matters only if we must replay earlier epochs than its own.
+        let began_afresh = holding.snapshot.map_or(Epoch(0), |id| id.epoch) == holding.epoch;
+        let previous = began_afresh.then(|| Lease { holder, ..ours.clone() });
+        let (epoch, known) =
+            (holding.epoch.next(), Vec::from_iter(previous.into_iter().chain([ours.clone()])));
+        let claim = ours.create(&self.bucket, self.shard, epoch);
+        let (true, Ok(Some((snapshot, deltas, version)))) =
+            tokio::join!(biased; claim, self.recover_from(&listing, epoch, &known))
+        else {
+            return None;
+        };
+        Some(Acquired { epoch, lease: ours.clone(), from: Some(holder), snapshot, deltas, version })
+    }
+
     /// Returns what a successor would recover, without claiming the shard. This seals the holder's log, so
     /// it must be run on a [rehearsal](bucket::Rehearsal) of the bucket.
     pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
@@ -161,9 +211,9 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         Ok(Acquired { epoch, lease, from: None, snapshot, deltas, version })
     }
 
-    async fn list(&self) -> DatedSurvey {
-        let began_at = self.recovery.moment();
-        DatedSurvey { survey: Survey::take(&self.bucket, self.shard).await, began_at }
+    async fn list(&self) -> Listing {
+        let source = Source::Bucket { began_at: self.recovery.moment() };
+        Listing { survey: Survey::take(&self.bucket, self.shard).await, source }
     }
 
     /// Recovers the state in which `epoch` begins. `known` holds the last few leases, ending with the lease
@@ -188,13 +238,43 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     /// Makes one attempt at recovery from a listing. Returns `None` if the listing turns out to be stale.
     async fn recover_from(
         &self,
-        DatedSurvey { survey, began_at }: &DatedSurvey,
+        listing: &Listing,
         epoch: Epoch,
         known: &[Lease],
     ) -> Result<Option<Recovered<S::State>>, Damage> {
-        let snapshot = self.snapshots.open(self.shard, &survey.snapshots, epoch).await?;
-        let first = snapshot.id.map_or(0, |id| id.epoch.0);
-        if snapshot.id.is_some() && first >= epoch.0 {
+        let open = self.snapshots.open(self.shard, &listing.survey.snapshots, epoch);
+        let read_after = |snapshot, version| self.read_logs(listing, snapshot, version, epoch, known);
+        let (snapshot, entries) = match listing.source {
+            Source::SealedLog(holding) => {
+                try_join(open, read_after(holding.snapshot, holding.covered)).await?
+            }
+            Source::Bucket { .. } => {
+                let snapshot = open.await?;
+                let entries = read_after(snapshot.id, snapshot.version).await?;
+                (snapshot, entries)
+            }
+        };
+        let Some(entries) = entries else { return Ok(None) };
+        let (deltas, version) = replay(snapshot.version, entries.into_iter().flatten()).map_err(|lost| {
+            Damage::Missing(format!("{}, the log entry for {lost:?},", keys::shard(self.shard)))
+        })?;
+        let deltas =
+            try_join_all(deltas.into_iter().map(|logged| self.snapshots.unstage(self.shard, logged)));
+        Ok(Some((snapshot, deltas.await?, version)))
+    }
+
+    /// Reads the entries that follow `snapshot`, which holds those up to `after`, for each epoch before
+    /// `epoch`. Returns `None` if the listing that showed the snapshot turns out to be stale.
+    async fn read_logs(
+        &self,
+        listing: &Listing,
+        snapshot: Option<SnapshotId>,
+        after: Version,
+        epoch: Epoch,
+        known: &[Lease],
+    ) -> Result<Option<Vec<Vec<Entry>>>, Damage> {
+        let first = snapshot.map_or(0, |id| id.epoch.0);
+        if snapshot.is_some() && first >= epoch.0 {
             // The snapshot shows that this epoch, or a later one, has already been served.
             return Ok(None);
         }
@@ -203,7 +283,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             None => Lease::read(&self.bucket, self.shard, Epoch(number)).await,
         };
         let leases = try_join_all((first..=epoch.0).map(lease)).await?;
-        if leases.iter().any(|lease| lease.handed_over_at > snapshot.id) {
+        if leases.iter().any(|lease| lease.handed_over_at > snapshot) {
             return Err(Damage::Missing(keys::snapshots(self.shard)));
         }
 
@@ -213,21 +293,18 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         let logs =
             try_join_all(taken_over.iter().map(|&(_, holder)| self.recovery.recover(holder, self.rights)))
                 .await?;
-        let is_stale = logs.iter().any(|sealed| sealed.read_at > *began_at);
-        let still_chosen = async { !is_stale || self.list().await.survey.snapshots == survey.snapshots };
-
-        let read = taken_over.iter().zip(&logs);
-        let read = read.map(|(&(epoch, _), sealed)| self.entries(sealed, epoch, snapshot.version));
-        let (true, entries) = tokio::join!(biased; still_chosen, try_join_all(read.collect::<Vec<_>>()))
-        else {
-            return Ok(None);
+        let may_be_stale = match listing.source {
+            Source::Bucket { began_at } => logs.iter().any(|sealed| sealed.read_at > began_at),
+            Source::SealedLog(_) => true,
         };
-        let (deltas, version) = replay(snapshot.version, entries?.into_iter().flatten()).map_err(|lost| {
-            Damage::Missing(format!("{}, the log entry for {lost:?},", keys::shard(self.shard)))
-        })?;
-        let deltas =
-            try_join_all(deltas.into_iter().map(|logged| self.snapshots.unstage(self.shard, logged)));
-        Ok(Some((snapshot, deltas.await?, version)))
+        let is_same =
+            |now: Survey| now.has_same_snapshots(&listing.survey) && now.newest_lease <= Some(epoch);
+        let still_chosen = async { !may_be_stale || is_same(self.list().await.survey) };
+
+        let read =
+            taken_over.iter().zip(&logs).map(|(&(epoch, _), sealed)| self.entries(sealed, epoch, after));
+        let (is_chosen, entries) = tokio::join!(biased; still_chosen, try_join_all(read.collect::<Vec<_>>()));
+        is_chosen.then_some(entries).transpose()
     }
 
     async fn entries(&self, sealed: &SealedLog, epoch: Epoch, after: Version) -> Result<Vec<Entry>, Damage> {

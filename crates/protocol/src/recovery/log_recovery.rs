@@ -27,7 +27,7 @@ use crate::{
         Entry, WINDOW,
         entry::{Batch, seal_body},
         segment::{self, Chunk},
-        truncation::{self, TruncationPoint},
+        truncation::{self, Holding, TruncationPoint},
     },
 };
 
@@ -69,6 +69,19 @@ impl LogRecovery {
         self.moments.fetch_add(1, Ordering::SeqCst)
     }
 
+    /// Whether we know that `writer`'s log is sealed, without asking anyone.
+    pub(crate) fn has_recovered(&self, writer: IncarnationId) -> bool {
+        self.known.lock().get(&writer).is_some_and(|(slot, _)| slot.initialized())
+    }
+
+    /// The last holder of `shard` among the writers of the sealed logs that we have in memory.
+    pub(crate) fn last_holder(&self, shard: &ShardId) -> Option<(IncarnationId, Holding)> {
+        let known = self.known.lock();
+        let sealed = known.values().filter_map(|(slot, _)| slot.get());
+        let holders = sealed.filter_map(|sealed| Some((sealed.writer, *sealed.holdings.get(shard)?)));
+        holders.max_by_key(|(_, holding)| holding.epoch)
+    }
+
     /// Seals and indexes `writer`'s log, unless that has been done already. Once this returns, none of that
     /// writer's leases is current.
     pub async fn recover(
@@ -107,8 +120,9 @@ impl LogRecovery {
         let mut missing: Option<(String, u64)> = None;
         loop {
             if let Some(chunks) = point.sealed_index {
-                let (point_number, seal, read_at) = (point.number, point.position, self.moment());
-                return Ok(Arc::new(SealedLog { writer, point_number, seal, chunks, read_at }));
+                let TruncationPoint { number: point_number, position: seal, holdings, .. } = point;
+                let read_at = self.moment();
+                return Ok(Arc::new(SealedLog { writer, point_number, seal, chunks, holdings, read_at }));
             }
             // A segment is deleted only after a newer point is published. There is none, so the segment has
             // been lost.
@@ -156,7 +170,10 @@ impl LogRecovery {
         assert!(seal >= point.position, "a log cannot end before its truncation point");
         let (mut segments, mut indexes) = (point.segments.clone(), Vec::new());
         for (name, index) in segments.iter().zip(read) {
-            let Some(index) = index else { return Ok(Some(keys::segment(writer, name.id))) };
+            let Some(mut index) = index else { return Ok(Some(keys::segment(writer, name.id))) };
+            index.retain(|(shard, chunk)| {
+                point.holdings.get(shard).is_none_or(|held| chunk.last > held.covered)
+            });
             indexes.push(index);
         }
 
@@ -179,6 +196,7 @@ impl LogRecovery {
             number: point.number + 1,
             position: seal,
             segments,
+            holdings: point.holdings.clone(),
             sealed_index: Some(chunks),
         };
         if self.bucket.create(&keys::truncation_point(writer, last.number), envelope::wrap(&last)).await
@@ -220,6 +238,7 @@ impl LogRecovery {
                 number,
                 position,
                 segments: Vec::new(),
+                holdings: sealed.holdings.clone(),
                 sealed_index: Some(BTreeMap::new()),
             };
             // We can ignore the result, because any other node that took this number wrote the same point.

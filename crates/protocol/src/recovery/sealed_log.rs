@@ -11,6 +11,7 @@ use crate::{
     wal::{
         Entry,
         segment::{self, Chunk},
+        truncation::Holdings,
     },
 };
 
@@ -32,6 +33,7 @@ pub struct SealedLog {
     pub point_number: u64,
     pub(super) seal: Position,
     pub(super) chunks: BTreeMap<ShardId, Vec<Chunk>>,
+    pub(super) holdings: Holdings,
     /// When we read that truncation point, as counted by `LogRecovery::moment`.
     pub(crate) read_at: u64,
 }

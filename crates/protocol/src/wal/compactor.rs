@@ -9,7 +9,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, Created, envelope};
-use host::{Host, Map, Set};
+use host::{Host, Set};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -17,7 +17,7 @@ use super::{
     entry::Batch,
     log::Log,
     segment::{self, Frames, SegmentName},
-    truncation::TruncationPoint,
+    truncation::{Holding, Holdings, TruncationPoint},
 };
 use crate::{
     keys,
@@ -29,6 +29,8 @@ use crate::{
 const MERGE: usize = 4;
 /// Segments at this level are never merged again.
 const TOP_LEVEL: u8 = 2;
+/// A truncation point lists at most this many of our shards, at about ten bytes each.
+const MOST_HOLDINGS: usize = 10_000;
 
 struct Segment {
     name: SegmentName,
@@ -45,8 +47,8 @@ pub struct Compactor {
     host: Host,
     bucket: Bucket,
     log: Arc<Log>,
-    covered: Mutex<Map<ShardId, Version>>,
-    coverage_grew: Notify,
+    holdings: Mutex<Holdings>,
+    holdings_changed: Notify,
 }
 
 impl Compactor {
@@ -56,17 +58,20 @@ impl Compactor {
             // Compaction takes priority over snapshots, because it bounds what a takeover must read.
             bucket: bucket.for_task(Class::Bulk),
             log: log.clone(),
-            covered: Mutex::default(),
-            coverage_grew: Notify::new(),
+            holdings: Mutex::default(),
+            holdings_changed: Notify::new(),
         });
         host.duty(compactor.clone().run(tuning.compact_every, tuning.compact_bytes));
         compactor
     }
 
-    /// Notes that a published snapshot has made the shard's entries up to `through` unnecessary.
-    pub fn cover(&self, shard: &ShardId, through: Version) {
-        self.covered.lock().insert(shard.clone(), through);
-        self.coverage_grew.notify_one();
+    /// Notes that we have acquired a shard, or published a snapshot of it.
+    pub fn hold(&self, shard: &ShardId, holding: Holding) {
+        let mut holdings = self.holdings.lock();
+        // If the shard has come back to us, our earlier epoch's entries stay covered, rewound ones included.
+        let earlier = holdings.get(shard).map(|earlier| earlier.covered).unwrap_or_default();
+        holdings.insert(shard.clone(), Holding { covered: holding.covered.max(earlier), ..holding });
+        self.holdings_changed.notify_one();
     }
 
     async fn run(self: Arc<Self>, every: Duration, bytes: usize) {
@@ -76,7 +81,7 @@ impl Compactor {
             tokio::select! {
                 biased;
                 () = self.log.grown() => {}
-                () = self.coverage_grew.notified() => {}
+                () = self.holdings_changed.notified() => {}
             }
             // Without the jitter, nodes that start together would make their large merges at the same time.
             self.host.timeout(every / 2 + self.host.jitter(every / 2), self.log.grown_to(bytes)).await;
@@ -84,20 +89,28 @@ impl Compactor {
             let position = batches.last().map_or(point.position, |last| last.position.next());
             assert_eq!(position.0, point.position.0 + batches.len() as u64, "truncation would skip a batch");
             assert!(position <= self.log.durable_below(), "truncation would pass the durable prefix");
-            let (id, covered) = (self.host.random(), self.covered.lock().clone());
-            let upload;
-            (segments, upload) =
-                self.host.offload(move || compact(segments, batches, &aborted, &covered, id, bytes)).await;
+            let (id, all) = (self.host.random(), self.holdings.lock().clone());
+            let work = move || {
+                let compacted = compact(segments, batches, &aborted, &all, id, bytes);
+                (compacted, all.into_iter().take(MOST_HOLDINGS).collect())
+            };
+            let (upload, holdings): (_, Holdings);
+            ((segments, upload), holdings) = self.host.offload(work).await;
             let names: Vec<_> = segments.iter().map(|segment| segment.name).collect();
-            if position == point.position && names == point.segments {
+            if position == point.position && names == point.segments && holdings == point.holdings {
                 continue;
             }
             if let Some(body) = upload {
                 self.bucket.put(&keys::segment(writer, id), body).await;
             }
 
-            let next =
-                TruncationPoint { number: point.number + 1, position, segments: names, sealed_index: None };
+            let next = TruncationPoint {
+                number: point.number + 1,
+                position,
+                segments: names,
+                holdings,
+                sealed_index: None,
+            };
             let dropped = point.segments.iter().filter(|name| !next.segments.contains(name));
             let dropped: Vec<_> = dropped.map(|name| keys::segment(writer, name.id)).collect();
             if self.bucket.create(&keys::truncation_point(writer, next.number), envelope::wrap(&next)).await
@@ -121,12 +134,12 @@ fn compact(
     mut segments: Vec<Segment>,
     batches: Vec<Arc<Batch>>,
     aborted: &Set<TxnId>,
-    covered: &Map<ShardId, Version>,
+    holdings: &Holdings,
     id: u64,
     most_kept_bytes: usize,
 ) -> (Vec<Segment>, Option<bytes::Bytes>) {
     let needed =
-        |shard: &ShardId, version: Version| covered.get(shard).is_none_or(|&through| version > through);
+        |shard: &ShardId, version: Version| holdings.get(shard).is_none_or(|held| version > held.covered);
     segments.retain_mut(|segment| {
         segment.needed_for.retain(|(shard, last)| needed(shard, *last));
         !segment.needed_for.is_empty()

@@ -39,3 +39,4 @@ pub use gate::{Durability, Gate};
 pub use history::{History, Rewound, Settlement, Ticket, Tip};
 pub use log::Log;
 pub(crate) use log::WINDOW;
+pub use truncation::Holding;

@@ -17,8 +17,20 @@ use serde::{Deserialize, Serialize};
 use super::segment::{Chunk, SegmentName};
 use crate::{
     keys,
-    names::{IncarnationId, Position, ShardId},
+    names::{Epoch, IncarnationId, Position, ShardId, SnapshotId, Version},
 };
+
+/// What a log's writer knew of one shard that it held. It may have published a later snapshot since, or
+/// handed the shard over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub epoch: Epoch,
+    pub snapshot: Option<SnapshotId>,
+    /// That snapshot makes the shard's entries unnecessary up to this version.
+    pub covered: Version,
+}
+
+pub(crate) type Holdings = BTreeMap<ShardId, Holding>;
 
 /// Point 0 is the default: the log begins at position 0. It is never stored.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -27,6 +39,8 @@ pub(crate) struct TruncationPoint {
     pub position: Position,
     /// The segments that hold what is still needed from before `position`, oldest first.
     pub segments: Vec<SegmentName>,
+    /// The writer's shards. One that is missing here only costs its successor more round trips.
+    pub holdings: Holdings,
     /// Set only in a *final* point, which log recovery publishes. `position` is then the seal, and this
     /// indexes all the segments by shard. A final point is never deleted, or else the writer could wake up
     /// and reuse its number.

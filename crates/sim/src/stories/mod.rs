@@ -20,6 +20,7 @@ mod sealing;
 mod sequencers;
 mod sequences;
 mod staging;
+mod takeovers;
 mod tenants;
 
 use std::time::Duration;
@@ -103,6 +104,9 @@ pub const STORIES: &[Story] = &stories![
     handovers::a_shard_arrives_at_a_node_that_is_leaving in loner_and_spare,
     handovers::decisions_arrive_out_of_order_at_a_handover in trio,
     handovers::a_mark_lands_after_it_was_taken_back in trio,
+    takeovers::first_answers_take_few_round_trips in takeovers::prepare_to_count,
+    takeovers::a_restarted_node_gets_its_database_back in watched_trio,
+    takeovers::an_index_is_older_than_its_databases_last_owner in watched_trio,
     payments::a_decision_comes_too_late in trio,
     payments::a_decision_lands_after_its_term_is_sealed in trio,
     payments::a_decision_lands_after_its_sequencer_is_collected in trio,
