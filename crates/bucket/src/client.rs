@@ -13,6 +13,7 @@ use std::{
 use bytes::Bytes;
 use host::{Host, Instant};
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Allowance, Class, Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Report, Store,
@@ -55,13 +56,13 @@ impl Bucket {
 
     /// Turns hedging on or off. Without it, a request is sent again only when it fails or is silent for a second.
     pub fn with_resends(self, resends: bool) -> Self {
-        self.scheduler.state().hedges = resends;
+        self.scheduler.state().never_hedges = !resends;
         self
     }
 
     /// Bounds the attempts in flight. A few more are kept for each class, so that none is shut out.
     pub fn with_connections(self, most: usize) -> Self {
-        self.scheduler.state().limit_connections(most);
+        self.scheduler.state().admission.most_connections = Some(most);
         self
     }
 
@@ -76,8 +77,9 @@ impl Bucket {
         Self { class, rank: self.shared.tasks.fetch_add(1, Relaxed), ..self.clone() }
     }
 
-    fn request(&self, verb: Verb, bytes: usize, keys: usize) -> Request {
-        Request { class: self.class, rank: self.rank, verb, bytes, keys }
+    fn request(&self, verb: Verb, key: &str, bytes: usize, keys: usize) -> Request {
+        let prefix = xxh3_64(key.split('/').next().unwrap_or(key).as_bytes());
+        Request { class: self.class, rank: self.rank, verb, prefix, bytes, keys }
     }
 
     /// For an object that is small, or at least expected to be.
@@ -88,24 +90,28 @@ impl Bucket {
     /// The whole object, whatever its size. One that is taken for small is hedged for being slow when it
     /// is only large, so say what a listing showed.
     pub async fn get_sized(&self, key: &str, expected_bytes: u64) -> Option<Bytes> {
-        let request = self.request(Verb::Get, expected_bytes.min(MOST_RANGE_BYTES) as usize, 0);
+        let request = self.request(Verb::Get, key, expected_bytes.min(MOST_RANGE_BYTES) as usize, 0);
         self.with_retries(key, request, || self.store.get(key, None)).await
     }
 
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
         let bytes = range.end.saturating_sub(range.start).min(MOST_RANGE_BYTES) as usize;
-        self.with_retries(key, self.request(Verb::Get, bytes, 0), || self.store.get(key, Some(range.clone())))
-            .await
+        self.with_retries(key, self.request(Verb::Get, key, bytes, 0), || {
+            self.store.get(key, Some(range.clone()))
+        })
+        .await
     }
 
     pub async fn put(&self, key: &str, body: Bytes) {
-        self.with_retries(key, self.request(Verb::Put, body.len(), 0), || self.store.put(key, body.clone()))
-            .await
+        self.with_retries(key, self.request(Verb::Put, key, body.len(), 0), || {
+            self.store.put(key, body.clone())
+        })
+        .await
     }
 
     /// Sends the same bytes until the key is occupied, by us or by someone else.
     pub async fn create(&self, key: &str, body: Bytes) -> Created {
-        let (request, mut conflicts) = (self.request(Verb::Create, body.len(), 0), 0);
+        let (request, mut conflicts) = (self.request(Verb::Create, key, body.len(), 0), 0);
         while let Some(found) = self.create_or_read(key, request, &body).await {
             // We may have collided with our own earlier attempt, or with a write that then failed.
             match found {
@@ -122,7 +128,7 @@ impl Bucket {
     pub async fn delete(&self, keys: Vec<String>) {
         for batch in keys.chunks(KEYS_PER_DELETE) {
             let send = || self.store.delete(batch.to_vec());
-            self.with_retries(&batch[0], self.request(Verb::Delete, 0, batch.len()), send).await;
+            self.with_retries(&batch[0], self.request(Verb::Delete, &batch[0], 0, batch.len()), send).await;
         }
     }
 
@@ -138,7 +144,7 @@ impl Bucket {
             let after = found.last().map(|last| last.key.as_str()).or(after);
             let wanted = KEYS_PER_REQUEST.min(limit - found.len());
             let send = || self.store.list(prefix, after, wanted);
-            let page = self.with_retries(prefix, self.request(Verb::List, 0, wanted), send).await;
+            let page = self.with_retries(prefix, self.request(Verb::List, prefix, 0, wanted), send).await;
             let is_last = page.len() < wanted;
             found.extend(page);
             if is_last {
@@ -150,7 +156,7 @@ impl Bucket {
 
     /// How long a small request takes before it counts as overdue: about 90 ms at 20-80 ms.
     pub fn round_trip(&self) -> Duration {
-        self.scheduler.state().timing.round_trip()
+        self.scheduler.state().timing.round_trip
     }
 
     /// How long a log, or any other stream of batches, should leave between two of them. One batch
@@ -159,20 +165,20 @@ impl Bucket {
         self.scheduler.state().batch_gap(self.host.now())
     }
 
-    pub fn allowance(&self) -> Allowance {
-        self.scheduler.state().allowance(self.host.now())
+    /// The size of an upload that would end well within the wait for a lost one. Large things go in such pieces.
+    pub fn piece_bytes(&self) -> usize {
+        self.scheduler.state().timing.uploaded_in(flow::LONGEST_WAIT / 2)
     }
 
-    /// The longest silence that the bucket's present speed would explain: half a second at 20-80 ms.
-    pub fn patience(&self) -> Duration {
-        self.scheduler.state().timing.patience()
+    /// How much writers may have on its way, while the oldest write to their log is `log_lag` old.
+    pub fn allowance(&self, log_lag: Duration) -> Allowance {
+        self.scheduler.state().allowance(log_lag)
     }
 
-    /// How long we have gone without an answer to any read, or to any write, since asking for one.
-    /// It is a fraction of our [patience](Self::patience).
+    /// How long we have gone without an answer to any read, or to any write, since asking for one. It is a
+    /// fraction of the silence that the bucket's present speed would explain: half a second at 20-80 ms.
     pub fn silence(&self) -> f64 {
-        let state = self.scheduler.state();
-        state.silence(self.host.now()).div_duration_f64(state.timing.patience())
+        self.scheduler.state().silence(self.host.now())
     }
 
     /// Whether reads and writes are getting through, however slowly.
@@ -185,7 +191,7 @@ impl Bucket {
     }
 
     pub fn flow(&self) -> Report {
-        self.scheduler.state().report(self.host.now())
+        self.scheduler.state().report()
     }
 
     /// For telling a person why there is no answer.

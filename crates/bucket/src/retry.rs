@@ -1,7 +1,6 @@
-//! Retries and hedged requests: sends attempts at one request until its outcome is known.
+//! Sends attempts at one request until its outcome is known.
 //!
-//! A *retry* follows an attempt that failed. A *hedge* is sent beside an attempt that is overdue, and
-//! the first answer wins. An attempt that failed, went quiet or lost such a race may still take effect
+//! The first answer wins. An attempt that failed, went quiet or lost that race may still take effect
 //! at any later time. Every attempt therefore carries the same bytes, and callers must be ready for a
 //! write to land again after it has been answered.
 
@@ -9,21 +8,21 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::poll_fn};
-use parking_lot::Mutex;
+use host::Instant;
 
 use crate::{
     Bucket, Fault, Listed, Reply,
-    flow::{self, Connection, Permit, Request, RetryReason, Sent, Slot},
+    flow::{self, Connection, Flight, LONGEST_WAIT, Request},
     stall::Awaited,
 };
 
 /// Attempts at one request that may be in flight together.
 const MOST_ATTEMPTS: usize = 4;
 
-struct Attempt<T> {
-    sent: Sent,
+pub struct Attempt<T> {
+    sent: Instant,
     reply: Reply<T>,
-    connection: Connection,
+    _connection: Connection,
 }
 
 /// The successful result of a request.
@@ -70,7 +69,7 @@ impl Bucket {
         body: &Bytes,
     ) -> Option<Option<Bytes>> {
         let (is_stored, mut losers) = self.race(key, request, || self.store.create(key, body.clone())).await;
-        // Two hedges that are sent together collide, and the winner's answer may be quicker than a read.
+        // A hedge may have collided with our first attempt, whose answer can come sooner than a read's.
         let a_loser_stored_it = async { while !matches!(first_to_end(&mut losers).await.1, Ok(true)) {} };
         let found = tokio::select! {
             biased;
@@ -89,108 +88,86 @@ impl Bucket {
         request: Request,
         send: impl Fn() -> Reply<T>,
     ) -> (T, Vec<Attempt<T>>) {
-        let (slot, mut attempts, mut failures) = (Mutex::new(None), Vec::<Attempt<T>>::new(), 0);
-        let (mut next, mut awaited) = (self.scheduler.acquire(request, true).boxed(), None);
+        let (connection, slot) = self.scheduler.acquire(request, false).await;
+        let mut slot = slot.expect("a first attempt gets a slot");
+        let (flight, awaited) = (&mut slot.flight, self.await_answer(key, &request));
+        let mut attempts = vec![self.attempt(flight, connection, send())];
         loop {
-            let (Attempt { sent, .. }, reply) = tokio::select! {
+            let pending = attempts.len();
+            let (sent, reply) = tokio::select! {
                 biased;
                 ended = first_to_end(&mut attempts) => ended,
-                Permit { sent, connection, slot: granted } = &mut next => {
-                    awaited = awaited.or_else(|| self.await_answer(key, &request));
-                    if granted.is_some() {
-                        *slot.lock() = granted;
-                    }
-                    if attempts.len() == MOST_ATTEMPTS {
+                connection = self.next_attempt(flight, pending) => {
+                    if pending == MOST_ATTEMPTS {
                         // The oldest attempt is kept, or a request that is merely slow would never finish.
                         attempts.remove(1);
                     }
-                    attempts.push(Attempt { sent, reply: self.in_time(&request, send()), connection });
-                    let is_first_hedge = attempts.len() == 2 && failures == 0;
-                    next = match is_first_hedge && self.scheduler.state().may_hedge_twice(&request, sent.at) {
-                        true => self.scheduler.acquire(request, false).boxed(),
-                        false => self.next_attempt(request, RetryReason::Silence, sent, attempts.len(), &slot).boxed(),
-                    };
+                    (flight.last_sent, flight.retry_at) = (self.host.now(), None);
+                    attempts.push(self.attempt(flight, connection, send()));
                     continue;
                 }
             };
             match reply {
                 Ok(answer) => {
-                    self.scheduler.state().answered(&answer.resize(request), sent, self.host.now());
+                    self.scheduler.state().answered(flight, &answer.resize(request), sent, self.host.now());
                     return (answer, attempts);
                 }
                 Err(fault) => {
-                    self.scheduler.state().failed(&request, &fault, failures == 0, self.host.now());
+                    flight.retry_at =
+                        Some(self.host.now() + self.host.jitter(flow::backoff(flight.failures)));
+                    self.scheduler.state().failed(flight, &fault);
                     self.note_fault(key, fault);
                     awaited.iter().for_each(Awaited::note_failure);
-                    let pause = self.host.sleep(self.host.jitter(flow::backoff(failures)));
-                    let retry = self.next_attempt(request, RetryReason::Failure, sent, attempts.len(), &slot);
-                    next = pause.then(|()| retry).boxed();
-                    failures += 1;
                 }
             }
         }
     }
 
     /// Waits until the scheduler allows another attempt.
-    async fn next_attempt(
-        &self,
-        request: Request,
-        reason: RetryReason,
-        last: Sent,
-        pending: usize,
-        slot: &Mutex<Option<Slot>>,
-    ) -> Permit {
-        let due_in = || {
-            self.scheduler.state().timing.overdue_after(&request).saturating_sub(self.host.now() - last.at)
-        };
+    async fn next_attempt(&self, flight: &mut Flight, pending: usize) -> Connection {
         loop {
-            // The estimate moves while we sleep, and a hedge that is a moment early must not be refused.
-            while reason == RetryReason::Silence && !due_in().is_zero() {
-                self.host.sleep(due_in()).await;
+            // The estimate moves while we sleep, so we ask for it again after each sleep.
+            let overdue_at = flight.last_sent + self.scheduler.state().timing.overdue_after(&flight.request);
+            let (due, now) = (flight.retry_at.unwrap_or(overdue_at), self.host.now());
+            if now < due {
+                self.host.sleep_until(due).await;
+            } else if self.scheduler.change(|state| state.review(flight, pending, now)) {
+                return self.scheduler.acquire(flight.request, true).await.0;
+            } else {
+                self.host.sleep(self.host.jitter(self.round_trip() / 2)).await;
             }
-            let (is_stuck, may_retry) = {
-                let (now, mut state) = (self.host.now(), self.scheduler.state());
-                let is_stuck = !request.is_transfer() && state.is_straggler(&request, last, now);
-                (is_stuck, state.may_retry(&request, reason, last, pending, now))
-            };
-            // A straggler gives up its slot, so that a few keys that hang cannot fill the window.
-            if is_stuck {
-                *slot.lock() = None;
-            }
-            // A retry skips the concurrency limit. Otherwise lost requests could hold every slot and
-            // block their own retries.
-            if may_retry {
-                return self.scheduler.acquire(request, false).await;
-            }
-            self.host.sleep(self.host.jitter(self.round_trip() / 2)).await;
         }
     }
 
-    fn in_time<T: Answer>(&self, request: &Request, reply: Reply<T>) -> Reply<T> {
-        let (host, limit) = (self.host.clone(), flow::time_limit(request));
+    /// Repeats do not wait for an attempt to time out, so its limit serves only to free its connection. It
+    /// is generous to a transfer, which may be sharing a narrow link.
+    fn attempt<T: Answer>(&self, flight: &Flight, connection: Connection, reply: Reply<T>) -> Attempt<T> {
+        let (host, limit) =
+            (self.host.clone(), LONGEST_WAIT * if flight.request.is_transfer() { 120 } else { 6 });
         let late = move || Err(Fault::Unknown(format!("no answer in {limit:.0?}")));
-        Box::pin(async move { host.timeout(limit, reply).await.unwrap_or_else(late) })
+        let reply = Box::pin(async move { host.timeout(limit, reply).await.unwrap_or_else(late) });
+        Attempt { sent: flight.last_sent, reply, _connection: connection }
     }
 
     /// Lets small attempts that have lost their race run on for a moment. HTTP/1 can abandon a request only
     /// by closing its connection, whose port then rests for a minute, and a machine can run out of ports.
     fn drain_losers<T: Answer>(&self, request: &Request, losers: Vec<Attempt<T>>) {
-        for Attempt { reply, connection, .. } in losers.into_iter().filter(|_| !request.is_transfer()) {
+        for mut loser in losers.into_iter().filter(|_| !request.is_transfer()) {
             let host = self.host.clone();
             self.host.spawn(async move {
-                host.timeout(3 * flow::SLOWEST, reply).await;
-                drop(connection);
+                host.timeout(LONGEST_WAIT / 2, &mut loser.reply).await;
+                drop(loser);
             });
         }
     }
 }
 
-/// Takes out the first attempt to end. With none, it waits for ever.
-async fn first_to_end<T>(attempts: &mut Vec<Attempt<T>>) -> (Attempt<T>, Result<T, Fault>) {
+/// Takes out the first attempt to end, and says when it was sent. With no attempts, it waits for ever.
+async fn first_to_end<T>(attempts: &mut Vec<Attempt<T>>) -> (Instant, Result<T, Fault>) {
     poll_fn(|context| {
         for index in 0..attempts.len() {
             if let Poll::Ready(reply) = attempts[index].reply.poll_unpin(context) {
-                return Poll::Ready((attempts.remove(index), reply));
+                return Poll::Ready((attempts.remove(index).sent, reply));
             }
         }
         Poll::Pending

@@ -134,6 +134,6 @@ impl<'a> Scratch<'a> {
 impl Drop for Scratch<'_> {
     fn drop(&mut self) {
         let (host, delete) = (self.bucket.host.clone(), self.bucket.store.delete(vec![self.key.clone()]));
-        self.bucket.host.spawn(async move { drop(host.timeout(crate::flow::SLOWEST * 5, delete).await) });
+        self.bucket.host.spawn(async move { drop(host.timeout(crate::flow::LONGEST_WAIT, delete).await) });
     }
 }

@@ -23,6 +23,9 @@ struct Link {
     requests_a_second: Option<u32>,
     /// The requests, by number, that take this long instead.
     stragglers: Option<(Range<usize>, Duration)>,
+    /// Keys that begin with `slow` are on a server that answers this many requests a second.
+    slow_server: Option<u32>,
+    slow_server_busy_until: Instant,
     carrying_until: Instant,
     tokens_spent_until: Instant,
     requests: usize,
@@ -65,7 +68,11 @@ impl Finite {
             link.carrying_until = link.carrying_until.max(now) + SECOND * bytes as u32 / rate;
         }
         let straggles = link.stragglers.as_ref().filter(|(which, _)| which.contains(&link.requests));
-        let takes = straggles.map_or(link.carrying_until.max(now) - now + LATENCY, |(_, takes)| *takes);
+        let mut takes = straggles.map_or(link.carrying_until.max(now) - now + LATENCY, |(_, takes)| *takes);
+        if let Some(rate) = link.slow_server.filter(|_| key.starts_with("slow")) {
+            link.slow_server_busy_until = link.slow_server_busy_until.max(now) + SECOND / rate;
+            takes += link.slow_server_busy_until - now;
+        }
         (link.requests, link.refused) = (link.requests + 1, link.refused + usize::from(is_refused));
         let mut attempt = Attempt { link: self.1.clone(), bytes, is_answered: false };
         Box::pin(async move {
@@ -268,4 +275,53 @@ async fn a_few_sick_keys_do_not_stop_the_others() {
             assert!(*answers.lock() > least, "{} answers of {bytes} bytes", answers.lock());
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_node_opens_few_connections_and_earns_more() {
+    let (host, bucket, link) = finite(Link::default());
+    let classes = [Class::Recovery, Class::Read, Class::Takeover, Class::Background];
+    let _crowds = classes.map(|class| flood(bucket.for_class(class), 1000, "key", 1));
+    host.sleep(LATENCY / 2).await;
+    assert!(link.lock().most_in_flight[0] <= 20, "two hundred such nodes would need over 4,000");
+    host.sleep(SECOND).await;
+    assert!(link.lock().most_in_flight[0] > 1000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_sixth_of_the_keys_neither_fills_the_window_nor_narrows_it() {
+    let (host, bucket, link) = finite(Link { slow_server: Some(20), ..Link::default() });
+    let bucket = bucket.with_connections(200);
+    let task = async |number: usize| {
+        let (server, bucket) =
+            (if number.is_multiple_of(6) { "slow" } else { "fast" }, bucket.for_task(Class::Takeover));
+        for _ in 0..4 {
+            bucket.get(&format!("{server}{}/{number}", number % 252)).await;
+        }
+    };
+    let queue_after_a_while = async {
+        host.sleep(30 * SECOND).await;
+        link.lock().slow_server_busy_until - host.now()
+    };
+    let tasks = join_all((0..3000).map(|number| timed(&host, task(number))));
+    let (took, queue) = futures::join!(tasks, queue_after_a_while);
+    let slowest = |is_slow| (0..3000).filter(|it| (it % 6 == 0) == is_slow).map(|it| took[it]).max().unwrap();
+    // At best the fast ones take 2.5 s, and the slow ones 100.
+    let (fast, slow) = (slowest(false), slowest(true));
+    assert!(fast < 6 * SECOND && slow < 120 * SECOND, "{fast:?} and {slow:?}");
+    assert!(queue < 2 * SECOND, "the slow server is flooded");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_does_not_teach_a_long_wait_for_a_lost_transfer() {
+    let (host, bucket, link) = finite(Link { stragglers: Some((0..8, 3 * SECOND)), ..Link::default() });
+    let bucket = bucket.for_class(Class::Bulk);
+    while link.lock().requests < 8 {
+        bucket.put("key", vec![0; 100_000].into()).await;
+    }
+    host.sleep(10 * SECOND).await;
+    let next = link.lock().requests;
+    link.lock().stragglers = Some((next..next + 1, 500 * SECOND));
+    let took = timed(&host, bucket.put("key", vec![0; 6 * MEGABYTE].into())).await;
+    assert!(took < 6 * SECOND, "{took:?}");
 }

@@ -43,7 +43,7 @@ impl Budget {
             most_dirty: bytes / 4,
             uploads: (bytes / 12).max(1),
             compaction: bytes / 48,
-            most_uncompacted: bytes / 16,
+            most_uncompacted: bytes / 10,
             transit: (memory_bytes / 8).max(192 << 20),
             old_versions: (bytes / 12).max(16 << 20),
             statements: (memory_bytes / 4).max(192 << 20),

@@ -109,7 +109,7 @@ impl Staging {
         origin: Origin,
         are_pages: bool,
     ) -> Vec<Object> {
-        let per_object = self.shelf.store.tuning.object_bytes.div_ceil(PAGE_SIZE);
+        let per_object = self.shelf.store.object_bytes().div_ceil(PAGE_SIZE);
         let uploads: Vec<_> = pages
             .chunks(per_object)
             .map(|pages| self.upload_one(image, pages.to_vec(), origin, are_pages))

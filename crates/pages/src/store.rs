@@ -175,6 +175,11 @@ impl PageStore {
         CacheStats { memory_bytes: self.memory.weight(), disk_bytes, ..*self.totals.lock() }
     }
 
+    /// How large to make an object. On a slow link it is smaller, but not so small that compaction rewrites it.
+    pub(crate) fn object_bytes(&self) -> usize {
+        self.bucket.piece_bytes().clamp(self.tuning.object_bytes / 3, self.tuning.object_bytes)
+    }
+
     pub(crate) fn count(&self, update: impl FnOnce(&mut CacheStats)) {
         update(&mut self.totals.lock());
     }

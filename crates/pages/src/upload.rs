@@ -70,7 +70,7 @@ impl<'a> Uploader<'a> {
     pub async fn add(&mut self, packed: Packed, page: Option<Page>) {
         self.waiting_bytes += packed.bytes.len();
         self.waiting.push((packed, page));
-        if self.waiting_bytes >= self.shelf.store.tuning.object_bytes {
+        if self.waiting_bytes >= self.shelf.store.object_bytes() {
             self.close_object().await;
         }
     }

@@ -1,34 +1,35 @@
 //! Flow control: the one scheduler that every request to the bucket passes.
 //!
-//! A node does not know how much its bucket can carry, and shares it with nodes that it does not ask.
-//! We once took every late request for a lost one and sent it again. Behind a finite link that made
-//! all the others later, and the overload outlived its cause. Hence the rule that everything here
-//! serves: **a slower bucket makes a node send less.**
+//! A node does not know how much its bucket can carry, and shares it with other nodes. If it took every
+//! late request for a lost one and sent it again, all the others would get later still, and an overload
+//! would outlive its cause. So everything here serves one rule: **a slower bucket makes a node send less.**
 //!
-//! - Requests wait in a [queue] by [`Class`], and go when the [limits] have room: requests a second,
-//!   requests in flight, and bytes in flight each way. All are learnt from answers.
-//! - A request is retried or hedged only [on evidence](State::may_retry) that it, and not the bucket, is slow.
-//! - Those who make the load read the limits back: logs write larger batches less often, and writers
-//!   wait before they run.
+//! - A request [waits](admission) until there is room in two [windows](window), one of requests and one of
+//!   bytes. Both start small, widen with prompt answers and narrow with late ones.
+//! - A request is [repeated](repeats) only if others are being answered, and mostly out of one budget.
+//! - [Measurements](timing) may shorten a wait, but never lengthen it past [`LONGEST_WAIT`].
+//! - The windows also slow the sources of load: logs write less often, and writers wait before they run.
 //!
 //! Nothing here can change what is true. It only decides when a request is sent.
 
-mod limits;
-mod queue;
+mod admission;
+mod repeats;
 mod report;
 mod request;
 mod state;
 mod timing;
+mod window;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use host::{Host, Instant};
+use admission::Waiter;
+use host::Host;
 use parking_lot::{Mutex, MutexGuard};
-use queue::Waiter;
+pub use repeats::Flight;
 pub use report::{Allowance, ClassReport, Limit, Report};
-pub use request::{Class, Request, SMALL_BYTES, Verb};
-pub use state::{RetryReason, Sent, State};
-pub use timing::{SLOWEST, backoff, time_limit};
+pub use request::{Class, Request, Verb};
+pub use state::State;
+pub use timing::{LONGEST_WAIT, backoff};
 use tokio::sync::oneshot;
 
 pub struct Scheduler {
@@ -36,30 +37,26 @@ pub struct Scheduler {
     state: Mutex<State>,
 }
 
-/// Permission to send one attempt.
-pub struct Permit {
-    pub sent: Sent,
-    pub connection: Connection,
-    pub slot: Option<Slot>,
-}
-
-/// Held for as long as an attempt is in flight.
+/// Permission to send one attempt. It is held for as long as the attempt is in flight.
 pub struct Connection(Arc<Scheduler>, Class);
 
-/// A request's place in the windows. It is held across retries, until the request is answered or
-/// turns out to be stuck for a reason of its own.
-pub struct Slot(Arc<Scheduler>, Request, Sent);
+/// A request's place in the windows. It is held from the first attempt until the answer.
+pub struct Slot {
+    scheduler: Arc<Scheduler>,
+    pub flight: Flight,
+}
+
+type Permit = (Connection, Option<Slot>);
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.0.change(|state| state.disconnect(self.1));
+        self.0.change(|state| state.admission.classes[self.1 as usize].in_flight -= 1);
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        let now = self.0.host.now();
-        self.0.change(|state| state.release_slot(&self.1, self.2, now));
+        self.scheduler.change(|state| state.release(&mut self.flight, self.scheduler.host.now()));
     }
 }
 
@@ -72,35 +69,25 @@ impl Scheduler {
         self.state.lock()
     }
 
-    pub async fn acquire(self: &Arc<Self>, request: Request, needs_slot: bool) -> Permit {
+    /// Waits for a connection and, unless the attempt is a repeat, for a slot. A repeat uses the slot of its
+    /// first attempt. Otherwise lost requests could hold every slot and block their own repeats.
+    pub async fn acquire(self: &Arc<Self>, request: Request, is_repeat: bool) -> Permit {
         let (granted, permit) = oneshot::channel();
-        self.change(|state| state.queue.push(Waiter { request, needs_slot, granted }));
+        self.change(|state| state.admission.push(Waiter { request, is_repeat, granted }));
         permit.await.expect("a waiter is dropped only after its caller")
     }
 
-    /// Changes the state, and then admits every waiting request that now fits the limits.
-    fn change(self: &Arc<Self>, change: impl FnOnce(&mut State)) {
+    /// Changes the state, and then admits every waiting request that now has room.
+    pub fn change<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
         let (now, mut state) = (self.host.now(), self.state.lock());
-        change(&mut state);
+        let result = change(&mut state);
         let admitted: Vec<_> = std::iter::from_fn(|| state.admit(now)).collect();
-        let alarm = state.set_alarm(now);
         drop(state);
 
-        for (Waiter { request, needs_slot, granted }, sent) in admitted {
-            let slot = needs_slot.then(|| Slot(self.clone(), request, sent));
-            drop(granted.send(Permit { sent, connection: Connection(self.clone(), request.class), slot }));
+        for (waiter, flight) in admitted {
+            let slot = flight.map(|flight| Slot { scheduler: self.clone(), flight });
+            drop(waiter.granted.send((Connection(self.clone(), waiter.request.class), slot)));
         }
-        if let Some(alarm) = alarm {
-            self.wake_after(alarm, alarm - now);
-        }
-    }
-
-    /// Answers free the other limits, but only time passing frees the rate limit, so it needs a timer.
-    fn wake_after(self: &Arc<Self>, alarm: Instant, wait: Duration) {
-        let scheduler = self.clone();
-        self.host.spawn(async move {
-            scheduler.host.sleep(wait.max(Duration::from_millis(1))).await;
-            scheduler.change(|state| state.clear_alarm(alarm));
-        });
+        result
     }
 }

@@ -1,7 +1,5 @@
 //! What writers and operators see of the scheduler.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 use super::Class;
@@ -9,53 +7,29 @@ use super::Class;
 /// How much a node's writers may have on its way to the bucket.
 #[derive(Clone, Copy, Debug)]
 pub struct Allowance {
-    /// Through the log.
-    pub commit_bytes: usize,
-    /// As objects of their own.
+    /// Through the log, and as objects of their own.
     pub upload_bytes: usize,
     /// What an upload that is in a hurry can count on getting through.
     pub prompt_bytes: usize,
-    /// With a write outstanding for longer than this, the windows have yet to hear that they are too wide.
-    pub longest_lag: Duration,
 }
 
 /// What keeps a request waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Limit {
-    /// The bucket says 503.
-    RequestRate,
-    /// Small requests are queueing at the bucket, or failing.
+    /// Small requests are queueing at the bucket, failing, or getting 503.
     RequestsInFlight,
     /// Downloads are crowding each other.
     DownloadBytes,
-    /// Uploads are.
+    /// Uploads are crowding each other, so writers wait too.
     UploadBytes,
-    /// The log has more to write than the link carries, so writers wait.
-    CommitBytes,
     /// The operator's own bound.
     Connections,
 }
 
 impl Limit {
-    pub const ALL: [Self; 6] = [
-        Self::RequestRate,
-        Self::RequestsInFlight,
-        Self::DownloadBytes,
-        Self::UploadBytes,
-        Self::CommitBytes,
-        Self::Connections,
-    ];
-
     pub fn name(self) -> &'static str {
-        [
-            "request_rate",
-            "requests_in_flight",
-            "download_bytes",
-            "upload_bytes",
-            "commit_bytes",
-            "connections",
-        ][self as usize]
+        ["requests_in_flight", "download_bytes", "upload_bytes", "connections"][self as usize]
     }
 }
 
@@ -74,7 +48,7 @@ pub struct ClassReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub classes: Vec<(Class, ClassReport)>,
-    /// Each limit's present value. The rate has none while the bucket refuses nothing.
+    /// Each limit's present value.
     pub limits: Vec<(Limit, Option<usize>)>,
     /// What the most urgent of the waiting requests is waiting for.
     pub binding: Option<Limit>,

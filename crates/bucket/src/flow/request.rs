@@ -19,7 +19,7 @@ pub enum Class {
     Read,
     /// Claiming and recovering one database.
     Takeover,
-    /// Snapshots, roll-ups, large transactions and scans.
+    /// Snapshots, segments, large transactions and scans.
     Bulk,
     /// Prefetching and deleting, which nobody waits for.
     Background,
@@ -40,15 +40,15 @@ impl Class {
         ["heartbeat", "commit", "recovery", "read", "takeover", "bulk", "background"][self as usize]
     }
 
-    /// Its share of the requests while several classes are waiting. None is zero, so none starves.
-    pub(super) fn weight(self) -> u64 {
-        [256, 64, 32, 16, 8, 4, 1][self as usize]
+    /// While several classes are waiting, each gets connections in inverse proportion to this.
+    pub(super) fn stride(self) -> usize {
+        [1, 4, 8, 16, 32, 64, 256][self as usize]
     }
 
     /// Requests that it may have in flight however full the window is. Commits have enough for a
     /// log and a sequencer's term at a usual round trip.
     pub(super) fn reserve(self) -> usize {
-        [4, 16, 4, 4, 2, 1, 1][self as usize]
+        [4, 16, 4, 4, 2, 2, 1][self as usize]
     }
 
     /// Whether a delay to one of its requests holds up the whole node.
@@ -73,10 +73,17 @@ impl Verb {
 }
 
 /// A bucket can fail or fill up in one direction alone, so each is judged apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Direction {
     Read,
     Write,
+}
+
+/// Requests of one kind can be compared with each other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Kind {
+    pub direction: Direction,
+    pub is_transfer: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -85,6 +92,8 @@ pub struct Request {
     /// Within a class, the lowest goes first.
     pub rank: u64,
     pub verb: Verb,
+    /// A hash of the key's first segment, by which a bucket divides its keys among its servers.
+    pub prefix: u64,
     /// The body, or the range asked for. Zero if the size is not known.
     pub bytes: usize,
     /// How many keys it lists or deletes.
@@ -92,10 +101,11 @@ pub struct Request {
 }
 
 impl Request {
-    pub(super) fn direction(&self) -> Direction {
-        match self.verb {
-            Verb::Get | Verb::List => Direction::Read,
-            Verb::Put | Verb::Create | Verb::Delete => Direction::Write,
+    pub(super) fn kind(&self) -> Kind {
+        let is_read = matches!(self.verb, Verb::Get | Verb::List);
+        Kind {
+            direction: if is_read { Direction::Read } else { Direction::Write },
+            is_transfer: self.is_transfer(),
         }
     }
 

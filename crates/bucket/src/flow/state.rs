@@ -1,424 +1,203 @@
-//! The scheduler's rules, as plain functions. They are given the time, and never wait or send anything.
+//! What the scheduler learns from each event. These are plain functions: they are given the time, and never
+//! wait or send anything.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use host::Instant;
 
 use super::{
-    Allowance, Class, ClassReport, Limit, Report, Request, SLOWEST, SMALL_BYTES, Verb,
-    limits::{Rate, RetryBudget, Window},
-    queue::{Queue, Waiter},
+    Allowance, Class, ClassReport, Flight, LONGEST_WAIT, Limit, Report, Request, Verb,
+    admission::{Admission, Path, Waiter, Windows},
+    repeats::Repeats,
     request::Direction,
-    timing::Timing,
+    timing::{SLOWEST, Timing},
 };
 use crate::{Counts, Fault};
 
-/// The least and the resting size of each window. The resting ones carry a busy node's log twice over.
-const REQUESTS: (usize, usize) = (8, 64);
-const BYTES: (usize, usize) = (256 << 10, 4 << 20);
-const COMMIT_BYTES: (usize, usize) = (4 << 10, 4 << 20);
 /// A log, or a decision log, takes at most one in this many of the requests that we may send.
-const BATCH_SHARE: f64 = 8.0;
-/// Anything larger is repeated only once it is taken to be lost.
-const LARGEST_HEDGE: usize = 1 << 20;
-/// Bytes a second. We wait for no transfer longer than a link like this would explain.
-const NARROWEST_LINK: f64 = 512e3;
-
-/// Names one attempt.
-#[derive(Clone, Copy)]
-pub struct Sent {
-    pub at: Instant,
-    serial: u64,
-}
-
-/// Why a request wants another attempt.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum RetryReason {
-    Silence,
-    Failure,
-}
-
-/// What has been heard from the bucket in one direction.
-#[derive(Default)]
-struct Responses {
-    /// The latest-sent attempt that has been answered: of all, of those that were not overdue, and of transfers.
-    newest: u64,
-    newest_prompt: u64,
-    newest_transfer: u64,
-    answered_at: Instant,
-    /// When the first request was sent after the last was answered.
-    awaited_since: Option<Instant>,
-    /// When a transfer last ended or was repeated on no evidence, and how many have been since one ended.
-    transferred_at: Instant,
-    transfer_probes: u32,
-}
+const BATCH_SHARE: u32 = 8;
+/// The window of requests all but stops widening when this share of them gets 503.
+const MOST_REFUSED: f64 = 0.125;
+/// A request that lists or deletes more keys than this says little about latency.
+const FEW_KEYS: usize = 128;
 
 #[derive(Default)]
-struct Usage {
-    report: ClassReport,
-    /// In each direction: the requests that have room in the windows, and how many of those are
-    /// transfers. Each direction has the class's reserve to itself, so that reads that hang stop no writes.
-    requests: [usize; 2],
-    transfers: [usize; 2],
-    probed_at: Instant,
-}
-
-struct Limits {
-    requests: Window,
-    bytes: [Window; 2],
-    /// Apart from the uploads, so that a load which crowds itself does not narrow it. Writers keep to it.
-    commit_bytes: Window,
-    connections: usize,
-    classes: [Usage; Class::ALL.len()],
-}
-
-impl Limits {
-    fn bytes_of(&mut self, request: &Request) -> &mut Window {
-        match (request.class, request.direction()) {
-            (Class::Commit, Direction::Write) => &mut self.commit_bytes,
-            (_, direction) => &mut self.bytes[direction as usize],
-        }
-    }
-
-    /// The limit that has no room for a waiter, leaving the rate aside.
-    fn blocking(&self, Waiter { request, needs_slot, .. }: &Waiter) -> Option<Limit> {
-        let (usage, direction) = (&self.classes[request.class as usize], request.direction() as usize);
-        let reserve = request.class.reserve();
-        let connections: usize = self.classes.iter().map(|usage| usage.report.in_flight).sum();
-        // A log's bytes are bounded where they are written, and a class may always have one transfer going.
-        let waits_for_bytes =
-            request.is_transfer() && !request.class.is_urgent() && usage.transfers[direction] > 0;
-        if connections >= self.connections && usage.report.in_flight >= reserve {
-            Some(Limit::Connections)
-        } else if *needs_slot && self.requests.is_full() && usage.requests[direction] >= reserve {
-            Some(Limit::RequestsInFlight)
-        } else if *needs_slot && waits_for_bytes && self.bytes[direction].is_full() {
-            Some([Limit::DownloadBytes, Limit::UploadBytes][direction])
-        } else {
-            None
-        }
-    }
-}
-
 pub struct State {
-    pub(super) queue: Queue,
-    limits: Limits,
-    rate: Rate,
-    alarm: Option<Instant>,
-    budget: RetryBudget,
+    pub admission: Admission,
     pub timing: Timing,
-    responses: [Responses; 2],
-    serials: u64,
-    /// When each PUT that has room in the windows was first sent, by class and serial number.
-    outstanding: BTreeMap<(Class, u64), Instant>,
-    pub hedges: bool,
+    repeats: Repeats,
+    /// The share of recent requests that got 503, by path.
+    refused: [f64; 2],
+    /// When the first request was sent after the last was answered, by direction.
+    awaited_since: [Option<Instant>; 2],
+    pub never_hedges: bool,
     pub counts: Counts,
 }
 
-impl Default for State {
-    fn default() -> Self {
-        let window = |(least, resting)| Window::new(least, resting);
-        let (requests, bytes) = (window(REQUESTS), [BYTES, BYTES].map(window));
-        let limits = Limits {
-            requests,
-            bytes,
-            commit_bytes: window(COMMIT_BYTES),
-            connections: usize::MAX,
-            classes: Default::default(),
-        };
-        let (queue, rate, alarm, budget, timing, responses, serials, outstanding, counts) =
-            Default::default();
-        Self {
-            queue,
-            limits,
-            rate,
-            alarm,
-            budget,
-            timing,
-            responses,
-            serials,
-            outstanding,
-            hedges: true,
-            counts,
-        }
-    }
-}
-
 impl State {
-    pub fn limit_connections(&mut self, most: usize) {
-        self.limits.connections = most;
-    }
-
     /// Takes the next waiter that may go, and counts it as sent.
-    pub(super) fn admit(&mut self, now: Instant) -> Option<(Waiter, Sent)> {
-        if self.queue.heads().count() == 0 || self.rate.wait_until(now).is_some() {
-            return None;
-        }
-        let waiter = self.queue.pop(|waiter| self.limits.blocking(waiter).is_none())?;
-        let (request, direction) = (waiter.request, waiter.request.direction() as usize);
-        let usage = &mut self.limits.classes[request.class as usize];
-        usage.report.in_flight += 1;
-        usage.report.bytes_sent += if request.verb.has_body() { request.bytes as u64 } else { 0 };
-        if waiter.needs_slot {
-            usage.requests[direction] += 1;
-            usage.transfers[direction] += usize::from(request.is_transfer());
-            self.limits.requests.used += 1;
-            self.limits.bytes_of(&request).used += request.bytes;
-        }
-        let Counts { get, list, put, delete, .. } = &mut self.counts;
+    pub(super) fn admit(&mut self, now: Instant) -> Option<(Waiter, Option<Flight>)> {
+        let (waiter, path) = self.admission.pop(now)?;
+        let (request, Counts { get, list, put, delete, .. }) = (waiter.request, &mut self.counts);
         *match request.verb {
             Verb::Get => get,
             Verb::List => list,
             Verb::Put | Verb::Create => put,
             Verb::Delete => delete,
         } += 1;
-        self.rate.send(now);
-        self.responses[direction].awaited_since.get_or_insert(now);
-        self.serials += 1;
-        if waiter.needs_slot && request.verb.has_body() {
-            self.outstanding.insert((request.class, self.serials), now);
-        }
-        Some((waiter, Sent { at: now, serial: self.serials }))
-    }
+        let class = &mut self.admission.classes[request.class as usize];
+        class.in_flight += 1;
+        class.repeated += u64::from(waiter.is_repeat);
+        class.bytes_sent += if request.verb.has_body() { request.bytes as u64 } else { 0 };
+        self.awaited_since[request.kind().direction as usize].get_or_insert(now);
 
-    pub(super) fn disconnect(&mut self, class: Class) {
-        self.limits.classes[class as usize].report.in_flight -= 1;
-    }
-
-    pub(super) fn release_slot(&mut self, request: &Request, sent: Sent, now: Instant) {
-        if request.is_transfer() && request.class == Class::Bulk && request.verb.has_body() {
-            self.timing.note_at_least(request, now - sent.at);
-        }
-        self.outstanding.remove(&(request.class, sent.serial));
-        let (usage, direction) =
-            (&mut self.limits.classes[request.class as usize], request.direction() as usize);
-        usage.requests[direction] -= 1;
-        usage.transfers[direction] -= usize::from(request.is_transfer());
-        self.limits.requests.used -= 1;
-        self.limits.bytes_of(request).used -= request.bytes;
-    }
-
-    /// When to look at the queue again, unless an alarm is set for then or sooner.
-    pub(super) fn set_alarm(&mut self, now: Instant) -> Option<Instant> {
-        let due = self.rate.wait_until(now).filter(|&due| self.alarm.is_none_or(|alarm| due < alarm))?;
-        self.queue.heads().next()?;
-        self.alarm = Some(due);
-        self.alarm
-    }
-
-    pub(super) fn clear_alarm(&mut self, alarm: Instant) {
-        self.alarm.take_if(|set| *set == alarm);
-    }
-
-    /// `request` has the size that the answer turned out to have.
-    pub fn answered(&mut self, request: &Request, sent: Sent, now: Instant) {
-        let (took, direction) = (now - sent.at, request.direction() as usize);
-        let responses = &mut self.responses[direction];
-        (responses.newest, responses.answered_at, responses.awaited_since) =
-            (responses.newest.max(sent.serial), now, None);
-        if took <= self.timing.overdue_after(request) {
-            responses.newest_prompt = responses.newest_prompt.max(sent.serial);
-        }
-        if request.is_transfer() {
-            responses.newest_transfer = responses.newest_transfer.max(sent.serial);
-            (responses.transferred_at, responses.transfer_probes) = (now, 0);
-        }
-        self.budget.earn();
-        self.rate.note(false, now);
-        self.timing.note(request, took, now);
-        self.adapt(request, sent, took);
-    }
-
-    /// A slow transfer shows a crowded link. A slow small request shows a queue, of requests or of bytes:
-    /// we cannot tell which, so both narrow. But the bytes widen twice as fast, so they give way only
-    /// if fewer requests have not helped.
-    fn adapt(&mut self, request: &Request, sent: Sent, took: Duration) {
-        let Self { limits, timing, .. } = self;
-        let is_late = match request.is_transfer() {
-            true => timing.shows_crowding(request, took),
-            false => took > timing.longest_latency(),
-        };
-        // The bar for latency rises with a lasting queue. Heavy writers must not be the ones to raise it.
-        let is_heavy = request.class == Class::Commit && request.bytes > SMALL_BYTES / 4;
-        if !is_late && is_heavy && took > SLOWEST / 3 {
-            return limits.bytes_of(request).narrow(request.bytes / 2);
-        } else if !is_late {
-            // What we hear is a round trip old, so doubling is safe only while there is time to spare for it.
-            let is_close = !request.is_transfer() && took > timing.longest_latency() / 2;
-            limits.requests.widen(usize::from(!is_close || sent.serial.is_multiple_of(8)));
-            let step = request.bytes
-                / if is_close {
-                    8
-                } else if request.is_transfer() {
-                    2
-                } else {
-                    1
-                };
-            return limits.bytes_of(request).widen(step);
-        } else if !request.is_transfer() {
-            limits.requests.narrow(1);
-        }
-        if timing.is_queueing() {
-            limits.bytes_of(request).trim();
-        }
-        limits.bytes_of(request).narrow(request.bytes / 2);
-    }
-
-    /// Only a request's first failure moves a limit, or one sick key would close it for all the others.
-    pub fn failed(&mut self, request: &Request, fault: &Fault, is_first: bool, now: Instant) {
-        if let Fault::Throttled = fault {
-            self.counts.throttled += 1;
-            self.limits.classes[request.class as usize].report.refused += 1;
-        } else {
-            self.counts.failed += 1;
-        }
-        match fault {
-            Fault::Throttled if is_first => self.rate.note(true, now),
-            _ if is_first => self.limits.requests.narrow(1),
-            _ => {}
-        }
-    }
-
-    /// Whether it is overdue although one that was sent later was not. Then it is slow, and the bucket is not.
-    pub fn is_straggler(&self, request: &Request, sent: Sent, now: Instant) -> bool {
-        self.responses[request.direction() as usize].newest_prompt > sent.serial
-            && now - sent.at >= self.timing.overdue_after(request)
-    }
-
-    /// Whether a request may be sent again now, its `last` attempt having failed or being overdue.
-    /// `pending` is how many of its attempts are in flight. If it may, the repeat has been paid for.
-    pub fn may_retry(
-        &mut self,
-        request: &Request,
-        reason: RetryReason,
-        last: Sent,
-        pending: usize,
-        now: Instant,
-    ) -> bool {
-        let is_overtaken = self.responses[request.direction() as usize].newest > last.serial;
-        let is_straggler = self.is_straggler(request, last, now);
-        let is_lost = now - last.at >= self.timing.lost_after(request);
-        let is_worth_hedging = self.is_worth_hedging(request, now);
-        let may = match reason {
-            // The node stands still until an urgent one is through, and a retry adds nothing in flight.
-            RetryReason::Failure if is_overtaken => self.buy(request) || request.class.is_urgent() || is_lost,
-            RetryReason::Failure => self.buy(request) || self.may_probe(request, now),
-            RetryReason::Silence if is_straggler && is_worth_hedging && self.buy(request) => true,
-            RetryReason::Silence if request.is_transfer() => {
-                self.is_transfer_lost(request, last, pending, now)
+        let flight = path.map(|path| {
+            self.admission.hold(&request, path, 1);
+            let (is_suspect, is_timed) = (path == Path::Slow, path == Path::Usual && request.is_transfer());
+            Flight {
+                request,
+                path,
+                is_suspect,
+                is_timed,
+                first_sent: now,
+                last_sent: now,
+                failures: 0,
+                retry_at: None,
             }
-            RetryReason::Silence if is_overtaken => is_lost,
-            RetryReason::Silence => (is_lost || is_worth_hedging) && self.may_probe(request, now),
-        };
-        self.count_retry(request, reason, may)
+        });
+        Some((waiter, flight))
     }
 
-    /// A small request's first hedge goes with a second: whoever waits is late already, and gets the faster of two.
-    pub fn may_hedge_twice(&mut self, request: &Request, now: Instant) -> bool {
-        let may =
-            request.bytes <= 4 * SMALL_BYTES && self.is_worth_hedging(request, now) && self.buy(request);
-        self.count_retry(request, RetryReason::Silence, may)
+    pub(super) fn release(&mut self, flight: &mut Flight, now: Instant) {
+        self.stop_timing(flight, now);
+        self.admission.hold(&flight.request, flight.path, -1);
     }
 
-    fn count_retry(&mut self, request: &Request, reason: RetryReason, is_retried: bool) -> bool {
-        self.limits.classes[request.class as usize].report.repeated += u64::from(is_retried);
-        self.counts.resent += u64::from(is_retried && reason == RetryReason::Silence);
-        is_retried
-    }
-
-    fn buy(&mut self, request: &Request) -> bool {
-        let requests = 1 + request.bytes.min(LARGEST_HEDGE) / (2 * SMALL_BYTES);
-        self.budget.buy(requests, request.class.is_urgent())
-    }
-
-    fn is_worth_hedging(&mut self, request: &Request, now: Instant) -> bool {
-        let is_link_free = self.limits.bytes_of(request).size >= BYTES.1 / 2;
-        let largest = if request.class < Class::Bulk && is_link_free { LARGEST_HEDGE } else { SMALL_BYTES };
-        let is_congested = self.rate.limit(now).is_some() || self.timing.is_queueing();
-        self.hedges && request.bytes <= largest && !is_congested
-    }
-
-    /// We cannot see a transfer move, so we judge it by those that end. If none sent after it has, the link
-    /// may have slowed by any amount. Then the node repeats just one, and waits twice as long for the next.
-    fn is_transfer_lost(&mut self, request: &Request, last: Sent, pending: usize, now: Instant) -> bool {
-        let direction = request.direction() as usize;
-        let responses = &mut self.responses[direction];
-        let all = Request { bytes: self.limits.bytes[direction].used.max(request.bytes), ..*request };
-        // A few transfers that were slow for reasons of their own must not make us wait for minutes.
-        let longest = 4 * SLOWEST + SLOWEST.mul_f64(all.bytes as f64 / NARROWEST_LINK);
-        if responses.newest_transfer > last.serial {
-            let patience = self.timing.lost_after(request) * (1 << pending.saturating_sub(1));
-            return now - last.at >= patience.min(longest);
+    /// On a link so slow that every transfer is repeated or given up, this is the only way to learn the pace.
+    fn stop_timing(&mut self, flight: &mut Flight, now: Instant) {
+        if std::mem::take(&mut flight.is_timed) && flight.path == Path::Usual {
+            self.timing.note_pace(&flight.request, now - flight.first_sent, false);
         }
-        let patience = match request.class.is_urgent() {
-            true => self.timing.lost_after(request),
-            false => self.timing.lost_after(&all).max(3 * self.timing.overdue_after(&all)),
-        };
-        let is_lost = now - responses.transferred_at.max(last.at)
-            >= longest.min(patience * (1 << responses.transfer_probes.min(3)));
-        if is_lost {
-            (responses.transferred_at, responses.transfer_probes) = (now, responses.transfer_probes + 1);
-        }
-        is_lost
     }
 
-    /// While nothing at all is answered there is no evidence, so each class sends one repeat now and
-    /// then to get some. The first that is answered has overtaken all the others.
-    fn may_probe(&mut self, request: &Request, now: Instant) -> bool {
-        let responses = &self.responses[request.direction() as usize];
-        let silence = responses.awaited_since.map_or(Duration::ZERO, |since| now - since);
-        let gap = (silence / 8).min(SLOWEST / 2).max(self.timing.round_trip());
-        let probed_at = &mut self.limits.classes[request.class as usize].probed_at;
-        let may = now - responses.answered_at.max(*probed_at) >= gap;
-        *probed_at = if may { now } else { *probed_at };
+    /// The attempt that was `sent` then has been answered. `request` has the size that the answer turned out to have.
+    pub fn answered(&mut self, flight: &mut Flight, request: &Request, sent: Instant, now: Instant) {
+        let (took, kind) = (now - sent, request.kind());
+        let is_prompt = took <= self.timing.allowed_for(request.bytes);
+        self.repeats.note_answer(request, sent, is_prompt, now);
+        self.awaited_since[kind.direction as usize] = None;
+        if is_prompt {
+            self.admission.slow_prefixes.remove(&request.prefix);
+        }
+        if std::mem::take(&mut flight.is_timed) && kind.is_transfer {
+            self.timing.note_pace(request, took, true);
+        } else if sent == flight.first_sent && !kind.is_transfer && request.keys <= FEW_KEYS {
+            self.timing.note_latency(flight.path, took, now);
+        }
+        // A straggler that has changed paths says nothing about either.
+        if flight.is_suspect == (flight.path == Path::Slow) {
+            self.adapt(flight.path as usize, request, took);
+        }
+    }
+
+    fn adapt(&mut self, path: usize, request: &Request, took: Duration) {
+        let kind = request.kind();
+        let (Windows { requests, bytes }, timing) = (&mut self.admission.windows[path], &self.timing);
+        bytes[kind.direction as usize].adapt(request.bytes as f64, took, timing.allowed_for(request.bytes));
+        // A small window always widens a little, which evens out the shares of the nodes.
+        self.refused[path] *= 15.0 / 16.0;
+        let widening = (1.0 - self.refused[path] / MOST_REFUSED).max(0.25 / requests.size() as f64);
+        // A transfer that is slow has too few bytes a second, which is no reason to send fewer small requests.
+        let allowed = timing.allowed_latency();
+        if took <= allowed || !kind.is_transfer {
+            requests.adapt(if took <= allowed { widening } else { 1.0 }, took, allowed);
+        }
+    }
+
+    /// Only a request's first failure narrows the window, or one sick key would close it for all the others.
+    pub fn failed(&mut self, flight: &mut Flight, fault: &Fault) {
+        let (is_refused, path) = (matches!(fault, Fault::Throttled), flight.path as usize);
+        self.counts.throttled += u64::from(is_refused);
+        self.counts.failed += u64::from(!is_refused);
+        self.admission.classes[flight.request.class as usize].refused += u64::from(is_refused);
+        if flight.failures == 0 {
+            self.admission.windows[path].requests.narrow(1.0);
+            self.refused[path] += (f64::from(is_refused) - self.refused[path]) / 16.0;
+        }
+        (flight.failures, flight.is_timed) = (flight.failures + 1, false);
+    }
+
+    /// Looks at a request that has failed or is overdue, and says whether to send it again now.
+    pub fn review(&mut self, flight: &mut Flight, pending: usize, now: Instant) -> bool {
+        let request = flight.request;
+        if flight.path == Path::Usual
+            && !request.class.is_urgent()
+            && self.repeats.is_straggler(flight, &self.timing, now)
+        {
+            self.admission.hold(&request, Path::Usual, -1);
+            self.admission.hold(&request, Path::Slow, 1);
+            self.admission.slow_prefixes.insert(request.prefix, now);
+            flight.path = Path::Slow;
+        }
+        let may_hedge = self.may_hedge(flight);
+        let may = self.repeats.may_repeat(flight, pending, may_hedge, &self.timing, now);
+        if may {
+            self.counts.resent += u64::from(flight.retry_at.is_none());
+            self.stop_timing(flight, now);
+        }
         may
+    }
+
+    /// A hedge is for a request that a client is waiting for, when the bucket has room to spare.
+    fn may_hedge(&self, Flight { request, path, .. }: &Flight) -> bool {
+        let Windows { requests, bytes } = &self.admission.windows[Path::Usual as usize];
+        let bytes = &bytes[request.kind().direction as usize];
+        let is_throttled = self.refused[Path::Usual as usize] > MOST_REFUSED / 2.0;
+        let has_room = !is_throttled && !requests.is_congested() && !bytes.is_congested();
+        let is_cheap = !request.is_transfer()
+            || request.class < Class::Bulk && request.bytes <= bytes.size().min(4 << 20) / 4;
+        !self.never_hedges && *path == Path::Usual && has_room && is_cheap
     }
 
     /// How long a stream of batches should leave between two of them.
     pub fn batch_gap(&self, now: Instant) -> Duration {
-        let each_by_window = self.timing.latency().as_secs_f64() / self.limits.requests.size as f64;
-        let each = self.rate.limit(now).map_or(0.0, f64::recip).max(each_by_window);
-        // Votes cannot wait for ever, so the share has a cap. Joining our own queue would only lengthen it.
-        let share = Duration::from_secs_f64(each * BATCH_SHARE).min(SLOWEST / 4);
-        let queued = Duration::from_secs_f64(each * 2.0 * self.queue.writes(Class::Commit) as f64);
-        // When the bucket slows suddenly, the age of what is in flight says so long before any answer does.
-        let age = self.oldest_put(Class::Commit, now);
-        (share + queued).max(age.saturating_sub(2 * self.timing.round_trip()).min(SLOWEST) / 2)
+        let requests = &self.admission.windows[Path::Usual as usize].requests;
+        let share = self.timing.means[Path::Usual as usize] * BATCH_SHARE * u32::from(requests.has_narrowed)
+            / requests.size() as u32;
+        // When the bucket slows suddenly, its silence says so long before any answer does.
+        let silence =
+            self.awaited_since[Direction::Write as usize].map_or(Duration::ZERO, |since| now - since);
+        let silence = silence.saturating_sub(2 * self.timing.round_trip);
+        // Votes cannot wait for ever, so both have caps.
+        share.min(SLOWEST / 4).max(silence.min(SLOWEST) / 2)
     }
 
-    fn oldest_put(&self, class: Class, now: Instant) -> Duration {
-        let oldest = self.outstanding.range((class, 0)..=(class, u64::MAX)).next();
-        oldest.map_or(Duration::ZERO, |(_, &sent_at)| now - sent_at)
+    /// `log_lag` is the age of the log's oldest write. If that is long, the window has yet to hear that it is too wide.
+    pub fn allowance(&self, log_lag: Duration) -> Allowance {
+        let window = &self.admission.windows[Path::Usual as usize].bytes[Direction::Write as usize];
+        let is_lagging = log_lag > (2 * self.timing.allowed_for(0)).min(LONGEST_WAIT);
+        let upload_bytes = if is_lagging { window.least() } else { window.size() };
+        Allowance { upload_bytes, prompt_bytes: self.timing.uploaded_in(SLOWEST / 5) }
     }
 
-    pub fn allowance(&self, now: Instant) -> Allowance {
-        let (commit_bytes, upload_bytes) =
-            (self.limits.commit_bytes.size, self.limits.bytes[Direction::Write as usize].size);
-        let longest_lag = self.timing.longest_latency();
-        let is_behind = self.oldest_put(Class::Bulk, now) > longest_lag;
-        let prompt_bytes = SMALL_BYTES.max(if is_behind { 0 } else { self.timing.prompt_bytes() });
-        Allowance { commit_bytes, upload_bytes, prompt_bytes, longest_lag }
+    pub fn silence(&self, now: Instant) -> f64 {
+        let explained = (4 * self.timing.round_trip).max(3 * self.timing.means[Path::Usual as usize]);
+        let since = self.awaited_since.iter().flatten().min().copied().unwrap_or(now);
+        (now - since).div_duration_f64(explained.clamp(SLOWEST / 2, LONGEST_WAIT))
     }
 
-    /// How long we have gone without an answer in either direction, since asking for one.
-    pub fn silence(&self, now: Instant) -> Duration {
-        let since = self.responses.iter().filter_map(|responses| responses.awaited_since).min();
-        since.map_or(Duration::ZERO, |since| now - since)
-    }
-
-    pub fn report(&mut self, now: Instant) -> Report {
-        let Self { queue, limits, rate, .. } = self;
-        let class = |class| ClassReport { queued: queue.len(class), ..limits.classes[class as usize].report };
-        let classes = Class::ALL.map(|it| (it, class(it))).into();
-        let [download, upload] = limits.bytes.each_ref().map(|window| Some(window.size));
-        let connections = Some(limits.connections).filter(|&most| most < usize::MAX);
-        let rate = rate.limit(now).map(|it| it as usize);
-        let values =
-            [rate, Some(limits.requests.size), download, upload, Some(limits.commit_bytes.size), connections];
-        let binding = queue.heads().find_map(|it| limits.blocking(it)).or(rate.and(Some(Limit::RequestRate)));
-        // Writers wait for this one outside the queue, so it binds as soon as it has had to narrow.
-        let is_narrow = limits.commit_bytes.size < COMMIT_BYTES.1.min(4 * limits.commit_bytes.used);
-        let binding = is_narrow.then_some(Limit::CommitBytes).or(binding);
-        Report { classes, limits: Limit::ALL.into_iter().zip(values).collect(), binding }
+    pub fn report(&self) -> Report {
+        let admission = &self.admission;
+        let class = |it| (it, ClassReport { queued: admission.queued(it), ..admission.classes[it as usize] });
+        let Windows { requests, bytes: [download, upload] } = &admission.windows[Path::Usual as usize];
+        let limits = vec![
+            (Limit::RequestsInFlight, Some(requests.size())),
+            (Limit::DownloadBytes, Some(download.size())),
+            (Limit::UploadBytes, Some(upload.size())),
+            (Limit::Connections, admission.most_connections),
+        ];
+        // Writers wait for the window of uploads outside our queue, so it binds whenever it is congested.
+        let binding = admission.binding().or(upload.is_congested().then_some(Limit::UploadBytes));
+        Report { classes: Class::ALL.map(class).into(), limits, binding }
     }
 }

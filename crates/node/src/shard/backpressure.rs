@@ -4,12 +4,13 @@
 //! fills with changes that await a snapshot or a segment. So a slow bucket slows the writers down,
 //! and nothing piles up behind it.
 //!
-//! Whoever causes the pressure waits first. Large writes have a queue of their own, which closes
-//! sooner, so a load never makes a payment wait. Within a queue, databases take turns by the bytes
-//! that they write. A write is refused after a wait in proportion to its size: a payment's client
-//! would rather hear soon, and a loader would rather be slowed than failed.
+//! Whoever causes the pressure waits first. The larger a write is, the sooner memory counts as full for it.
+//! Writes that bypass the log have a queue of their own, and within a queue databases take turns by the
+//! bytes that they write. So a load never makes a payment wait for long. A write is refused after a wait in
+//! proportion to its size: a payment's client would rather hear soon, and a loader would rather be slowed.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     sync::{
         Arc, Weak,
@@ -18,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Allowance, Bucket};
+use bucket::Bucket;
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use protocol::{Log, ShardId};
@@ -37,10 +38,8 @@ const PATIENT_BYTES: f64 = 500.0;
 /// A writer that has been let in counts as written until it has run, or has had this long and as long
 /// again for each megabyte. A slow statement must not keep the others out.
 const PROMISE_TERM: Duration = Duration::from_millis(100);
-/// A payment sends less than this.
-const LIGHT_BYTES: usize = 2 << 10;
-/// However slow the bucket is, a few payments are let in, so that a node serves slowly and does not stop.
-const LEAST_WINDOW: usize = 4 * LIGHT_BYTES;
+/// A write of this size is half way between a payment and a load.
+const MIDDLING_BYTES: f64 = 8192.0;
 const SERVE_EVERY: Duration = Duration::from_millis(5);
 
 /// The way that a write takes to the bucket.
@@ -98,18 +97,18 @@ impl Drop for Waiter<'_> {
 }
 
 impl Queue {
-    /// Lets in as many as there is `room` for. The last may be of any size.
-    fn serve(&mut self, room: usize, now: Instant) {
+    /// Lets in, in turn, each waiter for whose size there is `room`. The last may overfill it by any amount.
+    fn serve(&mut self, room: impl Fn(usize) -> usize, now: Instant) {
         self.promised.retain(|(promise, _, lapses)| promise.strong_count() > 0 && now < *lapses);
-        let mut promised: usize = self.promised.iter().map(|(_, bytes, _)| bytes).sum();
-        while let Some(first) = self.waiters.first_entry()
-            && promised < room
-        {
-            let (((end, _), (bytes, admit)), promise) = (first.remove_entry(), Arc::new(()));
-            let lapses = now + PROMISE_TERM.mul_f64(1.0 + bytes as f64 / 1e6);
+        let promised: Cell<usize> = Cell::new(self.promised.iter().map(|(_, bytes, _)| bytes).sum());
+        let has_room = |_: &_, (bytes, _): &mut (usize, _)| promised.get() < room(*bytes);
+        let waiters = (promised.get() < room(0)).then(|| self.waiters.extract_if(.., has_room));
+        for ((end, _), (bytes, admit)) in waiters.into_iter().flatten() {
+            let (promise, lapses) = (Arc::new(()), now + PROMISE_TERM.mul_f64(1.0 + bytes as f64 / 1e6));
             self.promised.push((Arc::downgrade(&promise), bytes, lapses));
             if admit.send(Admitted { _promise: Some(promise) }).is_ok() {
-                (promised, self.served) = (promised + bytes, end);
+                promised.set(promised.get() + bytes);
+                self.served = self.served.max(end);
             }
         }
         if self.waiters.is_empty() {
@@ -128,8 +127,8 @@ pub struct Backpressure {
     snapshotter: Arc<Snapshotter>,
     queues: [Mutex<Queue>; 2],
     waiting: [AtomicUsize; 2],
-    /// What the scheduler allows each route, copied here so that writers need not take its lock.
-    windows: [AtomicUsize; 2],
+    /// What the scheduler allows, copied here so that writers need not take its lock.
+    window: AtomicUsize,
     joined: Notify,
 }
 
@@ -144,7 +143,7 @@ impl Backpressure {
             snapshotter: snapshotter.clone(),
             queues: Default::default(),
             waiting: Default::default(),
-            windows: Default::default(),
+            window: Default::default(),
             joined: Notify::default(),
         })
     }
@@ -157,30 +156,20 @@ impl Backpressure {
     pub async fn admit_write(&self, shard: &Shard, bytes: usize) -> Result<Admitted, Cause> {
         let route = if self.shared.pages.should_stage(bytes) { Route::Staged } else { Route::Log };
         match route {
-            Route::Log if self.is_open(route) || self.may_pass_heavier_writers(bytes) => {
-                Ok(Admitted::default())
-            }
+            Route::Log if self.is_open(route, bytes) => Ok(Admitted::default()),
             _ => Box::pin(self.queue_write(route, shard, bytes)).await,
         }
     }
 
     /// Whether a write that turned out to be large should be dropped, to wait its turn and run again.
     pub fn must_queue_again(&self, expected_bytes: usize, bytes: usize) -> bool {
-        self.shared.pages.should_stage(bytes) && bytes / 4 > expected_bytes && !self.is_open(Route::Staged)
+        self.shared.pages.should_stage(bytes)
+            && bytes / 4 > expected_bytes
+            && !self.is_open(Route::Staged, bytes)
     }
 
-    /// Heavy writers can fill the memory for segments while one waits for the link. A payment adds next to
-    /// nothing to that, so it has as much again to itself.
-    fn may_pass_heavier_writers(&self, bytes: usize) -> bool {
-        let (budget, window) = (&self.shared.budget, &self.windows[Route::Log as usize]);
-        bytes <= LIGHT_BYTES
-            && (budget.compaction..2 * budget.most_uncompacted).contains(&self.log.uncompacted_bytes())
-            && self.snapshotter.backlog.dirty_bytes() <= budget.dirty
-            && self.log.pending_bytes() < window.load(Relaxed)
-    }
-
-    fn is_open(&self, route: Route) -> bool {
-        self.waiting[route as usize].load(Relaxed) == 0 && self.room(route) > 0
+    fn is_open(&self, route: Route, bytes: usize) -> bool {
+        self.waiting[route as usize].load(Relaxed) == 0 && self.room(route)(bytes) > 0
     }
 
     async fn queue_write(&self, route: Route, shard: &Shard, bytes: usize) -> Result<Admitted, Cause> {
@@ -196,30 +185,33 @@ impl Backpressure {
         self.health.check().map(|()| admitted)
     }
 
-    /// How many more bytes may be written.
-    fn room(&self, route: Route) -> usize {
+    /// How many more bytes may be written, by writes of each size.
+    fn room(&self, route: Route) -> impl Fn(usize) -> usize + use<> {
         let (budget, backlog) = (&self.shared.budget, &self.snapshotter.backlog);
-        let window = self.windows[route as usize].load(Relaxed) as f64;
-        // From 0 where snapshots or segments are hurried, to 1 where nothing more may be written.
+        // Fullness runs from 0, where snapshots or segments are hurried, to 1, where nothing may be written.
         let fullness = |bytes: usize, hurried, most: usize| {
             bytes.saturating_sub(hurried) as f64 / (most - hurried) as f64
         };
-        let (limit, used) = match route {
+        let dirty = |excused| {
+            fullness(backlog.dirty_bytes().saturating_sub(excused), budget.dirty, budget.most_dirty)
+        };
+        let window = self.window.load(Relaxed) as f64;
+        let (window, fullness, used) = match route {
             Route::Log => {
                 // Loads are held back by the other queue, so all that they have dirtied counts for little here.
                 let excused = backlog.loaded_bytes().saturating_sub((budget.most_dirty - budget.dirty) / 2);
-                let dirty =
-                    fullness(backlog.dirty_bytes().saturating_sub(excused), budget.dirty, budget.most_dirty);
                 let uncompacted =
                     fullness(self.log.uncompacted_bytes(), budget.compaction, budget.most_uncompacted);
-                (window * (1.0 - dirty.max(uncompacted)), self.log.pending_bytes())
+                (window, dirty(excused).max(uncompacted), self.log.pending_bytes())
             }
-            Route::Staged => {
-                let dirty = fullness(backlog.dirty_bytes(), budget.dirty, budget.most_dirty);
-                (window * (1.0 - 1.5 * dirty), self.health.staging_bytes.load(Relaxed))
-            }
+            // Twice the window, so that the next upload is ready when one ends.
+            Route::Staged => (2.0 * window, dirty(0), self.health.staging_bytes.load(Relaxed)),
         };
-        (limit as usize).saturating_sub(used)
+        move |bytes| {
+            // The largest writes stop at two thirds, which leaves the last third of the memory to small ones.
+            let weight = 1.0 + 0.5 * bytes as f64 / (bytes as f64 + MIDDLING_BYTES);
+            ((window * (1.0 - weight * fullness)) as usize).saturating_sub(used)
+        }
     }
 
     fn serve_queue(&self, route: Route) {
@@ -231,13 +223,7 @@ impl Backpressure {
 
     pub async fn serve_writers(self: Arc<Self>) {
         loop {
-            let Allowance { commit_bytes, upload_bytes, longest_lag, .. } = self.bucket.allowance();
-            let logged = if self.log.lag() > longest_lag { 0 } else { commit_bytes }.max(LEAST_WINDOW);
-            // Twice the window, so that the next upload is ready when one ends.
-            self.windows
-                .iter()
-                .zip([logged, 2 * upload_bytes])
-                .for_each(|(it, bytes)| it.store(bytes, Relaxed));
+            self.window.store(self.bucket.allowance(self.log.lag()).upload_bytes, Relaxed);
             [Route::Log, Route::Staged].into_iter().for_each(|route| self.serve_queue(route));
             match self.waiting() {
                 0 => drop(self.host.timeout(PROMISE_TERM / 2, self.joined.notified()).await),
@@ -257,12 +243,12 @@ mod tests {
         let [busy, quiet] = ["busy", "quiet"].map(|name| ShardId(name.into()));
         let mut busy: Vec<_> = (0..10).map(|_| Waiter::join(&queue, &busy, 1000)).collect();
         let mut quiet = Waiter::join(&queue, &quiet, 1500);
-        queue.lock().serve(2000, now);
+        queue.lock().serve(|_| 2000, now);
         let _running = [busy[0].admitted.try_recv().unwrap(), quiet.admitted.try_recv().unwrap()];
-        queue.lock().serve(2000, now);
+        queue.lock().serve(|_| 2000, now);
         assert!(busy[1].admitted.try_recv().is_err(), "those who are running count as written");
 
-        queue.lock().serve(2000, now + 2 * PROMISE_TERM);
+        queue.lock().serve(|_| 2000, now + 2 * PROMISE_TERM);
         assert_eq!(busy[1..].iter_mut().filter_map(|it| it.admitted.try_recv().ok()).count(), 2);
     }
 
@@ -273,11 +259,11 @@ mod tests {
             let [ours, other] = ["ours", "other"].map(|name| ShardId(name.into()));
             let earlier = Waiter::join(&queue, &ours, 1000);
             let mut theirs = Waiter::join(&queue, &other, 1500);
-            queue.lock().serve(usize::from(was_let_in), now);
+            queue.lock().serve(|_| usize::from(was_let_in), now);
             drop(earlier);
 
             let mut later = Waiter::join(&queue, &ours, 1000);
-            queue.lock().serve(1, now);
+            queue.lock().serve(|_| 1, now);
             let served = [&mut later, &mut theirs].map(|it| it.admitted.try_recv().is_ok());
             assert_eq!(served, [!was_let_in, was_let_in]);
         }

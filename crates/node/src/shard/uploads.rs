@@ -97,7 +97,8 @@ impl Uploads {
     pub fn would_vote_late(&self, tip: &Tip<Image>, change: Option<&Change>) -> bool {
         let own = change.map(|change| change.delta.len()).filter(|&it| self.shared.pages.should_stage(it));
         let queued = || self.health.staging_bytes.load(Relaxed) + own.unwrap_or(0);
-        (own.is_some() || tip.deferred().is_some()) && queued() > self.bucket.allowance().prompt_bytes
+        (own.is_some() || tip.deferred().is_some())
+            && queued() > self.bucket.allowance(self.log.lag()).prompt_bytes
     }
 
     /// Returns once a prepare of `change` would wait for no upload. The lock keeps new ones from joining.

@@ -45,10 +45,6 @@ macro_rules! stories {
 pub const KNOWN_TO_FAIL: &[&str] = &[
     "storm_of_lasting_faults",
     "every_nodes_bucket_is_slow",
-    // Retries of transfers.
-    "an_upload_is_lost_after_a_stall",
-    "a_download_is_lost_after_a_stall",
-    "the_bucket_blips_under_large_writers",
     // Roles.
     "the_owner_of_the_roles_is_paused",
 ];

@@ -1,0 +1,156 @@
+//! When a request may be sent again.
+//!
+//! A *retry* follows an attempt that failed. A *hedge* is sent beside an attempt that is overdue, and is paid
+//! for out of a budget that only answers refill. A request that has been silent for long, while later ones
+//! were answered, is *lost*, and is repeated for nothing. While no request is answered, each class sends one
+//! *probe* now and then. The first probe that is answered shows that all the others were lost.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use host::Instant;
+
+use super::{
+    Class, LONGEST_WAIT, Request,
+    admission::Path,
+    request::{Kind, SMALL_BYTES},
+    timing::{SLOWEST, Timing},
+};
+
+/// An answer earns one credit, so repeats add at most a fifth to the traffic, after a burst of 32.
+const PRICE: usize = 5;
+const MOST_DEBT: usize = 32 * PRICE;
+
+/// A request from its first attempt until its answer.
+pub struct Flight {
+    pub request: Request,
+    pub(super) path: Path,
+    /// Whether the request was first sent on the slow path.
+    pub(super) is_suspect: bool,
+    /// Whether it can still tell us the pace of the link. A transfer that has been repeated cannot (Karn's rule).
+    pub(super) is_timed: bool,
+    pub(super) first_sent: Instant,
+    pub last_sent: Instant,
+    pub failures: u32,
+    /// When to retry, if an attempt has failed since the last was sent.
+    pub retry_at: Option<Instant>,
+}
+
+const SIZES: usize = 12;
+
+/// Small requests are all of size 0. Transfers are numbered by the power of two, from 8 KiB up.
+fn size_class(request: &Request) -> usize {
+    if request.is_transfer() { ((request.bytes >> 12).ilog2() as usize).min(SIZES - 1) } else { 0 }
+}
+
+/// What we have heard about requests of one size and direction.
+#[derive(Clone, Copy, Default)]
+struct Evidence {
+    /// When the newest of the attempts that have been answered was sent, and when the last answer came.
+    newest_sent: Instant,
+    answered_at: Instant,
+    /// The same, of those that were answered in the time allowed.
+    newest_prompt: Instant,
+    prompt_at: Instant,
+}
+
+#[derive(Default)]
+pub struct Repeats {
+    /// By direction, and then by [size](size_class). An answer counts for every size up to twice its own.
+    evidence: [[Evidence; SIZES]; 2],
+    /// By direction: the probes that transfers have sent since one was answered promptly.
+    probes: [u32; 2],
+    /// When each class may send its next probe.
+    probe_due: BTreeMap<(Class, Kind), Instant>,
+    debt: usize,
+}
+
+impl Repeats {
+    pub fn note_answer(&mut self, request: &Request, sent: Instant, is_prompt: bool, now: Instant) {
+        let (direction, is_transfer) = (request.kind().direction as usize, request.is_transfer());
+        for evidence in
+            self.evidence[direction].iter_mut().take(size_class(request) + 1 + usize::from(is_transfer))
+        {
+            (evidence.newest_sent, evidence.answered_at) = (evidence.newest_sent.max(sent), now);
+            if is_prompt {
+                (evidence.newest_prompt, evidence.prompt_at) = (evidence.newest_prompt.max(sent), now);
+            }
+        }
+        self.probes[direction] *= u32::from(!(is_prompt && is_transfer));
+        self.debt = self.debt.saturating_sub(1);
+    }
+
+    /// The evidence from all requests, and from those of this one's size. A small request overtakes a
+    /// large one on any link, so that says little about the large one.
+    fn evidence(&self, request: &Request) -> (Evidence, Evidence) {
+        let evidence = &self.evidence[request.kind().direction as usize];
+        (evidence[0], evidence[size_class(request)])
+    }
+
+    /// Whether a request has had twice its time, although a later one was answered promptly. Then it is slow
+    /// for a reason of its own. The bar is not the round trip, which a slow sixth of the keys would raise.
+    pub fn is_straggler(&self, flight: &Flight, timing: &Timing, now: Instant) -> bool {
+        let ((any, alike), age) = (self.evidence(&flight.request), now - flight.first_sent);
+        alike.newest_prompt > flight.first_sent && age > 2 * timing.allowed_for(flight.request.bytes)
+            || any.newest_prompt > flight.first_sent && age > 3 * LONGEST_WAIT
+    }
+
+    /// Whether a request that has failed or is overdue may be sent again now. If so, the repeat has been paid
+    /// for. `pending` is the number of its attempts that are in flight.
+    pub fn may_repeat(
+        &mut self,
+        flight: &Flight,
+        pending: usize,
+        may_hedge: bool,
+        timing: &Timing,
+        now: Instant,
+    ) -> bool {
+        let (request, (any, alike)) = (&flight.request, self.evidence(&flight.request));
+        let lost_after = timing.lost_after(request, flight.path);
+        let (is_lost, is_overtaken) =
+            (now - flight.last_sent >= lost_after, any.newest_sent > flight.last_sent);
+        // Probes get rarer as the silence lasts, but an outage must not outlive its cause by much.
+        let gap =
+            ((now - any.answered_at.max(flight.first_sent)) / 8).min(SLOWEST / 2).max(timing.round_trip);
+        let is_silent = now - any.answered_at >= gap;
+        // If a hedge is slow too, its server probably is, and only an urgent request tries once more.
+        let most_hedged = if request.class.is_urgent() { 3 } else { 2 };
+
+        if flight.retry_at.is_some() {
+            // A retry stays in its slot, so while others are answered the windows are enough to pace it.
+            is_overtaken || self.buy(request) || is_silent && self.may_probe(request, gap, now)
+        } else if may_hedge && pending < most_hedged && any.prompt_at > flight.last_sent && self.buy(request)
+        {
+            true
+        } else if !request.is_transfer() {
+            is_lost && is_overtaken
+                || (is_lost || may_hedge) && is_silent && self.may_probe(request, gap, now)
+        } else if alike.newest_prompt > flight.last_sent {
+            is_lost
+        } else {
+            // We cannot see a transfer move, and on a narrow link each copy slows the rest. So these probes back off.
+            let is_passed_over =
+                alike.newest_sent > flight.last_sent || now - alike.answered_at >= lost_after;
+            let direction = request.kind().direction as usize;
+            let gap = LONGEST_WAIT * (1 << self.probes[direction].min(2));
+            let may = is_lost && is_passed_over && self.may_probe(request, gap, now);
+            self.probes[direction] += u32::from(may);
+            may
+        }
+    }
+
+    /// The second half of the budget is kept for urgent requests.
+    fn buy(&mut self, request: &Request) -> bool {
+        let debt = self.debt + PRICE * (1 + request.bytes / (2 * SMALL_BYTES)).min(8);
+        let may = debt <= if request.class.is_urgent() { MOST_DEBT } else { MOST_DEBT / 2 };
+        self.debt = if may { debt } else { self.debt };
+        may
+    }
+
+    /// If a probe is sent now, the next of its class waits for `gap`.
+    fn may_probe(&mut self, request: &Request, gap: Duration, now: Instant) -> bool {
+        let due = self.probe_due.entry((request.class, request.kind())).or_default();
+        let may = now >= *due;
+        *due = if may { now + gap } else { *due };
+        may
+    }
+}
