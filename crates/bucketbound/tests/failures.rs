@@ -30,9 +30,15 @@ const LEASE_TERM: Duration = Duration::from_secs(15);
 
 /// Three nodes under load. If the test fails, their logs stay behind.
 async fn cluster() -> Result<Rig> {
+    cluster_of(3, 9, 40).await
+}
+
+async fn cluster_of(nodes: usize, databases: u32, clients: usize) -> Result<Rig> {
     let dir = tempfile::Builder::new().prefix("bucketbound-failures-").tempdir()?.keep();
     println!("logs are in {}", dir.display());
-    let rig = Rig::start(options(&dir, 3, &["--collect-eagerly"]), chaos::shape(3, 9, 40), 1).await?;
+    let rig =
+        Rig::start(options(&dir, nodes, &["--collect-eagerly"]), chaos::shape(nodes, databases, clients), 1)
+            .await?;
     sleep(3 * SECOND).await;
     Ok(rig)
 }
@@ -92,6 +98,71 @@ async fn a_dead_owners_databases_serve_again_within_30_seconds() -> Result<()> {
     rig.await_service().await;
     assert!(rig.workload.now() - killed_at <= 30 * SECOND);
     conclude(rig, |_| {}).await
+}
+
+/// A partial failure lasts for longer than a database may be out, so service must come back in spite of it.
+const FAULT_LASTS: Duration = Duration::from_secs(26);
+const LONGEST_OUTAGE: Duration = Duration::from_secs(20);
+
+/// Each database served through each healthy node, and so did payments, without waiting for the fault to end.
+fn assert_served_throughout(history: &History, healthy: impl Iterator<Item = usize>) {
+    let longest =
+        |outages: Vec<lab::history::Outage>| outages.iter().map(|it| it.length()).max().unwrap_or_default();
+    let through = |node| longest(outages(history.transactions.iter().filter(|it| it.node == node), SECOND));
+    let outage = healthy.map(through).max().expect("some nodes are healthy");
+    let is_payment = |it: &&Transaction| it.outcome == Outcome::Committed && it.databases().len() > 1;
+    let paid = history.transactions.iter().filter(is_payment).filter(|it| it.databases()[0] == 0);
+    let paid_at =
+        BTreeSet::from_iter(paid.map(|it| it.end).chain(history.transactions.last().map(|it| it.start)));
+    let unpaid = paid_at.iter().zip(paid_at.iter().skip(1)).map(|(last, next)| *next - *last).max();
+    println!("the longest outage was {outage:.1?}, and for the busiest database's payments {unpaid:.1?}");
+    assert!(outage <= LONGEST_OUTAGE && unpaid.is_some_and(|unpaid| unpaid <= LONGEST_OUTAGE));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_owner_whose_bucket_is_slow_is_replaced() -> Result<()> {
+    let rig = cluster().await?;
+    let (owner, _) = busiest_owner(&rig).await?;
+    rig.cluster.set_faults(Some(owner), Faults { delay: SECOND * 7 / 2, ..Faults::default() }).await?;
+    sleep(FAULT_LASTS).await;
+    assert!(!rig.owners().await?.contains(&Some(owner)));
+    rig.cluster.clear_faults().await?;
+    conclude(rig, |history| assert_served_throughout(history, (0..3).filter(|&node| node != owner))).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_owner_whose_uploads_fail_is_replaced() -> Result<()> {
+    let rig = cluster().await?;
+    let (owner, _) = busiest_owner(&rig).await?;
+    let mut client = connect(&rig.cluster, (owner + 1) % 3).await?;
+    insist(&mut client, "CREATE TABLE d0.blobs (body TEXT)").await?;
+    let lost = Faults { outage: Some(Outage::Reset), ..Faults::default() };
+    rig.cluster.set_faults_on(owner, "/pages/", lost).await?;
+    let load = async {
+        while client.query("INSERT INTO d0.blobs VALUES (repeat('x', 500000))").await.is_err() {
+            sleep(SECOND / 10).await;
+        }
+    };
+    tokio::join!(timeout(LONGEST_OUTAGE, load), sleep(FAULT_LASTS)).0?;
+    rig.cluster.clear_faults().await?;
+    conclude(rig, |history| assert_served_throughout(history, (0..3).filter(|&node| node != owner))).await
+}
+
+/// The nodes are restarted one by one first, so that their heartbeats and listings are out of step.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_larger_side_of_a_split_serves_every_database() -> Result<()> {
+    let rig = cluster_of(9, 18, 20).await?;
+    for node in rig.nodes() {
+        rig.kill(node).await;
+        rig.revive(node, Cache::Empty).await?;
+    }
+    rig.await_service().await;
+    let pairs = rig.nodes().flat_map(|from| rig.nodes().map(move |to| (from, to)));
+    let cuts = Vec::from_iter(pairs.filter(|(from, to)| from % 2 != to % 2));
+    rig.wires.cut(&cuts);
+    sleep(FAULT_LASTS + 6 * SECOND).await;
+    rig.wires.mend(&cuts);
+    conclude(rig, |history| assert_served_throughout(history, (0..9).step_by(2))).await
 }
 
 /// It goes on answering pings, so only its expired heartbeat can end the calls that wait for it.

@@ -13,6 +13,9 @@ pub struct Faults {
     pub slow: f64,
     #[serde(with = "humantime_serde")]
     pub slow_by: Duration,
+    /// Added to every request.
+    #[serde(with = "humantime_serde")]
+    pub delay: Duration,
     /// Creates that get 409 and store nothing.
     pub conflict: f64,
     /// Requests that get 500. Half of them take effect all the same.
@@ -43,6 +46,7 @@ impl Default for Faults {
         Self {
             slow: 0.0,
             slow_by: Duration::from_secs(1),
+            delay: Duration::ZERO,
             conflict: 0.0,
             error: 0.0,
             throttle: 0.0,
@@ -115,6 +119,7 @@ impl Faults {
         Self {
             slow: slower.slow,
             slow_by: slower.slow_by,
+            delay: self.delay.max(other.delay),
             conflict: self.conflict.max(other.conflict),
             error: self.error.max(other.error),
             throttle: self.throttle.max(other.throttle),
@@ -141,7 +146,7 @@ impl Faults {
             None => (true, Reply::Truth),
         };
         let extra = if happens(self.slow) { self.slow_by } else { Duration::ZERO };
-        let delays = super::Latency::from(Duration::ZERO..extra).draw(random.random());
+        let delays = super::Latency::from(self.delay..self.delay + extra).draw(random.random());
         Fate { delays, takes_effect, reply }
     }
 }
