@@ -48,7 +48,7 @@ impl Setup {
             running,
             shape,
             storm,
-            stagger: Duration::ZERO,
+            stagger: dice.pick(&[Duration::ZERO, secs(4)]),
             bucket_latency: dice.pick(&[
                 Latency::S3,
                 Latency::S3,

@@ -40,7 +40,7 @@ enum Fault {
 }
 
 /// More often those that lead to a takeover.
-const FAULTS: [Fault; 24] = {
+const FAULTS: [Fault; 27] = {
     use Fault::*;
     [
         Strike,
@@ -67,6 +67,9 @@ const FAULTS: [Fault; 24] = {
         ShutDown,
         ShutDown,
         Join,
+        Partial,
+        Partial,
+        Partial,
     ]
 };
 

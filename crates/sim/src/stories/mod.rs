@@ -192,7 +192,7 @@ pub const STORIES: &[Story] = &stories![
 /// Three nodes that collect eagerly, in fair weather.
 fn trio(setup: &mut Setup) {
     let soon = millis(150);
-    setup.running = 3;
+    (setup.running, setup.stagger) = (3, Duration::ZERO);
     setup.shape = Shape {
         nodes: 3,
         databases: 4,
