@@ -29,7 +29,7 @@ pub use latency::Latency;
 pub use memory::MemoryStore;
 pub use rehearsal::Rehearsal;
 pub use s3::S3Store;
-pub use stall::{NARROWEST_LINK, Trial, Unanswered};
+pub use stall::{Likeness, NARROWEST_LINK, Unanswered};
 pub use striped::Striped;
 
 /// The most keys that S3 lists, or deletes, in one request.

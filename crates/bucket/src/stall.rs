@@ -1,7 +1,7 @@
 //! Which requests are going unanswered, and trials to find out whether the fault is this node's.
 //!
-//! A [`Trial`] is a harmless request like one that has stalled: the same read, or a write beside the
-//! same key. Any node can send it, so a peer can find out whether it would do better.
+//! A *trial* is a harmless request like one that has stalled: the same read, or a write beside the same key.
+//! Any node can send one, given the request's [`Likeness`], so a peer can find out whether it would do better.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -19,14 +19,15 @@ use crate::{
 pub const NARROWEST_LINK: f64 = 64e3;
 const LARGEST_TRIAL: usize = 8 << 20;
 
+/// A request without its content.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Trial {
+pub struct Likeness {
     verb: Verb,
     pub key: String,
     bytes: usize,
 }
 
-impl Trial {
+impl Likeness {
     /// The same without its bulk, so that a narrow link does not slow it.
     pub fn small(&self) -> Self {
         Self { bytes: 0, ..self.clone() }
@@ -37,7 +38,7 @@ impl Trial {
 #[derive(Clone)]
 pub struct Unanswered {
     serial: u64,
-    pub trial: Trial,
+    pub request: Likeness,
     sent_at: Instant,
     has_failed: bool,
 }
@@ -72,12 +73,12 @@ impl Bucket {
         if request.class == Class::Background || is_heartbeat {
             return None;
         }
-        let trial = Trial { verb: request.verb, key: key.to_owned(), bytes: request.bytes };
+        let request = Likeness { verb: request.verb, key: key.to_owned(), bytes: request.bytes };
         let Outstanding { requests, serials } = &mut *self.outstanding.lock();
         *serials += 1;
         requests.insert(
             *serials,
-            Unanswered { serial: *serials, trial, sent_at: self.host.now(), has_failed: false },
+            Unanswered { serial: *serials, request, sent_at: self.host.now(), has_failed: false },
         );
         Some(Awaited(self.outstanding.clone(), *serials))
     }
@@ -95,16 +96,17 @@ impl Bucket {
         let requests = &self.outstanding.lock().requests;
         let Some(request) = requests.get(&request.serial) else { return Duration::ZERO };
         // Transfers share a link evenly, so each of the others has moved at most as much as this one.
-        let bytes: usize = requests.values().map(|other| other.trial.bytes.min(request.trial.bytes)).sum();
+        let bytes: usize =
+            requests.values().map(|other| other.request.bytes.min(request.request.bytes)).sum();
         let excused = if request.has_failed { 0.0 } else { bytes as f64 / NARROWEST_LINK };
         (self.host.now() - request.sent_at).saturating_sub(Duration::from_secs_f64(excused))
     }
 
     /// How long a trial takes, unless it fails or outlasts `limit`. It is sent once, and at once: a retry
     /// or a wait in the scheduler would say more about us than about the bucket.
-    pub async fn time(&self, trial: &Trial, limit: Duration) -> Option<Duration> {
-        let (Trial { verb, key, .. }, store) = (trial, &self.store);
-        let (bytes, began) = (trial.bytes.min(LARGEST_TRIAL), self.host.now());
+    pub async fn time(&self, like: &Likeness, limit: Duration) -> Option<Duration> {
+        let (Likeness { verb, key, .. }, store) = (like, &self.store);
+        let (bytes, began) = (like.bytes.min(LARGEST_TRIAL), self.host.now());
         let (scratch, body) = (|| Scratch::beside(self, key), || Bytes::from(vec![0; bytes]));
         let request = async {
             match verb {

@@ -21,8 +21,8 @@ use crate::{
     shared::Context,
 };
 
-/// How long an answer waits for the bucket or a decision: well past the time it takes to force one.
-const ANSWER_DEADLINE: Duration = Duration::from_secs(5);
+/// How long an answer waits for the bucket or a decision. A payment is two writes in a row, and each may take half.
+const ANSWER_DEADLINE: Duration = Duration::from_secs(10);
 
 /// Judges whether the incarnation can work, and bounds every wait for the bucket.
 pub struct Health {
@@ -48,7 +48,7 @@ impl Health {
     pub fn check(&self) -> Result<(), Cause> {
         if self.host.is_stopped() || !self.members.lease_is_running() {
             Err(Cause::Fenced)
-        } else if self.log.lag() > ANSWER_DEADLINE {
+        } else if self.log.lag() > ANSWER_DEADLINE / 2 {
             Err(Cause::BucketSlow)
         } else {
             Ok(())
@@ -91,7 +91,7 @@ impl Health {
             most_bytes = self.staging_bytes.load(Relaxed).max(most_bytes);
             // Giving up puts a load in doubt, so there is ample room for other nodes' share and for retries.
             let longest =
-                4 * ANSWER_DEADLINE + 10 * Duration::from_secs_f64(most_bytes as f64 / NARROWEST_LINK);
+                2 * ANSWER_DEADLINE + 10 * Duration::from_secs_f64(most_bytes as f64 / NARROWEST_LINK);
             match self.within_deadline(&mut uploads).await {
                 Err(Cause::BucketSlow) if self.host.now() - began < longest => {}
                 ended => return ended,

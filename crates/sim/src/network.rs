@@ -108,6 +108,7 @@ impl Wires {
 
     /// Adds this much to every message between a node and its peers, each way.
     pub fn set_lag(&self, node: usize, lag: Duration) {
+        tracing::info!(node, ?lag, "links");
         self.state.lock().lags.insert(node, lag);
     }
 

@@ -45,6 +45,7 @@ fn the_promises_hold_in_a_storm() {
 fn the_promises_hold_in_a_long_storm() {
     for (story, seeds_per_core) in [
         ("storm", 1400),
+        ("storm_of_lasting_faults", 60),
         ("storm_with_chores", 400),
         ("storm_of_delays", 600),
         ("storm_of_aborts", 100),

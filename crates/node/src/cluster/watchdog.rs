@@ -5,6 +5,8 @@
 //! has been slow for a while, it *reports a stall* to a few peers. Each of them tries the same request,
 //! and declares the node gone if it does much better itself.
 //!
+//! Slow links to most of its peers are reported and judged in the same way.
+//!
 //! A node cannot tell its own trouble from the bucket's, which is why it never judges itself. If the
 //! bucket is slow for everyone, or one key is, no peer does better, and the node serves on as well as it can.
 //!
@@ -15,13 +17,13 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Unanswered};
 use futures::{StreamExt, stream};
-use host::Host;
+use host::{Host, Instant};
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Members};
 
 use crate::{
     rpc::{
-        message::{Notice, Stall},
+        message::{Notice, Stall, Trial},
         peers::Peers,
     },
     shared::Context,
@@ -44,8 +46,8 @@ pub struct Watchdog {
     me: IncarnationId,
     members: Arc<Members>,
     peers: Arc<Peers>,
-    /// The stall that we are reporting, or that our last incarnation was replaced for.
-    stall: Mutex<Option<Stall>>,
+    /// The stall that we last reported or were getting over, and when.
+    last_stall: Mutex<Option<(Stall, Instant)>>,
 }
 
 impl Watchdog {
@@ -56,58 +58,78 @@ impl Watchdog {
             me: cx.me,
             members: cx.members.clone(),
             peers: peers.clone(),
-            stall: Mutex::default(),
+            last_stall: Mutex::default(),
         })
     }
 
     /// What our next incarnation must get over before it takes shards.
     pub fn stall(&self) -> Option<Stall> {
-        self.stall.lock().clone()
+        let (stall, at) = self.last_stall.lock().clone()?;
+        (self.host.now() - at < 2 * STALL).then_some(stall)
     }
 
     /// Gets over the stall that we `inherited`, if any, and then watches for the next.
     pub async fn run(self: Arc<Self>, inherited: Option<Stall>) {
         if let Some(stall) = inherited {
-            *self.stall.lock() = Some(stall.clone());
             self.get_over(&stall).await;
-            tracing::info!(key = stall.trial.key, "our requests are prompt again");
-            *self.stall.lock() = None;
+            tracing::info!(trial = %stall.trial, "we are prompt again");
             self.peers.uncordon().await;
         }
+        tokio::join!(biased; self.watch_bucket(), self.watch_links());
+    }
+
+    async fn watch_bucket(&self) {
         loop {
             self.host.sleep(SLOW / 2).await;
             if let Some(suspect) = self.bucket.any_older_than(SLOW) {
-                self.follow(suspect).await;
+                self.follow(Trial::Bucket(suspect.request.small()), Some(&suspect)).await;
             }
         }
     }
 
-    /// Tries requests like `suspect` until they are prompt, and reports the stall if that takes long. It gives
-    /// up in the end, because a key that is slow for everyone must not hide a stall that is ours.
-    async fn follow(&self, suspect: Unanswered) {
-        let (began, small) = (self.host.now(), suspect.trial.small());
-        let trial = async |turn: usize| {
+    async fn watch_links(&self) {
+        loop {
+            self.host.sleep(SLOW).await;
+            if self.time(&Trial::Links, SLOW).await.is_none() {
+                self.follow(Trial::Links, None).await;
+            }
+        }
+    }
+
+    /// How long a trial takes, unless it fails or outlasts `limit`.
+    async fn time(&self, trial: &Trial, limit: Duration) -> Option<Duration> {
+        match trial {
+            Trial::Bucket(request) => self.bucket.time(request, limit).await,
+            // A slow link is pinged all the time anyway.
+            Trial::Links => Some(self.peers.usual_round_trip()).filter(|&took| took <= limit),
+        }
+    }
+
+    /// Repeats a trial until it is prompt, and reports a stall if that takes long. It gives up in the end,
+    /// because a key that is slow for everyone must not hide a stall that is ours.
+    async fn follow(&self, trial: Trial, suspect: Option<&Unanswered>) {
+        let time = async |turn: usize| {
             self.host.sleep(SLOW * turn as u32).await;
-            self.bucket.time(&small, STALL / 2).await.unwrap_or(STALL / 2)
+            self.time(&trial, STALL / 2).await.unwrap_or(STALL / 2)
         };
-        let mut trials = pin!(stream::iter(0..2 * TRIALS).map(trial).buffer_unordered(2 * TRIALS));
-        let mut report_at = began + STALL;
-        while let Some(took) = trials.next().await {
-            let stall = match self.bucket.stalled_for(&suspect) {
-                _ if took > SLOW => Stall { node: self.me, trial: small.clone(), delay: took },
-                // Only its size, or its very key, can be at fault.
-                delay if delay > SLOW => Stall { node: self.me, trial: suspect.trial.clone(), delay },
-                _ => return *self.stall.lock() = None,
+        let mut times = pin!(stream::iter(0..2 * TRIALS).map(time).buffer_unordered(2 * TRIALS));
+        let mut report_at = self.host.now() + STALL;
+        while let Some(took) = times.next().await {
+            let (trial, delay) = match suspect.map(|it| (it, self.bucket.stalled_for(it))) {
+                _ if took > SLOW => (trial.clone(), took),
+                // Requests like it are prompt, so the fault lies with its size or its very key.
+                Some((suspect, delay)) if delay > SLOW => (Trial::Bucket(suspect.request.clone()), delay),
+                _ => return,
             };
             if self.host.now() >= report_at {
                 report_at = self.host.now() + STALL / 4;
-                self.report(stall);
+                self.report(Stall { node: self.me, trial, delay });
             }
         }
     }
 
     fn report(&self, stall: Stall) {
-        tracing::warn!(key = stall.trial.key, delay = ?stall.delay, "bucket requests have stalled");
+        tracing::warn!(trial = %stall.trial, delay = ?stall.delay, "our work has stalled");
         let roster = self.members.roster();
         let can_judge = |node: &_| !roster.is_cordoned(*node) && self.peers.is_connected(*node);
         let judges = Vec::from_iter(roster.live.keys().copied().filter(can_judge));
@@ -115,17 +137,17 @@ impl Watchdog {
         for &judge in judges.iter().cycle().skip(first).take(JUDGES.min(judges.len())) {
             self.peers.tell(judge, Notice::Stalled(Box::new(stall.clone())));
         }
-        *self.stall.lock() = Some(stall);
+        *self.last_stall.lock() = Some((stall, self.host.now()));
     }
 
-    /// Replaces a stalled peer if we are well ourselves, and do much better at the request that it names.
+    /// Replaces a stalled peer if we are well ourselves, and do much better at its trial.
     pub async fn judge(self: Arc<Self>, Stall { node, trial, delay }: Stall) {
         let limit = delay / MARGIN;
         for _ in 0..MARGIN {
             // A trial can miss what ails every node, but then our own requests show it.
             let is_well =
                 self.bucket.any_older_than(SLOW).is_none_or(|it| self.bucket.stalled_for(&it) < limit);
-            if !is_well || self.bucket.time(&trial, limit).await.is_none() {
+            if !is_well || self.time(&trial, limit).await.is_none() {
                 return;
             }
         }
@@ -133,19 +155,21 @@ impl Watchdog {
         let roster = self.members.roster();
         let cordoned = roster.live.values().filter(|member| member.cordoned).count();
         if roster.live.contains_key(&node) && 2 * cordoned <= roster.live.len() {
-            self.members.declare_gone(node, "its bucket requests have stalled, and ours have not");
+            self.members.declare_gone(node, "its work has stalled, and ours has not");
             self.members.announce_gone(node).await;
         }
     }
 
-    /// Returns once the request that stalled has mostly been prompt for a while. On a bucket that is
-    /// slow for everyone, being twice as fast as in the stall has to do.
+    /// Returns once the trial has mostly been prompt for a while. On a bucket that is slow for everyone,
+    /// being twice as fast as in the stall has to do.
     async fn get_over(&self, stall: &Stall) {
         let mut prompt = 0;
         while prompt < TRIALS {
-            let trial = self.bucket.time(&stall.trial, SLOW.max(stall.delay / 2));
-            let (took, ()) = tokio::join!(biased; trial, self.host.sleep(SLOW));
+            *self.last_stall.lock() = Some((stall.clone(), self.host.now()));
+            let time = self.time(&stall.trial, SLOW.max(stall.delay / 2));
+            let (took, ()) = tokio::join!(biased; time, self.host.sleep(SLOW));
             prompt = if took.is_some() { prompt + 1 } else { prompt.saturating_sub(2) };
         }
+        *self.last_stall.lock() = None;
     }
 }

@@ -69,6 +69,8 @@ struct State {
     pinged_at: Option<Instant>,
     /// Since when it has owed us a sign of life.
     awaited_since: Option<Instant>,
+    /// What the last ping took. It is [`HANG_UP_AFTER`] if that was never answered, or there has been none.
+    round_trip: Duration,
     patience: Duration,
     /// See [`Peers::is_rejoining`].
     rejoining_until: Instant,
@@ -100,6 +102,7 @@ impl Link {
             was_heard: false,
             pinged_at: None,
             awaited_since: Some(now),
+            round_trip: HANG_UP_AFTER,
             patience: LEAST_PATIENCE,
             rejoining_until: Instant::default(),
             load: 0,
@@ -131,6 +134,10 @@ impl Link {
 
     pub fn patience(&self) -> Duration {
         self.state.lock().patience
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.state.lock().round_trip
     }
 
     pub fn load(&self) -> u32 {
@@ -220,13 +227,14 @@ impl Link {
         let (is_quiet, is_awaited) = (!mem::take(&mut state.was_heard), !connection.calls.is_empty());
         let is_due = match ping {
             Ping::IfQuiet => is_awaited && is_quiet,
-            Ping::IfAwaited => is_awaited || state.patience > LEAST_PATIENCE,
+            Ping::IfAwaited => is_awaited || state.patience.max(state.round_trip) > LEAST_PATIENCE,
             Ping::Always => true,
         };
         for since in [&mut state.pinged_at, &mut state.awaited_since].into_iter().flatten() {
             *since = now.min(*since + lost_time);
         }
         if state.silent_for(now) > HANG_UP_AFTER {
+            state.round_trip = HANG_UP_AFTER;
             self.hang_up();
         } else if is_due && state.pinged_at.is_none() {
             connection.outbox.send(&Frame::Ping);
@@ -350,7 +358,8 @@ impl Link {
     fn ping_answered(&self, now: Instant, load: u32) {
         let state = &mut *self.state.lock();
         let Some(pinged_at) = state.pinged_at.take() else { return };
-        let patience = ((now - pinged_at) * 2).clamp(state.patience * 3 / 4, state.patience * 2);
+        state.round_trip = now - pinged_at;
+        let patience = (state.round_trip * 2).clamp(state.patience * 3 / 4, state.patience * 2);
         state.patience = patience.clamp(LEAST_PATIENCE, HANG_UP_AFTER.div_f64(SILENT_AFTER_PATIENCES));
         (state.awaited_since, state.load) = (None, load);
     }

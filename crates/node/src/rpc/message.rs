@@ -210,12 +210,26 @@ pub enum Notice {
     Stalled(Box<Stall>),
 }
 
-/// A node's report that requests like `trial` have been taking `delay` for a while.
+/// A node's report that `trial` has been taking `delay` for a while.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stall {
     pub node: IncarnationId,
-    pub trial: bucket::Trial,
+    pub trial: Trial,
     pub delay: Duration,
+}
+
+/// Something that any node can time for itself, to compare with a peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Trial {
+    Bucket(bucket::Likeness),
+    /// A round trip to most of its peers.
+    Links,
+}
+
+impl std::fmt::Display for Trial {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(if let Self::Bucket(request) = self { &request.key } else { "peer links" })
+    }
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.

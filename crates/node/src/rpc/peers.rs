@@ -127,10 +127,20 @@ impl Peers {
 
     /// Our patience with most of the cluster, which a few slow peers cannot lengthen.
     pub fn usual_patience(&self) -> Duration {
-        let mut patiences = Vec::from_iter(self.links.read().values().map(|link| link.patience()));
-        patiences.push(LEAST_PATIENCE);
-        let middle = patiences.len() / 2;
-        *patiences.select_nth_unstable(middle).1
+        self.median(Link::patience).max(LEAST_PATIENCE)
+    }
+
+    /// The round trip to most of the cluster.
+    pub fn usual_round_trip(&self) -> Duration {
+        self.median(Link::round_trip)
+    }
+
+    /// We count as one of the nodes, and take no time.
+    fn median(&self, measure: fn(&Link) -> Duration) -> Duration {
+        let mut times = Vec::from_iter(self.links.read().values().map(|link| measure(link)));
+        times.push(Duration::ZERO);
+        let middle = times.len() / 2;
+        *times.select_nth_unstable(middle).1
     }
 
     /// The calls of a new connection, which are checked for as long as the result is kept.

@@ -3,14 +3,16 @@
 
 use std::{cell::Cell, time::Duration};
 
-use futures::{future::join_all, join, try_join};
+use futures::{FutureExt, future::join_all, join, try_join};
 use lab::{
     bucket::Capacity,
     client::{Connection, Login},
 };
 
 use super::{Step, chains::within, staging::insert};
-use crate::{Cluster, Effect, Halt, Harm, Requests, Setup, liveness::ANSWERED_WITHIN, millis, secs};
+use crate::{
+    Cluster, Effect, Halt, Harm, Requests, Setup, liveness::ANSWERED_WITHIN, millis, partial::Partial, secs,
+};
 
 /// Long enough to show that service comes back in time, and that it stays.
 const FAULT_LASTS: Duration = secs(45);
@@ -74,6 +76,13 @@ async fn impair_an_owner(cluster: &Cluster, effect: Effect) -> Step {
         Ok(())
     };
     cluster.keep_serving(fault).await
+}
+
+/// There is no round trip at which a node neither serves nor is replaced.
+pub async fn one_nodes_links_have_any_latency(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, ..] = cluster.cast()?;
+    cluster.keep_serving(Partial::SlowLinks.inflict(cluster, owner, FAULT_LASTS).map(Ok)).await
 }
 
 /// No successor would do better, so all serve slowly and none is replaced.

@@ -43,7 +43,6 @@ macro_rules! stories {
 
 /// Stories of outages that have not been mended yet. The tests leave them out, and a mend takes its story off.
 pub const KNOWN_TO_FAIL: &[&str] = &[
-    "storm_of_lasting_faults",
     "every_nodes_bucket_is_slow",
     // Roles.
     "the_owner_of_the_roles_is_paused",
@@ -70,6 +69,7 @@ pub const STORIES: &[Story] = &stories![
     gray::one_nodes_bucket_is_slow in gray::prepare,
     gray::one_nodes_bucket_has_any_latency in gray::prepare,
     gray::one_nodes_bucket_slows_gradually in gray::prepare,
+    gray::one_nodes_links_have_any_latency in gray::prepare,
     gray::every_nodes_bucket_is_slow in gray::prepare,
     gray::one_nodes_uploads_fail in gray::prepare,
     gray::one_key_is_slow_for_everyone in gray::prepare,
