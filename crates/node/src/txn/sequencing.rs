@@ -113,7 +113,10 @@ impl Sequencing {
     }
 
     async fn renew_term(self: &Arc<Self>) -> Result<(), Cause> {
-        let mut passed_over = Set::default();
+        // A slow node is content with itself as sequencer. If it went on after its peers had sealed its term,
+        // they would seal the next one too, and no payment through it would ever commit.
+        let sealed = self.term().filter(|&term| self.decisions.is_sealed(term));
+        let mut passed_over = Set::from_iter(sealed.map(|term| term.sequencer));
         for candidate in 1..=CANDIDATES {
             let (now, patience, roster) =
                 (self.host.now(), self.patience_with_sequencer(), self.members.roster());

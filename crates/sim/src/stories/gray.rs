@@ -61,6 +61,11 @@ pub async fn one_nodes_bucket_has_any_latency(cluster: &Cluster) -> Step {
     impair_an_owner(cluster, Effect::Delay(cluster.dice.any_scale(millis(200), secs(20)))).await
 }
 
+/// It is too slow to be sequencer, and not slow enough to be replaced.
+pub async fn one_nodes_bucket_is_a_little_slow(cluster: &Cluster) -> Step {
+    impair_an_owner(cluster, Effect::Delay(millis(200) + cluster.dice.up_to(millis(200)))).await
+}
+
 pub async fn one_nodes_bucket_slows_gradually(cluster: &Cluster) -> Step {
     impair_an_owner(cluster, Effect::Ramp { to: secs(6), over: secs(30) }).await
 }
