@@ -23,7 +23,8 @@ use crate::{
 };
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// How long each node in line has to itself. It goes on after that, and the next one races it.
+/// How long the first in line has to itself. It goes on after that, and the second races it. There is no
+/// third, so a weak bucket never has a log read many times over. If both are stuck, their peers replace them.
 const HEAD_START: Duration = Duration::from_secs(5);
 
 /// Gets a dead node's log recovered, by us or by the node that it hashes to.
@@ -76,10 +77,11 @@ impl Recovery {
         self.requested.lock().contains_key(&dead)
     }
 
-    /// Returns once `node` has had its turn, has gone silent, or the work has been left to us.
-    async fn lose_patience(&self, dead: IncarnationId, node: IncarnationId) {
+    /// Returns once `node` has had its head start, has gone silent, or the work has been left to us.
+    async fn lose_patience(&self, dead: IncarnationId, node: IncarnationId, is_first: bool) {
         let end = self.host.now() + HEAD_START;
-        while self.host.now() < end && !self.peers.is_silent(node) && !self.is_requested(dead) {
+        while (!is_first || self.host.now() < end) && !self.peers.is_silent(node) && !self.is_requested(dead)
+        {
             self.host.sleep(CHECK_EVERY).await;
         }
     }
@@ -101,7 +103,7 @@ impl RecoveryPeers for Recovery {
                     Ok(Ok(_)) => return None,
                     _ => {}
                 },
-                () = self.lose_patience(dead, node) => {}
+                () = self.lose_patience(dead, node, passed_over.is_empty()) => {}
             }
             passed_over.insert(node);
         }
