@@ -94,7 +94,7 @@ impl Backend for Agreeable {
     fn begin(&mut self) -> Self {
         unreachable!()
     }
-    async fn describe(&mut self, _: Routed, _: &Cancel) -> Result<Description, SqlError> {
+    async fn describe(&mut self, _: Routed, _: bool, _: &Cancel) -> Result<Description, SqlError> {
         Ok(Description::new(Vec::new(), None))
     }
     async fn exists(&mut self, _: &str) -> Result<bool, SqlError> {

@@ -66,9 +66,11 @@ pub trait Backend: Send + 'static {
     /// Starts an interactive transaction. Costs nothing until it runs a statement.
     fn begin(&mut self) -> Self::Transaction;
 
+    /// With `early`, the types may be given before anything vouches for them.
     fn describe(
         &mut self,
         statement: Routed,
+        early: bool,
         cancel: &Cancel,
     ) -> impl Future<Output = Result<Description, SqlError>> + Send;
 

@@ -27,6 +27,9 @@ impl Handler for Incarnation {
             Request::Inquire(inquiry) => {
                 Box::pin(async move { plain(Ok(Reply::Report(self.sequencing.sequencer.report(inquiry)))) })
             }
+            Request::Unlisted(txns) => {
+                Box::pin(async move { plain(Ok(Reply::Unlisted(self.sequencing.sequencer.unlisted(txns)))) })
+            }
             Request::Confirm => {
                 Box::pin(async move { plain(self.prover.confirm().await.map(|()| Reply::Done)) })
             }
@@ -99,6 +102,9 @@ impl Incarnation {
         // All but the commonest task are boxed, to keep its future small.
         let result = match task {
             Task::Run(part, goal) => self.local.run_alone(&shard, part, goal, cancel).await,
+            Task::Coordinate(plan) if plan.only_reads() => {
+                Box::pin(self.joint_snapshots.run(&plan, cancel)).await
+            }
             Task::Coordinate(plan) => Box::pin(self.coordinator.coordinate(&plan, cancel)).await,
             // Requests that a cut held up arrive long after their caller left, and nobody would release these locks.
             Task::Lock(_) if cancel.initialized() => Err(Refusal::Canceled),
@@ -108,6 +114,8 @@ impl Incarnation {
             Task::Warm(part) => {
                 Box::pin(self.health.unless_canceled(cancel, self.local.warm(&shard, &part))).await
             }
+            Task::Frontier => self.overlays.frontier(&shard),
+            Task::Pin { pin, cut, gateway } => self.overlays.pin(&shard, pin, cut, gateway),
             Task::Step { part, pin, footing, reveal } => {
                 Box::pin(self.overlays.step(&shard, &part, pin, footing, reveal, cancel)).await
             }

@@ -38,6 +38,7 @@ use crate::{
     shared::{Context, Shared},
     txn::{
         coordinator::Coordinator,
+        joint_snapshot::JointSnapshots,
         local::LocalTransactions,
         overlay::Overlays,
         participant::Participant,
@@ -75,6 +76,7 @@ pub struct Incarnation {
     pub overlays: Arc<Overlays>,
     pub participant: Arc<Participant>,
     pub coordinator: Arc<Coordinator>,
+    pub joint_snapshots: JointSnapshots,
     pub views: Arc<Views>,
 }
 
@@ -139,6 +141,7 @@ impl Incarnation {
         let participant =
             Participant::new(cx, &health, &peers, &turns, &pins, &runner, &backpressure, &uploads, &writer);
         let coordinator = Coordinator::new(cx, &health, &peers, &router, &sequencing);
+        let joint_snapshots = JointSnapshots::new(cx, &peers, &router, &coordinator);
         let views = Views::new(cx, &peers);
         Self {
             shared: shared.clone(),
@@ -169,6 +172,7 @@ impl Incarnation {
             overlays,
             participant,
             coordinator,
+            joint_snapshots,
             views,
         }
     }

@@ -42,4 +42,7 @@ pub use names::{
 pub use ownership::{Acquired, Lease, NotAcquired, Opened, Rights, Snapshots, Takeover};
 pub use recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog};
 pub use tuning::Tuning;
-pub use wal::{Compactor, Durability, Entry, Gate, History, Holding, Log, Rewound, Settlement, Ticket, Tip};
+pub use wal::{
+    Compactor, Cut, Durability, Entry, Frontier, Gate, History, Holding, Log, Rewound, Settlement, Ticket,
+    Tip,
+};

@@ -18,6 +18,7 @@ use super::{
     pending::{Describe, Fetch, Reply},
     portal::{Binding, State},
     prepared::{Prepared, zone},
+    transaction::Status,
 };
 use crate::{
     Backend, Routed, Transaction, UNCOUNTED_BYTES,
@@ -274,9 +275,9 @@ impl<B: Backend> Session<'_, B> {
             && !self.statements.is_unnamed(&prepared)
         {
             // A transaction that has failed can describe nothing, so this goes by what is committed.
-            let failed = self.block.interactive.take();
+            let failed = (self.block.interactive.take(), std::mem::take(&mut self.block.status));
             self.describe_prepared(Some(database.clone()), &prepared, query).await.ok();
-            self.block.interactive = failed;
+            (self.block.interactive, self.block.status) = failed;
         }
     }
 
@@ -297,7 +298,11 @@ impl<B: Backend> Session<'_, B> {
         let describe = pin!(async {
             match &mut self.block.interactive {
                 Some(transaction) => transaction.describe(routed, &self.cancel).await,
-                None => self.backend.describe(routed, &self.cancel).await,
+                None => {
+                    self.backend
+                        .describe(routed, matches!(self.block.status, Status::Open), &self.cancel)
+                        .await
+                }
             }
         });
         self.watch.limit(time_limit, &self.cancel, describe).await

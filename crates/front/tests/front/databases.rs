@@ -181,7 +181,12 @@ impl Backend for Databases {
         Overlay { databases: self.clone(), changed: Images::new(), savepoints: Vec::new() }
     }
 
-    async fn describe(&mut self, statement: Routed, cancel: &Cancel) -> Result<Description, SqlError> {
+    async fn describe(
+        &mut self,
+        statement: Routed,
+        _: bool,
+        cancel: &Cancel,
+    ) -> Result<Description, SqlError> {
         self.begin().describe(statement, cancel).await
     }
 

@@ -302,8 +302,13 @@ impl Backend for Client {
         Interactive::new(self.clone())
     }
 
-    async fn describe(&mut self, statement: Routed, cancel: &Cancel) -> Result<Description, SqlError> {
-        self.describe_on(statement, None, false, cancel).await
+    async fn describe(
+        &mut self,
+        statement: Routed,
+        early: bool,
+        cancel: &Cancel,
+    ) -> Result<Description, SqlError> {
+        self.describe_on(statement, None, early, cancel).await
     }
 
     async fn exists(&mut self, database: &str) -> Result<bool, SqlError> {

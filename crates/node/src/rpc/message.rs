@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use front::{Cancel, Terms, tie_answers};
 use futures::future::BoxFuture;
 use protocol::{
-    Decision, DecisionQuery, DecisionReport, Epoch, IncarnationId, Proposal, ShardId, Term, TxnId,
+    Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, IncarnationId, Proposal, ShardId, Term,
+    TxnId,
 };
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Reservation, Shortage, Statement};
@@ -42,7 +43,7 @@ pub struct Bid {
     pub goal: Goal,
     pub hold: Token,
     pub patience: Patience,
-    /// For how long its statements may run on a thread of their own. With zero they must be brief.
+    /// For how long its statements may run on a thread of their own.
     pub may_run: Option<Duration>,
     /// Slow parts may run under this lock though its role may only read the shard, so it is lost if wanted.
     pub gives_way: bool,
@@ -72,7 +73,7 @@ pub struct Reveal {
 /// What an interactive transaction's statements run on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Footing {
-    /// The tip, which is then pinned.
+    /// The newest version, which is then pinned.
     Tip,
     /// The pinned version itself.
     Pinned,
@@ -89,6 +90,14 @@ pub enum Task {
     Lock(Bid),
     /// Fetch the pages that a part will need.
     Warm(Arc<Part>),
+    /// Begins a joint snapshot.
+    Frontier,
+    /// Pins this shard's version of a joint snapshot.
+    Pin {
+        pin: Token,
+        cut: Cut,
+        gateway: IncarnationId,
+    },
     Step {
         part: Arc<Part>,
         pin: Token,
@@ -172,6 +181,8 @@ pub enum Request {
         least: u64,
     },
     Inquire(DecisionQuery),
+    /// Which of these transactions has your sequencer not listed?
+    Unlisted(Vec<TxnId>),
     /// Recover this dead node's log on behalf of all of us.
     RecoverLog(IncarnationId),
     Status {
@@ -263,6 +274,11 @@ pub enum Reply {
     Locked(Results, Option<Term>),
     /// The answers would reveal a second shard.
     Withheld,
+    Frontier(Frontier),
+    /// Whether the version that the cut names could be pinned.
+    Cut(bool),
+    /// `None` if the sequencer cannot say.
+    Unlisted(Option<Vec<TxnId>>),
     Vote(Vote),
     /// A hint, which no client is told.
     Revision(u128),

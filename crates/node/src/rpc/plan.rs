@@ -112,11 +112,16 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// A plan comes from a peer, so its indexes are checked before they are used.
+    pub fn is_sound(&self) -> bool {
+        self.order.iter().all(|&part| part < self.parts.len())
+    }
+
     pub fn may_commit(&self) -> bool {
         self.goal == Goal::Commit && self.parts.iter().any(|part| part.may_write())
     }
 
-    /// Whether all that it needs of its locks is one moment to read. A write that is rolled back needs more,
+    /// Whether all that it needs is one moment to read. A write that is rolled back needs more,
     /// since the values that it draws from sequences are kept.
     pub fn only_reads(&self) -> bool {
         self.goal == Goal::Pin || !self.parts.iter().any(|part| part.may_write())

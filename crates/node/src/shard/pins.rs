@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use host::{Host, Instant, Map};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::{Epoch, IncarnationId, Members, Outcome, Tip};
+use protocol::{Epoch, IncarnationId, Members, Ticket, Tip};
 
 use super::{readers::Readers, state::Shard, written::Written};
 use crate::{
@@ -38,9 +38,23 @@ pub struct Pin {
 #[derive(Clone)]
 pub enum Basis {
     Nothing,
+    /// The version is part of a joint snapshot, and has been waiting for this since it was pinned.
+    Ticket(Ticket),
     Proof(Proof),
-    /// It is part of this joint snapshot.
-    Decision(Outcome),
+}
+
+impl Pin {
+    pub fn new(
+        shard: &Shard,
+        base: Tip<Image>,
+        basis: Basis,
+        gateway: Option<IncarnationId>,
+        now: Instant,
+    ) -> Self {
+        let (overlay, readers) = (base.state.clone(), shard.join_readers(&base.state));
+        let written = Written::default();
+        Self { epoch: shard.epoch, base, overlay, depth: 0, written, basis, used_at: now, readers, gateway }
+    }
 }
 
 /// The pins of all our shards.

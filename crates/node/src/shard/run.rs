@@ -231,9 +231,6 @@ impl Runner {
         loop {
             let performed = if effort.long {
                 let slow = || Refusal::Slow(shard.id.clone());
-                if effort.may_run == Some(Duration::ZERO) {
-                    return Err(slow());
-                }
                 lock.inspect(|lock| lock.note_slow(self.host.now()));
                 // A run that waits holds its own pages, and needs the allowance that these take up.
                 if self.shared.config.tuning.threads_may_block {

@@ -80,7 +80,8 @@ impl Turns {
         self.finish(part.interactive.filter(|_| goal == Goal::Commit)?)
     }
 
-    pub async fn await_turn(&self, shard: &ShardId, statements: &[Statement], transaction: Token) {
+    /// Returns whether it has taken a turn.
+    pub async fn await_turn(&self, shard: &ShardId, statements: &[Statement], transaction: Token) -> bool {
         let queue = {
             let queues = self.queues.lock();
             let mut contests = statements.iter().take_while(|_| !queues.is_empty());
@@ -91,6 +92,8 @@ impl Turns {
             && let Ok(Ok(turn)) = self.health.within_deadline(queue.acquire_owned()).await
         {
             self.taken.lock().insert(transaction, (turn, self.host.now()));
+            return true;
         }
+        false
     }
 }

@@ -7,18 +7,14 @@
 //! One merchant's slow statement must not hold another's lock. So slow parts go first, slowest first,
 //! and a part may keep earlier locks waiting only a few times as long as their own parts ran. One that
 //! needs longer is stopped, every lock is released, and it goes first in the next attempt. A transaction
-//! that only reads never runs at length under a lock at all. One that writes elsewhere has to, since what
+//! that only reads runs no statement under a lock at all. One that writes elsewhere has to, since what
 //! it read must still be true when it commits. If its role may only read that shard, it is stopped as
 //! soon as anyone else wants the lock.
 
 use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
-use futures::{
-    StreamExt, TryStreamExt,
-    future::{join_all, try_join_all},
-    stream,
-};
+use futures::future::{join_all, try_join_all};
 use host::Host;
 use protocol::{Decisions, IncarnationId, Outcome, ShardId, TxnId};
 
@@ -26,9 +22,9 @@ use super::sequencing::Sequencing;
 use crate::{
     cluster::routes::Router,
     health::Health,
-    proof::{Proof, Proven},
+    proof::Proof,
     rpc::{
-        message::{Bid, Footing, Notice, Patience, Reply, Request, Reveal, Task, Vote},
+        message::{Bid, Notice, Patience, Reply, Request, Task, Vote},
         peers::Peers,
         plan::{Goal, Heat, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
@@ -123,51 +119,10 @@ impl Coordinator {
     }
 
     pub async fn coordinate(self: &Arc<Self>, plan: &Plan, cancel: &Cancel) -> Result<Reply, Refusal> {
-        if plan.order.iter().any(|&part| part >= plan.parts.len()) {
+        if !plan.is_sound() {
             return Err(Refusal::unexpected(Reply::Done));
         }
-        match self.lock_all(plan, plan.only_reads(), cancel).await {
-            Err(Refusal::Slow(_)) => Box::pin(self.run_on_snapshot(plan, cancel)).await,
-            locks => self.decide(plan, locks?).await,
-        }
-    }
-
-    /// For slow statements that only read, which have no business keeping any writer waiting. The locks
-    /// are held just long enough to pin one moment, and the statements then run on that.
-    async fn run_on_snapshot(self: &Arc<Self>, plan: &Plan, cancel: &Cancel) -> Result<Reply, Refusal> {
-        let bare = |part: &Arc<Part>| {
-            let (creates, terms, gateway) =
-                (part.creates, part.terms.clone(), part.gateway.or(Some(self.me)));
-            Arc::new(Part { creates, terms, gateway, ..Part::new(part.shard.clone()) })
-        };
-        let snapshot =
-            Plan { parts: plan.parts.iter().map(bare).collect(), order: Vec::new(), goal: Goal::Pin };
-        let pins = match self.decide(&snapshot, self.lock_all(&snapshot, false, cancel).await?).await? {
-            Reply::Pinned(_, pins) => pins,
-            reply => return Err(Refusal::unexpected(reply)),
-        };
-        let run = |index: usize| {
-            let (part, reveal) = (&plan.parts[index], Reveal { early_counts: false, when_settled: true });
-            let step = Task::Step { part: part.clone(), pin: pins[index], footing: Footing::Pinned, reveal };
-            async move {
-                match self.router.ask_owner(&part.shard, step, false, cancel).await? {
-                    (_, Reply::Results(results)) => Ok(results),
-                    (_, reply) => Err(Refusal::unexpected(reply)),
-                }
-            }
-        };
-        // Two at a time, which is as many threads as a tenant can count on.
-        let results: Result<Vec<_>, _> = stream::iter(0..pins.len()).map(run).buffered(2).try_collect().await;
-        let results = results.map(|parts| Proven::jointly(parts, |parts| merge(plan, parts)));
-        match (results, plan.goal) {
-            (Ok(results), Goal::Pin) => Ok(Reply::Pinned(results, pins)),
-            (results, _) => {
-                for (part, pin) in plan.parts.iter().zip(pins) {
-                    self.peers.tell(self.router.route(&part.shard).node, Notice::Unpin(pin, None));
-                }
-                results.map(Reply::Results)
-            }
-        }
+        self.decide(plan, self.lock_all(plan, cancel).await?).await
     }
 
     /// It cannot be canceled: once a prepare is appended, only a decision can say what happened.
@@ -207,13 +162,7 @@ impl Coordinator {
         }
     }
 
-    /// If the parts `must_be_brief` and one is not, it gives up with [`Refusal::Slow`].
-    async fn lock_all<'a>(
-        self: &'a Arc<Self>,
-        plan: &Plan,
-        must_be_brief: bool,
-        cancel: &Cancel,
-    ) -> Result<Locks<'a>, Refusal> {
+    async fn lock_all<'a>(self: &'a Arc<Self>, plan: &Plan, cancel: &Cancel) -> Result<Locks<'a>, Refusal> {
         self.health.unless_canceled(cancel, async { Ok(self.sequencing.await_term().await?) }).await?;
         let (mut deadline, mut warmed, mut was_slow) = (self.host.now() + LOCKING_LIMIT, false, false);
         let mut slowness: Vec<_> =
@@ -223,7 +172,7 @@ impl Coordinator {
             order.sort_by_cached_key(|&(index, slowness)| {
                 (Reverse(slowness), self.rank(&plan.parts[index].shard))
             });
-            match self.lock_in_order(plan, &order, warmed, must_be_brief, cancel).await {
+            match self.lock_in_order(plan, &order, warmed, cancel).await {
                 // Each reply has told us its shard's heat, so the next order is a better one.
                 Err(Refusal::Retry(Cause::LockBusy)) => {
                     let busiest = &self.busiest(plan).shard;
@@ -237,7 +186,7 @@ impl Coordinator {
                         (deadline, warmed) = (self.host.now() + LOCKING_LIMIT, true);
                     }
                 }
-                Err(Refusal::Slow(shard)) if !must_be_brief => {
+                Err(Refusal::Slow(shard)) => {
                     // With a second there may be many, and finding them one by one would be quadratic.
                     if was_slow && !warmed {
                         self.warm_all(plan, &mut slowness, cancel).await?;
@@ -296,7 +245,6 @@ impl Coordinator {
         plan: &Plan,
         order: &[(usize, Slowness)],
         warmed: bool,
-        must_be_brief: bool,
         cancel: &Cancel,
     ) -> Result<Locks<'a>, Refusal> {
         // We give a silent owner up sooner than its link does, since the locks that we hold keep others waiting.
@@ -311,7 +259,7 @@ impl Coordinator {
         let mut locks = Locks { coordinator: self, held: Vec::with_capacity(order.len()), used: false };
         let mut renew_at = self.host.now() + RENEW_EVERY;
         let mut highest: Option<(Heat, &ShardId)> = None;
-        let mut may_run = must_be_brief.then_some(Duration::ZERO);
+        let mut may_run: Option<Duration> = None;
         for &(index, slowness) in order {
             let (part, hold, is_slow) =
                 (&plan.parts[index], Token::new(&self.host), slowness > Slowness::default());
@@ -330,7 +278,7 @@ impl Coordinator {
                 hold,
                 patience,
                 may_run,
-                gives_way: is_slow && part.gives_way() && !plan.only_reads(),
+                gives_way: is_slow && part.gives_way(),
                 coordinator: self.me,
                 last,
             };
@@ -414,7 +362,7 @@ fn count_reached(plan: &Plan, held: &mut [Locked]) {
 
 /// The answers up to the first error in the client's order. A retried payment must hear
 /// "duplicate key", whichever shard was locked first.
-fn merge(plan: &Plan, mut parts: Vec<Results>) -> Results {
+pub fn merge(plan: &Plan, mut parts: Vec<Results>) -> Results {
     // In a joint snapshot, only one part runs new statements that may write.
     let drawn = parts.iter_mut().flat_map(|results| std::mem::take(&mut results.drawn)).collect();
     let mut parts: Vec<_> =

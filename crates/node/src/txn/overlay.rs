@@ -8,7 +8,7 @@ use std::sync::Arc;
 use front::{Cancel, Terms};
 use futures::FutureExt;
 use host::Host;
-use protocol::Log;
+use protocol::{Cut, IncarnationId, Log};
 use sql::{Engine, RunOptions, Statement, Stop, schema_fingerprint};
 
 use crate::{
@@ -17,14 +17,13 @@ use crate::{
     rpc::{
         message::{Footing, Reply, Reveal},
         plan::{Goal, Part, Token},
-        refusal::{Cause, Refusal},
+        refusal::Refusal,
     },
     shard::{
         pins::{Basis, Pin, Pins},
         run::{Effort, Runner, inline},
         state::Shard,
         turns::Turns,
-        written::Written,
     },
     shared::{Context, Shared},
 };
@@ -62,6 +61,27 @@ impl Overlays {
         })
     }
 
+    pub fn frontier(&self, shard: &Shard) -> Result<Reply, Refusal> {
+        Ok(Reply::Frontier(shard.serve(self.host.now(), |state| state.history.frontier())?))
+    }
+
+    /// The confirmation begins now, so that all the shards of a joint snapshot wait for theirs together.
+    pub fn pin(
+        &self,
+        shard: &Shard,
+        token: Token,
+        cut: Cut,
+        gateway: IncarnationId,
+    ) -> Result<Reply, Refusal> {
+        let now = self.host.now();
+        let Some(base) = shard.serve(now, |state| state.history.cut(cut))? else {
+            return Ok(Reply::Cut(false));
+        };
+        let basis = Basis::Ticket(base.read(&self.log));
+        self.pins.insert(token, Pin::new(shard, base, basis, Some(gateway), now));
+        Ok(Reply::Cut(true))
+    }
+
     pub async fn step(
         &self,
         shard: &Shard,
@@ -71,24 +91,20 @@ impl Overlays {
         reveal: Reveal,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
+        let mut has_turn = false;
         if let Some(transaction) = part.interactive.filter(|_| footing == Footing::Tip && reveal.when_settled)
         {
             let turn = self.turns.await_turn(&shard.id, &part.statements, transaction);
-            self.health.unless_canceled(cancel, turn.map(Ok)).await?;
+            has_turn = self.health.unless_canceled(cancel, turn.map(Ok)).await?;
         }
         let now = self.host.now();
         let mut pin = match footing {
-            Footing::Tip => shard.tip(now).map(|base| Pin {
-                epoch: shard.epoch,
-                overlay: base.state.clone(),
-                depth: 0,
-                readers: shard.join_readers(&base.state),
-                base,
-                gateway: part.gateway,
-                written: Written::default(),
-                basis: Basis::Nothing,
-                used_at: now,
-            })?,
+            Footing::Tip => {
+                // A count must hold on the tip when it commits, and a turn is for seeing the last holder's write.
+                let needs_tip = has_turn || part.statements.iter().all(Statement::may_write);
+                let base = if needs_tip { shard.tip(now)? } else { shard.newest_durable(now)? };
+                Pin::new(shard, base, Basis::Nothing, part.gateway, now)
+            }
             Footing::Pinned | Footing::Overlay => self.pins.get(token, shard)?,
         };
         let image = if footing == Footing::Overlay { &pin.overlay } else { &pin.base.state };
@@ -120,15 +136,11 @@ impl Overlays {
         Ok(reply)
     }
 
-    async fn proof_of(&self, pin: &Pin) -> Result<Option<Proof>, Cause> {
+    async fn proof_of(&self, pin: &Pin) -> Result<Option<Proof>, Refusal> {
         match &pin.basis {
             Basis::Nothing => Ok(None),
+            Basis::Ticket(ticket) => self.prover.settle(ticket.clone(), false).await.map(Some),
             Basis::Proof(proof) => Ok(Some(*proof)),
-            // The coordinator has said that it committed, but its word to us may still be on the way.
-            Basis::Decision(outcome) => {
-                self.health.within_deadline(outcome.wait()).await?;
-                Proof::of_commit(outcome).ok_or(Cause::PinLost).map(Some)
-            }
         }
     }
 

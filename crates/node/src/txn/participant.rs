@@ -11,7 +11,7 @@ use bytes::Bytes;
 use host::{Host, Instant, Map};
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::{Decision, Decisions, Durability, Gate, IncarnationId, Log, Outcome, Tip, TxnId};
+use protocol::{Decision, Decisions, Durability, Gate, IncarnationId, Log, Outcome, Ticket, Tip, TxnId};
 use values::{SqlError, SqlState};
 
 use crate::{
@@ -32,9 +32,8 @@ use crate::{
         turns::{Turn, Turns},
         uploads::Uploads,
         write::Writer,
-        written::Written,
     },
-    shared::{Context, Shared},
+    shared::Context,
 };
 
 /// A lock that [gives way](Bid::gives_way) is safe for this long, in which brief parts can finish.
@@ -92,7 +91,6 @@ impl Holds {
 
 /// Locks our shards for coordinators, and prepares and votes for them.
 pub struct Participant {
-    shared: Arc<Shared>,
     host: Host,
     bucket: Bucket,
     log: Arc<Log>,
@@ -122,7 +120,6 @@ impl Participant {
         writer: &Arc<Writer>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            shared: cx.shared.clone(),
             host: cx.host.clone(),
             bucket: cx.bucket.clone(),
             log: cx.log.clone(),
@@ -224,11 +221,6 @@ impl Participant {
             rerun = Some(Box::pin(self.run_again(&mut held, newest)).await?);
         }
         let Hold { lock, shard, bid, tip, ran, change, turn, .. } = held;
-        let mut written = None;
-        if goal == Goal::Pin {
-            let images = [&tip.state, &tip.state, ran.image.as_ref().unwrap_or(&tip.state)];
-            written.insert(Written::default()).add(images, self.shared.engine.pool(), bid.part.tenant())?;
-        }
         let change = match goal {
             Goal::Commit => change,
             Goal::Rollback => {
@@ -242,24 +234,10 @@ impl Participant {
         let ticket = self.writer.append(&shard, &bid.part, &tip, change, Some(outcome.clone()))?;
         drop((lock, turn));
         let pin = (goal == Goal::Pin).then_some(hold);
-        if let Some((pin, written)) = pin.zip(written) {
-            let depth = ran.image.as_ref().map_or(0, |_| bid.part.depth + bid.part.statements.len());
-            let overlay = ran.image.unwrap_or_else(|| tip.state.clone());
-            let (epoch, used_at, readers) = (shard.epoch, self.host.now(), shard.join_readers(&tip.state));
-            self.pins.insert(
-                pin,
-                Pin {
-                    epoch,
-                    base: tip,
-                    overlay,
-                    depth,
-                    written,
-                    basis: Basis::Decision(outcome.clone()),
-                    used_at,
-                    readers,
-                    gateway: bid.part.gateway,
-                },
-            );
+        if let Some(pin) = pin {
+            let basis =
+                Basis::Ticket(Ticket { gate: ticket.gate.clone(), depends_on: Some(outcome.clone()) });
+            self.pins.insert(pin, Pin::new(&shard, tip, basis, bid.part.gateway, self.host.now()));
         }
         self.host.duty(self.clone().await_decision(shard, outcome, pin));
 

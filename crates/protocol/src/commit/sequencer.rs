@@ -91,6 +91,15 @@ impl Sequencer {
         DecisionReport { decided, lag: (!has_ended).then(|| self.lag()) }
     }
 
+    /// Those of `txns` that are not listed at this moment. `None` unless they all belong to one term of ours.
+    pub fn unlisted(&self, mut txns: Vec<TxnId>) -> Option<Vec<TxnId>> {
+        let writer =
+            self.writer(txns.first()?.term).filter(|it| txns.iter().all(|txn| txn.term == it.term))?;
+        let state = writer.state.lock();
+        txns.retain(|&txn| !state.listed.contains(txn));
+        Some(txns)
+    }
+
     /// Whether more proposals are likely, so that leaving now would abort some transactions.
     pub fn is_in_use(&self) -> bool {
         let since = |at| self.context.host.now() - at < vote_deadline(&self.context.bucket) / 2;

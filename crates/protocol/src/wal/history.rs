@@ -11,6 +11,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::{
     entry::Entry,
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::{
     commit::Outcome,
-    names::{Decision, Epoch, ShardId, Version},
+    names::{Decision, Epoch, ShardId, TxnId, Version},
 };
 
 /// A version that a transaction can run on. `S` is the shard's content at that version.
@@ -94,6 +95,22 @@ impl Ticket {
     }
 }
 
+/// A shard's newest durable version, and the prepares in it that are not known to have committed, oldest first.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Frontier {
+    pub version: Version,
+    pub undecided: Vec<TxnId>,
+}
+
+/// Names the version of a shard that was in effect at some moment after its [`Frontier`] was taken.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Cut {
+    /// The version before this prepare, which was not listed at that moment.
+    Before(TxnId),
+    /// The frontier itself, provided that no later version has become durable since.
+    At(Version),
+}
+
 /// The version that a transaction ran on is no longer the tip. Nothing was appended.
 #[derive(Debug)]
 pub struct Rewound;
@@ -104,6 +121,10 @@ struct Unsettled<S> {
 }
 
 impl<S> Unsettled<S> {
+    fn prepare(&self) -> Option<&Outcome> {
+        self.tip.depends_on.as_ref().filter(|_| self.is_prepare)
+    }
+
     fn has_settled(&self) -> bool {
         self.tip.gate.is_durable()
             && self.tip.depends_on.as_ref().is_none_or(|outcome| outcome.get() == Some(Decision::Commit))
@@ -157,6 +178,26 @@ impl<S: Clone> History<S> {
     pub fn newest_durable(&self) -> Tip<S> {
         let durable = self.unsettled.partition_point(|version| version.tip.gate.is_durable());
         self.unsettled.range(..durable).next_back().map_or(&self.settled, |last| &last.tip).current()
+    }
+
+    pub fn frontier(&self) -> Frontier {
+        let newest = self.newest_durable().version;
+        let prepares =
+            self.unsettled.iter().take_while(|it| it.tip.version <= newest).filter_map(Unsettled::prepare);
+        let undecided = prepares.filter(|outcome| outcome.get() != Some(Decision::Commit));
+        Frontier { version: newest, undecided: undecided.map(Outcome::txn).collect() }
+    }
+
+    /// `None` if the history has moved on, so that we can no longer tell which version was in effect.
+    pub fn cut(&self, cut: Cut) -> Option<Tip<S>> {
+        match cut {
+            Cut::At(version) => Some(self.newest_durable()).filter(|newest| newest.version == version),
+            Cut::Before(txn) => {
+                let index =
+                    self.unsettled.iter().position(|it| it.prepare().is_some_and(|it| it.txn() == txn))?;
+                Some(self.unsettled.range(..index).next_back().map_or(&self.settled, |it| &it.tip).current())
+            }
+        }
     }
 
     pub fn tip_state(&self) -> &S {

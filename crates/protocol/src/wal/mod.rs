@@ -36,7 +36,7 @@ pub(crate) mod truncation;
 pub use compactor::Compactor;
 pub use entry::Entry;
 pub use gate::{Durability, Gate};
-pub use history::{History, Rewound, Settlement, Ticket, Tip};
+pub use history::{Cut, Frontier, History, Rewound, Settlement, Ticket, Tip};
 pub use log::Log;
 pub(crate) use log::WINDOW;
 pub use truncation::Holding;

@@ -1,5 +1,7 @@
 //! Cross-shard transactions whose coordinator, decision or messages are late.
 
+use std::time::Duration;
+
 use futures::join;
 use lab::history::{Action, OPENING_CENTS, Outcome, Row, Table, database_name};
 
@@ -213,9 +215,24 @@ pub async fn an_abort_overtakes_an_early_vote(cluster: &Cluster) -> Step {
 /// The audit sees a payment on one side, and reads a third database. A write to that one must not
 /// be acknowledged while a read can still miss the payment on its other side.
 pub async fn an_audit_sees_half_a_prepare(cluster: &Cluster) -> Step {
+    audit_half_a_payment(cluster, millis(20), |_| None).await
+}
+
+/// By then the payment's first prepare is durable, and its sequencer has still not heard of it.
+pub async fn an_audit_sees_half_a_durable_prepare(cluster: &Cluster) -> Step {
+    audit_half_a_payment(cluster, millis(100), |_| None).await
+}
+
+/// This one takes locks, since it also writes.
+pub async fn an_audit_that_writes_sees_half_a_prepare(cluster: &Cluster) -> Step {
+    audit_half_a_payment(cluster, millis(20), |near| Some(Action::Append(list(near)))).await
+}
+
+async fn audit_half_a_payment(cluster: &Cluster, delay: Duration, write: fn(u32) -> Option<Action>) -> Step {
     let payment @ Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
     let third = (0..near).find(|&third| cluster.owner(third) != Some(participant)).ok_or(Halt::Astray)?;
-    let audit = [Action::Read(list(near)), Action::Read(list(third))];
+    let audit =
+        Vec::from_iter([Action::Read(list(near)), Action::Read(list(third))].into_iter().chain(write(near)));
     let write_then_read = async {
         cluster.sleep(millis(20)).await;
         cluster.serves(coordinator, third).await;
@@ -224,7 +241,7 @@ pub async fn an_audit_sees_half_a_prepare(cluster: &Cluster) -> Step {
     let meanwhile = async {
         cluster.wires.set_cut(coordinator, participant, true);
         cluster.wake(participant);
-        cluster.sleep(millis(20)).await;
+        cluster.sleep(delay).await;
         join!(cluster.run(coordinator, &audit), write_then_read, async {
             cluster.sleep(millis(300)).await;
             cluster.wires.set_cut(coordinator, participant, false);
@@ -325,4 +342,22 @@ pub async fn each_part_is_larger_than_the_cache(cluster: &Cluster) -> Step {
         true => Ok(()),
         false => Err(Halt::Wrong("a transaction across two databases is refused again and again".into())),
     }
+}
+
+/// The audit has pinned one database, and is held up on its way to pin the other. Both are then written in turn.
+pub async fn two_writes_overtake_an_audit(cluster: &Cluster) -> Step {
+    let Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
+    let audit = [Action::Read(list(near)), Action::Read(list(far))];
+    let replying = cluster.traps.freeze(Point::before(Verb::Send, "").by(participant));
+    let meanwhile = async {
+        cluster.reach(&replying).await?;
+        cluster.wires.set_cut(coordinator, participant, true);
+        cluster.wake(participant);
+        cluster.sleep(millis(5)).await;
+        cluster.serves(coordinator, near).await;
+        cluster.serves(participant, far).await;
+        cluster.wires.set_cut(coordinator, participant, false);
+        Ok(())
+    };
+    join!(cluster.run(coordinator, &audit), meanwhile).1
 }

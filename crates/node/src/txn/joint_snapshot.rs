@@ -1,0 +1,170 @@
+//! Reading several shards at one moment, with no lock and nothing written.
+//!
+//! Every write has a moment at which it takes effect. A transaction across shards does when its sequencer
+//! lists it. A write of one shard does when it is durable, and all before it on that shard have taken effect.
+//! No client hears of a write before that moment, so the versions in effect at any one moment are a snapshot.
+//!
+//! To find them we ask each owner for its newest durable version, and then ask the sequencer which prepares
+//! in those it has not listed yet. That answer is our moment. Each version is cut before its first unlisted
+//! prepare. Where there is none, the owner checks that nothing newer has become durable meanwhile. The answers
+//! then wait for one bucket round trip, which confirms the owners and stores what was listed.
+//!
+//! It would be simpler to take each tip under its lock. But a tip may hold a payment that has not reached its
+//! other shard yet, and then later writes to all our shards must wait for that payment too. Only an empty
+//! transaction makes them do so. That takes two round trips, so it is what we fall back on when the shards
+//! keep moving. `models/joint_snapshot.py` checks the rule, and shows what goes wrong with simpler ones.
+
+use std::sync::Arc;
+
+use front::Cancel;
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
+use host::{Host, Set};
+use protocol::{Cut, Frontier, IncarnationId, TxnId};
+
+use super::coordinator::{Coordinator, merge};
+use crate::{
+    cluster::routes::Router,
+    proof::Proven,
+    rpc::{
+        message::{Footing, Notice, Reply, Request, Reveal, Task},
+        peers::Peers,
+        plan::{Goal, Part, Plan, Results, Token},
+        refusal::{Cause, Refusal},
+    },
+    shared::Context,
+};
+
+/// An attempt fails if a write becomes durable on one of the shards within three network round trips.
+const ATTEMPTS: usize = 4;
+
+/// Runs transactions that only read, and the joint snapshots of interactive ones.
+pub struct JointSnapshots {
+    host: Host,
+    me: IncarnationId,
+    peers: Arc<Peers>,
+    router: Arc<Router>,
+    coordinator: Arc<Coordinator>,
+}
+
+impl JointSnapshots {
+    pub fn new(
+        cx: &Context,
+        peers: &Arc<Peers>,
+        router: &Arc<Router>,
+        coordinator: &Arc<Coordinator>,
+    ) -> Self {
+        let (peers, router, coordinator) = (peers.clone(), router.clone(), coordinator.clone());
+        Self { host: cx.host.clone(), me: cx.me, peers, router, coordinator }
+    }
+
+    /// Pins one moment, and runs each part on its pin. The pins stay only if they are the plan's goal.
+    pub async fn run(&self, plan: &Plan, cancel: &Cancel) -> Result<Reply, Refusal> {
+        if !plan.is_sound() {
+            return Err(Refusal::unexpected(Reply::Done));
+        }
+        let mut pins: Vec<_> = plan.parts.iter().map(|_| Token::new(&self.host)).collect();
+        let results = async {
+            if !self.pin_without_locks(plan, &pins, cancel).await? {
+                self.unpin(plan, &pins);
+                pins = self.pin_under_locks(plan, cancel).await?;
+            }
+            let steps = (0..pins.len()).map(|index| self.step(&plan.parts[index], pins[index], cancel));
+            // Two at a time, which is as many threads as a tenant can count on.
+            let parts = stream::iter(steps).buffered(2).try_collect().await?;
+            Ok(Proven::jointly(parts, |parts| merge(plan, parts)))
+        };
+        match (results.await, plan.goal) {
+            (Ok(results), Goal::Pin) => Ok(Reply::Pinned(results, pins)),
+            (results, _) => {
+                self.unpin(plan, &pins);
+                results.map(Reply::Results)
+            }
+        }
+    }
+
+    /// Returns whether it succeeded.
+    async fn pin_without_locks(&self, plan: &Plan, pins: &[Token], cancel: &Cancel) -> Result<bool, Refusal> {
+        for _ in 0..ATTEMPTS {
+            let frontiers = try_join_all(plan.parts.iter().map(|part| self.frontier(part, cancel))).await?;
+            let Some(unlisted) = self.unlisted(&frontiers).await else { break };
+            let pin = async |index: usize| {
+                let (part, Frontier { version, undecided }) = (&plan.parts[index], &frontiers[index]);
+                let first_unlisted = undecided.iter().find(|txn| unlisted.contains(txn));
+                let cut = first_unlisted.map_or(Cut::At(*version), |&txn| Cut::Before(txn));
+                let task = Task::Pin { pin: pins[index], cut, gateway: part.gateway.unwrap_or(self.me) };
+                match self.ask(part, task, cancel).await? {
+                    Reply::Cut(is_pinned) => Ok(is_pinned),
+                    reply => Err(Refusal::unexpected(reply)),
+                }
+            };
+            // Each call runs to its end, or a late one could replace the next attempt's pin.
+            let pinned: Result<Vec<_>, _> = join_all((0..pins.len()).map(pin)).await.into_iter().collect();
+            if !pinned?.contains(&false) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn frontier(&self, part: &Part, cancel: &Cancel) -> Result<Frontier, Refusal> {
+        match self.ask(part, Task::Frontier, cancel).await? {
+            Reply::Frontier(frontier) => Ok(frontier),
+            reply => Err(Refusal::unexpected(reply)),
+        }
+    }
+
+    /// `None` if the sequencer is silent, or the prepares belong to several terms.
+    async fn unlisted(&self, frontiers: &[Frontier]) -> Option<Set<TxnId>> {
+        let undecided: Vec<_> = frontiers.iter().flat_map(|frontier| &frontier.undecided).copied().collect();
+        let Some(sequencer) = undecided.first().map(|txn| txn.term.sequencer) else {
+            return Some(Set::default());
+        };
+        let call = self.peers.call(sequencer, Request::Unlisted(undecided));
+        match self.host.timeout(self.peers.patience(sequencer), call).await?.ok()?.result {
+            Ok(Reply::Unlisted(unlisted)) => unlisted.map(Set::from_iter),
+            _ => None,
+        }
+    }
+
+    /// Commits an empty transaction, which pins each tip. No statement runs under the locks.
+    async fn pin_under_locks(&self, plan: &Plan, cancel: &Cancel) -> Result<Vec<Token>, Refusal> {
+        let bare = |part: &Arc<Part>| {
+            let (creates, terms, gateway) =
+                (part.creates, part.terms.clone(), part.gateway.or(Some(self.me)));
+            Arc::new(Part { creates, terms, gateway, ..Part::new(part.shard.clone()) })
+        };
+        let empty = Plan { parts: plan.parts.iter().map(bare).collect(), order: Vec::new(), goal: Goal::Pin };
+        match Box::pin(self.coordinator.coordinate(&empty, cancel)).await? {
+            Reply::Pinned(_, pins) => Ok(pins),
+            reply => Err(Refusal::unexpected(reply)),
+        }
+    }
+
+    async fn step(&self, part: &Arc<Part>, pin: Token, cancel: &Cancel) -> Result<Proven<Results>, Refusal> {
+        let reveal = Reveal { early_counts: false, when_settled: true };
+        match self
+            .ask(part, Task::Step { part: part.clone(), pin, footing: Footing::Pinned, reveal }, cancel)
+            .await
+        {
+            Ok(Reply::Results(results)) => Ok(results),
+            Ok(reply) => Err(Refusal::unexpected(reply)),
+            // The client has seen nothing of this pin, so its node may simply try again.
+            Err(Refusal::Retry(Cause::PinLost)) => Err(Cause::Moving.into()),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    async fn ask(&self, part: &Part, task: Task, cancel: &Cancel) -> Result<Reply, Refusal> {
+        self.router.ask_owner(&part.shard, task, part.creates, cancel).await.map(|(_, reply)| reply)
+    }
+
+    fn unpin(&self, plan: &Plan, pins: &[Token]) {
+        for (part, &pin) in plan.parts.iter().zip(pins) {
+            self.peers.tell(self.router.route(&part.shard).node, Notice::Unpin(pin, None));
+        }
+    }
+}
