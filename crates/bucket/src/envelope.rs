@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 3] = *b"BKB";
 /// Raised whenever a stored format changes. A node refuses any other.
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 const HEADER: usize = 12;
 
 /// An object that is not what was written. It is never guessed at.

@@ -60,6 +60,9 @@ pub struct Args {
     /// Clients beyond this many are refused [default: 20000, if the limit on open files allows]
     #[arg(long, env = "BUCKETBOUND_MAX_CONNECTIONS", value_name = "N")]
     max_connections: Option<usize>,
+    /// The default of bucketbound.reads. Leased reads skip the bucket, and can be stale if a clock stops
+    #[arg(long, env = "BUCKETBOUND_READS", default_value = "confirmed", value_name = "confirmed|leased")]
+    reads: front::Reads,
     /// The shortest gap between log writes. Doubling it halves the bill, and adds about that much latency
     #[arg(long, env = "BUCKETBOUND_BATCH_WINDOW", default_value = "10ms", value_parser = units::duration)]
     batch_window: Duration,
@@ -139,6 +142,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
             max_connections: Some(seats(args.max_connections)),
             tls,
             secret: key.login_secret(),
+            reads: args.reads,
             ..front::Config::default()
         },
         tuning,

@@ -1,6 +1,6 @@
 //! What a session needs from the cluster behind it.
 
-use std::{num::NonZeroU64, sync::Arc};
+use std::{num::NonZeroU64, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Limits, Statement};
@@ -26,6 +26,33 @@ pub struct Terms {
     pub write_rate: Option<NonZeroU64>,
     /// The role may not write this database, so it has no right to keep those who do waiting.
     pub may_only_read: bool,
+    pub reads: Reads,
+}
+
+/// `bucketbound.reads`: how an owner knows that it had not been replaced when it read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reads {
+    /// It waits for the bucket to say so.
+    #[default]
+    Confirmed,
+    /// It trusts its clock for a second after the bucket last said so.
+    Leased,
+}
+
+impl Reads {
+    pub fn name(self) -> &'static str {
+        ["confirmed", "leased"][self as usize]
+    }
+}
+
+impl FromStr for Reads {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let named =
+            [Self::Confirmed, Self::Leased].into_iter().find(|it| it.name().eq_ignore_ascii_case(text));
+        named.ok_or("Available values: confirmed, leased.")
+    }
 }
 
 impl Terms {

@@ -26,7 +26,7 @@ mod wire;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-pub use backend::{Backend, Ending, Outcome, Routed, Terms, Transaction};
+pub use backend::{Backend, Ending, Outcome, Reads, Routed, Terms, Transaction};
 pub use cancel::{Cancel, Interrupt};
 use host::{Debts, Host, TenantThreads};
 pub use lobby::Arrival;
@@ -66,6 +66,8 @@ pub struct Config {
     pub pool: Option<Arc<sql::Pool>>,
     /// The memory for requests and results on their way. `None` for the default.
     pub transit_bytes: Option<usize>,
+    /// What `bucketbound.reads` is in a session that has not set it.
+    pub reads: Reads,
 }
 
 pub const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
@@ -81,6 +83,7 @@ pub struct Front {
     tls: Option<Tls>,
     secret: [u8; 32],
     node: Arc<str>,
+    reads: Reads,
     lobby: Arc<Lobby>,
     registry: Registry,
     roles: Roles,
@@ -103,6 +106,7 @@ impl Front {
             administrator: config.password.as_deref().map(of_administrator),
             secret: config.secret,
             node: config.node,
+            reads: config.reads,
             lobby: Lobby::new(host.clone()),
             audit: Audit::new(host.clone()),
             listings: Semaphore::new(4),

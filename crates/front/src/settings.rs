@@ -9,6 +9,7 @@ use sql::scan::{Modes, identifier_list};
 use values::{Result, SqlError, SqlState, Zone, fail, quote_identifier};
 
 use crate::{
+    Reads,
     limits::{Amounts, Limit},
     roles::ADMINISTRATOR,
     tally::{Tally, Weight},
@@ -29,6 +30,8 @@ enum Kind {
     Special,
 }
 
+pub const READS: &str = "bucketbound.reads";
+
 const ON: &[&str] = &["on", "true", "yes", "1", "t"];
 const OFF: &[&str] = &["off", "false", "no", "0", "f"];
 
@@ -48,6 +51,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("standard_conforming_strings", "on", Kind::Only(ON)),
     ("TimeZone", "UTC", Kind::Special),
     ("array_nulls", "on", Kind::Only(ON)),
+    (READS, "confirmed", Kind::Special),
     ("bytea_output", "hex", Kind::Only(&["hex"])),
     ("check_function_bodies", "on", Kind::Free),
     ("client_min_messages", "notice", Kind::Free),
@@ -133,6 +137,7 @@ pub struct Settings {
     /// What the session asks for. Its [`Access`](crate::roles::Access) says what it gets.
     pub limits: Amounts,
     pub read_only: bool,
+    pub reads: Reads,
     pub for_statements: Option<Arc<sql::Settings>>,
 }
 
@@ -149,6 +154,7 @@ impl Settings {
             database: None,
             limits: Amounts::default(),
             read_only: false,
+            reads: Reads::default(),
             for_statements: (!is_administrator)
                 .then(|| Arc::new(sql::Settings { user: user.into(), ..sql::Settings::default() })),
         }
@@ -264,6 +270,10 @@ impl Settings {
             "default_transaction_read_only" => {
                 self.read_only = boolean(name, value)?;
                 on_or_off(self.read_only).into()
+            }
+            READS => {
+                self.reads = value.parse().map_err(|hint: &str| invalid(name, value).with_hint(hint))?;
+                self.reads.name().into()
             }
             "default_transaction_deferrable" => on_or_off(boolean(name, value)?).into(),
             "default_transaction_isolation" => isolation(name, value)?.into(),

@@ -8,12 +8,12 @@ use sql::ALWAYS_THERE;
 use values::{MAX_NAME_BYTES, SqlError, SqlState};
 
 use crate::{
-    Arrival, Backend, Front, Inquiry,
+    Arrival, Backend, Front, Inquiry, Reads,
     link::{Closed, Link},
     registry::Seat,
     roles::{ADMINISTRATOR, Access},
     scram::Verifier,
-    settings::Settings,
+    settings::{READS, Settings},
     wire::{Fields, Replies},
 };
 
@@ -212,6 +212,9 @@ async fn seat<'a>(
     }
 
     let mut settings = Settings::new(startup.user);
+    if front.reads != Reads::default() {
+        settings.set_from_text(READS, front.reads.name())?;
+    }
     for (name, value) in access.defaults() {
         // It was checked when it was stored. One that has since become invalid must not lock the role out.
         settings.set_from_text(&name, &value).ok();

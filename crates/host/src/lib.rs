@@ -29,6 +29,11 @@ pub type Set<K> = rustc_hash::FxHashSet<K>;
 pub trait Machine: Send + Sync + 'static {
     /// A monotonic clock. It decides when to act, never what is true.
     fn now(&self) -> Instant;
+    /// A monotonic clock that also counts the time for which the machine was suspended. Leased reads trust
+    /// its rate, and nothing else trusts any clock.
+    fn uptime(&self) -> Duration {
+        self.now().0
+    }
     /// Microseconds since 1970, for SQL's `now()` and for people. It may jump.
     fn wall_micros(&self) -> i64;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
@@ -93,6 +98,10 @@ impl Host {
 
     pub fn now(&self) -> Instant {
         self.machine.now()
+    }
+
+    pub fn uptime(&self) -> Duration {
+        self.machine.uptime()
     }
 
     pub fn wall_micros(&self) -> i64 {

@@ -40,6 +40,15 @@ impl Machine for RealMachine {
         Instant(self.started.elapsed())
     }
 
+    fn uptime(&self) -> Duration {
+        // Linux stops its monotonic clock while the machine is suspended, and macOS does not.
+        #[cfg(target_os = "linux")]
+        let clock = rustix::time::ClockId::Boottime;
+        #[cfg(not(target_os = "linux"))]
+        let clock = rustix::time::ClockId::Monotonic;
+        rustix::time::clock_gettime(clock).try_into().expect("a monotonic clock is never negative")
+    }
+
     fn wall_micros(&self) -> i64 {
         SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
     }

@@ -115,7 +115,7 @@ impl Incarnation {
                 Box::pin(self.health.unless_canceled(cancel, self.local.warm(&shard, &part))).await
             }
             Task::Frontier => self.overlays.frontier(&shard),
-            Task::Pin { pin, cut, gateway } => self.overlays.pin(&shard, pin, cut, gateway),
+            Task::Pin { pin, cut, gateway, reads } => self.overlays.pin(&shard, pin, cut, gateway, reads),
             Task::Step { part, pin, footing, reveal } => {
                 Box::pin(self.overlays.step(&shard, &part, pin, footing, reveal, cancel)).await
             }

@@ -11,7 +11,9 @@
 
 use std::sync::Arc;
 
-use protocol::{Decision, Log, Outcome, Settlement, Ticket};
+use front::Reads;
+use pages::Image;
+use protocol::{Decision, Log, Outcome, Settlement, Ticket, Tip};
 use serde::{Deserialize, Serialize};
 use sql::Answer;
 
@@ -106,6 +108,14 @@ impl Prover {
     /// Waits for a log write first sent after now, which shows that we reach the bucket and are not fenced.
     pub async fn confirm(&self) -> Result<(), Refusal> {
         self.settle(Ticket { gate: self.log.confirm(), depends_on: None }, false).await.map(drop)
+    }
+
+    /// What an answer must wait for, if it came from `version` and changed nothing.
+    pub fn ticket(&self, version: &Tip<Image>, reads: Reads) -> Ticket {
+        match reads {
+            Reads::Confirmed => version.read(&self.log),
+            Reads::Leased => version.read_leased(&self.log),
+        }
     }
 
     /// Waits until an answer may be given. If it `appended` an entry, giving up is an unknown outcome.

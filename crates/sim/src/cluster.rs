@@ -137,7 +137,8 @@ impl Cluster {
         let network = self.wires.listen(node, &process, &advertise);
         let caches = CacheConfig { memory_bytes: setup.cache_bytes, disk: None };
         let pages = PageStore::with_tuning(host.clone(), bucket.clone(), caches, setup.pages);
-        let (front, tuning) = (front::Config::default(), setup.node.clone());
+        let (front, tuning) =
+            (front::Config { reads: setup.reads, ..front::Config::default() }, setup.node.clone());
         let config =
             Config { id, advertise, memory_bytes: setup.memory_bytes, disk_cache: None, front, tuning };
 

@@ -357,6 +357,11 @@ impl Machine for Process {
         Instant(self.executor.with(self.id, |tenant, now| tenant.clock.read(now)).unwrap_or_default())
     }
 
+    /// Faults leave this clock alone, since leased reads trust it. Each process's is up to 8% fast or slow.
+    fn uptime(&self) -> Duration {
+        self.executor.now() * (92 + (self.id * 7 % 17) as u32) / 100
+    }
+
     fn wall_micros(&self) -> i64 {
         let offset = self.executor.with(self.id, |tenant, _| tenant.wall_offset).unwrap_or_default();
         WALL_START + offset + self.now().0.as_micros() as i64

@@ -24,6 +24,7 @@ pub struct Setup {
     pub memory_bytes: usize,
     /// For a load that would take many processors.
     pub work_is_free: bool,
+    pub reads: front::Reads,
 }
 
 impl Setup {
@@ -61,6 +62,7 @@ impl Setup {
             cache_bytes: if tiny { dice.pick(&[48 << 10, 128 << 10, 1 << 20]) } else { 1 << 20 },
             memory_bytes: 64 << 20,
             work_is_free: false,
+            reads: front::Reads::Confirmed,
         }
     }
 }

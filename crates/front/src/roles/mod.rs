@@ -21,7 +21,7 @@ use sql::{
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
 
 use crate::{
-    Terms,
+    Reads, Terms,
     limits::{Amounts, Limit, UNLIMITED},
     scram::Verifier,
 };
@@ -161,6 +161,7 @@ impl<'a> Access<'a> {
             },
             write_rate: limit(Limit::WriteRate).filter(|&rate| rate != UNLIMITED).and_then(NonZeroU64::new),
             may_only_read: self.right(database) == Some(Right::Read),
+            reads: Reads::Confirmed,
         }
     }
 

@@ -39,6 +39,8 @@ impl<B: Backend> Session<'_, B> {
         if !self.access.confine(&routed.database, &mut routed.statement)? {
             Box::pin(self.resolve_grant(&mut routed)).await?;
         }
+        // Only now, so that no grant is ever resolved by a leased read.
+        routed.terms.reads = *self.block.reads.get_or_insert(self.settings.current.reads);
         Ok(routed)
     }
 

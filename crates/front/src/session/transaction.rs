@@ -25,7 +25,8 @@ use super::{
     savepoint::Savepoint,
 };
 use crate::{
-    Backend, Cancel, Ending, Outcome, Routed, Transaction, audit::Change, limits::Limit, wire::Severity,
+    Backend, Cancel, Ending, Outcome, Reads, Routed, Transaction, audit::Change, limits::Limit,
+    wire::Severity,
 };
 
 /// How long statements may run again after a cancel request, to keep a savepoint that follows them.
@@ -49,6 +50,8 @@ pub struct Block<T> {
     inherited_modes: Modes,
     /// PostgreSQL would have taken its snapshot by now.
     pub has_snapshot: bool,
+    /// As it was set at the first statement. Later ones read the same versions, so they cannot be stricter.
+    pub reads: Option<Reads>,
     /// The current statement is one of several in its query.
     pub is_implicit: bool,
     /// How many it has begun.
@@ -81,6 +84,7 @@ impl<T> Default for Block<T> {
             modes: Modes::default(),
             inherited_modes: Modes::default(),
             has_snapshot: false,
+            reads: None,
             is_implicit: false,
             statements: 0,
             interactive: None,

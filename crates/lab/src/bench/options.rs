@@ -87,6 +87,9 @@ pub struct TargetOptions {
     /// Its password
     #[arg(long, env = "BUCKETBOUND_PASSWORD", hide_env_values = true)]
     pub password: Option<String>,
+    /// What each connection sets bucketbound.reads to [default: the node's]
+    #[arg(long, env = "BUCKETBOUND_READS", value_parser = ["confirmed", "leased"])]
+    pub reads: Option<String>,
     /// The isolation level to ask of PostgreSQL
     #[arg(long, env = "BUCKETBOUND_ISOLATION", default_value = "serializable", value_name = "LEVEL")]
     pub isolation: Isolation,

@@ -37,6 +37,8 @@ pub enum Dialect {
 pub struct Servers {
     pub addresses: Vec<String>,
     pub dialect: Dialect,
+    /// For `bucketbound.reads`, which PostgreSQL takes and ignores.
+    pub reads: Option<String>,
     login: Login,
     shunned_until: Mutex<Vec<Instant>>,
 }
@@ -57,6 +59,7 @@ impl Servers {
             shunned_until: Mutex::new(vec![Instant::now(); addresses.len()]),
             addresses,
             dialect,
+            reads: None,
             login,
         })
     }
@@ -90,6 +93,9 @@ impl Servers {
         let mut connection = Connection::connect(&self.addresses[node], &self.login).await?;
         if let Dialect::Postgres(isolation) = self.dialect {
             connection.query(&format!("SET default_transaction_isolation = '{}'", isolation.sql())).await?;
+        }
+        if let Some(reads) = &self.reads {
+            connection.query(&format!("SET bucketbound.reads = {reads}")).await?;
         }
         Ok(connection)
     }

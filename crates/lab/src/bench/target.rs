@@ -55,8 +55,9 @@ impl Target {
         };
         let login =
             Login { user: target.user.clone(), password: target.password.clone(), ..Login::default() };
-        let servers = Arc::new(Servers::discover(addresses, login, target.isolation).await?);
-        Ok(Self { servers, bucket, ours })
+        let mut servers = Servers::discover(addresses, login, target.isolation).await?;
+        servers.reads.clone_from(&target.reads);
+        Ok(Self { servers: Arc::new(servers), bucket, ours })
     }
 
     pub fn cluster(&self) -> Option<&Cluster> {

@@ -12,7 +12,7 @@ mod listing;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use front::{Cancel, Outcome, Routed, Terms, Transaction};
+use front::{Cancel, Outcome, Reads, Routed, Terms, Transaction};
 use protocol::ShardId;
 use sql::{Description, Drawn, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
@@ -126,6 +126,10 @@ impl Interactive {
         })
     }
 
+    fn is_leased(&self) -> bool {
+        self.touched.iter().any(|touched| touched.terms.reads == Reads::Leased)
+    }
+
     fn has_written(&self) -> bool {
         self.touched.iter().flat_map(|touched| &touched.steps).any(|step| step.statement.may_write())
     }
@@ -145,8 +149,11 @@ impl Interactive {
         let results = loop {
             match self.answer(index, &statements, early_counts, cancel).await {
                 Ok(results) => break results,
-                // A `setval` is never undone, so its argument must come from a version that is proven.
-                Err(Refusal::Short(_, shortage)) if shortage.sets() && !self.touched[index].revealed => {
+                // A `setval` is never undone, so its argument must come from a version that is confirmed.
+                Err(Refusal::Short(_, shortage))
+                    if shortage.sets() && (self.is_leased() || !self.touched[index].revealed) =>
+                {
+                    self.touched.iter_mut().for_each(|touched| touched.terms.reads = Reads::Confirmed);
                     if let Err(refusal) = self.snapshot_jointly(index, &[], cancel).await {
                         return Err(self.fail(index, refusal));
                     }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use front::{Cancel, Terms, tie_answers};
+use front::{Cancel, Reads, Terms, tie_answers};
 use futures::future::BoxFuture;
 use protocol::{
     Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, IncarnationId, Proposal, ShardId, Term,
@@ -97,6 +97,7 @@ pub enum Task {
         pin: Token,
         cut: Cut,
         gateway: IncarnationId,
+        reads: Reads,
     },
     Step {
         part: Arc<Part>,

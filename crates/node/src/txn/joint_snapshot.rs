@@ -95,7 +95,12 @@ impl JointSnapshots {
                 let (part, Frontier { version, undecided }) = (&plan.parts[index], &frontiers[index]);
                 let first_unlisted = undecided.iter().find(|txn| unlisted.contains(txn));
                 let cut = first_unlisted.map_or(Cut::At(*version), |&txn| Cut::Before(txn));
-                let task = Task::Pin { pin: pins[index], cut, gateway: part.gateway.unwrap_or(self.me) };
+                let task = Task::Pin {
+                    pin: pins[index],
+                    cut,
+                    gateway: part.gateway.unwrap_or(self.me),
+                    reads: part.terms.reads,
+                };
                 match self.ask(part, task, cancel).await? {
                     Reply::Cut(is_pinned) => Ok(is_pinned),
                     reply => Err(Refusal::unexpected(reply)),

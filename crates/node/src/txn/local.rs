@@ -75,7 +75,7 @@ impl LocalTransactions {
         } else {
             let tip = shard.newest_durable(self.host.now())?;
             // Asked for now, the confirmation travels while we fetch any pages that are missing.
-            let (ticket, mut effort) = (tip.read(&self.log), Effort::default());
+            let (ticket, mut effort) = (self.prover.ticket(&tip, part.terms.reads), Effort::default());
             let run = self.runner.run_unlocked(shard, &tip.state, &part, goal, &mut effort);
             let ran = self.health.unless_canceled(cancel, run).await?;
             (ticket, false, ran.results)

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use front::{Cancel, Terms};
+use front::{Cancel, Reads, Terms};
 use futures::FutureExt;
 use host::Host;
-use protocol::{Cut, IncarnationId, Log};
+use protocol::{Cut, IncarnationId};
 use sql::{Engine, RunOptions, Statement, Stop, schema_fingerprint};
 
 use crate::{
@@ -32,7 +32,6 @@ use crate::{
 pub struct Overlays {
     shared: Arc<Shared>,
     host: Host,
-    log: Arc<Log>,
     health: Arc<Health>,
     prover: Arc<Prover>,
     turns: Arc<Turns>,
@@ -52,7 +51,6 @@ impl Overlays {
         Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
-            log: cx.log.clone(),
             health: health.clone(),
             prover: prover.clone(),
             turns: turns.clone(),
@@ -72,12 +70,13 @@ impl Overlays {
         token: Token,
         cut: Cut,
         gateway: IncarnationId,
+        reads: Reads,
     ) -> Result<Reply, Refusal> {
         let now = self.host.now();
         let Some(base) = shard.serve(now, |state| state.history.cut(cut))? else {
             return Ok(Reply::Cut(false));
         };
-        let basis = Basis::Ticket(base.read(&self.log));
+        let basis = Basis::Ticket(self.prover.ticket(&base, reads));
         self.pins.insert(token, Pin::new(shard, base, basis, Some(gateway), now));
         Ok(Reply::Cut(true))
     }
@@ -121,7 +120,9 @@ impl Overlays {
             (proof, results) => {
                 let proof = match proof {
                     Some(proof) => proof,
-                    None => self.prover.settle(pin.base.read(&self.log), false).await?,
+                    None => {
+                        self.prover.settle(self.prover.ticket(&pin.base, part.terms.reads), false).await?
+                    }
                 };
                 pin.basis = Basis::Proof(proof);
                 Reply::Results(proof.covers(results.map_or_else(|results| *results, Counts::into_inner)))
@@ -192,7 +193,10 @@ impl Overlays {
         };
         let proof = match proof {
             Some(proof) => proof,
-            None => self.prover.settle(own_schema.map_or(tip, |pin| pin.base).read(&self.log), false).await?,
+            None => {
+                let version = own_schema.map_or(tip, |pin| pin.base);
+                self.prover.settle(self.prover.ticket(&version, terms.reads), false).await?
+            }
         };
         Ok(Reply::Described(proof.covers(described)))
     }

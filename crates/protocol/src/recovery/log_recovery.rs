@@ -13,7 +13,7 @@ use bucket::{
     Bucket, Class, Created, Listed,
     envelope::{self, Corrupt},
 };
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, join, try_join_all};
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -26,6 +26,7 @@ use crate::{
     wal::{
         Entry, WINDOW,
         entry::{Batch, seal_body},
+        read_lease,
         segment::{self, Chunk},
         truncation::{self, Holding, TruncationPoint},
     },
@@ -177,7 +178,10 @@ impl LogRecovery {
             indexes.push(index);
         }
 
-        let decisions = self.decide(&batches, peers).await?;
+        // Every successor needs the final point before it can serve, so waiting here is enough for them all.
+        let has_read_lease = point.has_read_lease || batches.iter().any(|batch| batch.has_read_lease);
+        let lease_ends = OptionFuture::from(has_read_lease.then(|| read_lease::wait_out(&self.host)));
+        let decisions = join(self.decide(&batches, peers), lease_ends).await.0?;
         let id = self.host.random();
         let compact = move || {
             let counts = |entry: &Entry| entry.prepare.is_none_or(|txn| decisions[&txn] == Decision::Commit);
@@ -197,6 +201,7 @@ impl LogRecovery {
             position: seal,
             segments,
             holdings: point.holdings.clone(),
+            has_read_lease: false,
             sealed_index: Some(chunks),
         };
         if self.bucket.create(&keys::truncation_point(writer, last.number), envelope::wrap(&last)).await
@@ -239,6 +244,7 @@ impl LogRecovery {
                 position,
                 segments: Vec::new(),
                 holdings: sealed.holdings.clone(),
+                has_read_lease: false,
                 sealed_index: Some(BTreeMap::new()),
             };
             // We can ignore the result, because any other node that took this number wrote the same point.

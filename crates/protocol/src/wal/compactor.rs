@@ -109,6 +109,7 @@ impl Compactor {
                 position,
                 segments: names,
                 holdings,
+                has_read_lease: self.log.has_read_lease(),
                 sealed_index: None,
             };
             let dropped = point.segments.iter().filter(|name| !next.segments.contains(name));

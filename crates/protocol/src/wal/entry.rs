@@ -34,6 +34,8 @@ pub(crate) struct Batch {
     /// Decisions for earlier prepares in this log. They save recovery from resolving those transactions
     /// again.
     pub decisions: Vec<(TxnId, Decision)>,
+    /// The mark that gives the writer a [read lease](super::read_lease) once this batch is stored.
+    pub has_read_lease: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

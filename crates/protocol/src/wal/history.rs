@@ -48,6 +48,15 @@ impl<S> Tip<S> {
         Ticket { gate, depends_on: self.depends_on.clone() }
     }
 
+    /// Like [`Tip::read`], but it trusts the [read lease](super::read_lease), if that is running, in place of a
+    /// confirmation. The clock is read after the version was taken, so a pause between the two does no harm.
+    pub fn read_leased(&self, log: &Log) -> Ticket {
+        match log.is_within_read_lease() {
+            true => Ticket { gate: self.gate.clone(), depends_on: self.depends_on.clone() },
+            false => self.read(log),
+        }
+    }
+
     /// A copy that no longer names a prepare which is known to have committed.
     fn current(&self) -> Self
     where

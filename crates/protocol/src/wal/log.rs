@@ -25,6 +25,7 @@ use tokio::sync::{Notify, SetOnce};
 use super::{
     entry::{Batch, Entry, LogObject},
     gate::{Durability, Fate, Gate, Positions},
+    read_lease::{ReadLease, Validity},
 };
 use crate::{
     commit::Outcome,
@@ -126,6 +127,7 @@ pub struct Log {
     durable_bytes: AtomicUsize,
     /// The size of the deltas that have been appended, and are not yet durable.
     pending_bytes: AtomicUsize,
+    read_lease: ReadLease,
     work: Notify,
     grew: Notify,
     ended: SetOnce<&'static str>,
@@ -140,6 +142,7 @@ impl Log {
             state: Mutex::new(State { pacer: Pacer::new(tuning.batch_window), ..State::default() }),
             durable_bytes: AtomicUsize::new(0),
             pending_bytes: AtomicUsize::new(0),
+            read_lease: ReadLease::default(),
             work: Notify::new(),
             grew: Notify::new(),
             ended: SetOnce::new(),
@@ -189,6 +192,20 @@ impl Log {
             self.work.notify_one();
         }
         gate
+    }
+
+    /// Whether no successor can have served yet, provided that the clocks run true.
+    pub(crate) fn is_within_read_lease(&self) -> bool {
+        let validity = self.read_lease.check(&self.host);
+        if let Validity::Expiring = validity {
+            self.confirm();
+        }
+        !matches!(validity, Validity::Expired)
+    }
+
+    /// Whether any batch so far may have been marked for a read lease.
+    pub(crate) fn has_read_lease(&self) -> bool {
+        self.read_lease.is_wanted()
     }
 
     /// Records a prepare's decision in the next batch. This is only a hint for recovery, so it does not
@@ -291,7 +308,9 @@ impl Log {
         assert!(position.0 < state.durable_below().0 + WINDOW, "a successor would not seal {position:?}");
         (state.next, state.unstored) = (position.next(), state.unstored.with(position));
         state.pacer.sent(now, demand);
-        let batch = Arc::new(Batch { writer: self.writer, position, entries, decisions });
+        let has_read_lease = self.has_read_lease();
+        let lease_from = has_read_lease.then(|| self.host.uptime());
+        let batch = Arc::new(Batch { writer: self.writer, position, entries, decisions, has_read_lease });
         let written = Written { batch: batch.clone(), prepares, bytes };
         state.flights.push_back(Flight { written, waiting, sent_at: now });
         drop(state);
@@ -301,7 +320,10 @@ impl Log {
             let encode = move || envelope::wrap(&LogObject::Batch(batch));
             let body = if bytes >= LARGE_BATCH { log.host.offload(encode).await } else { encode() };
             match log.bucket.create(&keys::position(log.writer, position), body).await {
-                Created::Ours => log.stored(position),
+                Created::Ours => {
+                    lease_from.inspect(|&sent_at| log.read_lease.extend(sent_at));
+                    log.stored(position)
+                }
                 Created::Taken(_) => log.end("a successor sealed our log"),
             }
         });

@@ -30,6 +30,7 @@ pub(crate) mod entry;
 mod gate;
 mod history;
 mod log;
+pub(crate) mod read_lease;
 pub(crate) mod segment;
 pub(crate) mod truncation;
 

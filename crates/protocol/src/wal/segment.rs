@@ -171,7 +171,13 @@ mod tests {
             }
         };
         let entries = vec![entry("one"), entry("other")];
-        let batch = Batch { writer: IncarnationId(1), position: Position(0), entries, decisions: Vec::new() };
+        let batch = Batch {
+            writer: IncarnationId(1),
+            position: Position(0),
+            entries,
+            decisions: Vec::new(),
+            has_read_lease: false,
+        };
         let (_, _, body) = encode(7, &frames(&[Arc::new(batch)], |_| true));
         assert_eq!(decode("key", 7, &body).unwrap().len(), 2);
         for bit in 0..body.len() * 8 {

@@ -16,6 +16,7 @@ mod gray;
 mod handovers;
 mod listings;
 mod payments;
+mod reads;
 mod sealing;
 mod sequencers;
 mod sequences;
@@ -96,6 +97,10 @@ pub const STORIES: &[Story] = &stories![
     collection::the_owner_dies_before_its_next_truncation in trio,
     collection::a_deposed_owner_publishes_a_snapshot in trio,
     collection::a_deposed_owner_collects_under_its_successor in trio,
+    reads::storm_with_leased_reads in |setup| setup.reads = front::Reads::Leased,
+    reads::a_deposed_owner_has_a_read_lease in reads::leased_trio,
+    reads::an_owner_is_suspended_with_a_read_lease in reads::leased_trio,
+    reads::each_style_waits_as_often_as_it_must in reads::steady_trio,
     handovers::a_handover_is_slow_to_land in loner_and_spare,
     handovers::a_newcomer_is_told_who_holds_its_shards in loner_and_spare,
     handovers::a_shard_arrives_at_a_node_that_is_leaving in loner_and_spare,
