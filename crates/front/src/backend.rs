@@ -110,6 +110,12 @@ pub trait Backend: Send + 'static {
         async { Ok(None) }
     }
 
+    /// Whether this node reaches the bucket and at least half of the cluster. A database that does not answer
+    /// such a node is out for nearly everyone.
+    fn is_in_touch(&self) -> bool {
+        false
+    }
+
     /// Puts an inquiry to [`Front::answer`](crate::Front::answer) on every other node, if there are
     /// any. `None` for each that does not answer promptly.
     fn ask_peers(&mut self, _: &Inquiry) -> impl Future<Output = Vec<Option<Report>>> + Send {

@@ -193,6 +193,7 @@ async fn seat<'a>(
     if *database != *ALWAYS_THERE && !backend.exists(&database).await? {
         return refuse(SqlState::UNKNOWN_DATABASE, format!("database \"{database}\" does not exist"));
     }
+    access.resolve_own(backend).await;
     // We are counted already, so two who come at once may both be refused, but not both let in.
     if limits.of_role.or(limits.of_database).is_some() {
         let count = Inquiry::Count { role: startup.user.into(), database: database.to_string() };

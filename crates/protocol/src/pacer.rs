@@ -32,9 +32,14 @@ impl Pacer {
         Self { window, last: None, load: 0.0, scale: 1.0 }
     }
 
+    /// The shortest gap between batches on this bucket.
+    pub fn window(&self) -> Duration {
+        self.window.mul_f64(self.scale)
+    }
+
     /// The earliest time for the next batch. The gap widens further when the bucket is throttling us.
     pub fn next_send(&self, bucket: &Bucket) -> Instant {
-        let gap = self.window.mul_f64(self.scale * (WORTHWHILE / self.load.max(1.0)).clamp(1.0, WIDEST));
+        let gap = self.window().mul_f64((WORTHWHILE / self.load.max(1.0)).clamp(1.0, WIDEST));
         self.last.map_or(Instant::default(), |last| last + gap.max(bucket.batch_gap()))
     }
 

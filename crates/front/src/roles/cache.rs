@@ -7,6 +7,11 @@
 //! memory and costs no bucket request, so it can be asked twice a second of an idle cluster, and is
 //! how idle sessions come to be ended. Rights do not rest on a hint: a role's login, and its requests
 //! once the copy is 4 s old, wait for a real read, which the bucket confirms.
+//!
+//! The exception is an outage of the roles' own database, which must not stop every other. Nothing can be
+//! revoked while that database has no working owner, so open sessions go on with the copy. A node that is
+//! cut off would see the same silence, so this holds only while the node reaches half of its cluster, and
+//! for no longer than a takeover takes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,6 +36,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 const REFRESH_AFTER: Duration = Duration::from_secs(2);
 /// After this long, it waits for one.
 const STALE_AFTER: Duration = Duration::from_secs(4);
+/// How long the copy may outlast the last round that succeeded, while the roles' database is out.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(25);
 /// A hint that is not watched could change and change back, as when an owner comes and goes.
 const HINT_LASTS: Duration = Duration::from_secs(5);
 /// Nothing vouches for a hint, so there is a real read this often whatever it says.
@@ -71,6 +78,8 @@ struct State {
     /// Says whether the next round to begin succeeded.
     next_round: Arc<SetOnce<bool>>,
     is_answering: bool,
+    /// When the last round that succeeded began.
+    heard_at: Instant,
 }
 
 struct Held {
@@ -163,16 +172,33 @@ impl Roles {
         }
     }
 
-    /// The same as far as a hint can tell, and only while the roles' owner answers promptly.
+    /// Like [`Roles::confirm`], but lets the copy stand while the roles' database is out.
+    pub(super) async fn refresh(&self, backend: &mut impl Backend) -> Result<()> {
+        self.wants_read.store(true, SeqCst);
+        let has_caught_up = self.await_round(ROUND_EVERY).await && self.age() < STALE_AFTER;
+        let State { is_answering, heard_at, .. } = *self.state.lock();
+        let is_outage = !is_answering && self.host.now() - heard_at < LONGEST_OUTAGE && backend.is_in_touch();
+        if has_caught_up || is_outage { Ok(()) } else { self.confirm().await }
+    }
+
+    /// Takes up every change as far as a hint can tell, and only while the roles' owner answers promptly.
     pub async fn catch_up(&self) {
-        let round =
-            Some(self.state.lock()).filter(|state| state.is_answering).map(|it| it.next_round.clone());
+        self.await_round(ADMINISTRATORS_PATIENCE).await;
+    }
+
+    /// Says whether the next round succeeded in time. It does not wait at all if the last one did not.
+    async fn await_round(&self, patience: Duration) -> bool {
+        let Some(round) =
+            Some(self.state.lock()).filter(|state| state.is_answering).map(|it| it.next_round.clone())
+        else {
+            return false;
+        };
         self.wake.notify_one();
-        if let Some(round) = round
-            && self.host.timeout(ADMINISTRATORS_PATIENCE, round.wait()).await.is_none()
-        {
+        let answered = self.host.timeout(patience, round.wait()).await == Some(&true);
+        if !answered {
             self.state.lock().is_answering = false;
         }
+        answered
     }
 
     /// This node has changed the roles, so there is no need to wait for the next hint.
@@ -209,11 +235,18 @@ impl Roles {
                     must_read,
                 )
             };
+            let began = self.host.now();
             let succeeded =
                 self.round(&mut backend, registry, &mut progress, &wanted, must_read).await.is_ok();
-            self.state.lock().is_answering = succeeded;
+            {
+                let mut state = self.state.lock();
+                (state.is_answering, state.heard_at) =
+                    (succeeded, if succeeded { began } else { state.heard_at });
+            }
             round.set(succeeded).ok();
             if !succeeded {
+                // Only a real read ends an outage, since a deposed owner may still give hints.
+                self.wants_read.store(true, SeqCst);
                 self.host.sleep(PAUSE_AFTER_FAILURE).await;
             }
         }

@@ -15,7 +15,7 @@ use sql::{DatabaseId, Statement, scan::Right};
 use values::{Result, SqlError, SqlState};
 
 use super::{ALL, Access};
-use crate::{Backend, Cancel, Ending, Routed};
+use crate::{Backend, Cancel, Ending, Routed, limits::Amounts};
 
 /// At about a hundred bytes each. Beyond this a node forgets them all, and resolves them again.
 const MOST_RESOLVED: usize = 200_000;
@@ -56,6 +56,16 @@ impl Access<'_> {
             Some(*grant.database.get_or_init(|| id))
         });
         Ok(statement.confined_to.is_some())
+    }
+
+    /// Resolves the grant on the database that the client connected to, so that the session can go on if the
+    /// roles' database is out by the time of its first statement. If this fails, that statement tries again.
+    pub async fn resolve_own(&mut self, backend: &mut impl Backend) {
+        let terms = self.terms(&self.own, &Amounts::default());
+        let mut routed = Routed { database: self.own.clone(), statement: Statement::identify(), terms };
+        if matches!(self.confine(&routed.database, &mut routed.statement), Ok(false)) {
+            let _ = Box::pin(self.resolve(backend, &mut routed, &Cancel::default())).await;
+        }
     }
 
     /// Resolves the statement's grant, which takes two bucket round trips, and confines the statement.

@@ -21,7 +21,7 @@ use sql::{
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
 
 use crate::{
-    Reads, Terms,
+    Backend, Reads, Terms,
     limits::{Amounts, Limit, UNLIMITED},
     scram::Verifier,
 };
@@ -101,10 +101,14 @@ impl<'a> Access<'a> {
         (!self.is_administrator()).then(id)
     }
 
-    /// Whether a request must wait for [`Access::confirm`]. The administrator's rights never change,
+    /// Whether a request must wait for [`Access::refresh`]. The administrator's rights never change,
     /// so its work goes on while the roles cannot be read.
     pub fn is_stale(&self) -> bool {
         !self.is_administrator() && self.hold.roles.is_stale()
+    }
+
+    pub async fn refresh(&self, backend: &mut impl Backend) -> Result<()> {
+        self.hold.roles.refresh(backend).await
     }
 
     pub async fn confirm(&self) -> Result<()> {

@@ -22,7 +22,7 @@ impl<B: Backend> Session<'_, B> {
     /// Runs before each statement too, since one request can hold many transactions and last for hours.
     pub(super) async fn keep_rights_fresh(&mut self) {
         if self.unchecked.is_none() && self.access.is_stale() {
-            self.unchecked = Box::pin(self.access.confirm()).await.err();
+            self.unchecked = Box::pin(self.access.refresh(&mut self.backend)).await.err();
         }
         if self.access.renew() {
             self.seat.line.check_against(&self.access.role);

@@ -96,13 +96,16 @@ async fn a_node_resolves_a_grant_once() {
     let (server, administrator, merchant) = slow_to_hear().await;
     server.databases.take_calls();
     assert_eq!(ask(&merchant, "SELECT a FROM t").await, "");
-    assert_eq!(server.databases.take_calls(), "whole(mine) whole(mine)");
+    assert_eq!(server.databases.take_calls(), "whole(mine)", "its login resolved this one");
 
     assert_eq!(ask(&administrator, "GRANT ALL ON DATABASE theirs TO merchant").await, "");
-    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
-    server.databases.take_calls();
-    assert_eq!(ask(&merchant, "SELECT a FROM t").await, "");
-    assert_eq!(server.databases.take_calls(), "whole(mine)");
+    for calls in ["whole(theirs) whole(theirs)", "whole(theirs)"] {
+        server.databases.take_calls();
+        let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+        assert!(!server.databases.take_calls().contains("whole(mine)"));
+        assert_eq!(ask(&merchant, "SELECT 1 FROM theirs.t WHERE false").await, "");
+        assert_eq!(server.databases.take_calls(), calls);
+    }
 }
 
 #[tokio::test]

@@ -158,7 +158,7 @@ impl Visitor {
         };
         let ended = tokio::select! {
             biased;
-            Err(error) = outbox.pump(writer, &self.host, Duration::ZERO) => Err(error),
+            Err(error) = outbox.pump(writer, &self.host, || Duration::ZERO) => Err(error),
             result = listen => result,
         };
         ended.unwrap_or_else(|error: io::Error| {

@@ -328,6 +328,13 @@ impl Backend for Client {
         }
     }
 
+    fn is_in_touch(&self) -> bool {
+        let incarnation = self.node.current();
+        let live = &incarnation.members.roster().live;
+        let silent = live.keys().filter(|&&node| incarnation.peers.is_silent(node)).count();
+        incarnation.health.check().is_ok() && 2 * silent <= live.len()
+    }
+
     async fn ask_peers(&mut self, inquiry: &Inquiry) -> Vec<Option<Report>> {
         let incarnation = &self.node.current();
         let roster = incarnation.members.roster();

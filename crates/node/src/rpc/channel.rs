@@ -158,7 +158,7 @@ impl Outbox {
         &self,
         mut stream: impl AsyncWrite + Unpin,
         host: &Host,
-        beat: Duration,
+        beat: impl Fn() -> Duration,
     ) -> io::Result<()> {
         let _closing = Closing(&self.room_for_piece);
         let (mut writing, mut next_beat) = (Vec::new(), Instant::default());
@@ -181,6 +181,7 @@ impl Outbox {
             }
             writing.clear();
             writing.shrink_to(BUFFER);
+            let beat = beat();
             let into_beat = now.0.as_nanos().checked_rem(beat.as_nanos()).unwrap_or(0);
             next_beat = now + (beat - Duration::from_nanos(into_beat as u64));
         }

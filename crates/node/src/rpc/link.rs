@@ -343,7 +343,7 @@ impl Link {
         };
         tokio::select! {
             biased;
-            ended = outbox.pump(writer, &peers.host, peers.beat()) => ended,
+            ended = outbox.pump(writer, &peers.host, || peers.beat()) => ended,
             ended = listen => ended,
             () = self.hang_up.notified() => Err(io::ErrorKind::TimedOut.into()),
         }

@@ -9,7 +9,7 @@ use std::{
 use front::Cancel;
 use host::{Host, Instant};
 use parking_lot::{Mutex, RwLock};
-use protocol::{Decision, Decisions, IncarnationId, Members};
+use protocol::{Decision, Decisions, IncarnationId, Log, Members};
 
 use super::{
     channel::{Card, Frame, Haste},
@@ -36,6 +36,7 @@ pub struct Peers {
     pub(super) shared: Arc<Shared>,
     pub(super) host: Host,
     pub(super) me: IncarnationId,
+    log: Arc<Log>,
     pub(super) members: Arc<Members>,
     decisions: Arc<Decisions>,
     handler: Weak<dyn Handler>,
@@ -50,6 +51,7 @@ impl Peers {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
             me: cx.me,
+            log: cx.log.clone(),
             members: cx.members.clone(),
             decisions: cx.decisions.clone(),
             handler,
@@ -184,7 +186,7 @@ impl Peers {
 
     /// How long a patient frame may wait on a busy link: 3 ms at the default window.
     pub fn beat(&self) -> Duration {
-        self.shared.config.tuning.protocol.batch_window * 3 / 10
+        self.log.batch_window() * 3 / 10
     }
 
     pub(super) fn card(&self) -> Card {

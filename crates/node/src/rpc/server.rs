@@ -109,7 +109,7 @@ impl Server {
         };
         tokio::select! {
             biased;
-            ended = outbox.pump(&mut writer, &self.host, self.peers.beat()) => ended,
+            ended = outbox.pump(&mut writer, &self.host, || self.peers.beat()) => ended,
             ended = listen => ended,
         }?;
         // Only a caller that wants a relay ends the above without an error.

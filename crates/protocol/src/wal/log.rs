@@ -214,6 +214,11 @@ impl Log {
         self.state.lock().open.decisions.push((txn, decision));
     }
 
+    /// The shortest gap between batches at present.
+    pub fn batch_window(&self) -> Duration {
+        self.state.lock().pacer.window()
+    }
+
     /// How long the oldest position has been in flight.
     pub fn lag(&self) -> Duration {
         self.state.lock().flights.front().map_or(Duration::ZERO, |flight| self.host.now() - flight.sent_at)

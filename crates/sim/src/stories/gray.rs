@@ -241,14 +241,39 @@ pub async fn nine_nodes_split_five_to_four(cluster: &Cluster) -> Step {
     cluster.keep_serving(fault).await
 }
 
-/// A tenant whose database is elsewhere needs nothing of that node but its own rights.
-pub async fn the_owner_of_the_roles_is_paused(cluster: &Cluster) -> Step {
+async fn create_teller(cluster: &Cluster) -> Step {
     commit(cluster, 0, "CREATE ROLE teller LOGIN").await?;
     for database in cluster.databases() {
         commit(cluster, 0, &format!("GRANT ALL ON DATABASE d{database} TO teller")).await?;
     }
     create_blobs(cluster).await?;
     cluster.sleep(secs(8)).await;
+    Ok(())
+}
+
+/// To this node the roles' owner looks just as silent as a paused one would, but rights can be revoked.
+pub async fn a_revoke_reaches_a_node_that_is_cut_off(cluster: &Cluster) -> Step {
+    create_teller(cluster).await?;
+    let of_roles = cluster.owner_of("pg_access").ok_or(Halt::Astray)?;
+    let elsewhere = |database| Some((database, cluster.owner(database).filter(|&node| node != of_roles)?));
+    let (database, node) = cluster.databases().find_map(elsewhere).ok_or(Halt::Astray)?;
+    let login = Login { user: "teller".into(), database: format!("d{database}"), ..Login::default() };
+    let stream = cluster.connect(node).map_err(|_| Halt::Astray)?;
+    let refused = |failure| Halt::Wrong(format!("the role cannot log in: {failure}"));
+    let mut connection = Connection::open(stream, &login).await.map_err(refused)?;
+
+    cluster.set_isolated(node, true);
+    commit(cluster, of_roles, "REVOKE ALL ON ALL DATABASES FROM teller").await?;
+    cluster.sleep(secs(4)).await;
+    match connection.query("INSERT INTO blobs VALUES ('')").await {
+        Ok(_) => Err(Halt::Wrong("a revoked right was still good after 4 s".into())),
+        Err(_) => Ok(()),
+    }
+}
+
+/// A tenant whose database is elsewhere needs nothing of that node but its own rights.
+pub async fn the_owner_of_the_roles_is_paused(cluster: &Cluster) -> Step {
+    create_teller(cluster).await?;
     let victim = cluster.owner_of("pg_access").ok_or(Halt::Astray)?;
     let database = cluster.databases().find(|&it| cluster.owner(it) != Some(victim)).ok_or(Halt::Astray)?;
     let login = Login { user: "teller".into(), database: format!("d{database}"), ..Login::default() };

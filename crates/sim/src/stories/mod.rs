@@ -43,11 +43,7 @@ macro_rules! stories {
 }
 
 /// Stories of outages that have not been mended yet. The tests leave them out, and a mend takes its story off.
-pub const KNOWN_TO_FAIL: &[&str] = &[
-    "every_nodes_bucket_is_slow",
-    // Roles.
-    "the_owner_of_the_roles_is_paused",
-];
+pub const KNOWN_TO_FAIL: &[&str] = &["every_nodes_bucket_is_slow"];
 
 pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
@@ -81,6 +77,7 @@ pub const STORIES: &[Story] = &stories![
     gray::the_bucket_blips_under_large_writers in gray::alone_with_room_for_megabytes,
     gray::nine_nodes_split_five_to_four in gray::nine,
     gray::the_owner_of_the_roles_is_paused in gray::prepare,
+    gray::a_revoke_reaches_a_node_that_is_cut_off in gray::prepare,
     sealing::the_owner_dies_with_a_gap_in_its_log in trio,
     sealing::a_deposed_owner_goes_on_serving in trio,
     sealing::a_deposed_owner_writes_past_a_slow_position in trio,
