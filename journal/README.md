@@ -23,6 +23,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 - [An answer waits for two things, and shards keep no lists of waiters](tickets.md)
 - [Answers need a proof, and `pg_database` joins the order](proven-answers.md)
+- [A log that acknowledges out of order, and reads that do not wait for the tip](out-of-order-log.md)
+- [Splitting the node into parts](splitting-the-node.md)
 - [Releasing a lock at the prepare, not at the verdict](early-release.md)
 - [Deciding a chain of payments at once](chains-of-verdicts.md)
 - [The owner says how busy a shard is, and everyone locks in that order](lock-order.md)
@@ -94,6 +96,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 - [Roles are rows, cached under one generation](roles-in-a-database.md)
 - [A grant is for a database, not for its name](a-grant-is-for-one-database.md)
+- [Rights outlast an outage of the roles](rights-outlast-an-outage.md)
 - [The front door: strangers, dismissed roles and stored limits](the-front-door.md)
 - [An account for every statement](an-account-for-every-statement.md)
 - [Sharing a node among tenants](sharing-a-node.md)

@@ -3,7 +3,7 @@
 //! Recovery trusts the bucket to keep what it was given: it takes a missing log position for the end of the
 //! log, and a missing decision for an abort. A lost object can therefore be detected only from what other
 //! objects say about it. A log entry names its writer's epoch and a version that had settled, and a batch
-//! records decisions. Those facts were true when they were written, even in a batch beyond a seal, so the
+//! records decisions. Those facts were true when they were written, even in a batch that never counted, so the
 //! rest of the bucket must still agree with them.
 
 use std::collections::BTreeMap;

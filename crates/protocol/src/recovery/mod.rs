@@ -4,7 +4,8 @@
 //! [`LogRecovery::recover`] takes these steps:
 //!
 //! 1. Read the log's newest truncation point.
-//! 2. Read the batches from there on, and put a *seal* in the first free position.
+//! 2. Read the batches from there on, and put a *seal* in the first free position, and in each free one
+//!    within a window of it.
 //! 3. Get a decision for every prepare in those batches.
 //! 4. Compact the batches into one more segment, leaving out the prepares that aborted.
 //! 5. Publish a *final* truncation point, which records the seal and indexes all the segments by shard.
