@@ -56,10 +56,17 @@ impl Inspector {
     /// What the shard's next owner would serve. A name that has never had a lease is empty.
     pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Damage> {
         let (recovery, snapshots) = (&self.recovery, &Snapshotted(&self.pages));
-        match (Takeover { bucket: self.bucket.clone(), recovery, snapshots, rights: &Alone, shard })
-            .inspect()
-            .instrument(tracing::info_span!("in_memory_only"))
-            .await
+        match (Takeover {
+            bucket: self.bucket.clone(),
+            recovery,
+            snapshots,
+            rights: &Alone,
+            shard,
+            claims_instead: &|| None,
+        })
+        .inspect()
+        .instrument(tracing::info_span!("in_memory_only"))
+        .await
         {
             Ok(acquired) => {
                 let (_, mut image) = acquired.snapshot.state;

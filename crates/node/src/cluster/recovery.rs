@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use host::{Host, Map, Set};
 use parking_lot::Mutex;
-use protocol::{Decisions, IncarnationId, LogRecovery, Members, RecoveryPeers, Rights, ShardId, TxnId};
+use protocol::{Decisions, IncarnationId, LogRecovery, Members, RecoveryPeers, Rights, TxnId};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -118,11 +118,5 @@ impl RecoveryPeers for Recovery {
 impl Rights for Recovery {
     async fn is_gone(&self, holder: IncarnationId) -> bool {
         self.members.is_gone(holder).await
-    }
-
-    /// If every node is cordoned there is no such node, and we claim the shard after all.
-    fn claims_instead(&self, shard: &ShardId) -> Option<IncarnationId> {
-        let roster = self.members.roster();
-        roster.home(shard, |_| true).filter(|_| roster.is_cordoned(self.me))
     }
 }

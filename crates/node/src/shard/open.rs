@@ -17,8 +17,9 @@ use crate::{
     shared::{Context, Shared},
 };
 
-/// A takeover is a dozen round trips at worst. After this the client is refused, and it goes on.
-const OPEN_PATIENCE: Duration = Duration::from_millis(1500);
+/// After this the client is refused, and the takeover goes on. It outlasts the recovery of a log, because in a
+/// mass restart a refused transaction joins the end of its client's queue, and so waits twice as long.
+const OPEN_PATIENCE: Duration = Duration::from_secs(4);
 /// Finding that a shard cannot be read takes about as long, and a client that came back just too late
 /// each time would never be told.
 const REMEMBER_DAMAGE: Duration = Duration::from_secs(3);
@@ -144,12 +145,21 @@ impl Shards {
     }
 
     async fn acquire(self: &Arc<Self>, id: &ShardId, creates: bool) -> Result<Arc<Shard>, Refusal> {
+        // When a whole cluster starts, the first node is home to every shard until the others have joined,
+        // and they do so while it waits for the logs. If every node is cordoned, a shard has no home.
+        let first_home = self.members.roster().home(id, |_| true);
+        let claims_instead = || {
+            let roster = self.members.roster();
+            let home = roster.home(id, |_| true).filter(|&home| home != self.me);
+            home.filter(|_| home != first_home || roster.is_cordoned(self.me))
+        };
         let takeover = Takeover {
             bucket: self.bucket.for_task(Class::Takeover),
             recovery: &self.recovery.logs,
             snapshots: &Snapshotted(&self.shared.pages),
             rights: &*self.recovery,
             shard: id,
+            claims_instead: &claims_instead,
         };
         match takeover.acquire(self.me, creates).await {
             Ok(acquired) => self.recover(id, acquired).await,

@@ -12,7 +12,10 @@
 
 use bucket::{Bucket, Listed, envelope::Corrupt};
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::{
+    FutureExt,
+    future::{try_join, try_join_all},
+};
 
 use super::lease::{Lease, Survey};
 use crate::{
@@ -58,11 +61,6 @@ pub trait Snapshots: Sync {
 /// Decides when we may claim a shard from its holder. Safety does not depend on the answer.
 pub trait Rights: RecoveryPeers {
     fn is_gone(&self, holder: IncarnationId) -> impl Future<Output = bool> + Send;
-
-    /// The node that should claim `shard` in our place, because we are cordoned.
-    fn claims_instead(&self, _shard: &ShardId) -> Option<IncarnationId> {
-        None
-    }
 }
 
 pub struct Acquired<S> {
@@ -98,6 +96,8 @@ pub struct Takeover<'a, S, R> {
     pub snapshots: &'a S,
     pub rights: &'a R,
     pub shard: &'a ShardId,
+    /// The node that should claim the shard in our place, if any. We ask at the last moment before a claim.
+    pub claims_instead: &'a (dyn Fn() -> Option<IncarnationId> + Sync),
 }
 
 struct Listing {
@@ -145,22 +145,21 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             };
             assert!(listing.survey.newest_lease <= Some(epoch), "epochs must never go back");
             let adopted = listing.survey.newest_lease == Some(epoch);
-            if let Some(other) = self.rights.claims_instead(self.shard).filter(|_| !adopted) {
-                return Err(NotAcquired::Held(other));
-            }
             let from = previous.as_ref().map(|previous| previous.holder);
             let claim = async {
                 if let Some(holder) = from {
                     self.recovery.recover(holder, self.rights).await?;
                 }
-                Ok::<_, Corrupt>(adopted || lease.create(&self.bucket, self.shard, epoch).await)
+                match (self.claims_instead)() {
+                    Some(other) if !adopted => Err(NotAcquired::Held(other)),
+                    _ => Ok(adopted || lease.create(&self.bucket, self.shard, epoch).await),
+                }
             };
             // Rebuilding the state does not need the lease, so the first try runs while the claim is in
             // flight.
             let known: Vec<_> = previous.into_iter().chain([lease.clone()]).collect();
             let first_try = self.recover_from(&listing, epoch, &known);
-            let (claimed, first_try) = tokio::join!(biased; claim, first_try);
-            let claimed = claimed?;
+            let (claimed, first_try) = tokio::try_join!(biased; claim, first_try.map(Ok))?;
             if claimed {
                 let (snapshot, deltas, version) = match first_try {
                     Ok(Some(recovered)) => recovered,
@@ -175,10 +174,8 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     /// Takes the shard in one round trip, if nothing has happened to it since its last holder's log said so.
     /// Otherwise the caller starts from a listing, and adopts the lease if we did create it.
     async fn acquire_as_predicted(&self, ours: &Lease) -> Option<Acquired<S::State>> {
-        let (holder, holding) = self.recovery.last_holder(self.shard)?;
-        if self.rights.claims_instead(self.shard).is_some() {
-            return None;
-        }
+        let (holder, holding) =
+            self.recovery.last_holder(self.shard).filter(|_| (self.claims_instead)().is_none())?;
         let listed = |id| Listed {
             key: self.snapshots.key(self.shard, id),
             size: USUAL_MANIFEST_BYTES,
