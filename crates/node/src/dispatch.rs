@@ -30,6 +30,7 @@ impl Handler for Incarnation {
             Request::Unlisted(txns) => {
                 Box::pin(async move { plain(Ok(Reply::Unlisted(self.sequencing.sequencer.unlisted(txns)))) })
             }
+            Request::Echo => Box::pin(std::future::ready(plain(Ok(Reply::Done)))),
             Request::Confirm => {
                 Box::pin(async move { plain(self.prover.confirm().await.map(|()| Reply::Done)) })
             }

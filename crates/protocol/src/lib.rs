@@ -32,8 +32,8 @@ mod wal;
 
 pub use audit::Audit;
 pub use commit::{
-    Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, Outcome, Proposal, Resolver, Sequencer,
-    Sequencers, dependency,
+    Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, NoAnswer, Outcome, Proposal, Resolver,
+    Sequencer, Sequencers, dependency,
 };
 pub use membership::{Beat, Location, Member, Members, Roster};
 pub use names::{

@@ -118,14 +118,9 @@ impl Link {
         self.state.lock().until_silent(now).is_zero()
     }
 
-    /// Whether it has been silent for a while, and we have no connection to it.
-    pub fn is_down(&self, now: Instant) -> bool {
-        !self.is_connected() && self.is_silent(now)
-    }
-
-    /// Every dial that is under way now will have ended, or been repeated, by the time that this runs out.
-    pub fn begin_rejoining(&self, now: Instant) {
-        self.state.lock().rejoining_until = now + HANG_UP_AFTER;
+    pub fn rejoin_at(&self, time: Instant) {
+        let rejoining_until = &mut self.state.lock().rejoining_until;
+        *rejoining_until = time.max(*rejoining_until);
     }
 
     pub fn is_rejoining(&self, now: Instant) -> bool {

@@ -190,6 +190,8 @@ pub enum Request {
         shards: usize,
     },
     Sessions(front::Inquiry),
+    /// Show that we reach each other.
+    Echo,
     /// Show that you reach the bucket.
     Confirm,
     /// These shards hash to you, and this node holds them. Not a notice, as a new link would drop that.

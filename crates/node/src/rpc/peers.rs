@@ -14,7 +14,7 @@ use protocol::{Decision, Decisions, IncarnationId, Log, Members};
 use super::{
     channel::{Card, Frame, Haste},
     incoming::Incoming,
-    link::{CHECK_EVERY, LEAST_PATIENCE, Link, Ping},
+    link::{CHECK_EVERY, HANG_UP_AFTER, LEAST_PATIENCE, Link, Ping},
     message::{Handler, Notice, Request, Response},
 };
 use crate::shared::{Context, Shared};
@@ -114,12 +114,14 @@ impl Peers {
         self.links.read().get(&node).is_some_and(|link| link.is_silent(self.host.now()))
     }
 
-    /// Whether we were lately cut off from most of the cluster, this peer included.
-    ///
-    /// Links come back one by one. A node that joined a cross-shard transaction before they all had would take
-    /// a healthy sequencer for silent and seal its term, or would spread a term that others cannot reach.
+    /// Whether this peer and we share no cross-shard transactions for now, because one of us has been away.
+    /// A node that has just returned knows too little, and its transactions would stall everyone's.
     pub fn is_rejoining(&self, node: IncarnationId) -> bool {
         self.links.read().get(&node).is_some_and(|link| link.is_rejoining(self.host.now()))
+    }
+
+    pub fn rejoin_at(&self, node: IncarnationId, time: Instant) {
+        self.links.read().get(&node).inspect(|link| link.rejoin_at(time));
     }
 
     /// How long a peer is given to answer from memory.
@@ -221,7 +223,8 @@ impl Peers {
 
             let (roster, links) = (self.members.roster(), self.links.read());
             // If one peer is silent, we need to know whether the trouble is ours.
-            let is_worried = links.values().any(|link| link.is_silent(now));
+            let (silent, answering): (Vec<_>, Vec<_>) = links.values().partition(|link| link.is_silent(now));
+            let is_worried = !silent.is_empty();
             for (index, (peer, link)) in links.iter().enumerate() {
                 // One that has been given up may still answer pings, and never its calls.
                 if !roster.live.contains_key(peer) {
@@ -234,12 +237,12 @@ impl Peers {
                 };
                 link.check(now, now - due, ping);
             }
-            let down = Vec::from_iter(links.values().filter(|link| link.is_down(now)));
-            if 2 * down.len() > links.len() + 1 {
-                down.iter().for_each(|link| link.begin_rejoining(now));
+            if silent.len() > answering.len() + 1 {
+                // We are the one cut off, and our links will come back one by one, as each is dialed again.
+                silent.iter().for_each(|link| link.rejoin_at(now + HANG_UP_AFTER));
             }
-            let answering = links.values().filter(|link| !link.is_silent(now));
-            self.decisions.allow_for_peers(answering.map(|link| link.patience()).max().unwrap_or_default());
+            self.decisions
+                .allow_for_peers(answering.iter().map(|link| link.patience()).max().unwrap_or_default());
         }
     }
 }

@@ -7,14 +7,17 @@
 //!
 //! A sequencer is never its own judge. It must answer about as promptly as most of our peers do, and the lag
 //! that it reports must not be much more than our own. So one slow node is replaced, and if all are slow, none is.
+//! Before we blame a sequencer for silence, we check that other peers do answer. Otherwise a node that has been
+//! cut off would seal a healthy term, and come back with a higher one.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
 use protocol::{
-    DecisionQuery, DecisionReport, Decisions, IncarnationId, Log, Members, Outcome, Sequencer, Sequencers,
-    ShardId, Term,
+    DecisionQuery, DecisionReport, Decisions, IncarnationId, Log, Members, NoAnswer, Outcome, Sequencer,
+    Sequencers, ShardId, Term,
 };
 
 use crate::{
@@ -31,6 +34,8 @@ use crate::{
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// How many nodes we ask to be sequencer before we give up. The last of them is ourselves.
 const CANDIDATES: usize = 4;
+/// How many other peers we call to find out whether a silent sequencer is to blame, or our own network.
+const WITNESSES: usize = 2;
 
 /// Our choice of sequencer, and our own sequencer for whoever chooses us.
 pub struct Sequencing {
@@ -45,7 +50,7 @@ pub struct Sequencing {
     /// The highest term that we have heard of, and when we last had reason to think it open.
     highest: Mutex<Option<(Term, Instant)>>,
     renewing: Arc<tokio::sync::Mutex<()>>,
-    /// The last sequencer that we gave up waiting for, and when.
+    /// The last sequencer that we gave up waiting for, and until when we will not ask it again.
     unanswered: Mutex<Option<(IncarnationId, Instant)>>,
 }
 
@@ -124,7 +129,7 @@ impl Sequencing {
                 |node| !passed_over.contains(&node) && self.peers.silent_for(node, now) < patience;
             let current = self.term();
             let incumbent = current.map(|term| term.sequencer).filter(|&node| {
-                is_eligible(node) && roster.live.contains_key(&node) && !roster.is_cordoned(node)
+                !passed_over.contains(&node) && roster.live.contains_key(&node) && !roster.is_cordoned(node)
             });
             // The first in line is where a shard without a name would be.
             let node = incumbent.or_else(|| roster.home(&ShardId("".into()), is_eligible));
@@ -133,11 +138,12 @@ impl Sequencing {
                 let goes_on = term.sequencer == node && !self.decisions.is_sealed(term);
                 term.number.saturating_add(u64::from(!goes_on))
             });
-            match self.ask_sequencer(node, Request::Term { least }).await {
-                Some(Reply::Term(term, lag)) if lag <= self.tolerable_lag() => {
+            match self.ask_sequencer(node, || Request::Term { least }).await {
+                Ok(Reply::Term(term, lag)) if lag <= self.tolerable_lag() => {
                     let mut highest = self.highest.lock();
                     *highest = highest.max(Some((term, self.host.now())));
                 }
+                Err(NoAnswer::OurFault) => return Err(Cause::Unreachable),
                 _ => drop(passed_over.insert(node)),
             }
             if self.has_term_within(ASK_EVERY) {
@@ -163,21 +169,60 @@ impl Sequencing {
     }
 
     /// A sequencer answers from memory, so it is not given long, and not that long twice running.
-    async fn ask_sequencer(self: &Arc<Self>, node: IncarnationId, request: Request) -> Option<Reply> {
-        const ROUNDS: u32 = 4;
-        let is_recent = |at| self.host.now() - at < self.decisions.vote_deadline();
-        if self.unanswered.lock().is_some_and(|(silent, at)| silent == node && is_recent(at)) {
-            return None;
+    async fn ask_sequencer(
+        &self,
+        node: IncarnationId,
+        request: impl Fn() -> Request,
+    ) -> Result<Reply, NoAnswer> {
+        if self.unanswered.lock().is_some_and(|(silent, until)| silent == node && self.host.now() < until) {
+            return Err(NoAnswer::ItsFault);
         }
-        let (mut call, patience) = (pin!(self.peers.call(node, request)), self.patience_with_sequencer());
-        // Counted in rounds and not by the clock, so that a pause of our own is not held against it.
-        for _ in 0..ROUNDS {
-            if let Some(response) = self.host.timeout(patience / ROUNDS, &mut call).await {
-                return response.ok()?.result.ok();
+        let (quarter, was_rejoining) = (self.patience_with_sequencer() / 4, self.peers.is_rejoining(node));
+        let answer = async {
+            loop {
+                match self.peers.call(node, request()).await {
+                    Ok(response) => return response.result.or(Err(NoAnswer::ItsFault)),
+                    Err(_) if !self.members.roster().live.contains_key(&node) => {
+                        return Err(NoAnswer::ItsFault);
+                    }
+                    Err(_) => self.host.sleep(quarter / 2).await,
+                }
+            }
+        };
+        // The time is counted in steps, so that a pause of our own is not held against the sequencer. Its last
+        // step comes after the witnesses have answered, in case our network has only just come back.
+        let out_of_patience = async {
+            self.host.sleep(quarter).await;
+            let witnessed = self.host.timeout(2 * quarter, self.reaches_others(node));
+            let (witnessed, ()) = tokio::join!(biased; witnessed, self.host.sleep(2 * quarter));
+            self.host.sleep(quarter).await;
+            // If we have only just rejoined, our link to the sequencer may be the last to come back.
+            witnessed == Some(true) && !was_rejoining
+        };
+        tokio::select! {
+            biased;
+            answer = answer => return answer,
+            reaches_others = out_of_patience => if !reaches_others {
+                return Err(NoAnswer::OurFault);
             }
         }
-        *self.unanswered.lock() = Some((node, self.host.now()));
-        None
+        let until = self.host.now() + self.decisions.vote_deadline() * 3 / 2;
+        *self.unanswered.lock() = Some((node, until));
+        // If it comes back, it will use its old term until it finds the seals. That must not hold up the
+        // transactions that are running again because of its silence.
+        self.peers.rejoin_at(node, until);
+        Err(NoAnswer::ItsFault)
+    }
+
+    /// Whether some peer other than `suspect` answers us, if there is one.
+    async fn reaches_others(&self, suspect: IncarnationId) -> bool {
+        let roster = self.members.roster();
+        let is_other =
+            |&node: &IncarnationId| node != self.me && node != suspect && !roster.is_cordoned(node);
+        let others = || roster.live.keys().copied().filter(is_other);
+        let witnesses = others().filter(|&node| !self.peers.is_silent(node)).take(WITNESSES);
+        let echoes = FuturesUnordered::from_iter(witnesses.map(|node| self.peers.call(node, Request::Echo)));
+        others().next().is_none() || echoes.any(|echo| std::future::ready(echo.is_ok())).await
     }
 
     /// Tells participants the decision of one of our transactions, however long after its client gave up.
@@ -208,10 +253,10 @@ impl Sequencers for PeerSequencers {
         self.0.tolerable_lag()
     }
 
-    async fn ask(&self, inquiry: DecisionQuery) -> Option<DecisionReport> {
-        match self.0.ask_sequencer(inquiry.term.sequencer, Request::Inquire(inquiry)).await? {
-            Reply::Report(report) => Some(report),
-            _ => None,
+    async fn ask(&self, query: DecisionQuery) -> Result<DecisionReport, NoAnswer> {
+        match self.0.ask_sequencer(query.term.sequencer, || Request::Inquire(query.clone())).await? {
+            Reply::Report(report) => Ok(report),
+            _ => Err(NoAnswer::ItsFault),
         }
     }
 }

@@ -28,8 +28,16 @@ pub trait Sequencers: Clone + Send + Sync + 'static {
     fn is_gone(&self, node: IncarnationId) -> bool;
     /// A sequencer that reports more lag than this is much slower than we would be.
     fn tolerable_lag(&self) -> Duration;
-    /// Sends the query to its term's sequencer. Returns `None` if that node does not answer promptly.
-    fn ask(&self, query: DecisionQuery) -> impl Future<Output = Option<DecisionReport>> + Send;
+    /// Sends the query to its term's sequencer, which must answer promptly.
+    fn ask(&self, query: DecisionQuery) -> impl Future<Output = Result<DecisionReport, NoAnswer>> + Send;
+}
+
+/// Why a sequencer has not answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoAnswer {
+    ItsFault,
+    /// No other peer answers us either, so it may be serving everyone else.
+    OurFault,
 }
 
 /// How many transactions we resolved by sealing their term, by cause and by sequencer.
@@ -94,7 +102,7 @@ impl Resolver {
         let report = sequencers.ask(query).await;
         self.state.lock().asking.remove(&term);
         let cause = match report {
-            Some(DecisionReport { decided, lag }) => {
+            Ok(DecisionReport { decided, lag }) => {
                 decided.into_iter().for_each(|(txn, decision)| self.decisions.learn(txn, decision));
                 // Sealing aborts what is in flight, so we bear more lag for that than for new transactions.
                 if lag.is_some_and(|lag| lag <= sequencers.tolerable_lag() * 3 / 2) {
@@ -102,8 +110,9 @@ impl Resolver {
                 }
                 "its sequencer is stuck"
             }
-            None if sequencers.is_gone(term.sequencer) => "its sequencer is gone",
-            None => "its sequencer is silent",
+            Err(NoAnswer::OurFault) => return,
+            Err(NoAnswer::ItsFault) if sequencers.is_gone(term.sequencer) => "its sequencer is gone",
+            Err(NoAnswer::ItsFault) => "its sequencer is silent",
         };
         if asked.iter().any(|&txn| self.decisions.get(txn).is_none()) {
             self.seal(term, cause);

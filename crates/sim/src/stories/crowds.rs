@@ -24,7 +24,7 @@ const MERCHANTS: usize = 500;
 const CONNECTIONS: usize = 2400;
 const PER_SECOND: u32 = 2000;
 const LOAD: Duration = secs(8);
-const FAULT_AT: Duration = secs(2);
+pub(super) const FAULT_AT: Duration = secs(2);
 /// A payment that is due this long after the fault must not notice it.
 const RECOVERY: Duration = secs(5);
 const PROMPT: Duration = secs(1);
@@ -163,8 +163,18 @@ pub(super) async fn pay_through(
     recovery: Duration,
     fault: impl AsyncFnOnce() -> Step,
 ) -> Step<u32> {
+    pay_for(cluster, LOAD, recovery, fault).await
+}
+
+/// The same, with payments falling due for as long as `load`.
+pub(super) async fn pay_for(
+    cluster: &Cluster,
+    load: Duration,
+    recovery: Duration,
+    fault: impl AsyncFnOnce() -> Step,
+) -> Step<u32> {
     try_join_all((0..MERCHANTS).map(|merchant| open_books(cluster, merchant))).await?;
-    let crowd = Crowd::draw(cluster, recovery);
+    let crowd = Crowd::draw(cluster, load, recovery);
     let clients: FuturesUnordered<_> = (0..CONNECTIONS).map(|_| crowd.pay(Client::new(cluster))).collect();
     let meanwhile = async {
         cluster.sleep(FAULT_AT).await;
@@ -200,7 +210,7 @@ struct Crowd {
 
 impl Crowd {
     /// By Zipf 0.8, so the busiest merchant has a part in one payment in six.
-    fn draw(cluster: &Cluster, recovery: Duration) -> Self {
+    fn draw(cluster: &Cluster, load: Duration, recovery: Duration) -> Self {
         let add = |sum: &mut f64, rank| {
             *sum += (rank as f64).powf(-0.8);
             Some(*sum)
@@ -211,7 +221,7 @@ impl Crowd {
             sums.partition_point(|&sum| sum < point)
         };
         let pairs = std::iter::repeat_with(|| [merchant(), merchant()]).filter(|[from, to]| from != to);
-        let payments = pairs.take((LOAD * PER_SECOND).as_secs() as usize).collect();
+        let payments = pairs.take((load * PER_SECOND).as_secs() as usize).collect();
         let (next, told, late) = Default::default();
         Self { began: cluster.world.now(), recovery, payments, next, told, late }
     }

@@ -141,6 +141,8 @@ pub const STORIES: &[Story] = &stories![
     sequencers::the_sequencer_is_cut_from_the_bucket in crowds::prepare_nearby,
     sequencers::the_sequencer_shuts_down in crowds::prepare_nearby,
     sequencers::the_busiest_coordinator_is_paused in crowds::prepare_nearby,
+    sequencers::the_stall_is_short_whichever_node_fails in crowds::prepare_nearby,
+    sequencers::a_node_that_is_cut_off_seals_no_term in sequencers::prepare_payers,
     sequencers::the_sequencers_bucket_slows_gradually in sequencers::prepare_payers,
     sequencers::peers_are_220_ms_apart in sequencers::prepare_payers,
     sequencers::peers_are_700_ms_apart in sequencers::prepare_payers,

@@ -5,12 +5,14 @@ use std::time::Duration;
 use futures::{future::join_all, join};
 use lab::history::{Action, Outcome};
 
-use super::{Step, chains::within, crowds::pay_through};
+use super::{Step, chains::within, crowds};
 use crate::{
     Cluster, Halt, Setup,
     cluster::{list, whole},
     impairment::{Effect, Requests},
-    millis, secs,
+    millis,
+    run::heal,
+    secs,
 };
 
 /// For a transaction that touches none of the lost node's databases, retries included.
@@ -51,6 +53,47 @@ pub async fn the_sequencer_shuts_down(cluster: &Cluster) -> Step {
 pub async fn the_busiest_coordinator_is_paused(cluster: &Cluster) -> Step {
     let busiest = |cluster: &Cluster| cluster.owner_of("m0").ok_or(Halt::Astray);
     spare_bystanders(cluster, busiest, async |node| pause(cluster, node).await).await
+}
+
+/// The sequencer, the busiest coordinator or any other node is paused or cut off, for a moment or for seconds.
+/// Bystanders are timed until well after it is back, because its return can disturb them too.
+pub async fn the_stall_is_short_whichever_node_fails(cluster: &Cluster) -> Step {
+    let (dice, length) = (&cluster.dice, millis(200) + cluster.dice.up_to(secs(4)));
+    let victim = |cluster: &Cluster| match dice.within(0..3) {
+        0 => cluster.sequencer(),
+        1 => cluster.owner_of("m0").ok_or(Halt::Astray),
+        _ => Ok(dice.within(cluster.machines())),
+    };
+    let harm = async |node| {
+        match dice.within(0..4) {
+            0 => cluster.pause(node),
+            1 => cluster.bucket.set_reachable(node, false),
+            _ => cluster.set_isolated(node, true),
+        }
+        cluster.sleep(length).await;
+        heal(cluster);
+    };
+    spare_bystanders_for(cluster, length + secs(5), victim, harm).await
+}
+
+/// A node is cut from its peers in mid-payment, and is back before it must give its databases up. It could
+/// still reach the bucket, where a seal would have aborted everyone's payments.
+pub async fn a_node_that_is_cut_off_seals_no_term(cluster: &Cluster) -> Step {
+    let payer = |first| time_payments(cluster, first as usize % 5, [first, first + 1], secs(8));
+    let cut = async {
+        cluster.sleep(secs(1)).await;
+        let victim = (cluster.sequencer()? + cluster.dice.within(1..5)) % 5;
+        cluster.set_isolated(victim, true);
+        cluster.sleep(cluster.dice.up_to(secs(3))).await;
+        cluster.set_isolated(victim, false);
+        Ok(())
+    };
+    let (_, cut): (_, Step) = join!(join_all(cluster.databases().step_by(2).map(payer)), cut);
+    let terms = cluster.machines().filter_map(|node| cluster.status(node)?.term);
+    match terms.max() {
+        Some((1.., sequencer)) => Err(Halt::Wrong(format!("{sequencer} replaced a healthy sequencer"))),
+        _ => cut,
+    }
 }
 
 /// Each half has a sequencer of its own, until one half gives its databases up.
@@ -150,12 +193,21 @@ async fn spare_bystanders(
     victim: impl FnOnce(&Cluster) -> Step<usize>,
     harm: impl AsyncFnOnce(usize),
 ) -> Step {
+    spare_bystanders_for(cluster, secs(6), victim, harm).await
+}
+
+async fn spare_bystanders_for(
+    cluster: &Cluster,
+    time: Duration,
+    victim: impl FnOnce(&Cluster) -> Step<usize>,
+    harm: impl AsyncFnOnce(usize),
+) -> Step {
     let fault = async || {
         let victim = victim(cluster)?;
         let owned = |merchant: usize| Some((merchant, cluster.owner_of(&format!("m{merchant}"))?));
         let bystanders: Vec<_> = (0..24).filter_map(owned).filter(|&(_, owner)| owner != victim).collect();
         let stalls =
-            bystanders.windows(2).map(|pair| longest_stall(cluster, pair[0].1, [pair[0].0, pair[1].0]));
+            bystanders.windows(2).map(|pair| longest_stall(cluster, pair[0].1, [pair[0].0, pair[1].0], time));
         let harm = async {
             cluster.sleep(millis(500)).await;
             harm(victim).await;
@@ -164,14 +216,14 @@ async fn spare_bystanders(
         tracing::info!(?longest, "the bystanders' longest stall");
         within(BYSTANDERS_STALL, longest)
     };
-    pay_through(cluster, secs(30), fault).await.map(drop)
+    crowds::pay_for(cluster, crowds::FAULT_AT + time, secs(30), fault).await.map(drop)
 }
 
 /// The longest that a transaction across two merchants took to commit, from its first try.
-async fn longest_stall(cluster: &Cluster, node: usize, merchants: [usize; 2]) -> Duration {
+async fn longest_stall(cluster: &Cluster, node: usize, merchants: [usize; 2], time: Duration) -> Duration {
     let Ok(mut connection) = cluster.log_in(node).await else { return Duration::MAX };
     let sql = merchants.map(|it| format!("UPDATE m{it}.books SET entries = entries;")).concat();
-    let (ends, mut longest) = (cluster.world.now() + secs(6), Duration::ZERO);
+    let (ends, mut longest) = (cluster.world.now() + time, Duration::ZERO);
     while cluster.world.now() < ends {
         let began = cluster.world.now();
         let mut pay = async || {
