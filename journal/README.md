@@ -40,6 +40,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [Recovering while the claim is made](cold-takeovers.md)
 - [How many takeovers at once](many-takeovers-at-once.md)
 - [A slow recovery must not make more work](recovering-on-a-weak-bucket.md)
+- [A node is judged by its work, and by its peers](judged-by-its-work.md). It replaces the patience of the entry above
 - [Two nodes that are cut from each other talk through a third](detours.md)
 - [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md)
 

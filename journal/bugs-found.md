@@ -269,6 +269,19 @@ For `verify` there were two simpler fixes. Ignoring page objects, or all those t
 loaded database's snapshot, which may name no other objects. One such loss is still hidden: that of a database whose only page objects
 are from its first transaction. So `verify` prints the names for which it finds only those.
 
+## Gray failures
+
+[judged-by-its-work.md](judged-by-its-work.md) has the rule that replaced the code at fault. Our storms missed them because their faults were total and brief, and their nodes started in step.
+
+| Bug | Fix | Story |
+|---|---|---|
+| **A node with 3.5 s added to its bucket requests refused all work, and kept its lease** for as long as that lasted. From about 0.5 s, its payments alone failed | Peers replace it | `one_nodes_bucket_has_any_latency` |
+| **A node whose page uploads failed kept its databases,** and the first large write stopped each of them | The same | `one_nodes_uploads_fail` |
+| **After a split, the larger side kept sending to a node of the smaller.** It had seen that node's heartbeat before its cordon, and the route never expired | The cordon is in the heartbeat, and a route to a silent node is forgotten | `nine_nodes_split_five_to_four` |
+| With round trips of 1.1 to 3 s to its peers, a node was not cut off, and no payment through it committed | Slow links are judged like a slow bucket | `one_nodes_links_have_any_latency` |
+| A node at 400 ms was content with itself as sequencer. Its peers sealed each of its terms, and it opened the next | The sequencer of a sealed term is passed over | `one_nodes_bucket_is_a_little_slow` |
+| On a bucket that was slow for all, no write was let in while any log position was over a second old, which was always | A few are always let in | `every_nodes_bucket_is_slow` |
+
 ## Volatile calls
 
 [volatile-calls.md](volatile-calls.md) has the class and its rule. Our tests missed them all for one reason: the generator of queries made only determined answers, so it had no volatile call.

@@ -5,10 +5,16 @@
 
 use std::{fmt, time::Duration};
 
-use futures::future::{LocalBoxFuture, join_all};
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, join_all},
+};
 use lab::history::{Findings, check};
 
-use crate::{Census, Cluster, Executor, STORIES, Setup, Weather, millis, secs};
+use crate::{
+    Census, Cluster, Executor, STORIES, Setup, Weather, liveness::ANSWERED_WITHIN, millis,
+    partial::PARTIAL_FAULTS, secs,
+};
 
 /// Promise 5.
 pub const RECOVERY_LIMIT: Duration = secs(30);
@@ -103,6 +109,10 @@ impl Story {
 
         let faults_ended = cluster.workload.now();
         let recovered = calm(cluster).await;
+        // Most storms are over before a client could wait too long, so some end with a fault that lasts.
+        if self.name.contains("storm") && recovered.is_ok() && cluster.dice.chance(0.03) {
+            outlast_a_fault(cluster).await?;
+        }
         tracing::info!("reading back through fresh nodes");
         cluster.machines().for_each(|node| cluster.kill(node));
         join_all(cluster.machines().map(|node| cluster.join(node))).await;
@@ -114,6 +124,14 @@ impl Story {
             return Err(Failure::Violation(findings.into()));
         }
         recovered.map(|()| findings).map_err(Failure::Stuck)
+    }
+}
+
+async fn outlast_a_fault(cluster: &Cluster) -> Result<(), Failure> {
+    let (fault, node) = (cluster.dice.pick(&PARTIAL_FAULTS), cluster.dice.pick(&cluster.alive()));
+    match cluster.keep_serving(fault.inflict(cluster, node, ANSWERED_WITHIN + secs(5)).map(Ok)).await {
+        Err(Halt::Wrong(problem)) => Err(Failure::Wrong(problem)),
+        _ => Ok(()),
     }
 }
 
