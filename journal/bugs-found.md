@@ -279,7 +279,8 @@ are from its first transaction. So `verify` prints the names for which it finds 
 | **A node whose page uploads failed kept its databases,** and the first large write stopped each of them | The same | `one_nodes_uploads_fail` |
 | **After a split, the larger side kept sending to a node of the smaller.** It had seen that node's heartbeat before its cordon, and the route never expired | The cordon is in the heartbeat, and a route to a silent node is forgotten | `nine_nodes_split_five_to_four` |
 | With round trips of 1.1 to 3 s to its peers, a node was not cut off, and no payment through it committed | Slow links are judged like a slow bucket | `one_nodes_links_have_any_latency` |
-| A node at 400 ms was content with itself as sequencer. Its peers sealed each of its terms, and it opened the next | The sequencer of a sealed term is passed over | `one_nodes_bucket_is_a_little_slow` |
+| A node at 400 ms was content with itself as sequencer. Its peers sealed each of its terms, and it opened the next | The sequencer of a sealed term is passed over | None. It was one seed of 1,000 in `storm_of_lasting_faults`, and `one_nodes_bucket_is_a_little_slow` passes without the fix |
+| When a squeezed link came back, three nodes lost their leases. Each had timed a request before the recovery, and its peer after | A peer must do better twice, 4 s apart | `the_bucket_recovers_for_everyone` |
 | On a bucket that was slow for all, no write was let in while any log position was over a second old, which was always | A few are always let in | `every_nodes_bucket_is_slow` |
 
 ## Volatile calls

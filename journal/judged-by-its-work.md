@@ -28,8 +28,8 @@ it failed in 4 of 8 seeds under heavy probing, and in none of 16 under light.
 ## The rule
 
 A node follows any bucket request that is over 400 ms old, by sending harmless *trials* like it: the same read, or a write beside the same key. If none
-is prompt for 8 s, or the request itself stays unanswered, it reports a stall to three peers. A peer that is well sends the same trial four times, and if each takes
-under a quarter of the reported time it declares the node gone. The node comes back cordoned until its trials have been prompt for 8 s.
+is prompt for 4 s, or the request itself stays unanswered, it reports a stall to three peers, and goes on reporting. A peer that is well sends the same trial four times. If each takes
+under a quarter of the reported time, and does so again 4 s later, the peer declares the node gone. The node comes back cordoned until its trials have been prompt for 8 s.
 Round trips to most of its peers are one more kind of trial.
 
 On real processes the longest outage was 9.6 s with 3.5 s added, 9.6 s with failing uploads, and 7.6 s in a split of five to four (measured once each, debug build, busy machine:
@@ -50,6 +50,7 @@ These were reasoned out, and not built.
 
 - **The first trial of a create was a plain PUT.** `successors_share_a_weak_bucket` holds up every create of a decision. Each node's trial was prompt, each peer's too, and 19 of 20 nodes were
   replaced within a second. Now a trial has the same verb, and a peer with a stalled request of its own does not judge.
+- **One comparison was enough at first.** When a squeeze ended, `scale squeeze` lost three leases in one second: slow trials from before lost to prompt ones from after.
 - **We took a link's patience for its round trip.** Above 2.5 s no ping is ever answered, so the patience never grew, and each new connection's greeting ended the silence.
 - **We gave uploads four times what 64 kB/s would take.** Fifty loaders on 100 kB/s took longer, with their retries, and were left in doubt. It is ten times now. Stuck uploads cost the lease much sooner.
 

@@ -159,6 +159,11 @@ impl Bucket {
         self.scheduler.state().timing.round_trip
     }
 
+    /// What small requests have lately taken. Unlike the round trip it can be seconds, but not from one bad moment.
+    pub fn latency(&self) -> Duration {
+        self.scheduler.state().timing.latency()
+    }
+
     /// How long a log, or any other stream of batches, should leave between two of them. One batch
     /// carries any amount, so these streams are the first to give way when requests are scarce.
     pub fn batch_gap(&self) -> Duration {

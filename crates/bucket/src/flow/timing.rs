@@ -73,6 +73,10 @@ impl Timing {
         }
     }
 
+    pub fn latency(&self) -> Duration {
+        self.means[Path::Usual as usize].min(4 * self.round_trip)
+    }
+
     /// A transfer that has not ended can show only that the pace is slower than we thought.
     pub fn note_pace(&mut self, request: &Request, took: Duration, has_ended: bool) {
         let added = took.min(LONGEST_WAIT).saturating_sub(self.round_trip);

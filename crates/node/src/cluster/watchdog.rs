@@ -3,7 +3,7 @@
 //! A heartbeat shows that one small object can be written. It says nothing of a log that takes seconds,
 //! or of uploads that all fail. So a node watches the requests that its work depends on, and when one kind
 //! has been slow for a while, it *reports a stall* to a few peers. Each of them tries the same request,
-//! and declares the node gone if it does much better itself.
+//! and declares the node gone if it does much better itself, and again a few seconds later.
 //!
 //! Slow links to most of its peers are reported and judged in the same way.
 //!
@@ -17,7 +17,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Unanswered};
 use futures::{StreamExt, stream};
-use host::{Host, Instant};
+use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Members};
 
@@ -35,6 +35,8 @@ const SLOW: Duration = Duration::from_millis(400);
 const STALL: Duration = Duration::from_secs(8);
 /// The trials in such a time. They are one [`SLOW`] apart.
 const TRIALS: usize = (STALL.as_millis() / SLOW.as_millis()) as usize;
+/// A trial is given up after this long. It is also when a node first reports, and how long a peer waits to look again.
+const HALF_STALL: Duration = STALL.checked_div(2).unwrap();
 /// A peer must be this many times faster, this many times running, to replace a node.
 const MARGIN: u32 = 4;
 /// More than one peer is asked, because it may be stalled itself.
@@ -48,6 +50,8 @@ pub struct Watchdog {
     peers: Arc<Peers>,
     /// The stall that we last reported or were getting over, and when.
     last_stall: Mutex<Option<(Stall, Instant)>>,
+    /// When we first did better than each peer that is reporting a stall.
+    outdone_at: Mutex<Map<IncarnationId, Instant>>,
 }
 
 impl Watchdog {
@@ -59,6 +63,7 @@ impl Watchdog {
             members: cx.members.clone(),
             peers: peers.clone(),
             last_stall: Mutex::default(),
+            outdone_at: Mutex::default(),
         })
     }
 
@@ -110,10 +115,10 @@ impl Watchdog {
     async fn follow(&self, trial: Trial, suspect: Option<&Unanswered>) {
         let time = async |turn: usize| {
             self.host.sleep(SLOW * turn as u32).await;
-            self.time(&trial, STALL / 2).await.unwrap_or(STALL / 2)
+            self.time(&trial, HALF_STALL).await.unwrap_or(HALF_STALL)
         };
         let mut times = pin!(stream::iter(0..2 * TRIALS).map(time).buffer_unordered(2 * TRIALS));
-        let mut report_at = self.host.now() + STALL;
+        let (mut report_at, judges) = (self.host.now() + HALF_STALL, self.host.random() as usize);
         while let Some(took) = times.next().await {
             let (trial, delay) = match suspect.map(|it| (it, self.bucket.stalled_for(it))) {
                 _ if took > SLOW => (trial.clone(), took),
@@ -122,18 +127,21 @@ impl Watchdog {
                 _ => return,
             };
             if self.host.now() >= report_at {
-                report_at = self.host.now() + STALL / 4;
-                self.report(Stall { node: self.me, trial, delay });
+                report_at = self.host.now() + 2 * SLOW;
+                self.report(Stall { node: self.me, trial, delay }, judges);
             }
         }
     }
 
-    fn report(&self, stall: Stall) {
-        tracing::warn!(trial = %stall.trial, delay = ?stall.delay, "our work has stalled");
+    /// The same `draw` picks the same peers, each of which has to hear of the stall twice.
+    fn report(&self, stall: Stall, draw: usize) {
+        if self.stall().is_none() {
+            tracing::warn!(trial = %stall.trial, delay = ?stall.delay, "our work has stalled");
+        }
         let roster = self.members.roster();
         let can_judge = |node: &_| !roster.is_cordoned(*node) && self.peers.is_connected(*node);
         let judges = Vec::from_iter(roster.live.keys().copied().filter(can_judge));
-        let first = self.host.random() as usize % judges.len().max(1);
+        let first = draw % judges.len().max(1);
         for &judge in judges.iter().cycle().skip(first).take(JUDGES.min(judges.len())) {
             self.peers.tell(judge, Notice::Stalled(Box::new(stall.clone())));
         }
@@ -142,7 +150,14 @@ impl Watchdog {
 
     /// Replaces a stalled peer if we are well ourselves, and do much better at its trial.
     pub async fn judge(self: Arc<Self>, Stall { node, trial, delay }: Stall) {
-        let limit = delay / MARGIN;
+        let (limit, now) = (delay / MARGIN, self.host.now());
+        self.outdone_at.lock().retain(|_, at| now - *at < STALL);
+        // When the bucket recovers for everyone, a slow trial from before would lose to ours from after.
+        // So we act only on a report whose trial began after we had first done better.
+        let outdone_at = self.outdone_at.lock().get(&node).copied();
+        if outdone_at.is_some_and(|at| now - at < HALF_STALL) {
+            return;
+        }
         for _ in 0..MARGIN {
             // A trial can miss what ails every node, but then our own requests show it.
             let is_well =
@@ -150,6 +165,10 @@ impl Watchdog {
             if !is_well || self.time(&trial, limit).await.is_none() {
                 return;
             }
+        }
+        if outdone_at.is_none() {
+            self.outdone_at.lock().insert(node, self.host.now());
+            return;
         }
         // If most nodes are stalled, the few that are well could not carry their load.
         let roster = self.members.roster();

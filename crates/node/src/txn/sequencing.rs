@@ -12,6 +12,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bucket::Bucket;
 use futures::{StreamExt, stream::FuturesUnordered};
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
@@ -40,6 +41,7 @@ const WITNESSES: usize = 2;
 /// Our choice of sequencer, and our own sequencer for whoever chooses us.
 pub struct Sequencing {
     host: Host,
+    bucket: Bucket,
     me: IncarnationId,
     log: Arc<Log>,
     members: Arc<Members>,
@@ -58,6 +60,7 @@ impl Sequencing {
     pub fn new(cx: &Context, health: &Arc<Health>, peers: &Arc<Peers>, sequencer: Sequencer) -> Arc<Self> {
         Arc::new(Self {
             host: cx.host.clone(),
+            bucket: cx.bucket.clone(),
             me: cx.me,
             log: cx.log.clone(),
             members: cx.members.clone(),
@@ -165,7 +168,7 @@ impl Sequencing {
 
     /// About twice what our own writes take, whether of late or at this moment.
     fn tolerable_lag(&self) -> Duration {
-        self.decisions.write_patience().max(2 * self.log.lag())
+        self.decisions.write_patience().max(2 * self.log.lag().max(self.bucket.latency()))
     }
 
     /// A sequencer answers from memory, so it is not given long, and not that long twice running.

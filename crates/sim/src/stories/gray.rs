@@ -42,12 +42,12 @@ pub fn nine(setup: &mut Setup) {
 /// It is replaced once, and takes nothing back until it is prompt again.
 pub async fn one_nodes_bucket_is_slow(cluster: &Cluster) -> Step {
     let [owner, ..] = cluster.cast()?;
+    let first = cluster.incarnation(owner)?;
     let stays_away = async {
-        cluster.sleep(ANSWERED_WITHIN).await;
-        let holds_shards =
-            async || cluster.status(owner).is_some_and(|it| it.shards > 0 && it.trouble.is_none());
-        match cluster.until(ANSWERED_WITHIN, holds_shards).await {
-            true => Err(Halt::Wrong("a node that is still slow has taken shards back".into())),
+        let is_back =
+            async || cluster.status(owner).is_some_and(|it| it.incarnation != first && it.trouble.is_none());
+        match cluster.until(FAULT_LASTS, is_back).await {
+            true => Err(Halt::Wrong("a node that is still slow takes shards again".into())),
             false => Ok(()),
         }
     };
@@ -100,6 +100,22 @@ pub async fn every_nodes_bucket_is_slow(cluster: &Cluster) -> Step {
         Ok(())
     };
     cluster.keep_leases(cluster.keep_serving(fault)).await
+}
+
+/// What a node measured just before the recovery must not be compared with what a peer measures just after.
+pub async fn the_bucket_recovers_for_everyone(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let spells = async {
+        for _ in 0..3 {
+            let delay = Effect::Delay(cluster.dice.any_scale(millis(500), secs(2)));
+            let slow = cluster.bucket.impairments.add(Requests::default(), delay);
+            cluster.sleep(secs(5) + cluster.dice.up_to(secs(10))).await;
+            drop(slow);
+            cluster.sleep(secs(4)).await;
+        }
+        Ok(())
+    };
+    cluster.keep_leases(spells).await
 }
 
 /// Whoever took the database over would be stuck in the same place, and its other databases with it.
