@@ -6,8 +6,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 3] = *b"BKB";
 /// Raised whenever a stored format changes. A node refuses any other.
-pub const FORMAT: u8 = 6;
-const HEADER: usize = 12;
+pub const FORMAT: u8 = 9;
+/// The magic, the format, and the checksum of all that follows.
+pub const HEADER: usize = 12;
 
 /// An object that is not what was written. It is never guessed at.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +30,11 @@ pub fn wrap<T: Serialize + ?Sized>(value: &T) -> Bytes {
     [&MAGIC[..], &[FORMAT], &xxh3_64(&packed).to_le_bytes(), &packed].concat().into()
 }
 
+/// Whether the checksum holds.
+pub fn is_intact(bytes: &[u8]) -> bool {
+    bytes.len() >= HEADER && xxh3_64(&bytes[HEADER..]).to_le_bytes() == bytes[4..HEADER]
+}
+
 /// `key` only names the object in an error.
 pub fn unwrap<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Corrupt> {
     let corrupt = |problem: &dyn ToString| Corrupt::new(key, problem.to_string());
@@ -39,7 +45,7 @@ pub fn unwrap<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Corrupt
         return Err(corrupt(&format!("it has format {}, and this build knows only {FORMAT}", bytes[3])));
     }
     let packed = &bytes[HEADER..];
-    if xxh3_64(packed).to_le_bytes() != bytes[4..HEADER] {
+    if !is_intact(bytes) {
         return Err(corrupt(&"its checksum is wrong"));
     }
     // LZ4 expands at most 255 times, which bounds what a forged size can make us allocate.

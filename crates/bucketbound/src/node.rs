@@ -42,9 +42,9 @@ pub struct Args {
     /// A folder for cached pages and the node's id. Losing it costs only time [default: no disk cache]
     #[arg(long, env = "BUCKETBOUND_CACHE_DIR", value_name = "DIR")]
     cache_dir: Option<PathBuf>,
-    /// The most that the cache folder holds
-    #[arg(long, env = "BUCKETBOUND_CACHE_SIZE", default_value = "10GiB", value_parser = units::size)]
-    cache_size: u64,
+    /// The most that the cache folder holds [default: half of the room on its file system]
+    #[arg(long, env = "BUCKETBOUND_CACHE_SIZE", value_parser = units::size)]
+    cache_size: Option<u64>,
     /// Memory for cached pages, unsnapshotted changes and buffers
     #[arg(long, env = "BUCKETBOUND_MEMORY", default_value = "4GiB", value_parser = units::size)]
     memory: u64,

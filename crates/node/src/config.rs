@@ -11,7 +11,7 @@ pub struct Config {
     /// Where peers reach us.
     pub advertise: String,
     pub memory_bytes: usize,
-    pub disk_cache: Option<(PathBuf, u64)>,
+    pub disk_cache: Option<(PathBuf, Option<u64>)>,
     pub front: front::Config,
     pub tuning: Tuning,
 }

@@ -162,7 +162,7 @@ async fn main() {
     bench.load_and_age(argument(2, 100_000)).await;
     bench.report("with a warm set").await;
 
-    let (node, _) = bench.node(1 << 30, Tuning { inline_pages: 0, warm_pages: 0, ..Tuning::default() });
+    let (node, _) = bench.node(1 << 30, Tuning { inline_bytes: 0, warm_bytes: 0, ..Tuning::default() });
     let (mut archive, mut tip) = bench.open(&node, 2).await;
     let connection = Connection::open().unwrap();
     for draw in rand::random::<[u64; 10]>() {

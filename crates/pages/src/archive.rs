@@ -25,7 +25,7 @@ use crate::{
     page::PAGE_SIZE,
     publish::Draft,
     snapshot::{Contents, Snapshot},
-    store::{Urgency, Wanted},
+    spare,
     upload::Uploads,
 };
 
@@ -110,10 +110,9 @@ impl PageStore {
         let Some(&(name, size)) = newest else { return Ok((archive, Image::empty(), None)) };
 
         let key = name.key(prefix);
-        let bytes = self.download(&key, Wanted::Whole(size), Urgency::Demand).await?;
-        let (size, encoded) = (bytes.len(), bytes.clone());
-        let manifest = self.compute(size, move || Manifest::decode(&key, &encoded)).await?;
-        self.keep_on_disk(manifest.nonce, 0, bytes);
+        let bytes = self.read_manifest(&key, size).await?;
+        let size = bytes.len();
+        let manifest = self.compute(size, move || Manifest::decode(&key, &bytes)).await?;
         let snapshot = archive.snapshot(&manifest, size, Generation::next());
         let version = Version {
             generation: snapshot.generation,
@@ -159,9 +158,19 @@ impl Archive {
 
     fn snapshot(&self, manifest: &Manifest, bytes: usize, generation: Generation) -> Arc<Snapshot> {
         let Manifest { name, nonce, number, page_count, .. } = *manifest;
+        let spare = spare::pages(manifest.header[..].try_into().expect("checked in decoding"));
         let (shelf, bytes, superseded) = (self.shelf.clone(), bytes as u32, OnceLock::new());
-        let snapshot =
-            Arc::new(Snapshot { shelf, name, nonce, number, bytes, page_count, generation, superseded });
+        let snapshot = Arc::new(Snapshot {
+            shelf,
+            name,
+            nonce,
+            number,
+            bytes,
+            page_count,
+            spare,
+            generation,
+            superseded,
+        });
         *self.shelf.newest.lock() = Arc::downgrade(&snapshot);
         snapshot
     }
@@ -232,7 +241,7 @@ impl Archive {
                     totals.snapshots += 1;
                     totals.bucket_bytes_written += size as u64;
                 });
-                store.keep_on_disk(manifest.nonce, 0, body);
+                store.keep_on_disk(manifest::disk_name(&key, size as u64), 0, body);
                 self.retired.extend(outranked);
                 return (manifest, size);
             }
@@ -250,7 +259,7 @@ impl Archive {
         successor: ObjectNumber,
     ) {
         let Shelf { store, prefix, .. } = &*self.shelf;
-        store.forget_on_disk(previous.nonce, previous.bytes);
+        store.forget_on_disk(manifest::disk_name(&previous.key(), previous.bytes.into()), previous.bytes);
         self.retired.push(Retired { key: previous.key(), needed_by: previous.number..successor });
         for object in root.needs().filter(|object| !needed.contains(&object.number)) {
             store.forget_on_disk(object.nonce, object.bytes);

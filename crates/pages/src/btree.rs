@@ -3,10 +3,14 @@
 //! Any page may be passed in, and a free or overflow page can look like anything, so every answer
 //! is a hint: a wrong one costs a fetch.
 
-use crate::page::{HEADER_SIZE, Header, Page, PageNumber, number_at};
+use crate::{
+    page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, number_at},
+    spare,
+};
 
 const INDEX_INTERIOR: u8 = 2;
 const TABLE_INTERIOR: u8 = 5;
+const INDEX_LEAF: u8 = 10;
 const TABLE_LEAF: u8 = 13;
 
 fn start(number: PageNumber) -> usize {
@@ -62,5 +66,19 @@ fn varint(bytes: &mut &[u8]) -> Option<usize> {
 
 /// The page that the next allocation reads, or 0.
 pub fn first_free_trunk(header: &Header) -> PageNumber {
-    number_at(header, 32).expect("within the header")
+    number_at(header, spare::FIRST_FREE_TRUNK).expect("within the header")
+}
+
+/// A leaf that can take the place of any child of `parent`. SQLite refuses an empty one, so it has one row of NULL.
+pub fn stand_in(number: PageNumber, parent: &Page) -> Page {
+    let (kind, cell) = match parent[start(number)] {
+        TABLE_INTERIOR => (TABLE_LEAF, [2, 0, 2, 0]),
+        _ => (INDEX_LEAF, [2, 2, 0, 0]),
+    };
+    let (mut page, at) = ([0; PAGE_SIZE], PAGE_SIZE - cell.len());
+    let [high, low] = (at as u16).to_be_bytes();
+    // The kind, no free block, one cell, where the cells begin, no fragments, and the cell's pointer.
+    page[..10].copy_from_slice(&[kind, 0, 0, 0, 1, high, low, 0, high, low]);
+    page[at..].copy_from_slice(&cell);
+    page.into()
 }

@@ -15,7 +15,7 @@ use quick_cache::{OptionsBuilder, Weighter, sync::DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 
 use crate::{
-    PageStore,
+    PageStore, btree,
     index::Index,
     manifest::{Object, ObjectNumber, Root},
     page::{PAGE_FOOTPRINT, Page, PageNumber},
@@ -123,6 +123,15 @@ impl Shelf {
 
     pub fn insert(&self, key: Key, cached: Cached) {
         self.store.memory.insert((self.id, key), cached);
+    }
+
+    /// An interior page counts as used at once. Those are under 1% of a file, and every lookup passes through them.
+    pub fn insert_page(&self, key: Key, page: Page) {
+        let is_interior = btree::is_interior(key.1, &page);
+        self.insert(key, Cached::Page(page));
+        if is_interior {
+            self.store.memory.get(&(self.id, key));
+        }
     }
 
     pub fn remove(&self, key: Key) -> Option<Cached> {

@@ -102,8 +102,7 @@ fn first_difference(old: &[u8], new: &[u8], from: usize) -> Option<usize> {
     (from..new.len()).find(|&index| old[index] != new[index])
 }
 
-/// A delta whose framing has been checked: its patches are in order, in bounds, and include every
-/// page that the file gained.
+/// A delta whose framing has been checked: its patches are in order and in bounds.
 pub struct Delta<'a> {
     pub pages_before: u32,
     pub pages_after: u32,
@@ -148,10 +147,8 @@ impl<'a> Delta<'a> {
             let patch = Patch { number, checksum, ranges: take_counted(bytes)? };
             patches.push((number <= pages_after && patch.is_in_bounds()).then_some(patch)?);
         }
-        let gained = patches.iter().filter(|patch| patch.number > pages_before).count();
-        let whole = gained == pages_after.saturating_sub(pages_before) as usize;
         let ordered = patches.is_sorted_by(|earlier, later| earlier.number < later.number);
-        (whole && ordered).then_some(Self { pages_before, pages_after, patches })
+        ordered.then_some(Self { pages_before, pages_after, patches })
     }
 }
 

@@ -1,198 +1,218 @@
-//! The disk cache: one file of equal slots, each holding a frame-sized piece of an object.
+//! The disk cache: a file of equal slots, each holding a frame-sized piece of an object.
 //!
 //! ```text
-//! slot = checksum: u64, nonce: u64, piece: u32, length: u32, bytes
+//! frames:    slot = checksum: u64, bytes          the checksum is seeded with the piece's tag
+//! directory: tag: u64 for each slot               so that a restart reads 0.05% of the cache, not all of it
 //! ```
 //!
-//! A slot is believed only if its checksum holds and it names the piece that was asked for. Nonces
-//! are random and objects never change, so nothing else matters: a slot that is torn, being
-//! overwritten, left by another cluster or shared with another process is simply a miss. Hence no
-//! syncs, no lock around I/O, and no errors. Every method but `has` and `forget` blocks.
+//! A slot is believed only if its checksum holds for the piece that was asked for. Nonces are random and objects
+//! never change, so nothing else matters: a slot that is torn, being overwritten, left by another cluster or shared
+//! with another process is simply a miss. Hence no syncs, no lock around I/O, and no errors.
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, IoSliceMut, Read},
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
     sync::OnceLock,
 };
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 use host::Map;
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64;
+use rustix::io::{ReadWriteFlags, preadv2};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::frame::FRAME_BYTES;
 
-const SLOT_PREFIX: usize = 24;
-const SLOT_BYTES: usize = SLOT_PREFIX + FRAME_BYTES;
+const CHECKSUM_BYTES: usize = 8;
+const SLOT_BYTES: usize = CHECKSUM_BYTES + FRAME_BYTES;
+const TAG_BYTES: usize = size_of::<Tag>();
+const TMPFS_MAGIC: u64 = 0x0102_1994;
 
-/// An object's nonce, and which frame-sized piece of it.
-type Piece = (u64, u32);
+/// Names a piece: its object's nonce plus its position in the object.
+type Tag = u64;
+const VACANT: Tag = 0;
 
+#[derive(Default)]
 pub struct Disk {
-    /// Set once what an earlier process left has been found.
-    file: OnceLock<File>,
-    capacity: usize,
+    /// Set once what an earlier process left has been found. Until then the cache is empty, and stays so.
+    files: OnceLock<Files>,
     slots: Mutex<Slots>,
 }
 
+struct Files {
+    frames: File,
+    directory: File,
+    /// In slots.
+    capacity: usize,
+    /// Makes a read fail if it would have to wait for the device.
+    without_waiting: ReadWriteFlags,
+}
+
+/// Which piece is where. Slots are replaced by the clock algorithm.
 #[derive(Default)]
 struct Slots {
-    by_piece: Map<Piece, usize>,
-    /// Each slot's piece, and whether it was read since the hand last passed.
-    occupants: Vec<Option<(Piece, bool)>>,
-    free: Vec<usize>,
+    by_tag: Map<Tag, u32>,
+    tags: Vec<Tag>,
+    /// Whether each slot was read since the hand last passed.
+    was_read: Vec<bool>,
+    free: Vec<u32>,
     hand: usize,
 }
 
-fn pieces(nonce: u64, range: &Range<u64>) -> impl Iterator<Item = Piece> {
+fn tags(nonce: u64, range: &Range<u64>) -> impl Iterator<Item = Tag> {
     let frame = FRAME_BYTES as u64;
-    (range.start / frame..range.end.div_ceil(frame)).map(move |piece| (nonce, piece as u32))
+    (range.start / frame..range.end.div_ceil(frame)).map(move |piece| nonce.wrapping_add(piece))
 }
 
 fn offset(slot: usize) -> u64 {
     (slot * SLOT_BYTES) as u64
 }
 
-/// Returns the checksum, the piece and its length.
-fn parse_prefix(mut prefix: &[u8]) -> (u64, Piece, usize) {
-    (prefix.get_u64_le(), (prefix.get_u64_le(), prefix.get_u32_le()), prefix.get_u32_le() as usize)
-}
-
 impl Disk {
-    pub fn new(bytes: u64) -> Self {
-        Self {
-            file: OnceLock::new(),
-            capacity: (bytes / SLOT_BYTES as u64) as usize,
-            slots: Mutex::default(),
-        }
-    }
-
-    /// Until this has succeeded, the cache is empty and stays so.
-    pub fn open(&self, folder: &Path) -> io::Result<()> {
+    /// Without a size, the cache may take half of the space that it and the file system's free space add up to.
+    pub fn open(&self, folder: &Path, bytes: Option<u64>) -> io::Result<()> {
         fs::create_dir_all(folder)?;
-        let mut options = File::options();
-        let file = options.read(true).write(true).create(true).mode(0o600).open(folder.join("frames"))?;
-        let length = file.metadata()?.len().min(offset(self.capacity));
-        file.set_len(length)?;
-        let mut slots = Slots::default();
-        for slot in 0..(length as usize).div_ceil(SLOT_BYTES) {
-            let mut prefix = [0; SLOT_PREFIX];
-            let found = file.read_exact_at(&mut prefix, offset(slot)).map(|()| parse_prefix(&prefix));
-            slots.occupants.push(None);
-            match found {
-                Ok((_, piece, 1..=FRAME_BYTES)) if !slots.by_piece.contains_key(&piece) => {
-                    slots.fill(slot, piece)
-                }
-                _ => slots.free.push(slot),
-            }
+        let open =
+            |name| File::options().read(true).write(true).create(true).mode(0o600).open(folder.join(name));
+        let (frames, directory) = (open("frames")?, open("directory")?);
+        let (length, system) = (frames.metadata()?.len(), rustix::fs::fstatfs(&frames)?);
+        let bytes = bytes.unwrap_or((length + system.f_bavail * system.f_bsize as u64) / 2);
+        let capacity = (bytes / (SLOT_BYTES + TAG_BYTES) as u64).min(u32::MAX.into()) as usize;
+        let used = (length as usize).div_ceil(SLOT_BYTES).min(capacity);
+        frames.set_len(length.min(offset(capacity)))?;
+        directory.set_len((used * TAG_BYTES) as u64)?;
+        // Neighbouring slots have nothing to do with each other, so the kernel should not read ahead.
+        let _ = rustix::fs::fadvise(&frames, 0, None, rustix::fs::Advice::Random);
+
+        let (mut slots, mut entries) = (Slots::default(), io::BufReader::new(&directory));
+        for _ in 0..used {
+            let mut tag = [0; TAG_BYTES];
+            entries.read_exact(&mut tag)?;
+            let slot = slots.grow();
+            slots.fill(slot, Tag::from_le_bytes(tag));
         }
         *self.slots.lock() = slots;
-        self.file.get_or_init(|| file);
+        // Files in tmpfs never wait for a device, and refuse the flag.
+        let is_in_memory = system.f_type as u64 == TMPFS_MAGIC;
+        let without_waiting = if is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
+        self.files.get_or_init(|| Files { frames, directory, capacity, without_waiting });
         Ok(())
     }
 
     pub fn used_bytes(&self) -> u64 {
-        offset(self.slots.lock().by_piece.len())
+        offset(self.slots.lock().by_tag.len())
     }
 
     pub fn capacity_bytes(&self) -> Option<u64> {
-        self.file.get().map(|_| offset(self.capacity))
+        self.files.get().map(|files| offset(files.capacity))
     }
 
-    pub fn retain(&self, nonce: u64, piece: u32) -> bool {
-        self.slots.lock().touch((nonce, piece)).is_some()
-    }
-
-    /// Whether a read is worth trying. Ranges start on a frame, and end on one or with the object.
+    /// Whether a read is worth trying, which counts as a use. Ranges start on a frame, and end on one or with the object.
     pub fn has(&self, nonce: u64, range: &Range<u64>) -> bool {
-        let slots = self.slots.lock();
-        pieces(nonce, range).all(|piece| slots.by_piece.contains_key(&piece))
+        let mut slots = self.slots.lock();
+        tags(nonce, range).all(|tag| slots.touch(tag).is_some())
     }
 
+    /// Blocks.
     pub fn read(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
-        let (file, wanted) = (self.file.get()?, (range.end - range.start) as usize);
-        let (mut bytes, mut buffer) = (Vec::with_capacity(wanted), vec![0; SLOT_BYTES]);
-        for piece in pieces(nonce, range) {
-            let slot = self.slots.lock().touch(piece)?;
-            let length = FRAME_BYTES.min(wanted - bytes.len());
-            let stored = &mut buffer[..SLOT_PREFIX + length];
-            let read = file.read_exact_at(stored, offset(slot));
-            if read.is_err() || parse_prefix(stored) != (xxh3_64(&stored[8..]), piece, length) {
-                self.slots.lock().release(piece);
+        self.read_with(nonce, range, ReadWriteFlags::empty())
+    }
+
+    /// Never blocks: it finds only what the kernel has in its page cache.
+    pub fn read_at_once(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
+        self.read_with(nonce, range, self.files.get()?.without_waiting)
+    }
+
+    fn read_with(&self, nonce: u64, range: &Range<u64>, flags: ReadWriteFlags) -> Option<Bytes> {
+        let (files, wanted) = (self.files.get()?, (range.end - range.start) as usize);
+        let mut bytes = Vec::new();
+        for tag in tags(nonce, range) {
+            let (slot, start) = (self.slots.lock().touch(tag)?, bytes.len());
+            bytes.resize(wanted.min(start + FRAME_BYTES), 0);
+            let (mut checksum, piece) = ([0; CHECKSUM_BYTES], &mut bytes[start..]);
+            let parts = &mut [IoSliceMut::new(&mut checksum), IoSliceMut::new(piece)];
+            let read = preadv2(&files.frames, parts, offset(slot), flags);
+            if read != Ok(CHECKSUM_BYTES + piece.len())
+                || checksum != xxh3_64_with_seed(piece, tag).to_le_bytes()
+            {
+                // A read that may not wait can fail on a slot that is sound.
+                if flags.is_empty() {
+                    self.slots.lock().release(tag);
+                }
                 return None;
             }
-            bytes.extend_from_slice(&stored[SLOT_PREFIX..]);
         }
         Some(bytes.into())
     }
 
+    /// Blocks.
     pub fn write(&self, nonce: u64, start: u64, bytes: &[u8]) {
-        let Some(file) = self.file.get().filter(|_| self.capacity > 0) else { return };
+        let Some(files) = self.files.get() else { return };
         let mut stored = Vec::with_capacity(SLOT_BYTES);
-        for (piece, bytes) in
-            pieces(nonce, &(start..start + bytes.len() as u64)).zip(bytes.chunks(FRAME_BYTES))
-        {
-            let Some(slot) = self.slots.lock().claim(piece, self.capacity) else { continue };
+        for (tag, piece) in tags(nonce, &(start..start + bytes.len() as u64)).zip(bytes.chunks(FRAME_BYTES)) {
+            let Some(slot) = self.slots.lock().claim(tag, files.capacity) else { continue };
             stored.clear();
-            stored.put_u64_le(0);
-            stored.put_u64_le(piece.0);
-            stored.put_u32_le(piece.1);
-            stored.put_u32_le(bytes.len() as u32);
-            stored.put_slice(bytes);
-            let checksum = xxh3_64(&stored[8..]);
-            stored[..8].copy_from_slice(&checksum.to_le_bytes());
-            if file.write_all_at(&stored, offset(slot)).is_err() {
-                return self.slots.lock().release(piece);
-            }
+            stored.extend(xxh3_64_with_seed(piece, tag).to_le_bytes());
+            stored.extend(piece);
+            let written = files.frames.write_all_at(&stored, offset(slot));
+            let listed = written
+                .and_then(|()| files.directory.write_all_at(&tag.to_le_bytes(), (slot * TAG_BYTES) as u64));
+            self.slots.lock().fill(slot, if listed.is_ok() { tag } else { VACANT });
         }
     }
 
     /// Frees the slots of an object that is no longer needed, so that they are reused first.
     pub fn forget(&self, nonce: u64, length: u64) {
         let mut slots = self.slots.lock();
-        pieces(nonce, &(0..length)).for_each(|piece| slots.release(piece));
+        tags(nonce, &(0..length)).for_each(|tag| slots.release(tag));
     }
 }
 
 impl Slots {
-    fn touch(&mut self, piece: Piece) -> Option<usize> {
-        let slot = *self.by_piece.get(&piece)?;
-        self.occupants[slot] = Some((piece, true));
+    fn touch(&mut self, tag: Tag) -> Option<usize> {
+        let slot = *self.by_tag.get(&tag)? as usize;
+        self.was_read[slot] = true;
         Some(slot)
     }
 
-    fn fill(&mut self, slot: usize, piece: Piece) {
-        self.by_piece.insert(piece, slot);
-        self.occupants[slot] = Some((piece, false));
+    fn grow(&mut self) -> usize {
+        self.tags.push(VACANT);
+        self.was_read.push(false);
+        self.tags.len() - 1
     }
 
-    fn release(&mut self, piece: Piece) {
-        if let Some(slot) = self.by_piece.remove(&piece) {
-            self.occupants[slot] = None;
+    /// Ends a claim.
+    fn fill(&mut self, slot: usize, tag: Tag) {
+        if tag == VACANT || self.by_tag.contains_key(&tag) {
+            return self.free.push(slot as u32);
+        }
+        self.by_tag.insert(tag, slot as u32);
+        (self.tags[slot], self.was_read[slot]) = (tag, false);
+    }
+
+    fn release(&mut self, tag: Tag) {
+        if let Some(slot) = self.by_tag.remove(&tag) {
+            self.tags[slot as usize] = VACANT;
             self.free.push(slot);
         }
     }
 
-    /// A slot for `piece`, unless it has one already.
-    fn claim(&mut self, piece: Piece, capacity: usize) -> Option<usize> {
-        if self.by_piece.contains_key(&piece) {
+    /// A slot to write `tag` in, unless it has one already. Nobody else sees the slot until it is filled.
+    fn claim(&mut self, tag: Tag, capacity: usize) -> Option<usize> {
+        if self.by_tag.contains_key(&tag) {
             return None;
+        } else if self.free.is_empty() && self.tags.len() < capacity {
+            return Some(self.grow());
         }
-        if self.free.is_empty() && self.occupants.len() < capacity {
-            self.free.push(self.occupants.len());
-            self.occupants.push(None);
-        }
-        while self.free.is_empty() {
+        while self.free.is_empty() && !self.by_tag.is_empty() {
             self.hand = (self.hand + 1) % capacity;
-            let (occupant, read) = self.occupants[self.hand].as_mut().expect("no slot is free");
-            let occupant = *occupant;
-            if !std::mem::take(read) {
-                self.release(occupant);
+            if !std::mem::take(&mut self.was_read[self.hand]) {
+                self.release(self.tags[self.hand]);
             }
         }
-        self.free.pop().inspect(|&slot| self.fill(slot, piece))
+        self.free.pop().map(|slot| slot as usize)
     }
 }

@@ -41,13 +41,16 @@ impl Image {
     /// Writes the image as a plain SQLite file, in bounded memory, checking every byte that it
     /// reads. If a page cannot be read, the error wraps a [`PageError`].
     pub async fn export(&self, out: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        let image = self.clone();
+        // To SQLite, a page that is neither in use nor on the free list is a sign of corruption.
+        let mut version = self.0.successor();
+        while version.free_spare_page() {}
+        let image = Image::from(version);
+        let mut header = image.header();
         let read = move |numbers: Vec<PageNumber>| {
             let image = image.clone();
             async move { image.read(&numbers).await }
         };
         let mut batches = stream::iter(batches(self.page_count())).map(read).buffered(PARALLEL_BATCHES);
-        let mut header = self.header();
         while let Some(pages) = batches.next().await {
             let mut bytes =
                 pages.map_err(io::Error::other)?.iter().map(|page| &page[..]).collect::<Vec<_>>().concat();
@@ -55,6 +58,7 @@ impl Image {
                 bytes[..HEADER_SIZE].copy_from_slice(&header);
                 // SQLite's file format asks for zeros here.
                 bytes[crate::image::IDENTITY].fill(0);
+                bytes[crate::spare::BOUNDS].fill(0);
             }
             out.write_all(&bytes).await?;
         }
@@ -66,7 +70,8 @@ impl Image {
     pub async fn audit(&self) -> Result<Vec<String>, PageError> {
         let Some(snapshot) = &self.0.base else { return Ok(Vec::new()) };
         let (root, mut live) = (snapshot.root().await?, Map::default());
-        for numbers in batches(snapshot.page_count) {
+        for mut numbers in batches(snapshot.page_count) {
+            numbers.retain(|&number| snapshot.holds(number));
             for place in snapshot.places(&root, &numbers).await? {
                 if let Place::Frame(object, _) = place {
                     *live.entry(object).or_insert(0) += 1;

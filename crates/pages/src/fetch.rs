@@ -89,20 +89,21 @@ impl Image {
                 Ok(fetched) => break fetched,
                 Err(RecvTimeoutError::Timeout) if account::review().is_ok() => {}
                 // Without its page, the run stops as if it had not been allowed to wait.
-                Err(_) => return Err(ReadFailure::Miss(Miss { page, ahead: Vec::new() })),
+                Err(_) => return Err(ReadFailure::Miss(Miss::of(page))),
             }
         };
         *held = taken;
         fetched.map_err(ReadFailure::Failed)
     }
 
-    async fn fetch_page(&self, miss: Miss, held: &mut Held) -> Result<Page, PageError> {
+    async fn fetch_page(&self, mut miss: Miss, held: &mut Held) -> Result<Page, PageError> {
         let (base, page) = (self.0.base(), miss.page);
         let store = &base.shelf.store;
         store.count(|totals| totals.misses += 1);
         base.shelf.misses.fetch_add(1, Relaxed);
         held.misses += 1;
 
+        let mut alongside = std::mem::take(&mut miss.scouted);
         let (mut wanted, urgency) = self.guess(miss, held.misses);
         wanted.retain(|&number| number != page && self.is_stored(number));
         // Half, so that one scan never leaves another to go a page at a time.
@@ -111,30 +112,38 @@ impl Image {
         wanted.truncate(permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits));
 
         let root = base.root().await?;
-        let mut entries = vec![(Key::index(base.number), Cached::Root(root.clone()))];
-        let mut extent = root.recent.find(page).copied();
-        if let Some(section) = root.section(page).filter(|_| root.place(page).is_none()) {
-            let index = base.section(section).await?;
-            extent = index.find(page).copied();
-            entries.push((Key::index(section.number), Cached::Section(index)));
-        }
-        held.add(base.shelf.hold(entries), None);
+        let section = root.section(page).filter(|_| root.place(page).is_none());
         // What the same request brings anyway needs no allowance, or each page might fetch it all once more.
         // A few lookups do without the rest of their frames, which would only crowd the cache.
-        let mut alongside = match (root.place(page), extent) {
-            (Some(Place::Inline), _) => root.inline.clone(),
-            (_, Some(extent)) if held.misses > PATIENT_MISSES => (extent.first..extent.end()).collect(),
-            _ => Vec::new(),
-        };
+        if root.place(page) == Some(Place::Inline) {
+            alongside.extend(&root.inline);
+        } else if held.misses > PATIENT_MISSES {
+            let extent = match section {
+                Some(section) => base.section(section).await?.find(page).copied(),
+                None => root.recent.find(page).copied(),
+            };
+            alongside.extend(extent.into_iter().flat_map(|extent| extent.first..extent.end()));
+        }
         alongside.retain(|&number| self.is_stored(number));
-        let pages = if urgency == Urgency::Guess {
+        let pages = async {
+            if urgency != Urgency::Guess {
+                return load_with(base, &root, page, [wanted, alongside].concat(), urgency).await;
+            }
             let needed = load_with(base, &root, page, alongside, Urgency::Demand);
             wanted.sort_unstable();
             let (needed, guessed) = futures::join!(needed, base.load(&root, &wanted, urgency));
-            [needed?, guessed.unwrap_or_default()].concat()
-        } else {
-            load_with(base, &root, page, [wanted, alongside].concat(), urgency).await?
+            Ok([needed?, guessed.unwrap_or_default()].concat())
         };
+        // The way to the page is held too. The load needs the same section, so they share one request.
+        let way = async {
+            let mut way = vec![(Key::index(base.number), Cached::Root(root.clone()))];
+            if let Some(section) = section {
+                way.push((Key::index(section.number), Cached::Section(base.section(section).await?)));
+            }
+            Ok(way)
+        };
+        let (pages, way) = futures::try_join!(pages, way)?;
+        held.add(base.shelf.hold(way), None);
         let stored = pages.iter().find(|(key, _)| key.1 == page).expect("it was demanded").1.clone();
         let entries = pages.into_iter().map(|(key, page)| (key, Cached::Page(page))).collect();
         held.add(base.shelf.hold(entries), permit);
@@ -142,7 +151,7 @@ impl Image {
     }
 
     /// What to fetch along with a transaction's `misses`th miss, likeliest first.
-    fn guess(&self, Miss { page, mut ahead }: Miss, misses: usize) -> (Vec<PageNumber>, Urgency) {
+    fn guess(&self, Miss { page, mut ahead, .. }: Miss, misses: usize) -> (Vec<PageNumber>, Urgency) {
         let base = self.0.base();
         let tuning = &base.shelf.store.tuning;
         if ahead.is_empty() && misses > PATIENT_MISSES {

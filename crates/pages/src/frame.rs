@@ -17,7 +17,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of};
 
-pub const FRAME_BYTES: usize = 32 << 10;
+/// What a miss fetches. Four pages fit even if they do not compress.
+pub const FRAME_BYTES: usize = FRAME_PREFIX + 4 * (PAGE_PREFIX + PAGE_SIZE);
 const CHECKSUM_BYTES: usize = 8;
 const FRAME_PREFIX: usize = CHECKSUM_BYTES + 3;
 const PAGE_PREFIX: usize = 6;
@@ -48,6 +49,14 @@ impl Packed {
     }
 }
 
+/// The floor of [`weight`], which bounds what a manifest's pages can take in memory.
+pub const LEAST_WEIGHT: usize = PAGE_SIZE / 16;
+
+/// What a page adds to a manifest.
+pub fn weight(page: &Page) -> usize {
+    Packed::new(0, page).bytes.len().max(LEAST_WEIGHT)
+}
+
 fn checksum(nonce: u64, frame: usize, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
     xxh3_64_with_seed(content, nonce.wrapping_add(frame as u64)).to_le_bytes()
 }
@@ -58,7 +67,7 @@ pub fn pack(nonce: u64, mut pages: &[Packed], frame_pages: usize) -> (Bytes, Vec
     let (mut object, mut frames) = (Vec::with_capacity(size + size / 4), Vec::with_capacity(pages.len()));
     while !pages.is_empty() {
         let start = object.len();
-        let frame = u16::try_from(start / FRAME_BYTES).expect("an object is far below 2 GiB");
+        let frame = u16::try_from(start / FRAME_BYTES).expect("an object is far below 1 GiB");
         let mut used = FRAME_PREFIX;
         let fits = |page: &&Packed| {
             used += PAGE_PREFIX + page.bytes.len();

@@ -3,6 +3,7 @@
 //! One rule keeps growing, shrinking and dropping simple: **a page is written whenever it comes
 //! into the file**, with zeros if SQLite skipped it. So nothing left beyond the end, in the dirty
 //! pages or in a snapshot, can ever be read again, and a truncation is only a smaller page count.
+//! [Spare root pages](crate::spare) are the exception: they are written when they cease to be spare.
 
 use std::{
     ops::Range,
@@ -21,6 +22,7 @@ use crate::{
     dirty::{Content, Dirty, Pruned},
     page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, ZEROS, number_at},
     snapshot::{Cursor, Snapshot},
+    spare,
 };
 
 /// Names an image's content within this process, and grows from ancestor to descendant. Unlike
@@ -98,9 +100,8 @@ impl Image {
 
     /// The length of the file without its free pages, which SQLite counts in the header.
     pub fn bytes_in_use(&self) -> u64 {
-        const FREE_PAGES: usize = 36;
-        let free = number_at(&self.0.header, FREE_PAGES).expect("within the header");
-        u64::from(self.0.page_count.saturating_sub(free)) * PAGE_SIZE as u64
+        let free = number_at(&self.0.header, spare::FREE_PAGES).expect("within the header");
+        u64::from(self.0.stored_pages().saturating_sub(free)) * PAGE_SIZE as u64
     }
 
     /// The descendant of this image that has no pages.
@@ -134,7 +135,7 @@ impl Image {
                 }
                 Content::Whole(page) => {
                     let before = old.at_hand(number, &mut cursor).ok().flatten();
-                    if before.as_ref() != Some(page) {
+                    if before.as_ref() != Some(page) || spare::pages(&old.header).contains(&number) {
                         delta.compare(number, before.as_ref().map(|before| &before[..]), &page[..]);
                     }
                 }
@@ -156,6 +157,7 @@ impl Image {
             let (expected, found) = (delta.pages_before, self.0.page_count);
             return Err(corrupt(format!("it was made for a file of {expected} pages, not {found}")));
         }
+        let gained = delta.patches.iter().filter(|patch| patch.number > delta.pages_before).count();
         let (mut header, mut pages, mut cursor) = (self.0.header, Vec::new(), Cursor::default());
         for patch in delta.patches {
             if patch.number != delta::HEADER {
@@ -166,6 +168,11 @@ impl Image {
             } else if !patch.apply(&mut header) {
                 return Err(misfit(1));
             }
+        }
+        let spare = spare::pages(&header);
+        let gained_spare = spare.start.max(delta.pages_before.saturating_add(1))..spare.end;
+        if gained + gained_spare.len() != delta.pages_after.saturating_sub(delta.pages_before) as usize {
+            return Err(corrupt("it lacks pages that the file gained".into()));
         }
 
         let generation = Generation::next();
@@ -215,6 +222,11 @@ impl Version {
         Self { generation, page_count: 0, header: [0; HEADER_SIZE], dirty: Dirty::default(), base: None }
     }
 
+    /// How many pages a snapshot of it holds.
+    pub fn stored_pages(&self) -> u32 {
+        self.page_count.saturating_sub(spare::pages(&self.header).len() as u32)
+    }
+
     /// The start of a descendant.
     pub fn successor(&self) -> Version {
         Version { generation: Generation::next(), ..self.clone() }
@@ -231,7 +243,8 @@ impl Version {
     /// In order, and only those still in the file.
     pub fn changed_since(&self, generation: Generation) -> Vec<(PageNumber, &Content)> {
         let mut changed = self.dirty.since(generation);
-        changed.retain(|(number, _)| *number <= self.page_count);
+        let spare = spare::pages(&self.header);
+        changed.retain(|(number, _)| *number <= self.page_count && !spare.contains(number));
         changed
     }
 
@@ -245,6 +258,9 @@ impl Version {
 
     /// A page that needs nothing from the snapshot.
     pub fn own(&self, number: PageNumber) -> Option<&Page> {
+        if spare::pages(&self.header).contains(&number) {
+            return Some(&ZEROS);
+        }
         match self.dirty.get(number)? {
             Content::Whole(page) => Some(page),
             Content::Patched(patched) => patched.resolved(),

@@ -33,6 +33,7 @@ mod page;
 mod prefetch;
 mod publish;
 mod snapshot;
+mod spare;
 mod staging;
 mod store;
 mod trail;

@@ -9,13 +9,14 @@
 //! A page is looked for among the manifest's inline pages, then in its recent extents, then in its
 //! section. The first answer is the true one; those behind it may name objects long deleted.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bucket::envelope::{self, Corrupt};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    frame::FRAME_BYTES,
     index::Index,
     page::{HEADER_SIZE, PAGE_SIZE, PageNumber},
 };
@@ -47,6 +48,12 @@ impl SnapshotName {
     pub fn key(&self, prefix: &str) -> String {
         format!("{prefix}image/{:016x}-{:016x}", self.epoch, self.count)
     }
+}
+
+/// Stands for a manifest's nonce on the disk, since a node that restarts knows only what a listing shows. Two
+/// manifests can have the same key and size, so what is found under this name must be checked.
+pub fn disk_name(key: &str, size: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(key.as_bytes(), size)
 }
 
 pub fn parse_pair(name: &str) -> Option<(u64, u64)> {
@@ -110,6 +117,12 @@ impl Object {
         format!("{}{:016x}-{:016x}{suffix}", lane_prefix(prefix, self.lane), self.epoch, self.nonce)
     }
 
+    /// The bytes of these frames, as far as the object goes.
+    pub fn range_of(&self, frames: Range<usize>) -> Range<u64> {
+        let offset = |frame: usize| frame.saturating_mul(FRAME_BYTES).min(self.bytes as usize) as u64;
+        offset(frames.start)..offset(frames.end)
+    }
+
     pub fn was_staged(&self) -> bool {
         self.origin != Origin::Snapshot
     }
@@ -120,8 +133,6 @@ impl Object {
 pub struct Root {
     /// The pages in the manifest itself, in order.
     pub inline: Vec<PageNumber>,
-    /// How many were put there for being warm.
-    pub warm: usize,
     /// No extent crosses from one section's range to the next.
     pub recent: Index,
     pub section_pages: u32,
@@ -148,7 +159,7 @@ impl Place {
 impl Root {
     pub fn empty(section_pages: u32, wide: bool) -> Self {
         let (inline, recent, sections, objects) = Default::default();
-        Self { inline, warm: 0, recent, section_pages, sections, objects, wide }
+        Self { inline, recent, section_pages, sections, objects, wide }
     }
 
     /// `None` if only the page's section knows.

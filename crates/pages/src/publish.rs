@@ -16,7 +16,7 @@ use crate::{
     Image, PageError,
     cache::{Cached, Key, Shelf},
     compact,
-    frame::Packed,
+    frame::{self, Packed},
     image::Generation,
     index::Index,
     manifest::{Object, Place, Root, Section},
@@ -60,7 +60,7 @@ impl<'a> Draft<'a> {
         let changed: Vec<_> =
             image.0.changed_since(Generation::default()).iter().map(|(number, _)| *number).collect();
         let wide = page_count > tuning.wide_pages || previous.is_some_and(|(_, root)| root.wide);
-        let previous = previous.filter(|_| changed.len() < page_count as usize);
+        let previous = previous.filter(|_| changed.len() < image.0.stored_pages() as usize);
         let root = previous
             .map_or(Root::empty(tuning.section_pages, wide), |(_, root)| Root { wide, ..root.clone() });
         let mut draft = Self { shelf, image, previous, root, superseded: Vec::new() };
@@ -69,11 +69,10 @@ impl<'a> Draft<'a> {
         draft.displace(changed.iter().copied().chain((1..=cut_off).map(|past| page_count + past))).await?;
         let carried = draft.root.inline.iter().copied().filter(|&number| number <= page_count);
         let mut inline: BTreeSet<_> = carried.chain(changed).collect();
-        let crowded = inline.len() > draft.root.warm.saturating_add(tuning.inline_pages);
-        if crowded || compact::excess(&draft.root, page_count) > 0 {
+        let room = tuning.warm_bytes_for(page_count) + tuning.inline_bytes;
+        if compact::excess(&draft.root, image.0.stored_pages()) > 0 || !fits(image, &inline, room).await? {
             let mut uploader = Uploader::new(shelf, uploads, epoch, wide, draft.root.section_pages);
             inline = draft.spill(inline, staged, &mut uploader).await?;
-            draft.root.warm = inline.len();
             uploader.finish().await;
         }
         draft.root.inline = inline.into_iter().collect();
@@ -83,7 +82,7 @@ impl<'a> Draft<'a> {
     /// Notes that pages, given in order, no longer have the place that they had.
     async fn displace(&mut self, numbers: impl Iterator<Item = PageNumber>) -> Result<(), PageError> {
         let Some((snapshot, root)) = self.previous else { return Ok(()) };
-        let numbers: Vec<_> = numbers.filter(|&number| number <= snapshot.page_count).collect();
+        let numbers: Vec<_> = numbers.filter(|&number| snapshot.holds(number)).collect();
         for (&number, place) in numbers.iter().zip(snapshot.places(root, &numbers).await?) {
             if let Place::Frame(object, _) = place {
                 let live = self.root.position(object).map(|position| &mut self.root.objects[position].live);
@@ -104,7 +103,7 @@ impl<'a> Draft<'a> {
         uploader: &mut Uploader<'_>,
     ) -> Result<BTreeSet<PageNumber>, PageError> {
         let (store, image) = (&self.shelf.store, self.image);
-        let warm = warm::choose(image, store.tuning.warm_pages).await;
+        let warm = warm::choose(image, store.tuning.warm_bytes_for(image.page_count())).await;
         self.displace(warm.difference(&placeless).copied()).await?;
         let mut outgoing: BTreeSet<_> = placeless.difference(&warm).copied().collect();
         let changed = outgoing.len();
@@ -120,7 +119,7 @@ impl<'a> Draft<'a> {
                 uploader.add(packed, Some(page)).await;
             }
         }
-        let victims = compact::victims(&self.root, image.page_count(), changed, &store.tuning);
+        let victims = compact::victims(&self.root, image.0.stored_pages(), changed, &store.tuning);
         self.rescue(victims, &placeless, uploader).await;
 
         let (objects, extents) = uploader.take_objects().await;
@@ -184,6 +183,15 @@ impl<'a> Draft<'a> {
         self.root.recent = Index::new(staying);
         Ok(())
     }
+}
+
+/// Whether these pages would take no more than `room` in a manifest.
+async fn fits(image: &Image, numbers: &BTreeSet<PageNumber>, room: usize) -> Result<bool, PageError> {
+    if numbers.len() * frame::LEAST_WEIGHT > room {
+        return Ok(false);
+    }
+    let pages = image.read(&Vec::from_iter(numbers.iter().copied())).await?;
+    Ok(pages.iter().try_fold(room, |room, page| room.checked_sub(frame::weight(page))).is_some())
 }
 
 /// Lets a staged object be the place of those `outgoing` pages that have not changed since, if it is mostly such.

@@ -3,7 +3,10 @@
 //! A [`Snapshot`] is only the address of a manifest. The index and the inline pages are cache
 //! entries like any other and are read again when needed, so an idle shard costs next to nothing.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use bucket::envelope::{self, Corrupt};
 use bytes::Bytes;
@@ -15,7 +18,7 @@ use crate::{
     frame::{self, FRAME_BYTES, Packed},
     image::Generation,
     index::Index,
-    manifest::{Manifest, Object, ObjectNumber, Place, Root, Section, SnapshotName},
+    manifest::{self, Manifest, Object, ObjectNumber, Place, Root, Section, SnapshotName},
     page::{PAGE_SIZE, Page, PageNumber, copy_of},
     store::{Request, Urgency},
 };
@@ -23,8 +26,8 @@ use crate::{
 /// Requests that one caller keeps in flight.
 const PARALLEL_READS: usize = 64;
 /// Unwanted frames that one GET reads through rather than become two, and the most that it reads.
-const MAX_GAP_FRAMES: u16 = 4;
-const MAX_READ_FRAMES: u16 = 64;
+const MAX_GAP_FRAMES: u16 = 8;
+const MAX_READ_FRAMES: u16 = 128;
 /// A run that has read this many pages is a scan, and stops marking pages as used.
 const SCAN_PAGES: u32 = 1024;
 
@@ -35,6 +38,7 @@ pub struct Snapshot {
     pub number: ObjectNumber,
     pub bytes: u32,
     pub page_count: u32,
+    pub spare: Range<PageNumber>,
     /// That of the image that it holds.
     pub generation: Generation,
     /// Set when the next snapshot is published: the cache entries that it has no use for. They stay
@@ -47,6 +51,8 @@ pub struct Snapshot {
 pub struct Cursor {
     root: Option<Arc<Root>>,
     section: Option<(ObjectNumber, Arc<Index>)>,
+    /// The last frame that came from the disk, since a scan wants its other pages next.
+    frame: Option<(Place, Vec<Packed>)>,
     reads: u32,
 }
 
@@ -78,6 +84,10 @@ impl Snapshot {
         Corrupt::new(&self.key(), problem).into()
     }
 
+    pub fn holds(&self, number: PageNumber) -> bool {
+        number <= self.page_count && !self.spare.contains(&number)
+    }
+
     fn cache_key(&self, number: PageNumber, place: Place) -> Key {
         match place {
             Place::Inline => Key(self.number, number),
@@ -85,7 +95,7 @@ impl Snapshot {
         }
     }
 
-    /// The page, if it and the way to it are in memory.
+    /// The page, if the way to it is in memory, and it can be had without waiting.
     pub fn cached(&self, number: PageNumber, cursor: &mut Cursor) -> Option<Page> {
         if cursor.root.is_none() {
             cursor.root = self.cached_root();
@@ -100,11 +110,26 @@ impl Snapshot {
         })?;
         let key = self.cache_key(number, place);
         cursor.reads = cursor.reads.saturating_add(1);
-        if cursor.reads > SCAN_PAGES {
-            return self.shelf.peek_page(key);
+        let is_scan = cursor.reads > SCAN_PAGES;
+        if let Some(Cached::Page(page)) = if is_scan { self.shelf.peek(key) } else { self.shelf.get(key) } {
+            return Some(page);
         }
-        let Cached::Page(page) = self.shelf.get(key)? else { return None };
+        if cursor.frame.as_ref().is_none_or(|(known, _)| *known != place) {
+            cursor.frame = Some((place, self.frame_at_once(root, place)?));
+        }
+        let page = cursor.frame.as_ref()?.1.iter().find(|packed| packed.number == number)?.inflate()?;
+        if !is_scan {
+            self.shelf.insert_page(key, page.clone());
+        }
         Some(page)
+    }
+
+    /// Reads a frame from the disk on this thread. That takes microseconds, where a miss costs a second run.
+    fn frame_at_once(&self, root: &Root, place: Place) -> Option<Vec<Packed>> {
+        let Place::Frame(object, frame) = place else { return None };
+        let (object, frame) = (&root.objects[root.position(object)?], usize::from(frame));
+        let bytes = self.shelf.store.read_at_once(object.nonce, &object.range_of(frame..frame + 1))?;
+        frame::unpack(object.nonce, frame, &bytes).ok()
     }
 
     fn cached_root(&self) -> Option<Arc<Root>> {
@@ -119,21 +144,30 @@ impl Snapshot {
 
     pub fn cache(&self, contents: &Contents) {
         for (&number, page) in contents.root.inline.iter().zip(&contents.pages) {
-            self.shelf.insert(Key(self.number, number), Cached::Page(page.clone()));
+            self.shelf.insert_page(Key(self.number, number), page.clone());
         }
         self.shelf.insert(Key::index(self.number), Cached::Root(contents.root.clone()));
     }
 
     async fn reread(&self) -> Result<Arc<Contents>, PageError> {
         let nonce = self.nonce;
-        let request =
-            Request { key: self.key(), nonce, range: 0..self.bytes.into(), urgency: Urgency::Demand };
+        let request = Request {
+            key: self.key(),
+            nonce: manifest::disk_name(&self.key(), self.bytes.into()),
+            range: 0..self.bytes.into(),
+            urgency: Urgency::Demand,
+        };
+        // Another nonce means that ours was collected, and an abandoned create of the same name landed afterwards.
         let decode = move |key: &str, bytes: &Bytes| match Manifest::decode(key, bytes)? {
-            manifest if manifest.nonce == nonce => Ok(Contents::from(manifest)),
-            // Ours was collected, and an abandoned create of the same name landed afterwards.
+            manifest if manifest.nonce == nonce => Ok((nonce, Arc::new(Contents::from(manifest)))),
             _ => Err(PageError::Missing(key.to_owned())),
         };
-        self.shelf.store.read(request, decode).await.inspect(|contents| self.cache(contents))
+        // The read may be shared with a snapshot that expects that other nonce.
+        let (found, contents) = &*self.shelf.store.read(request, decode).await?;
+        let contents =
+            (*found == nonce).then(|| contents.clone()).ok_or_else(|| PageError::Missing(self.key()))?;
+        self.cache(&contents);
+        Ok(contents)
     }
 
     pub async fn root(&self) -> Result<Arc<Root>, PageError> {
@@ -262,7 +296,7 @@ impl Snapshot {
                     Corrupt::new(&object.key(&shelf.prefix), format!("it lacks page {number}")).into()
                 );
             };
-            shelf.insert(Key(object.number, number), Cached::Page(page.clone()));
+            shelf.insert_page(Key(object.number, number), page.clone());
             Ok((Key(object.number, number), page))
         };
         self.shelf.store.compute(size, move || pages.into_iter().map(inflate).collect()).await
@@ -279,7 +313,10 @@ impl Snapshot {
                 .zip(places)
                 .filter(|(_, place)| matches!(place, Place::Frame(it, _) if *it == object));
             for (number, page) in live.filter_map(|(packed, _)| Some((packed.number, packed.inflate()?))) {
-                shelf.insert(Key(object, number), Cached::Page(page));
+                // Inserting a page again would count as using it.
+                if shelf.peek(Key(object, number)).is_none() {
+                    shelf.insert_page(Key(object, number), page);
+                }
             }
         };
         self.shelf.store.compute(numbers.len() * PAGE_SIZE, inflate).await;
@@ -289,12 +326,11 @@ impl Snapshot {
     pub async fn read_frames(
         &self,
         object: &Object,
-        frames: std::ops::Range<usize>,
+        frames: Range<usize>,
         urgency: Urgency,
     ) -> Result<Arc<Vec<Packed>>, PageError> {
-        let offset = |frame: usize| frame.saturating_mul(FRAME_BYTES).min(object.bytes as usize) as u64;
         let (key, nonce, first) = (object.key(&self.shelf.prefix), object.nonce, frames.start);
-        let request = Request { key, nonce, range: offset(first)..offset(frames.end), urgency };
+        let request = Request { key, nonce, range: object.range_of(frames), urgency };
         let decode = move |key: &str, bytes: &Bytes| {
             frame::unpack(nonce, first, bytes).map_err(|problem| Corrupt::new(key, problem).into())
         };

@@ -14,7 +14,10 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Bucket, Class, envelope::Corrupt};
+use bucket::{
+    Bucket, Class,
+    envelope::{self, Corrupt},
+};
 use bytes::Bytes;
 use host::{Host, Map};
 use parking_lot::Mutex;
@@ -24,7 +27,7 @@ use crate::{
     PageError, Tuning,
     cache::{self, Memory, Shelf},
     disk::Disk,
-    manifest::Object,
+    manifest::{self, Object},
     page::PAGE_FOOTPRINT,
     prefetch::Prefetcher,
 };
@@ -46,8 +49,8 @@ const SMALL_READ_BYTES: usize = 128 << 10;
 
 pub struct CacheConfig {
     pub memory_bytes: usize,
-    /// A folder and its size. Whatever is found there may be stale, corrupt or gone.
-    pub disk: Option<(PathBuf, u64)>,
+    /// A folder and its size, by default half of the room there. Whatever is found may be stale, corrupt or gone.
+    pub disk: Option<(PathBuf, Option<u64>)>,
 }
 
 /// How full the caches are, and totals since the store was made.
@@ -125,10 +128,10 @@ impl PageStore {
 
     pub fn with_tuning(host: Host, bucket: Bucket, config: CacheConfig, tuning: Tuning) -> Arc<Self> {
         let disk = config.disk.map(|(folder, bytes)| {
-            let disk = Arc::new(Disk::new(bytes));
+            let disk = Arc::new(Disk::default());
             let (opening, worker) = (disk.clone(), host.clone());
             host.spawn(async move {
-                if let Err(error) = worker.offload(move || opening.open(&folder)).await {
+                if let Err(error) = worker.offload(move || opening.open(&folder, bytes)).await {
                     tracing::warn!(%error, "the cache folder cannot be used, so there is no disk cache");
                 }
             });
@@ -249,6 +252,33 @@ impl PageStore {
         decoded.await.inspect(|_| self.keep_on_disk(nonce, range.start, bytes))
     }
 
+    /// Reads from the disk, if that takes no waiting.
+    pub(crate) fn read_at_once(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
+        let bytes = self.disk.as_ref().filter(|_| !range.is_empty())?.read_at_once(nonce, range)?;
+        self.count(|totals| totals.disk_reads += 1);
+        Some(bytes)
+    }
+
+    /// Reads a manifest that was listed with this `size`. A copy on the disk is used if the bucket's manifest
+    /// begins with the same checksum, which costs the same round trip, but a dozen bytes.
+    pub(crate) async fn read_manifest(&self, key: &str, size: u64) -> Result<Bytes, PageError> {
+        let (name, whole) = (manifest::disk_name(key, size), 0..size);
+        if let Some(disk) = self.disk.clone().filter(|disk| size > 0 && disk.has(name, &whole)) {
+            let header = self.download(key, Wanted::Range(0..envelope::HEADER as u64), Urgency::Demand);
+            let (copy, header) = futures::join!(self.try_disk(move || disk.read(name, &whole)), header);
+            let header = header?;
+            if let Some(copy) =
+                copy.filter(|copy| envelope::is_intact(copy) && copy[..envelope::HEADER] == header)
+            {
+                return Ok(copy);
+            }
+            self.forget_on_disk(name, size as u32);
+        }
+        let bytes = self.download(key, Wanted::Whole(size), Urgency::Demand).await?;
+        self.keep_on_disk(manifest::disk_name(key, bytes.len() as u64), 0, bytes.clone());
+        Ok(bytes)
+    }
+
     /// Gives up on a disk that is slower than the bucket would be, and leaves it alone until that read ends.
     /// A read keeps its turn for as long as it hangs, so a dead disk holds only a few threads.
     async fn try_disk<T: Send + 'static>(
@@ -318,7 +348,7 @@ impl PageStore {
 
     /// Whether the disk has this frame. If so, it counts as used.
     pub(crate) fn retain_on_disk(&self, object: &Object, frame: usize) -> bool {
-        self.disk.as_ref().is_some_and(|disk| disk.retain(object.nonce, frame as u32))
+        self.disk.as_ref().is_some_and(|disk| disk.has(object.nonce, &object.range_of(frame..frame + 1)))
     }
 
     pub(crate) fn forget_on_disk(&self, nonce: u64, length: u32) {

@@ -21,6 +21,14 @@ pub struct Miss {
     pub(crate) page: PageNumber,
     /// What it seems about to read, soonest first.
     pub(crate) ahead: Vec<PageNumber>,
+    /// The further pages that it missed while [scouting](crate::Connection::scout).
+    pub(crate) scouted: Vec<PageNumber>,
+}
+
+impl Miss {
+    pub(crate) fn of(page: PageNumber) -> Self {
+        Self { page, ahead: Vec::new(), scouted: Vec::new() }
+    }
 }
 
 impl std::fmt::Debug for Miss {
@@ -40,6 +48,10 @@ impl Ring {
         self.numbers[self.count % REMEMBERED] = number;
         self.count += 1;
     }
+
+    fn newest_first(&self) -> impl Iterator<Item = PageNumber> {
+        (0..self.count).rev().take(REMEMBERED).map(|position| self.numbers[position % REMEMBERED])
+    }
 }
 
 /// The last few pages that a run has read.
@@ -57,19 +69,28 @@ impl Trail {
         }
     }
 
-    pub fn miss(&self, page: PageNumber, mut at_hand: impl FnMut(PageNumber) -> Option<Page>) -> Miss {
-        let parents = self.parents.numbers.into_iter().filter(|&parent| parent != 0);
-        let mut families = parents.filter_map(|parent| Some(btree::children(parent, &at_hand(parent)?)));
-        let just_read = |number: &PageNumber| self.pages.numbers.contains(number);
+    /// Also returns a stand-in for the page, if the run was looking something up in a b-tree.
+    pub fn miss(
+        &self,
+        page: PageNumber,
+        mut at_hand: impl FnMut(PageNumber) -> Option<Page>,
+    ) -> (Miss, Option<Page>) {
+        let family_of = |parent: PageNumber| {
+            let content = at_hand(parent)?;
+            let family = btree::children(parent, &content);
+            Some((family.iter().position(|&child| child == page)?, family, parent, content))
+        };
+        let found = self.parents.newest_first().find_map(family_of);
+        let just_read = |number: &PageNumber| {
+            self.pages.numbers.contains(number) || self.parents.numbers.contains(number)
+        };
         let continues =
             |behind: Option<&PageNumber>| behind.map_or(self.pages.count > LOOKUP_PAGES, just_read);
         let beyond = |last: PageNumber| (last..PageNumber::MAX).skip(1);
         let window = (self.pages.count * GROWTH).min(MAX_AHEAD);
 
-        let found =
-            families.find_map(|family| Some((family.iter().position(|&child| child == page)?, family)));
         let ahead = match &found {
-            Some((position, family)) => {
+            Some((position, family, ..)) => {
                 let (before, after) = (&family[..*position], &family[position + 1..]);
                 if continues(before.last()) {
                     // Leaves in file order were appended, so the next parent's follow them.
@@ -86,6 +107,8 @@ impl Trail {
             None if just_read(&(page - 1)) && page > 1 => beyond(page).take(window).collect(),
             None => Vec::new(),
         };
-        Miss { page, ahead }
+        let stand_in =
+            found.filter(|_| ahead.is_empty()).map(|(.., parent, content)| btree::stand_in(parent, &content));
+        (Miss { ahead, ..Miss::of(page) }, stand_in)
     }
 }

@@ -3,11 +3,11 @@
 /// Nodes with different tunings read each other's snapshots.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// Changed pages ride in the manifest, from one snapshot to the next, until there are more
+    /// Compressed bytes of the pages that every transaction starts from, which ride in the manifest.
+    pub warm_bytes: usize,
+    /// Changed pages ride there too, from one snapshot to the next, until they add more compressed bytes
     /// than this. Until then a snapshot is one PUT.
-    pub inline_pages: usize,
-    /// The pages that every transaction starts from, which also ride in the manifest.
-    pub warm_pages: usize,
+    pub inline_bytes: usize,
     /// A page object is closed at about this many compressed bytes.
     pub object_bytes: usize,
     /// A frame is closed at this many pages, if it is not full first.
@@ -37,14 +37,14 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            inline_pages: 128,
-            warm_pages: 256,
+            warm_bytes: 32 << 10,
+            inline_bytes: 16 << 10,
             object_bytes: 8 << 20,
             frame_pages: 1024,
             small_objects: 8,
             staged_bytes: 64 << 10,
             staged_objects: 4096,
-            section_pages: 32 << 10,
+            section_pages: 16 << 10,
             recent_extents: 4096,
             wide_pages: 16 << 10,
             read_ahead_pages: 2048,
@@ -55,11 +55,16 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// Above a gigabyte the warm set grows with the file, since each level that it lacks costs two round trips.
+    pub(crate) fn warm_bytes_for(&self, page_count: u32) -> usize {
+        self.warm_bytes * (page_count as usize >> 18).isqrt().max(1)
+    }
+
     /// Makes a database of a dozen pages behave like a large one, for tests and simulations.
     pub fn tiny() -> Self {
         Self {
-            inline_pages: 1,
-            warm_pages: 2,
+            warm_bytes: 600,
+            inline_bytes: 300,
             object_bytes: 2 << 10,
             frame_pages: 2,
             small_objects: 2,

@@ -2,27 +2,33 @@
 //!
 //! A cold transaction pays a round trip for each b-tree level that it lacks, one after another. So
 //! the set is the schema, each tree's right edge, where rows are appended, and as many whole upper
-//! levels as fit. In a 10 GB database that leaves a lookup two levels to fetch out of four.
+//! levels as fit. It is small, because in a mass restart every database's manifest crosses the same link.
 
 use std::collections::BTreeSet;
 
 use crate::{
-    Image, PageError, btree,
-    page::{Page, PageNumber},
+    Image, PageError, btree, frame,
+    page::{PAGE_SIZE, Page, PageNumber},
+    spare,
 };
 
 /// Leaves are taken only from a tree with this few.
 const SMALL_TREE_LEAVES: usize = 4;
+/// A guess at what a page of a level weighs, so that levels that cannot fit are not read.
+const USUAL_WEIGHT: usize = PAGE_SIZE / 2;
+/// SQLite's own limit.
+const DEEPEST_TREE: usize = 20;
 
 struct Walk<'a> {
     image: &'a Image,
     chosen: BTreeSet<PageNumber>,
-    limit: usize,
+    /// Compressed bytes that may still be chosen.
+    room: usize,
 }
 
-/// At most `limit` pages. A page that cannot be read ends the search, and is left for a reader to report.
-pub async fn choose(image: &Image, limit: usize) -> BTreeSet<PageNumber> {
-    let mut walk = Walk { image, chosen: BTreeSet::new(), limit };
+/// At most `room` compressed bytes. A page that cannot be read ends the search, and is left for a reader to report.
+pub async fn choose(image: &Image, room: usize) -> BTreeSet<PageNumber> {
+    let mut walk = Walk { image, chosen: BTreeSet::new(), room };
     if let Err(error) = walk.all().await {
         tracing::warn!(%error, "a snapshot will have an incomplete warm set");
     }
@@ -52,7 +58,7 @@ impl Walk<'_> {
             next.sort_by_key(|(_, level)| level.len());
             for (below, level) in next {
                 let wanted = below > 1 || (below == 1 && level.len() <= SMALL_TREE_LEAVES);
-                if wanted && self.chosen.len() + level.len() <= self.limit {
+                if wanted && level.len() * USUAL_WEIGHT <= self.room {
                     trees.push((below - 1, self.take(level).await?));
                 }
             }
@@ -63,7 +69,7 @@ impl Walk<'_> {
     /// Returns the number of levels below `root`.
     async fn take_right_edge(&mut self, root: (PageNumber, Page)) -> Result<usize, PageError> {
         let (mut edge, mut below) = (vec![root], 0);
-        while let Some(last) = children_of(&edge).pop().filter(|_| below < self.limit) {
+        while let Some(last) = children_of(&edge).pop().filter(|_| below < DEEPEST_TREE) {
             (edge, below) = (self.take(vec![last]).await?, below + 1);
         }
         Ok(below)
@@ -71,13 +77,20 @@ impl Walk<'_> {
 
     /// Chooses and reads as many as there is room for.
     async fn take(&mut self, mut numbers: Vec<PageNumber>) -> Result<Vec<(PageNumber, Page)>, PageError> {
-        numbers.retain(|number| (1..=self.image.page_count()).contains(number));
-        numbers.truncate(self.limit - self.chosen.len());
+        let spare = spare::pages(&self.image.0.header);
+        numbers.retain(|number| (1..=self.image.page_count()).contains(number) && !spare.contains(number));
+        numbers.truncate(self.room / frame::LEAST_WEIGHT);
         numbers.sort_unstable();
         numbers.dedup();
-        let pages = self.image.read(&numbers).await?;
-        self.chosen.extend(&numbers);
-        Ok(numbers.into_iter().zip(pages).collect())
+        let mut pages: Vec<_> = numbers.iter().copied().zip(self.image.read(&numbers).await?).collect();
+        pages.retain(|(number, page)| self.chosen.contains(number) || self.admit(*number, page));
+        Ok(pages)
+    }
+
+    fn admit(&mut self, number: PageNumber, page: &Page) -> bool {
+        let Some(room) = self.room.checked_sub(frame::weight(page)) else { return false };
+        self.room = room;
+        self.chosen.insert(number)
     }
 }
 

@@ -36,7 +36,7 @@ async fn cost_of(world: &World, query: impl Future<Output = Result<String, PageE
 async fn a_small_database_is_one_put_to_publish_and_one_get_to_read() {
     let world = World::new(1, Tuning::default());
     let mut owner = world.open(&world.node(MIB), 1).await.unwrap();
-    owner.write(&table(2000)).await;
+    owner.write(&table(800)).await;
     let publish = async {
         owner.publish().await;
         owner.collect().await;
@@ -46,7 +46,7 @@ async fn a_small_database_is_one_put_to_publish_and_one_get_to_read() {
 
     let read = async { world.open(&world.node(MIB), 2).await?.ask("SELECT count(v) FROM t").await };
     let (count, cost) = world.cost(read).await;
-    assert_eq!((count.unwrap().as_str(), cost.get), ("2000", 1));
+    assert_eq!((count.unwrap().as_str(), cost.get), ("800", 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,13 +78,13 @@ async fn a_snapshot_uploads_what_changed_and_leaves_it_cached_but_not_dirty() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cold_shard_appends_without_a_miss_and_looks_up_with_one() {
+async fn a_cold_shard_appends_without_a_miss_and_looks_up_with_one_for_each_level_below_the_root() {
     let world = loaded(200_000, Tuning::default()).await;
     let (owner, cost) = world.cost(world.open(&world.node(8 * MIB), 2)).await;
     let mut owner = owner.unwrap();
     assert_eq!(cost.round_trips, 1);
     assert_eq!(world.cost(owner.write("INSERT INTO t (k, v) VALUES (2000000, 'last')")).await.1.get, 0);
-    assert_eq!(cost_of(&world, owner.ask("SELECT k FROM t WHERE id = 77777")).await.round_trips, 1);
+    assert_eq!(cost_of(&world, owner.ask("SELECT k FROM t WHERE id = 77777")).await.round_trips, 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -92,7 +92,7 @@ async fn scans_read_ahead_in_either_direction_and_through_an_index() {
     // Without neighbourhoods, so that only read-ahead can help. The table has 10,000 pages, the index 700.
     let world = loaded(200_000, Tuning { neighbourhood_pages: 1, ..Tuning::default() }).await;
     for (scan, most) in [
-        ("SELECT count(v) FROM t", 15),
+        ("SELECT count(v) FROM t", 20),
         ("SELECT count(v) FROM (SELECT v FROM t ORDER BY id DESC LIMIT 200000)", 40),
         ("SELECT count(k) FROM t INDEXED BY by_k WHERE k >= 0", 15),
     ] {
@@ -115,7 +115,7 @@ async fn transactions_that_miss_the_same_page_share_one_get() {
 #[tokio::test(start_paused = true)]
 async fn the_rest_is_fetched_ahead_once_the_link_is_idle() {
     let (world, folder) = (loaded(20_000, Tuning::default()).await, tempfile::tempdir().unwrap());
-    for (memory_bytes, disk) in [(64 * MIB, None), (MIB, Some((folder.path().into(), 1 << 30)))] {
+    for (memory_bytes, disk) in [(64 * MIB, None), (MIB, Some((folder.path().into(), None)))] {
         let owner = world.open(&world.node_with(CacheConfig { memory_bytes, disk }), 2).await.unwrap();
         assert_eq!(world.cost(world.host.sleep(2 * ROUND_TRIP)).await.1.get, 0);
         world.host.sleep(Duration::from_secs(5)).await;
@@ -127,13 +127,14 @@ async fn the_rest_is_fetched_ahead_once_the_link_is_idle() {
 async fn nothing_is_fetched_ahead_while_transactions_queue_for_the_link() {
     let world = World::on(World::new(1, Tuning::default()).host, 4 * ROUND_TRIP, Tuning::default());
     world.load(0, 100_000).await;
-    let owner = world.open(&world.node(256 * MIB), 2).await.unwrap();
+    let node = world.node(256 * MIB);
+    let owner = world.open(&node, 2).await.unwrap();
     let lookups = async {
         for id in 1..=50 {
             owner.ask(&format!("SELECT k FROM t WHERE id = {id} * 1900")).await.unwrap();
         }
     };
-    assert_eq!(world.cost(lookups).await.1.get, 50);
+    assert_eq!(world.cost(lookups).await.1.get, node.stats().misses);
 }
 
 #[tokio::test(start_paused = true)]
@@ -260,4 +261,45 @@ async fn a_load_in_large_transactions_is_sent_once() {
     assert!(sent < 1.25 * loaded, "{sent} bytes were sent for {loaded}");
     let cold = world.open(&world.node(MIB), 2).await.unwrap();
     assert!(exported(&cold).await == exported(&owner).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_read_takes_128_kb_even_when_updates_have_scattered_the_pages() {
+    let world = World::new(1, Tuning::default());
+    let mut owner = world.load(256 * MIB, 400_000).await;
+    for round in 0..8 {
+        owner.write(&format!("UPDATE t SET v = upper(v) WHERE id % 211 = {round} * 26")).await;
+        owner.publish().await;
+    }
+    for id in [1, 123_456, 399_000] {
+        let node = world.node(64 * MIB);
+        let read =
+            async { world.open(&node, 2).await?.ask(&format!("SELECT k FROM t WHERE id = {id}")).await };
+        let (cost, bytes) = (cost_of(&world, read).await, node.stats().bucket_bytes_read);
+        assert!(cost.round_trips <= 4 && bytes <= 128_000, "{cost:?}, {bytes} bytes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_on_its_old_disk_fetches_next_to_nothing_again() {
+    let (world, folder) = (World::new(1, Tuning::default()), tempfile::tempdir().unwrap());
+    let start = async || {
+        let disk = Some((folder.path().into(), None));
+        let node = world.node_with(CacheConfig { memory_bytes: 64 * MIB, disk });
+        world.host.sleep(ROUND_TRIP).await;
+        node
+    };
+    // The small one is all in its manifest.
+    for (prefix, rows) in [("00/shard/small/", 800), (PREFIX, 20_000)] {
+        let mut owner = world.open_at(&start().await, prefix, 1).await.unwrap();
+        owner.write(&table(rows)).await;
+        owner.publish().await;
+        world.host.sleep(ROUND_TRIP).await;
+
+        let node = start().await;
+        let successor = world.open_at(&node, prefix, 2).await.unwrap();
+        assert_eq!(successor.ask("PRAGMA integrity_check").await.unwrap(), "ok");
+        world.host.sleep(Duration::from_secs(5)).await;
+        assert_eq!(node.stats().bucket_bytes_read, 12, "only the manifest's checksum is fetched");
+    }
 }

@@ -76,7 +76,7 @@ async fn thousands_of_deltas_are_replayed_without_a_read_and_checked_at_the_firs
 /// The GETs that a new node with this disk makes to read the shard twice, with `between` in between.
 async fn gets_with_disk(world: &World, folder: &Path, bytes: u64, between: impl FnOnce()) -> (u64, u64) {
     let expected = read_afresh(world).await.unwrap();
-    let node = world.node_with(CacheConfig { memory_bytes: 0, disk: Some((folder.to_owned(), bytes)) });
+    let node = world.node_with(CacheConfig { memory_bytes: 0, disk: Some((folder.to_owned(), Some(bytes))) });
     let owner = world.open(&node, 2).await.unwrap();
     world.host.sleep(2 * ROUND_TRIP).await;
     let first = world.cost(owner.ask(EVERYTHING)).await;
@@ -209,4 +209,22 @@ async fn an_abandoned_snapshot_is_collected_after_the_next_without_a_sweep() {
         assert_eq!(world.cost(owner.collect()).await.1.list, 0);
         assert_eq!(world.keys(), needed_by(&[&owner]).await, "abandoned after {patience:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_on_the_disk_is_not_taken_for_another_of_the_same_key_and_size() {
+    let (folder, mut sizes) = (tempfile::tempdir().unwrap(), Vec::new());
+    for value in ["1", "2"] {
+        let world = World::new(1, Tuning::default());
+        let mut owner = world.open(&world.node(0), 1).await.unwrap();
+        owner.write(&format!("CREATE TABLE t (v); INSERT INTO t VALUES ('{value}')")).await;
+        owner.publish().await;
+        sizes.extend(world.objects.listing(PREFIX).iter().map(|listed| listed.size));
+
+        let node = world.node_with(CacheConfig { memory_bytes: 0, disk: Some((folder.path().into(), None)) });
+        world.host.sleep(ROUND_TRIP).await;
+        assert_eq!(world.open(&node, 2).await.unwrap().ask("SELECT v FROM t").await.unwrap(), value);
+        world.host.sleep(ROUND_TRIP).await;
+    }
+    assert_eq!(sizes[0], sizes[1]);
 }

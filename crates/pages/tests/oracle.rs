@@ -61,7 +61,7 @@ fn note(settled: usize) -> Bytes {
 
 fn node(world: &World, random: &mut StdRng, folder: &tempfile::TempDir) -> Arc<PageStore> {
     let memory_bytes = *[0, 30_000, 200_000, 50_000_000].choose(random).unwrap();
-    let disk = random.random_bool(0.3).then(|| (folder.path().to_owned(), 1 << 20));
+    let disk = random.random_bool(0.3).then(|| (folder.path().to_owned(), Some(1 << 20)));
     world.node_with(CacheConfig { memory_bytes, disk })
 }
 
@@ -69,8 +69,8 @@ impl Life {
     async fn new(seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let middling = Tuning {
-            inline_pages: 8,
-            warm_pages: 8,
+            inline_bytes: 4000,
+            warm_bytes: 4000,
             object_bytes: 20_000,
             section_pages: 32,
             ..Tuning::tiny()

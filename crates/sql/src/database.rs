@@ -65,24 +65,28 @@ fn created_meanwhile<T>(name: &str) -> Result<T> {
     fail!(RETRY, "the transaction was not committed: database \"{name}\" was created meanwhile")
 }
 
+/// How many tables and indexes a database can create in its life, and still get root pages that do not depend on
+/// its data. Beyond that it works as before, but may no longer share prepared statements with its like.
+const SPARE_ROOTS: u32 = 256;
+
 /// What turns an empty image into a new database.
-///
-/// With auto-vacuum, SQLite keeps the root pages of tables and indexes together at the start of the
-/// file. So the same definitions give the same root pages however much data came between them, and
-/// databases still share connections after a migration.
 static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
     let (connection, empty) = (Connection::open().expect("SQLite opens"), Image::empty());
     connection.file.attach(&empty, OnMiss::Stop);
     let tables = format!(
-        "PRAGMA auto_vacuum = INCREMENTAL;
-         CREATE TABLE {CATALOG} (id INTEGER PRIMARY KEY, catalog BLOB);
+        "CREATE TABLE {CATALOG} (id INTEGER PRIMARY KEY, catalog BLOB);
          CREATE TABLE {SEQUENCES} (id INTEGER PRIMARY KEY, last INTEGER, called INTEGER, life INTEGER, made_in INTEGER);
          CREATE TABLE {DEFERRED} (foreign_key INTEGER, value BLOB, PRIMARY KEY (foreign_key, value)) WITHOUT ROWID"
     );
     let made =
         connection.execute_once(&tables).and_then(|()| schema::store(&connection, &Catalog::default()));
     made.expect("a new file takes our tables");
-    connection.file.detach().expect("a new file is in memory").delta_from(&empty)
+    connection
+        .file
+        .detach()
+        .expect("a new file is in memory")
+        .with_spare_roots(SPARE_ROOTS)
+        .delta_from(&empty)
 });
 
 fn create(image: &mut Image) {

@@ -85,6 +85,7 @@ impl<'a> Transaction<'a> {
             answers.push(answer?);
         }
         progress.inspect(|progress| progress.begin(None));
+        self.connection.stop_if_doomed()?;
         if last && (self.schema.has_deferrable_keys || self.schema.has_unvalidated_keys) {
             run::check_deferred(self.connection, &self.schema, None)?;
         }
@@ -107,6 +108,9 @@ impl<'a> Transaction<'a> {
         let mut answer = match &plan.work {
             Work::Steps(members, step) => run::steps(runner, &self.schema, plan, members, step, statement)?,
             Work::Define(definition) => {
+                // Definitions are cached, and must not be made from stand-in pages.
+                self.connection.stop_if_doomed()?;
+                self.connection.file.scout(false);
                 *self.defined = true;
                 let mut definer = Definer::new(runner, (*self.schema.catalog).clone());
                 let answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));

@@ -48,6 +48,8 @@ struct Pooled {
     connection: Connection,
     /// The fingerprint of the images that it is ready for, and their schema.
     ready_for: Option<(u64, Arc<Schema>)>,
+    /// Whether SQLite has loaded that schema, in a run that lacked no page.
+    is_loaded: bool,
     /// What SQLite has allocated in this connection's runs, and not freed.
     bytes: isize,
 }
@@ -56,9 +58,13 @@ impl Pooled {
     /// Readies it for the attached image, and returns that image's schema.
     fn ready(&mut self, fingerprint: u64, caches: &mut Caches) -> Result<Arc<Schema>> {
         if let Some((_, schema)) = self.ready_for.as_ref().filter(|(own, _)| *own == fingerprint) {
+            if !self.is_loaded {
+                // Preparing any query makes SQLite load it.
+                self.connection.prepare("SELECT 1 FROM sqlite_schema")?;
+            }
             return Ok(schema.clone());
         }
-        self.ready_for = None;
+        (self.ready_for, self.is_loaded) = (None, false);
         let schema = caches.stored_schema(&self.connection)?;
         self.connection.set_replanning(schema.has_partial_indexes)?;
         self.ready_for = Some((fingerprint, schema.clone()));
@@ -97,6 +103,10 @@ impl Worker {
 
         let mut defined = false;
         let done = pooled.ready(fingerprint, &mut self.caches).and_then(|schema| {
+            // SQLite carries on if it cannot read its estimates, and would keep the plans made without them.
+            pooled.is_loaded = !pooled.connection.file.is_doomed();
+            // Only a budget bounds what a statement may do with rows that are not there.
+            pooled.connection.file.scout(options.budget.is_some());
             work(&mut Transaction::new(&pooled.connection, &mut self.caches, schema, &mut defined))
         });
 
@@ -105,7 +115,8 @@ impl Worker {
         context.shelf = Shelf::default();
         drop(context);
         let detached = pooled.connection.file.detach();
-        if !defined || account::unstoppable(|| pooled.forget_definitions()).is_ok() {
+        pooled.is_loaded &= !defined;
+        if pooled.is_loaded || account::unstoppable(|| pooled.forget_definitions()).is_ok() {
             self.keep(pooled, account::attributed(Use::Sqlite) - bytes_before);
         }
         match (detached, stop) {
@@ -136,7 +147,7 @@ impl Worker {
         match self.connections.iter().rposition(is_ready) {
             Some(at) => Ok(self.connections.remove(at)),
             None if self.connections.len() < CONNECTIONS => {
-                Ok(Pooled { connection: Connection::open()?, ready_for: None, bytes: 0 })
+                Ok(Pooled { connection: Connection::open()?, ready_for: None, is_loaded: false, bytes: 0 })
             }
             None => Ok(self.connections.remove(0)),
         }

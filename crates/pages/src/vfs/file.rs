@@ -10,13 +10,15 @@ use crate::{
     Image, Miss, OnMiss, PageError, ReadFailure,
     fetch::Held,
     image::{Generation, Version},
-    page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, copy_of, number_at},
+    page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, copy_of, number_at, set_number},
     snapshot::Cursor,
     trail::Trail,
 };
 
 /// How much one transaction may write. Its journal can take as much again.
 pub const MAX_WRITTEN_BYTES: usize = 256 << 20;
+/// A transaction that lacks more pages than this is not a few lookups.
+const MOST_SCOUTED: usize = 15;
 
 /// What SQLite reads on taking its lock, dropping its page cache unless they are as it left them.
 const CHANGE_MARK: Range<usize> = 24..40;
@@ -47,7 +49,6 @@ impl From<account::Refusal> for Refusal {
 /// A transaction's writes so far.
 struct Draft {
     version: Version,
-    written: usize,
     /// The cookie that SQLite wrote.
     cookie: u32,
 }
@@ -56,7 +57,10 @@ struct Draft {
 struct Attachment {
     image: Image,
     on_miss: OnMiss,
+    is_scouting: bool,
     draft: Option<Draft>,
+    /// How many pages have been written, in this SQLite transaction and any before it.
+    written: usize,
     failure: Option<ReadFailure>,
     cursor: Cursor,
     trail: Trail,
@@ -83,10 +87,6 @@ fn fingerprint(header: &Header) -> Option<u64> {
     (halves != (0, 0)).then_some(u64::from(halves.0) << 32 | u64::from(halves.1))
 }
 
-fn set_number(header: &mut [u8], offset: usize, value: u32) {
-    header[offset..offset + 4].copy_from_slice(&value.to_be_bytes());
-}
-
 impl File {
     /// Returns whether SQLite must forget the schema that it has loaded.
     pub fn attach(&mut self, image: &Image, on_miss: OnMiss) -> bool {
@@ -101,7 +101,9 @@ impl File {
         self.attachment = Some(Attachment {
             image: image.clone(),
             on_miss,
+            is_scouting: false,
             draft: None,
+            written: 0,
             failure: None,
             cursor: Cursor::default(),
             trail: Trail::default(),
@@ -119,6 +121,23 @@ impl File {
                 self.cached = None;
                 Err(failure)
             }
+        }
+    }
+
+    pub fn set_scouting(&mut self, is_scouting: bool) {
+        self.attachment.as_mut().expect("an image is attached").is_scouting = is_scouting;
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.attachment.as_ref().is_some_and(|attachment| attachment.failure.is_some())
+    }
+
+    pub fn offer_root(&mut self) {
+        assert!(!self.locked, "the free list is changed between transactions");
+        let attachment = self.attachment.as_mut().expect("an image is attached");
+        let mut version = attachment.image.0.successor();
+        if version.free_spare_page() {
+            attachment.image = version.into();
         }
     }
 
@@ -213,7 +232,7 @@ impl File {
         if old.is_some_and(|old| old[skip..] == bytes[skip..]) {
             return Ok(0);
         }
-        let before = attachment.image.0.clone();
+        let (before, written) = (attachment.image.0.clone(), attachment.written);
         let draft = attachment.draft(self.cookie);
         // A page counts once, however often SQLite spills it or rolls it back.
         let counted = match (draft.version.own(number), before.own(number)) {
@@ -221,15 +240,15 @@ impl File {
             (now, _) => now.is_some(),
         };
         let added = number.saturating_sub(page_count).max(u32::from(!counted)) as usize;
-        if (draft.written + added) * PAGE_SIZE > MAX_WRITTEN_BYTES {
+        if (written + added) * PAGE_SIZE > MAX_WRITTEN_BYTES {
             return Err(Refusal::TooLarge);
         }
         let mut page = copy_of(bytes);
         if number == 1 {
             Page::make_mut(&mut page)[..HEADER_SIZE].fill(0);
         }
-        draft.written += added;
         draft.version.write(number, page);
+        attachment.written += added;
         Ok(added)
     }
 
@@ -264,7 +283,7 @@ impl Attachment {
     }
 
     fn draft(&mut self, cookie: u32) -> &mut Draft {
-        self.draft.get_or_insert_with(|| Draft { version: self.image.0.successor(), written: 0, cookie })
+        self.draft.get_or_insert_with(|| Draft { version: self.image.0.successor(), cookie })
     }
 
     fn at_hand(&mut self, number: PageNumber) -> Result<Option<Page>, PageError> {
@@ -273,16 +292,29 @@ impl Attachment {
         Ok(page.inspect(|page| self.trail.pass(number, page)))
     }
 
-    fn miss(&self, number: PageNumber) -> Miss {
+    fn miss(&self, number: PageNumber) -> (Miss, Option<Page>) {
         let (version, mut cursor) = (self.current(), Cursor::default());
         self.trail.miss(number, |parent| version.at_hand(parent, &mut cursor).ok().flatten())
+    }
+
+    /// Dooms the run. Returns a stand-in for the page if the run should go on, to show what else it lacks.
+    fn note_miss(&mut self, number: PageNumber) -> Option<Page> {
+        let (miss, stand_in) = self.miss(number);
+        let failure = self.failure.get_or_insert(ReadFailure::Miss(Miss::of(number)));
+        let ReadFailure::Miss(first) = failure else { return None };
+        if first.page != number && !first.scouted.contains(&number) {
+            first.scouted.push(number);
+        }
+        first.ahead.extend(miss.ahead);
+        let stand_in = stand_in.filter(|_| self.is_scouting && first.scouted.len() < MOST_SCOUTED);
+        stand_in.inspect(|page| self.trail.pass(number, page))
     }
 
     fn read(&mut self, number: PageNumber) -> Result<Page, Refusal> {
         let failure = match self.at_hand(number) {
             Ok(Some(page)) => return Ok(page),
             Ok(None) if self.on_miss == OnMiss::Wait && self.failure.is_none() => {
-                let miss = self.miss(number);
+                let (miss, _) = self.miss(number);
                 match self.image.fetch_blocking(miss, &mut self.held) {
                     Ok(page) => {
                         self.trail.pass(number, &page);
@@ -291,7 +323,7 @@ impl Attachment {
                     Err(failure) => failure,
                 }
             }
-            Ok(None) => ReadFailure::Miss(self.miss(number)),
+            Ok(None) => return self.note_miss(number).ok_or(Refusal::Unreadable),
             Err(error) => ReadFailure::Failed(error),
         };
         self.failure.get_or_insert(failure);

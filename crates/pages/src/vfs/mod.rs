@@ -98,6 +98,24 @@ impl Connection {
         }
     }
 
+    /// While `is_scouting`, a lookup that misses gets an all but empty leaf in place of its page, and the run goes on.
+    /// It is doomed all the same, but its [`Miss`] then names the pages of its later statements too, and one round trip
+    /// fetches them all. The caller must keep nothing that it learns from such a run, and must bound its steps.
+    pub fn scout(&self, is_scouting: bool) {
+        self.with_file(|file| file.set_scouting(is_scouting));
+    }
+
+    /// Whether [`detach`](Self::detach) will fail.
+    pub fn is_doomed(&self) -> bool {
+        self.with_file(|file| file.has_failed())
+    }
+
+    /// Has SQLite's next allocation take a [spare root page](Image::with_spare_roots), if one is left. Call
+    /// between SQLite transactions, just before creating a table or an index.
+    pub fn offer_root(&self) {
+        account::uncharged(|| self.with_file(File::offer_root));
+    }
+
     /// Lets go of the file: the image with whatever SQLite committed, or why a read failed, in
     /// which case nothing that SQLite said since `attach` may be believed. A transaction that is
     /// still open is rolled back.

@@ -124,6 +124,7 @@ impl Definer<'_> {
         let keys = keys.iter().zip(&index.keys).map(spell).collect::<Vec<_>>().join(", ");
         let (unique, filter) =
             (if index.is_unique() { "UNIQUE " } else { "" }, binder.index_filter(table, index, Place::Bare)?);
+        self.runner.connection.offer_root()?;
         self.sqlite(&format!(
             "CREATE {unique}INDEX {} ON {} ({keys}){filter}",
             layout::index(index.id),

@@ -109,6 +109,7 @@ impl Definer<'_> {
     }
 
     pub(super) fn store_table(&self, id: Id) -> Result<()> {
+        self.runner.connection.offer_root()?;
         self.sqlite(&layout::create_table(self.catalog.table(id)))
     }
 

@@ -254,7 +254,8 @@ impl Counters {
                 counters.loaded.push((counter, counter));
             }
         }
-        Ok(())
+        // A stand-in page would have hidden counters that are about to be drawn from.
+        connection.stop_if_doomed()
     }
 
     pub fn store(connection: &Connection) -> Result<()> {

@@ -7,7 +7,7 @@
 
 use values::{Category, Result, Type};
 
-use super::{Connection, layout};
+use super::{Connection, failure, layout};
 use crate::catalog::{Catalog, Fill, Index, Table, Term};
 
 /// What SQLite assumes of every table.
@@ -88,6 +88,15 @@ fn estimates(catalog: &Catalog) -> impl Iterator<Item = [String; 3]> {
 pub fn revise(connection: &Connection, before: &Catalog, after: &Catalog) -> Result<()> {
     if estimates(before).chain(estimates(after)).next().is_none() {
         return Ok(());
+    }
+    if !connection
+        .prepare("SELECT 1 FROM sqlite_schema WHERE name = 'sqlite_stat1'")?
+        .exists(())
+        .map_err(failure)?
+    {
+        // `sqlite_stat4` is created with it.
+        connection.offer_root()?;
+        connection.offer_root()?;
     }
     // Analysing `sqlite_schema` reads no table. It creates `sqlite_stat1`, and loads what is in it.
     connection.execute_once("ANALYZE sqlite_schema; DELETE FROM sqlite_stat1")?;

@@ -62,6 +62,22 @@ impl Connection {
         may_refuse(true, || self.sqlite().execute_batch(sql)).map_err(failure)
     }
 
+    /// For work that must not go on with [stand-ins](pages::Connection::scout) for missing pages. Nobody sees the error.
+    pub fn stop_if_doomed(&self) -> Result<()> {
+        if self.file.is_doomed() {
+            fail!(CANCELED, "the run lacks pages");
+        }
+        Ok(())
+    }
+
+    /// Gives the table or index that is created next a root page that does not depend on the data, so that databases
+    /// still share connections after a migration. The commit is only to a private image, which an error discards.
+    pub fn offer_root(&self) -> Result<()> {
+        self.execute_once("COMMIT")?;
+        self.file.offer_root();
+        self.execute_once("BEGIN")
+    }
+
     /// Whether a statement is planned again when its arguments are bound. That is how SQLite sees that
     /// `state = ?` fits a partial index, but it also parses every `LIMIT ?` again on every run.
     pub fn set_replanning(&self, replans: bool) -> Result<()> {

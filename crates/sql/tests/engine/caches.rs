@@ -8,7 +8,7 @@ use std::{
 use bucket::{Bucket, MemoryStore};
 use host::Host;
 use pages::{CacheConfig, Held, Image, PageStore};
-use sql::{Engine, RunOptions, Stop, schema_fingerprint};
+use sql::{Engine, Run, RunOptions, Stop, schema_fingerprint};
 
 use crate::{billing, run, support::*};
 
@@ -93,29 +93,78 @@ fn a_stopped_run_leaves_the_engine_as_it_was() {
     }
 }
 
-#[tokio::test]
-async fn a_run_that_misses_pages_ends_as_one_that_does_not() {
-    let Database { engine, image: warm, .. } = billing(100_000);
+/// The same database as a node with empty caches sees it. With no memory, every transaction finds it cold.
+async fn cold_copy(warm: &Image, memory_bytes: usize) -> Image {
     let host = Host::real();
     let objects = MemoryStore::new(host.clone(), Duration::ZERO);
     let bucket = Bucket::new(host.clone(), Arc::new(objects.clone()));
-    let store =
-        || PageStore::new(host.clone(), bucket.clone(), CacheConfig { memory_bytes: 64 << 20, disk: None });
+    let store = || PageStore::new(host.clone(), bucket.clone(), CacheConfig { memory_bytes, disk: None });
     let (mut archive, mut image, _) = store().open("shop/", &[], 1).await.unwrap();
     image.apply(&warm.delta_from(&Image::empty())).unwrap();
     archive.publish(&image, Default::default()).await.unwrap();
+    store().open("shop/", &objects.listing("shop/"), 2).await.unwrap().1
+}
 
+/// Also returns how often it had to stop and fetch.
+async fn run_cold(engine: &Engine, cold: &Image, text: &str, budget: Option<u64>) -> (Run, usize) {
+    let (all, options) = (statements(text, 1000).unwrap(), RunOptions { budget, ..options(true) });
+    let (mut held, mut fetches) = (Held::default(), 0);
+    loop {
+        match attempt(engine, cold, &all, &options) {
+            Err(Stop::Miss(miss)) => cold.fetch(miss, &mut held).await.unwrap(),
+            other => return (other.unwrap(), fetches),
+        }
+        fetches += 1;
+    }
+}
+
+#[tokio::test]
+async fn a_run_that_misses_pages_ends_as_one_that_does_not() {
+    let Database { engine, image: warm, .. } = billing(100_000);
     let text = "UPDATE invoices SET cents = cents + 1 WHERE id % 1000 = 0; DELETE FROM invoices WHERE cents < 3000;
                 CREATE INDEX ON invoices (key, id); SELECT sum(cents) FROM invoices; INSERT INTO invoices (key) VALUES (md5('19999'))";
-    let (_archive, cold, _) = store().open("shop/", &objects.listing("shop/"), 2).await.unwrap();
-    let (cold_engine, mut held, mut misses) = (Engine::default(), Held::default(), 0);
-    let finished = loop {
-        match attempt(&cold_engine, &cold, &statements(text, 1000).unwrap(), &options(true)) {
-            Err(Stop::Miss(miss)) => cold.fetch(miss, &mut held).await.unwrap(),
-            other => break other.unwrap(),
-        }
-        misses += 1;
-    };
-    assert!(misses > 1, "the image was not cold");
+    let (finished, fetches) =
+        run_cold(&Engine::default(), &cold_copy(&warm, 64 << 20).await, text, None).await;
+    assert!(fetches > 1, "the image was not cold");
     assert_eq!(show(&finished), show(&run(&engine, &warm, text)));
+}
+
+#[tokio::test]
+async fn a_brief_run_finds_all_that_it_lacks_at_once_and_the_stand_ins_leave_no_trace() {
+    let mut warm = billing(10_000);
+    // So many that their counters fill several pages.
+    warm.run(&(0..400).map(|n| format!("CREATE SEQUENCE s{n};")).collect::<String>());
+    let (engine, cold) = (Engine::default(), cold_copy(&warm.image, 0).await);
+    let lookups =
+        "UPDATE invoices SET cents = 1 WHERE id = 1000; UPDATE invoices SET cents = 2 WHERE id = 4000;
+                   SELECT cents FROM invoices WHERE id = 7000; SELECT id FROM invoices WHERE key = md5('77')";
+    for text in [
+        lookups,
+        "SELECT nextval('s200')",
+        "SELECT setval('s300', 5); ALTER SEQUENCE s100 INCREMENT 2",
+        "INSERT INTO invoices (key, cents) VALUES (md5('77'), 5) ON CONFLICT (key) DO UPDATE SET cents = 6 RETURNING id",
+        "INSERT INTO invoices (key, cents) VALUES ('new', 5), (md5('78'), 5)",
+        "DELETE FROM invoices WHERE id BETWEEN 0 AND 400 RETURNING cents; SELECT min(id), min(key) FROM invoices",
+        "UPDATE invoices SET key = key || 'x', id = id + 20000 WHERE key < '01'; SELECT count(*) FROM invoices WHERE key IS NULL",
+        "SELECT cents FROM invoices WHERE id = 5000; CREATE TABLE copy AS SELECT * FROM invoices WHERE id < 300; TABLE copy",
+        lookups,
+    ] {
+        let (found, expected) = (
+            run_cold(&engine, &cold, text, Some(u64::MAX / 2)).await.0,
+            run(&warm.engine, &warm.image, text),
+        );
+        assert_eq!(show(&found), show(&expected), "{text}");
+    }
+    // One fetch is for the manifest's pages, which this cache does not keep.
+    assert_eq!(run_cold(&engine, &cold, lookups, Some(100_000)).await.1, 2);
+    assert_eq!(run_cold(&engine, &cold, lookups, None).await.1, 5);
+}
+
+#[tokio::test]
+async fn splitting_an_interior_page_reads_none_of_its_children() {
+    let mut warm = Database::new();
+    warm.run("CREATE TABLE t (key text PRIMARY KEY); INSERT INTO t SELECT lpad(n::text, 300, '0') FROM generate_series(1, 30000) n");
+    let text = "INSERT INTO t SELECT lpad('15000', 300, '0') || n FROM generate_series(1, 600) n";
+    let (_, fetches) = run_cold(&warm.engine, &cold_copy(&warm.image, 0).await, text, None).await;
+    assert!(fetches <= 12, "{fetches}");
 }
