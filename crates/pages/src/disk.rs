@@ -1,7 +1,7 @@
 //! The disk cache: a file of equal slots, each holding a frame-sized piece of an object.
 //!
 //! ```text
-//! frames:    slot = checksum: u64, bytes          the checksum is seeded with the piece's tag
+//! frames:    slot = bytes, checksum: u64          the checksum is seeded with the piece's tag
 //! directory: tag: u64 for each slot               so that a restart reads 0.05% of the cache, not all of it
 //! ```
 //!
@@ -67,6 +67,10 @@ fn tags(nonce: u64, range: &Range<u64>) -> impl Iterator<Item = Tag> {
     (range.start / frame..range.end.div_ceil(frame)).map(move |piece| nonce.wrapping_add(piece))
 }
 
+fn checksum(tag: Tag, piece: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    xxh3_64_with_seed(piece, tag).to_le_bytes()
+}
+
 fn offset(slot: usize) -> u64 {
     (slot * SLOT_BYTES) as u64
 }
@@ -116,36 +120,41 @@ impl Disk {
         tags(nonce, range).all(|tag| slots.touch(tag).is_some())
     }
 
-    /// Blocks.
+    /// Blocks. A slot that fails is given up.
     pub fn read(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
-        self.read_with(nonce, range, ReadWriteFlags::empty())
+        let files = self.files.get()?;
+        let read =
+            self.read_with(nonce, range, |buffer, offset| files.frames.read_exact_at(buffer, offset).is_ok());
+        read.inspect_err(|&tag| self.slots.lock().release(tag)).ok()
     }
 
     /// Never blocks: it finds only what the kernel has in its page cache.
     pub fn read_at_once(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
-        self.read_with(nonce, range, self.files.get()?.without_waiting)
+        let Files { frames, without_waiting, .. } = self.files.get()?;
+        let read = |buffer: &mut [u8], offset| {
+            preadv2(frames, &mut [IoSliceMut::new(buffer)], offset, *without_waiting) == Ok(buffer.len())
+        };
+        self.read_with(nonce, range, read).ok()
     }
 
-    fn read_with(&self, nonce: u64, range: &Range<u64>, flags: ReadWriteFlags) -> Option<Bytes> {
-        let (files, wanted) = (self.files.get()?, (range.end - range.start) as usize);
-        let mut bytes = Vec::new();
+    /// The error is the piece that could not be had.
+    fn read_with(
+        &self,
+        nonce: u64,
+        range: &Range<u64>,
+        read: impl Fn(&mut [u8], u64) -> bool,
+    ) -> Result<Bytes, Tag> {
+        let (mut bytes, wanted) = (Vec::new(), (range.end - range.start) as usize);
         for tag in tags(nonce, range) {
-            let (slot, start) = (self.slots.lock().touch(tag)?, bytes.len());
-            bytes.resize(wanted.min(start + FRAME_BYTES), 0);
-            let (mut checksum, piece) = ([0; CHECKSUM_BYTES], &mut bytes[start..]);
-            let parts = &mut [IoSliceMut::new(&mut checksum), IoSliceMut::new(piece)];
-            let read = preadv2(&files.frames, parts, offset(slot), flags);
-            if read != Ok(CHECKSUM_BYTES + piece.len())
-                || checksum != xxh3_64_with_seed(piece, tag).to_le_bytes()
-            {
-                // A read that may not wait can fail on a slot that is sound.
-                if flags.is_empty() {
-                    self.slots.lock().release(tag);
-                }
-                return None;
+            let (slot, start) = (self.slots.lock().touch(tag).ok_or(tag)?, bytes.len());
+            let end = wanted.min(start + FRAME_BYTES);
+            bytes.resize(end + CHECKSUM_BYTES, 0);
+            if !read(&mut bytes[start..], offset(slot)) || bytes[end..] != checksum(tag, &bytes[start..end]) {
+                return Err(tag);
             }
+            bytes.truncate(end);
         }
-        Some(bytes.into())
+        Ok(bytes.into())
     }
 
     /// Blocks.
@@ -155,8 +164,8 @@ impl Disk {
         for (tag, piece) in tags(nonce, &(start..start + bytes.len() as u64)).zip(bytes.chunks(FRAME_BYTES)) {
             let Some(slot) = self.slots.lock().claim(tag, files.capacity) else { continue };
             stored.clear();
-            stored.extend(xxh3_64_with_seed(piece, tag).to_le_bytes());
             stored.extend(piece);
+            stored.extend(checksum(tag, piece));
             let written = files.frames.write_all_at(&stored, offset(slot));
             let listed = written
                 .and_then(|()| files.directory.write_all_at(&tag.to_le_bytes(), (slot * TAG_BYTES) as u64));

@@ -140,7 +140,8 @@ async fn stocked(dir: &Path) -> Result<Cluster> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_cache_disk_hangs_and_fails_and_is_used_again_once_it_is_well() -> Result<()> {
-    let dir = tempfile::tempdir()?;
+    // Not in /tmp, which may be a file system without a device.
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
     let [library, sickness, cache] = ["sick_disk.so", "sickness", "cache"].map(|name| dir.path().join(name));
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/sick_disk.c");
     ensure!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status()?.success());
@@ -158,6 +159,10 @@ async fn the_cache_disk_hangs_and_fails_and_is_used_again_once_it_is_well() -> R
         })
         .await?;
         fs::write(&sickness, trouble)?;
+        // A sick device does not matter to a read that the kernel answers from its own cache.
+        let frames = fs::File::open(cache.join("frames"))?;
+        frames.sync_all()?;
+        rustix::fs::fadvise(frames, 0, None, rustix::fs::Advice::DontNeed)?;
         let before = reads("bucket").await?;
         for _ in 0..3 {
             assert_eq!(
