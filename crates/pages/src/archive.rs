@@ -111,6 +111,7 @@ impl PageStore {
 
         let key = name.key(prefix);
         let bytes = self.read_manifest(&key, size).await?;
+        self.prefetcher.note_opening(self.host.now());
         let size = bytes.len();
         let manifest = self.compute(size, move || Manifest::decode(&key, &bytes)).await?;
         let snapshot = archive.snapshot(&manifest, size, Generation::next());

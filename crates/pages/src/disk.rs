@@ -120,41 +120,32 @@ impl Disk {
         tags(nonce, range).all(|tag| slots.touch(tag).is_some())
     }
 
-    /// Blocks. A slot that fails is given up.
+    /// Blocks.
     pub fn read(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
-        let files = self.files.get()?;
-        let read =
-            self.read_with(nonce, range, |buffer, offset| files.frames.read_exact_at(buffer, offset).is_ok());
-        read.inspect_err(|&tag| self.slots.lock().release(tag)).ok()
-    }
-
-    /// Never blocks: it finds only what the kernel has in its page cache.
-    pub fn read_at_once(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
-        let Files { frames, without_waiting, .. } = self.files.get()?;
-        let read = |buffer: &mut [u8], offset| {
-            preadv2(frames, &mut [IoSliceMut::new(buffer)], offset, *without_waiting) == Ok(buffer.len())
-        };
-        self.read_with(nonce, range, read).ok()
-    }
-
-    /// The error is the piece that could not be had.
-    fn read_with(
-        &self,
-        nonce: u64,
-        range: &Range<u64>,
-        read: impl Fn(&mut [u8], u64) -> bool,
-    ) -> Result<Bytes, Tag> {
-        let (mut bytes, wanted) = (Vec::new(), (range.end - range.start) as usize);
+        let (files, wanted) = (self.files.get()?, (range.end - range.start) as usize);
+        let mut bytes = Vec::with_capacity(wanted + CHECKSUM_BYTES);
         for tag in tags(nonce, range) {
-            let (slot, start) = (self.slots.lock().touch(tag).ok_or(tag)?, bytes.len());
+            let (slot, start) = (self.slots.lock().touch(tag)?, bytes.len());
             let end = wanted.min(start + FRAME_BYTES);
             bytes.resize(end + CHECKSUM_BYTES, 0);
-            if !read(&mut bytes[start..], offset(slot)) || bytes[end..] != checksum(tag, &bytes[start..end]) {
-                return Err(tag);
+            let read = files.frames.read_exact_at(&mut bytes[start..], offset(slot));
+            if read.is_err() || bytes[end..] != checksum(tag, &bytes[start..end]) {
+                self.slots.lock().release(tag);
+                return None;
             }
             bytes.truncate(end);
         }
-        Ok(bytes.into())
+        Some(bytes.into())
+    }
+
+    /// Reads part of one piece, unchecked. It never blocks, so it finds only what the kernel has in its page cache.
+    pub fn read_at_once(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
+        let Files { frames, without_waiting, .. } = self.files.get()?;
+        let slot = self.slots.lock().touch(tags(nonce, range).next()?)?;
+        let (mut bytes, at) =
+            (vec![0; (range.end - range.start) as usize], offset(slot) + range.start % FRAME_BYTES as u64);
+        let read = preadv2(frames, &mut [IoSliceMut::new(&mut bytes)], at, *without_waiting);
+        (read == Ok(bytes.len())).then(|| bytes.into())
     }
 
     /// Blocks.

@@ -1,15 +1,16 @@
 //! Page objects: a run of frames, each holding as many compressed pages as fit.
 //!
 //! ```text
-//! frame = checksum: u64, format: u8, count: u16, (page: u32, length: u16, bytes)*, padding
+//! frame  = checksum: u64, format: u8, count: u16, record*, padding
+//! record = page: u32, length: u16, checksum: u32, bytes
 //! ```
 //!
-//! Frames start at fixed offsets, so the index needs no offset or length for a page, and any frame
-//! can be read and checked alone. Pages are compressed one by one, so a miss inflates only what it
-//! needs and compaction inflates nothing. The checksum is seeded with the object's nonce and the
-//! frame's number: the right bytes in the wrong place are corrupt too.
+//! Frames start at fixed offsets, so they are the unit of the disk cache, and any frame can be read and checked
+//! alone. So can any record, for when the link has no room for a whole frame. Pages are compressed one by one, so a
+//! miss inflates only what it needs and compaction inflates nothing. Checksums are seeded with the object's nonce
+//! and the number of the frame or page: the right bytes in the wrong place are corrupt too.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bucket::envelope::FORMAT;
 use bytes::{Buf, BufMut, Bytes};
@@ -17,11 +18,27 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of};
 
-/// What a miss fetches. Four pages fit even if they do not compress.
+/// Four pages fit even if they do not compress.
 pub const FRAME_BYTES: usize = FRAME_PREFIX + 4 * (PAGE_PREFIX + PAGE_SIZE);
 const CHECKSUM_BYTES: usize = 8;
 const FRAME_PREFIX: usize = CHECKSUM_BYTES + 3;
-const PAGE_PREFIX: usize = 6;
+const PAGE_PREFIX: usize = 10;
+
+/// Where one or more consecutive records are in their object.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Span {
+    pub frame: u16,
+    /// From the start of the frame.
+    pub start: u16,
+    pub length: u16,
+}
+
+impl Span {
+    pub fn range(&self) -> Range<u64> {
+        let start = u64::from(self.frame) * FRAME_BYTES as u64 + u64::from(self.start);
+        start..start + u64::from(self.length)
+    }
+}
 
 /// A page as stored: compressed, unless that is no smaller.
 #[derive(Clone)]
@@ -61,10 +78,14 @@ fn checksum(nonce: u64, frame: usize, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
     xxh3_64_with_seed(content, nonce.wrapping_add(frame as u64)).to_le_bytes()
 }
 
-/// Returns the object, and the frame that each page went in.
-pub fn pack(nonce: u64, mut pages: &[Packed], frame_pages: usize) -> (Bytes, Vec<u16>) {
+fn record_checksum(nonce: u64, page: &Packed) -> u32 {
+    xxh3_64_with_seed(&page.bytes, nonce.wrapping_add(page.number.into())) as u32
+}
+
+/// Returns the object, and where each page went.
+pub fn pack(nonce: u64, mut pages: &[Packed], frame_pages: usize) -> (Bytes, Vec<Span>) {
     let size = pages.iter().map(|page| PAGE_PREFIX + page.bytes.len()).sum::<usize>();
-    let (mut object, mut frames) = (Vec::with_capacity(size + size / 4), Vec::with_capacity(pages.len()));
+    let (mut object, mut spans) = (Vec::with_capacity(size + size / 4), Vec::with_capacity(pages.len()));
     while !pages.is_empty() {
         let start = object.len();
         let frame = u16::try_from(start / FRAME_BYTES).expect("an object is far below 1 GiB");
@@ -78,10 +99,12 @@ pub fn pack(nonce: u64, mut pages: &[Packed], frame_pages: usize) -> (Bytes, Vec
         object.put_u8(FORMAT);
         object.put_u16_le(count as u16);
         for page in pages.split_off(..count).expect("counted above") {
+            let length = (PAGE_PREFIX + page.bytes.len()) as u16;
+            spans.push(Span { frame, start: (object.len() - start) as u16, length });
             object.put_u32_le(page.number);
             object.put_u16_le(page.bytes.len() as u16);
+            object.put_u32_le(record_checksum(nonce, page));
             object.put_slice(&page.bytes);
-            frames.push(frame);
         }
         if !pages.is_empty() {
             object.resize(start + FRAME_BYTES, 0);
@@ -89,7 +112,7 @@ pub fn pack(nonce: u64, mut pages: &[Packed], frame_pages: usize) -> (Bytes, Vec
         let (sum, content) = object[start..].split_at_mut(CHECKSUM_BYTES);
         sum.copy_from_slice(&checksum(nonce, frame.into(), content));
     }
-    (object.into(), frames)
+    (object.into(), spans)
 }
 
 /// The pages, in order, of consecutive frames from `first` on. The error says what is wrong.
@@ -110,9 +133,24 @@ pub fn unpack(nonce: u64, first: usize, bytes: &Bytes) -> Result<Vec<Packed>, St
 fn read_frame(mut content: Bytes, pages: &mut Vec<Packed>) -> Option<()> {
     content.try_get_u8().ok().filter(|&format| format == FORMAT)?;
     for _ in 0..content.try_get_u16_le().ok()? {
-        let (number, length) = (content.try_get_u32_le().ok()?, content.try_get_u16_le().ok()?.into());
-        let bytes = (length <= content.len()).then(|| content.split_to(length))?;
-        pages.push(Packed { number, bytes });
+        pages.push(read_record(&mut content)?.0);
     }
     Some(())
+}
+
+/// The pages of a [`Span`].
+pub fn unpack_span(nonce: u64, mut bytes: Bytes) -> Result<Vec<Packed>, String> {
+    let mut pages = Vec::new();
+    while !bytes.is_empty() {
+        let intact =
+            read_record(&mut bytes).filter(|(page, checksum)| *checksum == record_checksum(nonce, page));
+        pages.push(intact.ok_or("the checksum of a page is wrong")?.0);
+    }
+    Ok(pages)
+}
+
+fn read_record(content: &mut Bytes) -> Option<(Packed, u32)> {
+    let (number, length) = (content.try_get_u32_le().ok()?, content.try_get_u16_le().ok()?.into());
+    let checksum = content.try_get_u32_le().ok()?;
+    (length <= content.len()).then(|| (Packed { number, bytes: content.split_to(length) }, checksum))
 }

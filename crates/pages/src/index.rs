@@ -1,20 +1,21 @@
-//! Which frame of which object holds each page.
+//! Which part of which object holds each page.
 //!
 //! Objects hold their pages in order, so neighbours share an entry, and a database that was loaded
-//! or compacted needs about one entry for each frame.
+//! or compacted needs about one entry for each frame. A small one has more, and reads less at a miss.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{manifest::ObjectNumber, page::PageNumber};
+use crate::{frame::Span, manifest::ObjectNumber, page::PageNumber};
 
 /// Consecutive pages in one frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extent {
     pub first: PageNumber,
     pub count: u16,
-    pub frame: u16,
+    /// It may hold other pages too, which have since moved.
+    pub span: Span,
     pub object: ObjectNumber,
 }
 
@@ -77,7 +78,14 @@ struct Step {
     gap: u32,
     count: u16,
     frame: i16,
+    /// From the end of the last span, if that is in the same frame.
+    start: i16,
+    length: u16,
     object: i64,
+}
+
+fn expected_start(last: &Extent, frame: u16) -> u16 {
+    if frame == last.span.frame { last.span.start.wrapping_add(last.span.length) } else { 0 }
 }
 
 impl From<Index> for Vec<Step> {
@@ -88,7 +96,9 @@ impl From<Index> for Vec<Step> {
             Step {
                 gap: extent.first - last.end(),
                 count: extent.count,
-                frame: extent.frame.wrapping_sub(last.frame).cast_signed(),
+                frame: extent.span.frame.wrapping_sub(last.span.frame).cast_signed(),
+                start: extent.span.start.wrapping_sub(expected_start(&last, extent.span.frame)).cast_signed(),
+                length: extent.span.length,
                 object: extent.object.wrapping_sub(last.object).cast_signed(),
             }
         };
@@ -103,10 +113,15 @@ impl TryFrom<Vec<Step>> for Index {
         let (mut extents, mut last) = (Vec::with_capacity(steps.len()), Extent::default());
         for step in steps {
             let fits = |first: &u32| step.count > 0 && first.checked_add(step.count.into()).is_some();
+            let frame = last.span.frame.wrapping_add_signed(step.frame);
             last = Extent {
                 first: last.end().checked_add(step.gap).filter(fits).ok_or("an extent is impossible")?,
                 count: step.count,
-                frame: last.frame.wrapping_add_signed(step.frame),
+                span: Span {
+                    frame,
+                    start: expected_start(&last, frame).wrapping_add_signed(step.start),
+                    length: step.length,
+                },
                 object: last.object.wrapping_add_signed(step.object),
             };
             extents.push(last);

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    frame::FRAME_BYTES,
+    frame::{FRAME_BYTES, Span},
     index::Index,
     page::{HEADER_SIZE, PAGE_SIZE, PageNumber},
 };
@@ -133,6 +133,8 @@ impl Object {
 pub struct Root {
     /// The pages in the manifest itself, in order.
     pub inline: Vec<PageNumber>,
+    /// The weight of those that were put there for being warm.
+    pub warm_bytes: usize,
     /// No extent crosses from one section's range to the next.
     pub recent: Index,
     pub section_pages: u32,
@@ -147,19 +149,19 @@ pub struct Root {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
     Inline,
-    Frame(ObjectNumber, u16),
+    Frame(ObjectNumber, Span),
 }
 
 impl Place {
     pub fn in_index(index: &Index, number: PageNumber) -> Option<Place> {
-        index.find(number).map(|extent| Place::Frame(extent.object, extent.frame))
+        index.find(number).map(|extent| Place::Frame(extent.object, extent.span))
     }
 }
 
 impl Root {
     pub fn empty(section_pages: u32, wide: bool) -> Self {
         let (inline, recent, sections, objects) = Default::default();
-        Self { inline, recent, section_pages, sections, objects, wide }
+        Self { inline, warm_bytes: 0, recent, section_pages, sections, objects, wide }
     }
 
     /// `None` if only the page's section knows.

@@ -15,7 +15,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use host::Map;
+use host::{Instant, Map};
 use parking_lot::Mutex;
 
 use crate::{
@@ -33,6 +33,8 @@ const FIRST_WINDOW_BYTES: usize = 32 << 10;
 const PAUSE: Duration = Duration::from_secs(1);
 /// A round whose median request takes longer than this has filled the link by itself.
 const LONGEST_ROUND: Duration = Duration::from_millis(300);
+/// For how long a slow read, or the opening of a database, says something about the present.
+const MEMORY: Duration = Duration::from_secs(2);
 
 pub struct Prefetcher {
     /// Bytes in flight are held in memory, so the window grows no further than this.
@@ -48,8 +50,19 @@ struct State {
     reserved_bytes: u64,
     /// The fastest small read ever, which stood in no queue.
     fastest: Option<Duration>,
-    /// The total time and the number of small reads since the last round.
-    recent: (Duration, u32),
+    /// The mean time of the last sixteen or so, and when the last one ended.
+    latency: (Duration, Instant),
+    opened_at: Option<Instant>,
+}
+
+impl State {
+    /// At 20-80 ms the mean is 50 ms, and the limit 80. The limit has a ceiling, because a node that joins a jam has
+    /// never seen a read that did not queue.
+    fn is_queueing(&self, now: Instant) -> bool {
+        let (limit, (mean, measured_at)) =
+            (3 * self.fastest.unwrap_or_default() + Duration::from_millis(20), self.latency);
+        mean > limit.min(LONGEST_ROUND / 2) && now - measured_at < MEMORY
+    }
 }
 
 /// Frames of one object.
@@ -65,19 +78,25 @@ impl Prefetcher {
     }
 
     /// Records how long a transaction waited for a small read, time in the scheduler's queue included.
-    pub fn note_read(&self, took: Duration) {
+    pub fn note_read(&self, took: Duration, now: Instant) {
         let mut state = self.state.lock();
+        let mean = state.fastest.map_or(took, |_| (state.latency.0 * 15 + took) / 16);
         state.fastest = Some(state.fastest.map_or(took, |fastest| fastest.min(took)));
-        state.recent = (state.recent.0 + took, state.recent.1 + 1);
+        state.latency = (mean, now);
     }
 
-    /// Whether the small reads since the last call were prompt. At 20-80 ms their mean is 50 ms, and the limit 80.
-    /// The limit has a ceiling, because a node that joins a jam has never seen a read that did not queue.
-    fn were_reads_prompt(&self) -> bool {
-        let mut state = self.state.lock();
-        let (total, count) = std::mem::take(&mut state.recent);
-        let limit = 3 * state.fastest.unwrap_or_default() + Duration::from_millis(20);
-        total <= limit.min(LONGEST_ROUND / 2) * count
+    pub fn note_opening(&self, now: Instant) {
+        self.state.lock().opened_at = Some(now);
+    }
+
+    /// Whether databases are queueing for their first answers, so that even the rest of a frame is too much to fetch.
+    pub fn is_rationed(&self, now: Instant) -> bool {
+        let state = self.state.lock();
+        state.is_queueing(now) && state.opened_at.is_some_and(|opened_at| now - opened_at < MEMORY)
+    }
+
+    fn is_queueing(&self, now: Instant) -> bool {
+        self.state.lock().is_queueing(now)
     }
 
     /// Queues a database that has just been opened.
@@ -130,7 +149,7 @@ async fn run(store: Arc<PageStore>) {
     loop {
         while is_busy {
             host.sleep(host.jitter(PAUSE)).await;
-            is_busy = !prefetcher.were_reads_prompt();
+            is_busy = prefetcher.is_queueing(host.now());
             window = (window / 2).max(FIRST_WINDOW_BYTES);
         }
         let round = next_round(&store, &mut queue, window).await;
@@ -145,7 +164,7 @@ async fn run(store: Arc<PageStore>) {
         };
         let mut times = join_all(round.into_iter().map(timed)).await;
         times.sort_unstable();
-        is_busy = !prefetcher.were_reads_prompt() || times.get(times.len() / 2) > Some(&LONGEST_ROUND);
+        is_busy = prefetcher.is_queueing(host.now()) || times.get(times.len() / 2) > Some(&LONGEST_ROUND);
         window = (window + window / 4).min(prefetcher.widest_window);
     }
 }

@@ -24,7 +24,7 @@ use crate::{
     snapshot::Snapshot,
     staging::{Staged, StagedPage},
     store::Urgency,
-    upload::{Uploader, Uploads},
+    upload::{Layout, Uploader, Uploads},
     warm,
 };
 
@@ -69,9 +69,10 @@ impl<'a> Draft<'a> {
         draft.displace(changed.iter().copied().chain((1..=cut_off).map(|past| page_count + past))).await?;
         let carried = draft.root.inline.iter().copied().filter(|&number| number <= page_count);
         let mut inline: BTreeSet<_> = carried.chain(changed).collect();
-        let room = tuning.warm_bytes_for(page_count) + tuning.inline_bytes;
+        let room = draft.root.warm_bytes.max(tuning.warm_bytes).saturating_add(tuning.inline_bytes);
         if compact::excess(&draft.root, image.0.stored_pages()) > 0 || !fits(image, &inline, room).await? {
-            let mut uploader = Uploader::new(shelf, uploads, epoch, wide, draft.root.section_pages);
+            let mut uploader =
+                Uploader::new(shelf, uploads, epoch, wide, Layout::of(&draft.root, page_count));
             inline = draft.spill(inline, staged, &mut uploader).await?;
             uploader.finish().await;
         }
@@ -103,7 +104,8 @@ impl<'a> Draft<'a> {
         uploader: &mut Uploader<'_>,
     ) -> Result<BTreeSet<PageNumber>, PageError> {
         let (store, image) = (&self.shelf.store, self.image);
-        let warm = warm::choose(image, store.tuning.warm_bytes_for(image.page_count())).await;
+        let warm;
+        (warm, self.root.warm_bytes) = warm::choose(image, &store.tuning).await;
         self.displace(warm.difference(&placeless).copied()).await?;
         let mut outgoing: BTreeSet<_> = placeless.difference(&warm).copied().collect();
         let changed = outgoing.len();
@@ -202,7 +204,7 @@ fn adopt(image: &Image, staged: Staged, outgoing: &mut BTreeSet<PageNumber>, upl
     let current: Vec<_> = staged.pages.iter().filter(is_current).collect();
     if 2 * current.len() >= staged.object.pages as usize {
         current.iter().for_each(|page| _ = outgoing.remove(&page.number));
-        let place = |page: &StagedPage| (page.number, page.frame, image.0.own(page.number).cloned());
+        let place = |page: &StagedPage| (page.number, page.span, image.0.own(page.number).cloned());
         uploader.adopt(staged.object, current.into_iter().map(place).collect());
     }
 }

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::{
     PageError,
     cache::{Cached, Key, Shelf},
-    frame::{self, FRAME_BYTES, Packed},
+    frame::{self, Packed, Span},
     image::Generation,
     index::Index,
     manifest::{self, Manifest, Object, ObjectNumber, Place, Root, Section, SnapshotName},
@@ -51,8 +51,6 @@ pub struct Snapshot {
 pub struct Cursor {
     root: Option<Arc<Root>>,
     section: Option<(ObjectNumber, Arc<Index>)>,
-    /// The last frame that came from the disk, since a scan wants its other pages next.
-    frame: Option<(Place, Vec<Packed>)>,
     reads: u32,
 }
 
@@ -72,7 +70,9 @@ impl From<Manifest> for Contents {
 struct Run {
     object: Object,
     /// In order of both.
-    pages: Vec<(u16, PageNumber)>,
+    pages: Vec<(Span, PageNumber)>,
+    /// Whether it reads only their spans, and not their whole frames.
+    is_narrow: bool,
 }
 
 impl Snapshot {
@@ -114,22 +114,19 @@ impl Snapshot {
         if let Some(Cached::Page(page)) = if is_scan { self.shelf.peek(key) } else { self.shelf.get(key) } {
             return Some(page);
         }
-        if cursor.frame.as_ref().is_none_or(|(known, _)| *known != place) {
-            cursor.frame = Some((place, self.frame_at_once(root, place)?));
-        }
-        let page = cursor.frame.as_ref()?.1.iter().find(|packed| packed.number == number)?.inflate()?;
+        let page = self.read_at_once(root, place, number)?;
         if !is_scan {
             self.shelf.insert_page(key, page.clone());
         }
         Some(page)
     }
 
-    /// Reads a frame from the disk on this thread. That takes microseconds, where a miss costs a second run.
-    fn frame_at_once(&self, root: &Root, place: Place) -> Option<Vec<Packed>> {
-        let Place::Frame(object, frame) = place else { return None };
-        let (object, frame) = (&root.objects[root.position(object)?], usize::from(frame));
-        let bytes = self.shelf.store.read_at_once(object.nonce, &object.range_of(frame..frame + 1))?;
-        frame::unpack(object.nonce, frame, &bytes).ok()
+    /// Reads a page from the disk on this thread. That takes microseconds, where a miss costs a second run.
+    fn read_at_once(&self, root: &Root, place: Place, number: PageNumber) -> Option<Page> {
+        let Place::Frame(object, span) = place else { return None };
+        let nonce = root.objects[root.position(object)?].nonce;
+        let pages = frame::unpack_span(nonce, self.shelf.store.read_at_once(nonce, &span.range())?).ok()?;
+        pages.iter().find(|packed| packed.number == number)?.inflate()
     }
 
     fn cached_root(&self) -> Option<Arc<Root>> {
@@ -227,10 +224,13 @@ impl Snapshot {
             match (self.shelf.peek_page(key), place) {
                 (Some(page), _) => found.push((key, page)),
                 (None, Place::Inline) => inline.push(number),
-                (None, Place::Frame(object, frame)) => framed.push((object, frame, number)),
+                (None, Place::Frame(object, span)) => framed.push((object, span, number)),
             }
         }
-        let mut runs = self.plan(root, framed)?;
+        // The rest of a frame is fetched ahead, for the disk, and must not delay any database's first answer.
+        let is_narrow = urgency == Urgency::Demand
+            && self.shelf.store.prefetcher.is_rationed(self.shelf.store.host.now());
+        let mut runs = self.plan(root, framed, is_narrow)?;
         if urgency == Urgency::Guess {
             let worthwhile = self.shelf.store.tuning.frame_pages.min(16);
             runs.retain(|run| run.pages.len() >= worthwhile);
@@ -257,25 +257,32 @@ impl Snapshot {
     fn plan(
         &self,
         root: &Root,
-        mut pages: Vec<(ObjectNumber, u16, PageNumber)>,
+        mut pages: Vec<(ObjectNumber, Span, PageNumber)>,
+        is_narrow: bool,
     ) -> Result<Vec<Run>, PageError> {
         pages.sort_unstable();
         let mut runs: Vec<Run> = Vec::new();
-        for (object, frame, number) in pages {
+        for (object, span, number) in pages {
             let near = |run: &&mut Run| {
                 let (first, last) = (run.pages[0].0, run.pages[run.pages.len() - 1].0);
-                run.object.number == object
-                    && frame - last <= MAX_GAP_FRAMES
-                    && frame - first < MAX_READ_FRAMES
+                let is_near = || match is_narrow {
+                    true => span.frame == last.frame && span.range().start <= last.range().end,
+                    false => {
+                        span.frame - last.frame <= MAX_GAP_FRAMES
+                            && span.frame - first.frame < MAX_READ_FRAMES
+                    }
+                };
+                run.object.number == object && is_near()
             };
             if let Some(run) = runs.last_mut().filter(near) {
-                run.pages.push((frame, number));
+                run.pages.push((span, number));
             } else {
                 let object = root.position(object).map(|position| root.objects[position]);
-                let object = object.filter(|object| usize::from(frame) * FRAME_BYTES < object.bytes as usize);
+                let object =
+                    object.filter(|object| span.range().end <= object.bytes.into() && span.length > 0);
                 let object =
                     object.ok_or_else(|| self.corrupt(format!("it lacks the frame of page {number}")))?;
-                runs.push(Run { object, pages: vec![(frame, number)] });
+                runs.push(Run { object, pages: vec![(span, number)], is_narrow });
             }
         }
         Ok(runs)
@@ -283,13 +290,18 @@ impl Snapshot {
 
     async fn load_run(
         &self,
-        Run { object, pages }: Run,
+        Run { object, pages, is_narrow }: Run,
         urgency: Urgency,
     ) -> Result<Vec<(Key, Page)>, PageError> {
-        let frames = usize::from(pages[0].0)..usize::from(pages[pages.len() - 1].0) + 1;
-        let (stored, shelf) = (self.read_frames(&object, frames, urgency).await?, self.shelf.clone());
+        let (first, last) = (pages[0].0, pages[pages.len() - 1].0);
+        let frames = usize::from(first.frame)..usize::from(last.frame) + 1;
+        let stored = match is_narrow && !self.shelf.store.retain_on_disk(&object, frames.start) {
+            true => self.read_span(&object, first.range().start..last.range().end).await?,
+            false => self.read_frames(&object, frames, urgency).await?,
+        };
+        let shelf = self.shelf.clone();
         let size = pages.len() * PAGE_SIZE;
-        let inflate = move |(_, number): (u16, PageNumber)| {
+        let inflate = move |(_, number): (Span, PageNumber)| {
             let position = stored.binary_search_by_key(&number, |packed| packed.number).ok();
             let Some(page) = position.and_then(|position| stored[position].inflate()) else {
                 return Err(
@@ -321,6 +333,14 @@ impl Snapshot {
         };
         self.shelf.store.compute(numbers.len() * PAGE_SIZE, inflate).await;
         Ok(())
+    }
+
+    async fn read_span(&self, object: &Object, range: Range<u64>) -> Result<Arc<Vec<Packed>>, PageError> {
+        let (key, nonce) = (object.key(&self.shelf.prefix), object.nonce);
+        let decode = move |key: &str, bytes: &Bytes| {
+            frame::unpack_span(nonce, bytes.clone()).map_err(|problem| Corrupt::new(key, problem).into())
+        };
+        self.shelf.store.read(Request { key, nonce, range, urgency: Urgency::Demand }, decode).await
     }
 
     pub async fn read_frames(

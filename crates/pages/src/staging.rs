@@ -24,7 +24,7 @@ use crate::{
     Image, PageError, PageStore,
     cache::Shelf,
     delta::{self, Delta, Encoder},
-    frame::{self, Packed},
+    frame::{self, Packed, Span},
     image::Generation,
     manifest::{self, Object, Origin},
     page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of},
@@ -66,7 +66,7 @@ pub(crate) struct Staged {
 #[derive(Clone, Copy)]
 pub(crate) struct StagedPage {
     pub number: PageNumber,
-    pub frame: u16,
+    pub span: Span,
     /// An image whose page was written in this generation has these very bytes.
     pub written: Generation,
 }
@@ -131,7 +131,7 @@ impl Staging {
             let packed: Vec<_> = pages.iter().map(|(number, page)| Packed::new(*number, page)).collect();
             frame::pack(nonce, &packed, frame_pages)
         };
-        let (body, frames) = store.compute(numbers.len() * PAGE_SIZE, pack).await;
+        let (body, spans) = store.compute(numbers.len() * PAGE_SIZE, pack).await;
 
         // Orphans are looked for only in the lanes that a published snapshot has opened.
         let is_wide = image.0.base.as_ref().is_some_and(|base| base.page_count > store.tuning.wide_pages);
@@ -146,8 +146,8 @@ impl Staging {
         store.bucket.put(&object.key(&self.shelf.prefix), body).await;
 
         let place =
-            |(number, frame)| Some(StagedPage { number, frame, written: image.0.dirty.written(number)? });
-        let pages = numbers.into_iter().zip(frames).filter(|_| are_pages).filter_map(place).collect();
+            |(number, span)| Some(StagedPage { number, span, written: image.0.dirty.written(number)? });
+        let pages = numbers.into_iter().zip(spans).filter(|_| are_pages).filter_map(place).collect();
         if let Some(staged) = self.staged.lock().iter_mut().find(|staged| staged.object.nonce == nonce) {
             staged.pages = pages;
         }

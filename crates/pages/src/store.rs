@@ -27,6 +27,7 @@ use crate::{
     PageError, Tuning,
     cache::{self, Memory, Shelf},
     disk::Disk,
+    frame::FRAME_BYTES,
     manifest::{self, Object},
     page::PAGE_FOOTPRINT,
     prefetch::Prefetcher,
@@ -87,7 +88,7 @@ pub(crate) enum Wanted {
     Whole(u64),
 }
 
-/// Whole frames of a page object, or all of any other object.
+/// Whole frames or a span of a page object, or all of any other object.
 pub(crate) struct Request {
     pub key: String,
     pub nonce: u64,
@@ -235,7 +236,9 @@ impl PageStore {
         decode: impl Fn(&str, &Bytes) -> Result<T, PageError> + Clone + Send + 'static,
     ) -> Result<T, PageError> {
         let length = range.end - range.start;
-        if let Some(disk) = self.disk.clone().filter(|disk| disk.has(nonce, &range)) {
+        // A span never starts its frame, and the disk holds only whole ones.
+        let is_span = !range.start.is_multiple_of(FRAME_BYTES as u64);
+        if let Some(disk) = self.disk.clone().filter(|disk| !is_span && disk.has(nonce, &range)) {
             let (key, range, decode) = (key.clone(), range.clone(), decode.clone());
             if let Some(decoded) = self.try_disk(move || decode(&key, &disk.read(nonce, &range)?).ok()).await
             {
@@ -249,12 +252,16 @@ impl PageStore {
             Ok(_) if checked.len() as u64 != length => Err(Corrupt::new(&key, "it is too short").into()),
             decoded => decoded,
         });
-        decoded.await.inspect(|_| self.keep_on_disk(nonce, range.start, bytes))
+        let decoded = decoded.await?;
+        if !is_span {
+            self.keep_on_disk(nonce, range.start, bytes);
+        }
+        Ok(decoded)
     }
 
-    /// Reads from the disk, if that takes no waiting.
+    /// Reads part of a frame from the disk, if that takes no waiting. The caller checks the bytes.
     pub(crate) fn read_at_once(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
-        let bytes = self.disk.as_ref().filter(|_| !range.is_empty())?.read_at_once(nonce, range)?;
+        let bytes = self.disk.as_ref()?.read_at_once(nonce, range)?;
         self.count(|totals| totals.disk_reads += 1);
         Some(bytes)
     }
@@ -320,7 +327,7 @@ impl PageStore {
         };
         let bytes = found.ok_or_else(|| PageError::Missing(key.to_owned()))?;
         if urgency == Urgency::Demand && bytes.len() <= SMALL_READ_BYTES {
-            self.prefetcher.note_read(self.host.now() - began);
+            self.prefetcher.note_read(self.host.now() - began, self.host.now());
         }
         self.count(|totals| {
             totals.bucket_reads += 1;

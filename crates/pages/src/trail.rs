@@ -33,7 +33,7 @@ impl Miss {
 
 impl std::fmt::Debug for Miss {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(out, "Miss(page {}, {} ahead)", self.page, self.ahead.len())
+        write!(out, "Miss(page {}, {} ahead, {:?} scouted)", self.page, self.ahead.len(), self.scouted)
     }
 }
 

@@ -4,6 +4,7 @@
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// Compressed bytes of the pages that every transaction starts from, which ride in the manifest.
+    /// Larger databases get more.
     pub warm_bytes: usize,
     /// Changed pages ride there too, from one snapshot to the next, until they add more compressed bytes
     /// than this. Until then a snapshot is one PUT.
@@ -37,7 +38,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            warm_bytes: 32 << 10,
+            warm_bytes: 12 << 10,
             inline_bytes: 16 << 10,
             object_bytes: 8 << 20,
             frame_pages: 1024,
@@ -45,7 +46,7 @@ impl Default for Tuning {
             staged_bytes: 64 << 10,
             staged_objects: 4096,
             section_pages: 16 << 10,
-            recent_extents: 4096,
+            recent_extents: 3072,
             wide_pages: 16 << 10,
             read_ahead_pages: 2048,
             neighbourhood_pages: 1024,
@@ -55,11 +56,6 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// Above a gigabyte the warm set grows with the file, since each level that it lacks costs two round trips.
-    pub(crate) fn warm_bytes_for(&self, page_count: u32) -> usize {
-        self.warm_bytes * (page_count as usize >> 18).isqrt().max(1)
-    }
-
     /// Makes a database of a dozen pages behave like a large one, for tests and simulations.
     pub fn tiny() -> Self {
         Self {

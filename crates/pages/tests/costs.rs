@@ -36,7 +36,7 @@ async fn cost_of(world: &World, query: impl Future<Output = Result<String, PageE
 async fn a_small_database_is_one_put_to_publish_and_one_get_to_read() {
     let world = World::new(1, Tuning::default());
     let mut owner = world.open(&world.node(MIB), 1).await.unwrap();
-    owner.write(&table(800)).await;
+    owner.write(&table(500)).await;
     let publish = async {
         owner.publish().await;
         owner.collect().await;
@@ -46,7 +46,7 @@ async fn a_small_database_is_one_put_to_publish_and_one_get_to_read() {
 
     let read = async { world.open(&world.node(MIB), 2).await?.ask("SELECT count(v) FROM t").await };
     let (count, cost) = world.cost(read).await;
-    assert_eq!((count.unwrap().as_str(), cost.get), ("800", 1));
+    assert_eq!((count.unwrap().as_str(), cost.get), ("500", 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -290,7 +290,7 @@ async fn a_node_on_its_old_disk_fetches_next_to_nothing_again() {
         node
     };
     // The small one is all in its manifest.
-    for (prefix, rows) in [("00/shard/small/", 800), (PREFIX, 20_000)] {
+    for (prefix, rows) in [("00/shard/small/", 500), (PREFIX, 20_000)] {
         let mut owner = world.open_at(&start().await, prefix, 1).await.unwrap();
         owner.write(&table(rows)).await;
         owner.publish().await;
@@ -302,4 +302,23 @@ async fn a_node_on_its_old_disk_fetches_next_to_nothing_again() {
         world.host.sleep(Duration::from_secs(5)).await;
         assert_eq!(node.stats().bucket_bytes_read, 12, "only the manifest's checksum is fetched");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_databases_queue_for_the_link_a_miss_fetches_its_page_and_not_its_frame() {
+    let world = World::on(World::new(1, Tuning::default()).host, 4 * ROUND_TRIP, Tuning::default());
+    let expected = world.load(0, 6000).await.ask("SELECT k FROM t WHERE id = 77").await.unwrap();
+    let node = world.node(64 * MIB);
+    let owner = world.open(&node, 2).await.unwrap();
+    let manifest_bytes = node.stats().bucket_bytes_read;
+    assert_eq!(owner.ask("SELECT k FROM t WHERE id = 77").await.unwrap(), expected);
+    let page_bytes = node.stats().bucket_bytes_read - manifest_bytes;
+    assert!(manifest_bytes < 16_000 && page_bytes < PAGE_SIZE as u64, "{manifest_bytes} and {page_bytes}");
+
+    // Such a read is checked too.
+    for (key, body) in world.objects.objects().iter_mut().filter(|(key, _)| !key.starts_with(PREFIX)) {
+        assert!(key.contains("/pages/"));
+        *body = body.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at % 300 == 0)).collect();
+    }
+    assert!(matches!(owner.ask("SELECT k FROM t WHERE id = 3000").await, Err(PageError::Corrupt(_))));
 }

@@ -75,8 +75,10 @@ impl Life {
             section_pages: 32,
             ..Tuning::tiny()
         };
-        let world =
-            World::new(seed, *[Tuning::tiny(), middling, Tuning::default()].choose(&mut random).unwrap());
+        let tuning = *[Tuning::tiny(), middling, Tuning::default()].choose(&mut random).unwrap();
+        // Behind a slow bucket, a new owner fetches spans and not frames.
+        let latency = common::ROUND_TRIP * if seed.is_multiple_of(5) { 4 } else { 1 };
+        let world = World::on(World::new(seed, tuning).host, latency, tuning);
         let folder = tempfile::tempdir().unwrap();
         let owner = world.open(&node(&world, &mut random, &folder), 1).await.unwrap();
         let first = Version { image: owner.tip.clone(), delta: Bytes::new(), script: Vec::new() };

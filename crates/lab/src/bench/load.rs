@@ -53,7 +53,9 @@ pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>) -> Result<()> {
     };
     let merchants = 0..ledger.merchants.len();
     let first = merchants.clone().flat_map(|merchant| batches(merchant).take(1)).collect();
-    let rest = merchants.flat_map(|merchant| batches(merchant).skip(1)).collect();
+    // Each merchant's batches are spread over the whole load, or every connection would queue for one database.
+    let mut rest: Vec<_> = merchants.flat_map(|merchant| batches(merchant).skip(1)).collect();
+    rest.sort_by_key(|(merchant, numbers)| (numbers.start << 20) / ledger.merchants[*merchant].numbers.end);
     for (label, batches) in [("Creating merchants", first), ("Loading large merchants", rest)] {
         let task = |(merchant, numbers)| load_batch(pool.clone(), ledger.clone(), merchant, numbers);
         pool.for_each(label, batches, task).await?;
