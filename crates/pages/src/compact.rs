@@ -60,15 +60,21 @@ pub fn victims(root: &Root, page_count: u32, changed: usize, tuning: &Tuning) ->
 /// The fullest sections go, since rewriting one costs the same however little it gains.
 pub fn overflow(root: &Root, page_count: u32, tuning: &Tuning) -> (Vec<Extent>, Vec<Vec<Extent>>) {
     let limit = tuning.recent_extents.max(page_count as usize / 256);
+    // While the interior pages are few they all stay, so that a lookup needs a section only for its leaf.
+    let (mut pinned, mut others): (Vec<Extent>, Vec<_>) =
+        root.recent.extents().iter().partition(|it| it.is_interior);
+    if pinned.len() > tuning.recent_extents {
+        (pinned, others) = (Vec::new(), root.recent.extents().to_vec());
+    }
     let same_section =
         |one: &Extent, other: &Extent| root.section_of(one.first) == root.section_of(other.first);
-    let mut staying: Vec<_> = root.recent.extents().chunk_by(same_section).collect();
+    let mut staying: Vec<_> = others.chunk_by(same_section).collect();
     staying.sort_by_key(|extents| extents.len());
-    let (mut going, mut count) = (Vec::new(), root.recent.extents().len());
+    let (mut going, mut count) = (Vec::new(), others.len());
     while count > limit {
         let extents = staying.pop().expect("extents are in some section");
         count -= extents.len();
         going.push(extents.to_vec());
     }
-    (staying.concat(), going)
+    ([staying.concat(), pinned].concat(), going)
 }

@@ -79,8 +79,15 @@ impl Disk {
     /// Without a size, the cache may take half of the space that it and the file system's free space add up to.
     pub fn open(&self, folder: &Path, bytes: Option<u64>) -> io::Result<()> {
         fs::create_dir_all(folder)?;
-        let open =
-            |name| File::options().read(true).write(true).create(true).mode(0o600).open(folder.join(name));
+        let open = |name| {
+            File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .mode(0o600)
+                .open(folder.join(name))
+        };
         let (frames, directory) = (open("frames")?, open("directory")?);
         let (length, system) = (frames.metadata()?.len(), rustix::fs::fstatfs(&frames)?);
         let bytes = bytes.unwrap_or((length + system.f_bavail * system.f_bsize as u64) / 2);

@@ -16,6 +16,8 @@ pub struct Extent {
     pub count: u16,
     /// It may hold other pages too, which have since moved.
     pub span: Span,
+    /// It is one interior page of a b-tree. Only a hint.
+    pub is_interior: bool,
     pub object: ObjectNumber,
 }
 
@@ -76,6 +78,7 @@ impl Index {
 #[derive(Serialize, Deserialize)]
 struct Step {
     gap: u32,
+    /// Twice the count, plus one for an interior page.
     count: u16,
     frame: i16,
     /// From the end of the last span, if that is in the same frame.
@@ -95,7 +98,7 @@ impl From<Index> for Vec<Step> {
             let last = std::mem::replace(&mut last, extent);
             Step {
                 gap: extent.first - last.end(),
-                count: extent.count,
+                count: extent.count << 1 | u16::from(extent.is_interior),
                 frame: extent.span.frame.wrapping_sub(last.span.frame).cast_signed(),
                 start: extent.span.start.wrapping_sub(expected_start(&last, extent.span.frame)).cast_signed(),
                 length: extent.span.length,
@@ -112,11 +115,13 @@ impl TryFrom<Vec<Step>> for Index {
     fn try_from(steps: Vec<Step>) -> Result<Self, Self::Error> {
         let (mut extents, mut last) = (Vec::with_capacity(steps.len()), Extent::default());
         for step in steps {
-            let fits = |first: &u32| step.count > 0 && first.checked_add(step.count.into()).is_some();
+            let (count, is_interior) = (step.count >> 1, step.count & 1 == 1);
+            let fits = |first: &u32| count > 0 && first.checked_add(count.into()).is_some();
             let frame = last.span.frame.wrapping_add_signed(step.frame);
             last = Extent {
                 first: last.end().checked_add(step.gap).filter(fits).ok_or("an extent is impossible")?,
-                count: step.count,
+                count,
+                is_interior,
                 span: Span {
                     frame,
                     start: expected_start(&last, frame).wrapping_add_signed(step.start),

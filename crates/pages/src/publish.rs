@@ -13,7 +13,7 @@ use bucket::envelope;
 use futures::{StreamExt, stream};
 
 use crate::{
-    Image, PageError,
+    Image, PageError, btree,
     cache::{Cached, Key, Shelf},
     compact,
     frame::{self, Packed},
@@ -151,7 +151,11 @@ impl<'a> Draft<'a> {
                     for packed in survivors {
                         let key = Key(victim.number, packed.number);
                         self.superseded.push(key);
-                        uploader.add(packed, self.shelf.peek_page(key)).await;
+                        // The index wants to know the interior pages, and so does the cache.
+                        let interior =
+                            || packed.inflate().filter(|page| btree::is_interior(packed.number, page));
+                        let page = self.shelf.peek_page(key).or_else(interior);
+                        uploader.add(packed, page).await;
                     }
                     self.root.objects.retain(|object| object.number != victim.number);
                 }

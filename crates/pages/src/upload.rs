@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 
 use crate::{
+    btree,
     cache::{Cached, Key, Shelf},
     frame::{self, Packed, Span},
     index::Extent,
@@ -173,14 +174,16 @@ fn place(
 ) -> Vec<Extent> {
     let mut extents: Vec<Extent> = Vec::new();
     for (number, span, content) in pages {
+        let is_interior = content.as_ref().is_some_and(|page| btree::is_interior(number, page));
         let follows = |last: &&mut Extent| {
             (last.end(), last.span.frame, last.span.range().end) == (number, span.frame, span.range().start)
+                && !(is_interior || last.is_interior)
                 && u32::from(last.count) < layout.extent_pages
                 && !number.is_multiple_of(layout.section_pages)
         };
         match extents.last_mut().filter(follows) {
             Some(last) => (last.count, last.span.length) = (last.count + 1, last.span.length + span.length),
-            None => extents.push(Extent { first: number, count: 1, span, object }),
+            None => extents.push(Extent { first: number, count: 1, span, is_interior, object }),
         }
         if let Some(page) = content {
             shelf.insert(Key(object, number), Cached::Page(page));

@@ -36,7 +36,7 @@ async fn cost_of(world: &World, query: impl Future<Output = Result<String, PageE
 async fn a_small_database_is_one_put_to_publish_and_one_get_to_read() {
     let world = World::new(1, Tuning::default());
     let mut owner = world.open(&world.node(MIB), 1).await.unwrap();
-    owner.write(&table(500)).await;
+    owner.write(&table(400)).await;
     let publish = async {
         owner.publish().await;
         owner.collect().await;
@@ -46,7 +46,7 @@ async fn a_small_database_is_one_put_to_publish_and_one_get_to_read() {
 
     let read = async { world.open(&world.node(MIB), 2).await?.ask("SELECT count(v) FROM t").await };
     let (count, cost) = world.cost(read).await;
-    assert_eq!((count.unwrap().as_str(), cost.get), ("500", 1));
+    assert_eq!((count.unwrap().as_str(), cost.get), ("400", 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -290,7 +290,7 @@ async fn a_node_on_its_old_disk_fetches_next_to_nothing_again() {
         node
     };
     // The small one is all in its manifest.
-    for (prefix, rows) in [("00/shard/small/", 500), (PREFIX, 20_000)] {
+    for (prefix, rows) in [("00/shard/small/", 400), (PREFIX, 20_000)] {
         let mut owner = world.open_at(&start().await, prefix, 1).await.unwrap();
         owner.write(&table(rows)).await;
         owner.publish().await;

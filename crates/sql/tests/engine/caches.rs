@@ -136,10 +136,10 @@ async fn a_brief_run_finds_all_that_it_lacks_at_once_and_the_stand_ins_leave_no_
     warm.run(&(0..400).map(|n| format!("CREATE SEQUENCE s{n};")).collect::<String>());
     let (engine, cold) = (Engine::default(), cold_copy(&warm.image, 0).await);
     let lookups =
-        "UPDATE invoices SET cents = 1 WHERE id = 1000; UPDATE invoices SET cents = 2 WHERE id = 4000;
-                   SELECT cents FROM invoices WHERE id = 7000; SELECT id FROM invoices WHERE key = md5('77')";
+        "SELECT cents FROM invoices WHERE id = 1000; DELETE FROM invoices WHERE id = 4000 AND cents < 0;
+                   SELECT cents FROM invoices WHERE id = 7000; SELECT cents FROM invoices WHERE id = 9000";
     for text in [
-        lookups,
+        "UPDATE invoices SET cents = 1 WHERE id = 1000; SELECT id FROM invoices WHERE key = md5('77')",
         "SELECT nextval('s200')",
         "SELECT setval('s300', 5); ALTER SEQUENCE s100 INCREMENT 2",
         "INSERT INTO invoices (key, cents) VALUES (md5('77'), 5) ON CONFLICT (key) DO UPDATE SET cents = 6 RETURNING id",
