@@ -14,7 +14,7 @@ mod usage;
 
 use std::{sync::Arc, time::Duration};
 
-pub use fair::{Debts, TenantThreads};
+pub use fair::{Debts, TenantThreads, Thread};
 use futures::future::BoxFuture;
 pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind};
 pub use real::RealMachine;

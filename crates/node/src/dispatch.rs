@@ -8,7 +8,7 @@ use crate::{
     admission::Stage,
     incarnation::Incarnation,
     rpc::{
-        message::{Bid, Handler, Notice, Patience, Reply, Request, Response, Task},
+        message::{Handler, Notice, Reply, Request, Response, Task},
         refusal::Refusal,
     },
 };
@@ -53,7 +53,7 @@ impl Handler for Incarnation {
     fn notice(&self, notice: Notice) {
         match notice {
             Notice::Renew(hold) => self.participant.holds.renew(hold, self.host.now()),
-            Notice::Release(hold) => drop(self.participant.holds.take(hold)),
+            Notice::Release(hold) => self.participant.holds.release(hold),
             Notice::Unpin(pin, ended) => {
                 self.pins.remove(pin);
                 ended.inspect(|&transaction| self.turns.waste(transaction));
@@ -83,14 +83,13 @@ impl Incarnation {
             return Response { result: Ok(Reply::Revision(1 << 127 | u128::from(self.me.0))), heat: None };
         }
         let cancel = &cancel;
-        let may_wait = !matches!(task, Task::Lock(Bid { patience: Patience::Holding { .. }, .. }));
         let admitted = async {
-            if let Task::Coordinate(plan) = &task
-                && self.shards.is_home_of_closed(&shard)
-            {
-                Box::pin(self.coordinator.open_all(plan, cancel)).await?;
-            }
-            let shard = self.shards.open(&shard, creates, resolve, may_wait).await?;
+            let opened = self.shards.open(&shard, creates, resolve, task.awaits_opening()).await;
+            let shard = match (opened, &task) {
+                // The shard is ours to open, and the plan will open it along with the others.
+                (Err(Refusal::Unready), Task::Coordinate(_)) => None,
+                (opened, _) => Some(opened?),
+            };
             if task.begins_transaction() {
                 self.admission.admit(&self.host, Stage::Shards).await?;
             }
@@ -100,23 +99,28 @@ impl Incarnation {
             Ok(shard) => shard,
             Err(refusal) => return Response { result: Err(refusal), heat: None },
         };
+        if let Task::Coordinate(plan) = &task {
+            let result = match plan.only_reads() {
+                true => Box::pin(self.joint_snapshots.run(plan, cancel)).await,
+                false => Box::pin(self.coordinator.coordinate(plan, cancel)).await,
+            };
+            return Response { result, heat: shard.map(|shard| shard.heat()) };
+        }
+        let shard = shard.expect("only a plan goes on without its shard");
         // All but the commonest task are boxed, to keep its future small.
         let result = match task {
             Task::Run(part, goal) => self.local.run_alone(&shard, part, goal, cancel).await,
-            Task::Coordinate(plan) if plan.only_reads() => {
-                Box::pin(self.joint_snapshots.run(&plan, cancel)).await
-            }
-            Task::Coordinate(plan) => Box::pin(self.coordinator.coordinate(&plan, cancel)).await,
             // Requests that a cut held up arrive long after their caller left, and nobody would release these locks.
-            Task::Lock(_) if cancel.initialized() => Err(Refusal::Canceled),
-            Task::Lock(bid) => {
-                Box::pin(self.health.unless_canceled(cancel, self.participant.lock(&shard, bid))).await
+            Task::Lock(..) if cancel.initialized() => Err(Refusal::Canceled),
+            Task::Lock(bid, place) => {
+                Box::pin(self.health.unless_canceled(cancel, self.participant.lock(&shard, bid, place))).await
             }
-            Task::Warm(part) => {
-                Box::pin(self.health.unless_canceled(cancel, self.local.warm(&shard, &part))).await
+            Task::Rehearse(bid) => {
+                Box::pin(self.health.unless_canceled(cancel, self.participant.rehearse(&shard, bid))).await
             }
             Task::Frontier => self.overlays.frontier(&shard),
             Task::Pin { pin, cut, gateway, reads } => self.overlays.pin(&shard, pin, cut, gateway, reads),
+            Task::Open | Task::Coordinate(_) => Ok(Reply::Done),
             Task::Step { part, pin, footing, reveal } => {
                 Box::pin(self.overlays.step(&shard, &part, pin, footing, reveal, cancel)).await
             }

@@ -32,8 +32,8 @@ use crate::{
         server::Server,
     },
     shard::{
-        backpressure::Backpressure, open::Shards, pins::Pins, placement::Placement, run::Runner,
-        snapshots::Snapshotter, turns::Turns, uploads::Uploads, write::Writer,
+        backpressure::Backpressure, locker::Locker, open::Shards, pins::Pins, placement::Placement,
+        run::Runner, snapshots::Snapshotter, turns::Turns, uploads::Uploads, write::Writer,
     },
     shared::{Context, Shared},
     txn::{
@@ -126,6 +126,7 @@ impl Incarnation {
         );
         let backpressure = Backpressure::new(cx, &health, &snapshotter);
         let uploads = Uploads::new(cx, &health);
+        let locker = Locker::new(cx, &runner, &uploads);
         let writer = Writer::new(cx, &snapshotter, &uploads);
         let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter);
         let placement = Placement::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards);
@@ -135,11 +136,12 @@ impl Incarnation {
         });
         let sequencing =
             Sequencing::new(cx, &health, &peers, Sequencer::new(host, bucket, cx.me, tuning, announce));
-        let local = LocalTransactions::new(cx, &health, &prover, &turns, &runner, &backpressure, &writer);
-        let sequences = Sequences::new(cx, &health, &prover, &runner, &writer);
+        let local =
+            LocalTransactions::new(cx, &health, &prover, &turns, &runner, &locker, &backpressure, &writer);
+        let sequences = Sequences::new(cx, &health, &prover, &locker, &writer);
         let overlays = Overlays::new(cx, &health, &prover, &turns, &pins, &runner);
         let participant =
-            Participant::new(cx, &health, &peers, &turns, &pins, &runner, &backpressure, &uploads, &writer);
+            Participant::new(cx, &health, &peers, &turns, &pins, &runner, &locker, &backpressure, &writer);
         let coordinator = Coordinator::new(cx, &health, &peers, &router, &sequencing);
         let joint_snapshots = JointSnapshots::new(cx, &peers, &router, &coordinator);
         let views = Views::new(cx, &peers);

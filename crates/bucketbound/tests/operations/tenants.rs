@@ -18,17 +18,36 @@ use crate::support::*;
 const ENDLESS: &str =
     "WITH RECURSIVE r(n) AS (SELECT 1::bigint UNION ALL SELECT n + 1 FROM r) SELECT count(*) FROM r";
 
-/// Sends an endless write to `m.t`, and returns once it holds the lock.
-async fn hold_lock(writer: &mut Connection, other: &mut Connection) -> Result<()> {
-    let endless = format!("INSERT INTO m.t {ENDLESS}");
-    let is_locked = async || {
-        let probe = other.query("DELETE FROM m.t").await;
-        Ok(probe.is_err_and(|failure| failure.code() == Some("40001")))
-    };
-    tokio::select! {
-        ended = writer.query(&endless) => anyhow::bail!("the endless write ended with {ended:?}"),
-        locked = eventually("the lock is held", is_locked) => locked,
+/// Sends a write to `m.t` that turns endless under the lock, and returns once it holds that.
+///
+/// A slow write takes the lock only if its first run ends and the database has changed meanwhile. So this one counts
+/// to a bound, which is lifted while it counts. If the lifting comes too early or too late, we try again.
+async fn hold_lock(cluster: &Cluster, gateway: usize, other: &mut Connection) -> Result<Connection> {
+    let count = ENDLESS.replace("FROM r)", "FROM r WHERE n < (SELECT n FROM m.bound))");
+    let write = format!("INSERT INTO m.t {count}");
+    for _ in 0..10 {
+        insist(other, "UPDATE m.bound SET n = 2000000").await?;
+        let mut writer = connect(cluster, gateway).await?;
+        writer.query("SET statement_timeout = 0").await?;
+        let is_locked = async {
+            sleep(SECOND / 10).await;
+            let _ = other.query("UPDATE m.bound SET n = 1000000000000000").await;
+            for _ in 0..100 {
+                if other.query("DELETE FROM m.t").await.is_err_and(|failure| failure.code() == Some("40001"))
+                {
+                    return true;
+                }
+                sleep(SECOND / 10).await;
+            }
+            false
+        };
+        let mut is_locked = std::pin::pin!(is_locked);
+        tokio::select! {
+            ended = writer.query(&write) => drop((ended?, is_locked.await)),
+            is_locked = &mut is_locked => if is_locked { return Ok(writer) },
+        }
     }
+    anyhow::bail!("the write never took the lock")
 }
 
 #[tokio::test]
@@ -36,6 +55,7 @@ async fn a_write_stops_when_its_client_or_its_clients_node_is_gone() -> Result<(
     let dir = tempfile::tempdir()?;
     let cluster = Cluster::start(without_latency(dir.path(), 3)).await?;
     insist(&mut connect(&cluster, 0).await?, "CREATE DATABASE m; CREATE TABLE m.t (n BIGINT)").await?;
+    insist(&mut connect(&cluster, 0).await?, "CREATE TABLE m.bound AS SELECT 0::bigint AS n").await?;
     let mut owner = None;
     eventually("m has an owner", async || {
         owner = cluster.manifest().owners().await?.get("m").copied();
@@ -47,9 +67,7 @@ async fn a_write_stops_when_its_client_or_its_clients_node_is_gone() -> Result<(
 
     for fate in ["hangs up", "is paused", "is killed"] {
         let gateway = if fate == "is killed" { (gateway + 1) % 3 } else { gateway };
-        let mut writer = connect(&cluster, gateway).await?;
-        writer.query("SET statement_timeout = 0").await?;
-        hold_lock(&mut writer, &mut other).await?;
+        let writer = hold_lock(&cluster, gateway, &mut other).await?;
         match fate {
             "hangs up" => drop(writer),
             "is paused" => cluster.node(gateway).pause().await,
@@ -163,22 +181,30 @@ async fn a_role_that_may_only_read_a_database_cannot_keep_its_writers_waiting() 
     let report = format!("SELECT ({slow}) FROM m.t; INSERT INTO own.t {slow}");
     assert_eq!(insist(&mut reader, &report).await?[0].rows[0].integer(0), Some(300_000));
 
-    reader.query("SET statement_timeout = 0").await?;
-    let attack = format!("SELECT ({ENDLESS}) FROM m.t; INSERT INTO own.t VALUES (2)");
+    // The first attack's read always ends, but never before the writers have changed what it read.
+    let losing =
+        format!("SELECT ({}) FROM m.t; INSERT INTO own.t VALUES (2)", slow.replace("300000", "5000000"));
+    let endless_read = format!("SELECT ({ENDLESS}) FROM m.t; INSERT INTO own.t VALUES (2)");
+    let endless_write = format!("SELECT n FROM m.t; INSERT INTO own.t SELECT 2 FROM ({ENDLESS}) AS counted");
     for write in ["UPDATE m.t SET n = n + 1", "UPDATE m.t SET n = n - 1; UPDATE payee.t SET n = n + 1"] {
-        let writes = async {
-            sleep(SECOND / 2).await;
-            loop {
-                insist(&mut merchant, write).await?;
-            }
-        };
-        // The statement never ends, so only the writers can have stopped it.
-        let failure = tokio::select! {
-            ended = timeout(20 * SECOND, reader.query(&attack)) => ended.context("it kept the lock")?.unwrap_err(),
-            failed = writes => return failed,
-        };
-        assert_eq!(failure.code(), Some("40001"), "{failure}");
-        merchant = connect(&cluster, 0).await?;
+        for attack in [&losing, &endless_read, &endless_write] {
+            let mut reader = Connection::connect(&cluster.node(1).sql.to_string(), &login).await?;
+            let mut merchant = connect(&cluster, 0).await?;
+            // A write that had to wait out its patience would be refused, and none is tried twice.
+            let writes = async {
+                loop {
+                    merchant.query(write).await?;
+                }
+            };
+            let patience = if attack == &losing { 50 * SECOND } else { 5 * SECOND };
+            let ended = tokio::select! {
+                ended = timeout(patience, reader.query(attack)) => ended,
+                failed = writes => return failed,
+            };
+            let expected = (attack == &losing).then_some("40001");
+            let failure = ended.ok().map(|ended| ended.expect_err("the attack committed"));
+            assert_eq!(failure.as_ref().and_then(|it| it.code()), expected, "{attack}: {failure:?}");
+        }
     }
     assert_eq!(insist(&mut reader, "SELECT FROM own.t WHERE n = 2").await?[0].rows.len(), 0);
     Ok(())

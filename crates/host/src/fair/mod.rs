@@ -8,4 +8,4 @@ mod debts;
 mod threads;
 
 pub use debts::Debts;
-pub use threads::TenantThreads;
+pub use threads::{TenantThreads, Thread};

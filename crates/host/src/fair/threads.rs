@@ -78,27 +78,27 @@ impl TenantThreads {
         let _presence = self.claim(tenant, None, Arc::default());
         let work = Arc::new(work);
         loop {
-            let (stop, (grant, mut granted)) = (StopOnDrop::default(), oneshot::channel());
-            let claim = self.claim(tenant, Some(grant), stop.0.clone());
-            let deadline = self.host.now() + PATIENCE;
-            while self.host.timeout(LOOK_EVERY, &mut granted).await.is_none() {
-                let (now, state) = (self.host.now(), &mut *self.state.lock());
-                if now >= deadline {
-                    return None;
-                } else if now - state.looked_at >= LOOK_EVERY / 2 {
-                    self.share_out(state);
-                }
-            }
-            let (work, flag, (done, result)) = (work.clone(), stop.0.clone(), oneshot::channel());
-            self.host.machine.offload_for_tenant(Box::new(move || {
-                let outcome = if flag.load(Relaxed) { None } else { work(flag) };
-                drop((work, claim));
-                let _ = done.send(outcome);
-            }));
-            if let Some(value) = result.await.ok()? {
+            let work = work.clone();
+            if let Some(value) = self.reserve(tenant).await?.run(move |stop| work(stop)).await? {
                 return Some(value);
             }
         }
+    }
+
+    /// Waits for a thread, for work that must not wait for one later. The result is `None` if none was to be had.
+    pub async fn reserve(self: &Arc<Self>, tenant: &Arc<str>) -> Option<Thread> {
+        let (stop, (grant, mut granted)) = (StopOnDrop::default(), oneshot::channel());
+        let claim = self.claim(tenant, Some(grant), stop.0.clone());
+        let deadline = self.host.now() + PATIENCE;
+        while self.host.timeout(LOOK_EVERY, &mut granted).await.is_none() {
+            let (now, state) = (self.host.now(), &mut *self.state.lock());
+            if now >= deadline {
+                return None;
+            } else if now - state.looked_at >= LOOK_EVERY / 2 {
+                self.share_out(state);
+            }
+        }
+        Some(Thread { claim, stop })
     }
 
     /// With a `grant`, it joins the queue for a thread.
@@ -132,6 +132,36 @@ impl TenantThreads {
             state.runs.push(Run { ticket, tenant: name, since: now, stop });
             let _ = grant.send(());
         }
+    }
+}
+
+/// A thread that has been granted. Its time counts against its tenant whether or not it is used.
+pub struct Thread {
+    claim: Claim,
+    stop: StopOnDrop,
+}
+
+impl Thread {
+    /// Returns once another tenant is to have the thread. Its holder should then drop it.
+    pub async fn taken_away(&self) {
+        while !self.stop.0.load(Relaxed) {
+            self.claim.threads.host.sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Like [`TenantThreads::run`], but gives `Some(None)` if the thread is taken away, and `None` after a panic.
+    pub async fn run<T: Send + 'static>(
+        self,
+        work: impl FnOnce(Arc<AtomicBool>) -> Option<T> + Send + 'static,
+    ) -> Option<Option<T>> {
+        let Self { claim, stop } = self;
+        let (host, flag, (done, result)) = (claim.threads.host.clone(), stop.0.clone(), oneshot::channel());
+        host.machine.offload_for_tenant(Box::new(move || {
+            let outcome = if flag.load(Relaxed) { None } else { work(flag) };
+            drop(claim);
+            let _ = done.send(outcome);
+        }));
+        result.await.ok()
     }
 }
 

@@ -1,10 +1,7 @@
 //! Asking databases whether they exist. No object lists them, so that creating one touches nothing shared:
 //! the bucket says which names have ever had a lease, and each one's owner whether it exists now.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use front::Cancel;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,7 +10,6 @@ use protocol::{ShardId, keys};
 use super::client::Client;
 use crate::rpc::{
     message::{Existence, Reply, Task},
-    plan::Part,
     refusal::Refusal,
 };
 
@@ -52,8 +48,7 @@ impl Client {
         };
         if first && shards.len() > AT_ONCE {
             let open = |shard: ShardId| async move {
-                let task = Task::Warm(Arc::new(Part::new(shard.clone())));
-                match self.ask(&shard, task, false, cancel).await {
+                match self.ask(&shard, Task::Open, false, cancel).await {
                     Ok(_) | Err(Refusal::NoSuchShard(_)) => Ok(()),
                     Err(refusal) => Err(refusal),
                 }

@@ -133,7 +133,7 @@ impl Client {
             let (shard, creates) = match &task {
                 // The last attempt may have shown another of its shards to be the busiest.
                 Task::Coordinate(plan) => {
-                    let busiest = incarnation.coordinator.busiest(plan);
+                    let busiest = incarnation.coordinator.locking.busiest(plan);
                     (&busiest.shard, busiest.creates)
                 }
                 _ => (shard, creates),
@@ -148,7 +148,7 @@ impl Client {
                 Cause::Rewound if matches!(task, Task::Step { footing, .. } if footing != Footing::Tip) => {
                     Duration::ZERO
                 }
-                Cause::Rewound | Cause::Moving | Cause::LockBusy | Cause::GaveWay => RETRY_FOR,
+                Cause::Rewound | Cause::Moving | Cause::LockBusy | Cause::Outrun => RETRY_FOR,
                 // A step whose reply was lost may have changed its overlay, or may yet.
                 Cause::Unreachable | Cause::Lost if matches!(task, Task::Step { .. }) => Duration::ZERO,
                 Cause::Lost if !task.is_repeatable() => Duration::ZERO,

@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     large::Heading,
-    message::{Bid, Notice, Patience, Request, Response, Task},
+    message::{Notice, Request, Response, Task},
 };
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
@@ -68,8 +68,8 @@ pub enum Haste {
 impl Haste {
     pub fn of_call(request: &Request) -> Self {
         match request {
-            Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. }
-            | Request::Owner { task: Task::Lock(Bid { patience: Patience::First, .. }), .. } => Self::Patient,
+            Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. } => Self::Patient,
+            Request::Owner { task: Task::Lock(bid, _), .. } if bid.wait.is_first() => Self::Patient,
             _ => Self::Urgent,
         }
     }

@@ -13,43 +13,22 @@ use sql::{Answer, Description, Reservation, Shortage, Statement};
 use values::SqlError;
 
 use super::{
+    place::{Place, Wait},
     plan::{Goal, Heat, Part, Plan, Results, Token},
     refusal::Refusal,
     status::NodeStatus,
 };
 use crate::proof::{Counts, Proven};
 
-/// How long a request for a lock may take.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Patience {
-    /// The caller holds no lock, so it can wait for the bucket.
-    Free,
-    /// The same, but it will keep this lock while it takes others.
-    First,
-    /// It holds locks, so it waits briefly, and only if the shard is at least this busy. For a
-    /// quieter one it has taken its locks out of order, and waiting could be a deadlock.
-    Holding {
-        least: Heat,
-        /// Its pages have been fetched once already. If that was not enough, no number of times would
-        /// be, so this time it waits for them.
-        warmed: bool,
-    },
-}
-
-/// A coordinator's request to lock a shard and run its part there.
+/// A coordinator's request to run its part on a shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bid {
     pub part: Arc<Part>,
     pub goal: Goal,
+    /// Names the rehearsal, and then the lock.
     pub hold: Token,
-    pub patience: Patience,
-    /// For how long its statements may run on a thread of their own.
-    pub may_run: Option<Duration>,
-    /// Slow parts may run under this lock though its role may only read the shard, so it is lost if wanted.
-    pub gives_way: bool,
+    pub wait: Wait,
     pub coordinator: IncarnationId,
-    /// The heat of the shard that will be locked last, unless that is this one.
-    pub last: Option<Heat>,
 }
 
 /// The prepare is durable.
@@ -87,9 +66,12 @@ pub enum Task {
     Run(Arc<Part>, Goal),
     /// Given to the owner of the busiest shard, which then holds its lock for no round trip.
     Coordinate(Arc<Plan>),
-    Lock(Bid),
-    /// Fetch the pages that a part will need.
-    Warm(Arc<Part>),
+    /// Run the part with no lock, and keep the result for the `Lock` that follows.
+    Rehearse(Bid),
+    /// Run the part under the shard's lock, and keep that until the prepare.
+    Lock(Bid, Place),
+    /// Only open the shard.
+    Open,
     /// Begins a joint snapshot.
     Frontier,
     /// Pins this shard's version of a joint snapshot.
@@ -127,6 +109,15 @@ impl Task {
     /// Only such work is held back under overload. What has begun is worth finishing.
     pub fn begins_transaction(&self) -> bool {
         matches!(self, Self::Run(..) | Self::Coordinate(_) | Self::Step { footing: Footing::Tip, .. })
+    }
+
+    /// Whether it may wait while its shard is opened. A lock must not, and a plan opens all its shards together.
+    pub fn awaits_opening(&self) -> bool {
+        match self {
+            Self::Lock(bid, place) => bid.wait.is_first() && place.leads.is_some(),
+            Self::Coordinate(_) => false,
+            _ => true,
+        }
     }
 
     /// Whether it may be sent again though the first may yet arrive. A step changes its overlay, and
@@ -203,7 +194,9 @@ impl Request {
     pub fn tenant(&self) -> Option<&Arc<str>> {
         let Self::Owner { shard, task, .. } = self else { return None };
         match task {
-            Task::Run(part, _) | Task::Lock(Bid { part, .. }) | Task::Warm(part) => Some(part.tenant()),
+            Task::Run(part, _) | Task::Lock(Bid { part, .. }, _) | Task::Rehearse(Bid { part, .. }) => {
+                Some(part.tenant())
+            }
             Task::Step { part, .. } | Task::Reserve(part, _) => Some(part.tenant()),
             Task::Coordinate(plan) => plan.parts.first().map(|part| part.tenant()),
             Task::Describe { terms, .. } => Some(terms.tenant_or(&shard.0)),
@@ -294,10 +287,8 @@ pub enum Reply {
         point: u64,
     },
     Status(Box<NodeStatus>),
-    /// Whether the part needed a thread of its own.
-    Warmed {
-        is_slow: bool,
-    },
+    /// How long the part took if it is slow, and otherwise zero.
+    Rehearsed(Duration),
     Done,
 }
 

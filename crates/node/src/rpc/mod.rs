@@ -9,6 +9,7 @@ pub mod large;
 pub mod link;
 pub mod message;
 pub mod peers;
+pub mod place;
 pub mod plan;
 pub mod refusal;
 pub mod relay;

@@ -87,9 +87,9 @@ impl Part {
         self.statements.iter().any(Statement::sets_sequence)
     }
 
-    /// Whether it may be slow under its shard's lock only while nobody else wants that.
-    pub fn gives_way(&self) -> bool {
-        self.terms.may_only_read && !self.may_write()
+    /// Whether it may keep its shard's writers waiting for slow work. It may not if its role may only read.
+    pub fn may_lead(&self) -> bool {
+        !self.terms.may_only_read || self.may_write()
     }
 }
 

@@ -13,10 +13,8 @@ pub enum Refusal {
     Elsewhere(IncarnationId),
     /// It has never had a lease.
     NoSuchShard(ShardId),
-    /// It would have to wait for the bucket while its caller holds locks, or for its write rate.
-    Cold,
-    /// Its statements, or those that hold this shard's lock, would keep the caller's other locks waiting.
-    Slow(ShardId),
+    /// The part would hold a lock while it waited for something slow, so it must rehearse first.
+    Unready,
     /// This shard has turned out to be the plan's busiest, so its owner should coordinate.
     Busier(ShardId, Heat),
     /// The part's statement at this index needs values from a sequence.
@@ -36,8 +34,8 @@ pub enum Cause {
     Rewound,
     #[error("a database's lock was not to be had in time")]
     LockBusy,
-    #[error("it was slow to read a database that its role may not write, and others were waiting")]
-    GaveWay,
+    #[error("it was slow to read a database that its role may not write, and that database kept changing")]
+    Outrun,
     #[error("a database is between owners")]
     Moving,
     #[error("a database's owner cannot be reached")]
@@ -90,9 +88,7 @@ impl Refusal {
             }
             Self::Canceled => SqlError::new(SqlState::CANCELED, "canceling statement due to user request"),
             Self::Failed(error) => *error,
-            Self::Elsewhere(_) | Self::Busier(..) | Self::Cold | Self::Slow(_) => {
-                Self::Retry(Cause::Moving).into_error()
-            }
+            Self::Elsewhere(_) | Self::Busier(..) | Self::Unready => Self::Retry(Cause::Moving).into_error(),
             // A replay that wants more values than it drew has gone another way.
             Self::Short(..) => Self::Retry(Cause::Conflict).into_error(),
         }

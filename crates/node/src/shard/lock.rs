@@ -9,38 +9,27 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering},
     },
-    time::Duration,
 };
 
-use host::Instant;
 use tokio::sync::Notify;
 
-/// A lengthy waiter goes next once this many brief ones have been put before it.
-const MOST_OVERTAKERS: usize = 32;
+use crate::rpc::place::{Rank, Waiter};
 
-/// In the order in which they are served.
-#[derive(Clone, Copy)]
-pub enum Queue {
-    /// For those who hold other locks, and so keep others waiting in turn. They too may hold this one
-    /// for a round trip, so they take turns with brief waiters.
-    Urgent,
-    /// For a write to this shard alone, which is usually done in microseconds.
-    Brief,
-    /// For a first lock of several, which is held for a round trip. These can come faster than they
-    /// go, and the shard's other work must not wait behind them.
-    Lengthy,
-}
+/// A transaction's first lock is granted next once this many plain writes have been put before it.
+const MOST_OVERTAKERS: usize = 32;
 
 #[derive(Default)]
 pub struct Lock {
     held: AtomicBool,
-    /// When its holder began a long statement, in nanoseconds, or zero.
-    slow_since: AtomicU64,
-    queues: [Waiters; 3],
+    /// How far the holder's rank is below [`Rank::LAST`].
+    demotion: AtomicU8,
+    holding: Waiters,
+    alone: Waiters,
+    first: Waiters,
     overtakers: AtomicUsize,
-    is_briefs_turn: AtomicBool,
+    is_alones_turn: AtomicBool,
 }
 
 #[derive(Default)]
@@ -56,28 +45,29 @@ impl Lock {
         (!self.held.swap(true, Ordering::SeqCst)).then(|| Guard(self.clone()))
     }
 
-    pub fn is_held(&self) -> bool {
-        self.held.load(Ordering::SeqCst)
-    }
-
-    /// For how long its holder has been running a long statement.
-    pub fn slow_for(&self, now: Instant) -> Duration {
-        match self.slow_since.load(Ordering::Relaxed) {
-            0 => Duration::ZERO,
-            since => now - Instant(Duration::from_nanos(since)),
-        }
+    /// The holder's rank, which is [`Rank::LAST`] unless it has said otherwise.
+    pub fn rank(&self) -> Rank {
+        Rank(Rank::LAST.0 - self.demotion.load(Ordering::Relaxed))
     }
 
     pub fn waiting(&self) -> usize {
-        self.queues.iter().map(|waiters| waiters.count.load(Ordering::Relaxed)).sum()
+        self.counts().into_iter().sum()
     }
 
-    pub async fn take(self: &Arc<Self>, queue: Queue) -> Guard {
-        let waiters = &self.queues[queue as usize];
+    fn counts(&self) -> [usize; 3] {
+        [&self.holding, &self.alone, &self.first].map(|waiters| waiters.count.load(Ordering::SeqCst))
+    }
+
+    pub async fn take(self: &Arc<Self>, waiter: Waiter) -> Guard {
+        let waiters = match waiter {
+            Waiter::Holding(_) => &self.holding,
+            Waiter::Alone => &self.alone,
+            Waiter::First => &self.first,
+        };
         waiters.count.fetch_add(1, Ordering::SeqCst);
-        let _place = Place(self, waiters);
+        let _queued = Queued(self, waiters);
         loop {
-            // In the queue before we try, or a release in between could go unnoticed.
+            // We join the queue before we try, or a release in between could go unnoticed.
             let mut released = pin!(waiters.released.notified());
             released.as_mut().enable();
             if let Some(guard) = self.try_take() {
@@ -88,39 +78,38 @@ impl Lock {
     }
 
     fn wake_one(&self) {
-        let [urgent, brief, lengthy] =
-            self.queues.each_ref().map(|waiters| waiters.count.load(Ordering::SeqCst) > 0);
         let has_waited_enough =
             || self.overtakers.fetch_add(1, Ordering::Relaxed) % (MOST_OVERTAKERS + 1) == MOST_OVERTAKERS;
-        let next = match (urgent, brief, lengthy) {
-            (true, true, _) if self.is_briefs_turn.fetch_not(Ordering::Relaxed) => Queue::Brief,
-            (true, ..) => Queue::Urgent,
-            (_, true, true) if has_waited_enough() => Queue::Lengthy,
-            (_, true, _) => Queue::Brief,
-            (.., true) => Queue::Lengthy,
+        let next = match self.counts().map(|count| count > 0) {
+            // The middle lock of three is held for a round trip too, so these two queues take turns.
+            [true, true, _] if self.is_alones_turn.fetch_not(Ordering::Relaxed) => &self.alone,
+            [true, ..] => &self.holding,
+            [_, true, true] if has_waited_enough() => &self.first,
+            [_, true, _] => &self.alone,
+            [.., true] => &self.first,
             _ => return,
         };
-        self.queues[next as usize].released.notify_one();
+        next.released.notify_one();
     }
 }
 
 impl Guard {
-    pub fn note_slow(&self, now: Instant) {
-        self.0.slow_since.store(now.0.as_nanos() as u64, Ordering::Relaxed);
+    pub fn set_rank(&self, rank: Rank) {
+        self.0.demotion.store(Rank::LAST.0 - rank.0, Ordering::Relaxed);
     }
 }
 
 impl Drop for Guard {
     fn drop(&mut self) {
-        self.0.slow_since.store(0, Ordering::Relaxed);
+        self.set_rank(Rank::LAST);
         self.0.held.store(false, Ordering::SeqCst);
         self.0.wake_one();
     }
 }
 
-struct Place<'a>(&'a Lock, &'a Waiters);
+struct Queued<'a>(&'a Lock, &'a Waiters);
 
-impl Drop for Place<'_> {
+impl Drop for Queued<'_> {
     fn drop(&mut self) {
         self.1.count.fetch_sub(1, Ordering::SeqCst);
         // We may be giving up just as we were the one woken.
@@ -145,7 +134,7 @@ mod tests {
                 for _ in 0..500 {
                     // Some give up waiting, perhaps just as they are woken.
                     let patience = if contender.is_multiple_of(2) { Duration::ZERO } else { Duration::MAX };
-                    let queue = [Queue::Urgent, Queue::Brief, Queue::Lengthy][contender % 3];
+                    let queue = [Waiter::Holding(Rank::LAST), Waiter::Alone, Waiter::First][contender % 3];
                     let Ok(_guard) = tokio::time::timeout(patience, lock.take(queue)).await else { continue };
                     assert!(!inside.swap(true, Ordering::SeqCst));
                     tokio::task::yield_now().await;
@@ -161,7 +150,7 @@ mod tests {
     async fn brief_waiters_overtake_a_lengthy_one_but_not_for_ever() {
         let (lock, order) = (Arc::new(Lock::default()), std::cell::RefCell::new(Vec::new()));
         let wait = async |waiter: usize| {
-            let _guard = lock.take(if waiter == 0 { Queue::Lengthy } else { Queue::Brief }).await;
+            let _guard = lock.take(if waiter == 0 { Waiter::First } else { Waiter::Alone }).await;
             order.borrow_mut().push(waiter);
         };
         let held = lock.try_take();

@@ -1,10 +1,11 @@
 //! The shards that this node owns: opening them, running statements on them, appending to them,
 //! snapshotting them and handing them over. Nothing here knows what a transaction is for.
 //!
-//! Start at [`state`], which is one shard in memory, and then read [`run`] and [`write`].
+//! Start at [`state`], which is one shard in memory, and then read [`locker`], [`run`] and [`write`].
 
 pub mod backpressure;
 pub mod lock;
+pub mod locker;
 pub mod open;
 pub mod pins;
 pub mod placement;

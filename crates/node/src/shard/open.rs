@@ -102,7 +102,7 @@ impl Shards {
         if node != self.me && !resolve {
             return Err(Refusal::Elsewhere(node));
         } else if !may_wait {
-            return Err(Refusal::Cold);
+            return Err(Refusal::Unready);
         }
         Box::pin(self.host.timeout(OPEN_PATIENCE, self.await_open(id, creates))).await.ok_or(Cause::Moving)?
     }

@@ -28,6 +28,7 @@ use crate::{
     rpc::{
         message::{Request, Task},
         peers::Peers,
+        place::{Rank, Wait},
         refusal::{Cause, Refusal},
     },
     shared::Context,
@@ -199,7 +200,9 @@ impl Placement {
             self.snapshotter.snapshot(shard, false).await?;
         }
         {
-            let _lock = shard.lock_in_turn(&self.host).await?;
+            // A handover goes before other waiters, but does not wait for slow work.
+            let wait = Wait::holding(Rank::SLOW.next(false));
+            let _lock = shard.lock(&self.host, wait).await.map_err(|_| Cause::LockBusy)?;
             let mut state = shard.state.lock();
             if state.tenure != Tenure::Serving {
                 return Err(Cause::Moving.into());

@@ -1,28 +1,26 @@
 //! Running a part's statements on an image, without ever holding up a thread that serves others.
 //!
-//! The usual statement takes microseconds, and runs where it is. One that misses a page lets go of
-//! its lock, fetches, and starts again. One that runs long starts again on a thread of its own.
+//! The usual statement takes microseconds, and runs in place. One that misses a page stops, and starts again once
+//! the page has been fetched. One that runs long starts again on a thread of its own. Nothing here takes a lock.
 
 use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use front::count_answers;
-use host::{Debts, Host};
+use host::{Debts, Host, Thread};
 use pages::{Held, Image, Miss, OnMiss, PageError};
-use protocol::Tip;
 use sql::{Drawn, Engine, Progress, Run, RunOptions, Stop};
+use values::{SqlError, SqlState};
 
 use super::{
-    lock::{Guard, Queue},
     pins::Pins,
-    state::Shard,
+    state::{Shard, UnloggedUploads},
     turns::{Contest, Turns},
 };
 use crate::{
     health::Health,
     proof::Prover,
     rpc::{
-        message::Patience,
         plan::{Goal, Part, Results, Step, digests},
         refusal::{Cause, Refusal, unreadable},
     },
@@ -33,10 +31,8 @@ use crate::{
 const BRIEF_STEPS: u64 = 10_000;
 /// After this many fetches it is a scan, and starting again each time would be quadratic.
 const INLINE_MISSES: u32 = 24;
-/// How long a transaction that holds nothing waits for a lock.
-pub const QUEUE_PATIENCE: Duration = Duration::from_secs(2);
-/// Ends the deadlock that a change of heat can cause among those who were already waiting.
-const HOLDER_PATIENCE: Duration = Duration::from_millis(200);
+/// Every database of a transaction across shards may stay locked while this much is uploaded.
+const LARGEST_PREPARE: usize = 64 << 20;
 /// How often a long run is looked at, and so by how much a statement may overrun its timeout.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
@@ -55,7 +51,7 @@ pub struct Change {
     pub image: Image,
     pub delta: Bytes,
     /// What to log in place of the delta, if that has been uploaded already.
-    pub pointer: Option<Bytes>,
+    pub uploaded: Option<(Bytes, UnloggedUploads)>,
 }
 
 impl Ran {
@@ -63,7 +59,16 @@ impl Ran {
     pub fn change(&self, base: &Image) -> Option<Change> {
         let image = self.image.as_ref()?;
         let delta = self.delta.clone().unwrap_or_else(|| image.delta_from(base));
-        (!delta.is_empty()).then(|| Change { image: image.clone(), delta, pointer: None })
+        (!delta.is_empty()).then(|| Change { image: image.clone(), delta, uploaded: None })
+    }
+
+    /// Fails a part that wrote too much. It is an error like any other, which follows the part's answers.
+    pub fn limit_prepare(&mut self, base: &Image) {
+        if self.image.as_ref().is_some_and(|it| it.dirty_bytes() > base.dirty_bytes() + LARGEST_PREPARE) {
+            let message =
+                format!("a transaction across databases may write {} MiB to each", LARGEST_PREPARE >> 20);
+            (self.results.error, self.image) = (Some(SqlError::new(SqlState::LIMIT_EXCEEDED, message)), None);
+        }
     }
 }
 
@@ -72,9 +77,10 @@ impl Ran {
 pub struct Effort {
     held: Held,
     misses: u32,
+    /// Whether it needs a thread of its own.
     pub long: bool,
-    /// For how long it may run at length, if other locks are waiting for it.
-    may_run: Option<Duration>,
+    /// The page that stopped its last attempt.
+    missed: Option<Miss>,
 }
 
 enum Halt {
@@ -130,54 +136,7 @@ impl Runner {
         Ok(self.run_unlocked(shard, base, &part, Goal::Rollback, &mut Effort::default()).await?.change(base))
     }
 
-    /// Takes the shard's lock and runs on its tip.
-    pub async fn run_locked(
-        &self,
-        shard: &Shard,
-        part: &Arc<Part>,
-        goal: Goal,
-        patience: Patience,
-        may_run: Option<Duration>,
-    ) -> Result<(Guard, Tip<Image>, Ran), Refusal> {
-        let wait = match patience {
-            Patience::Free | Patience::First => QUEUE_PATIENCE,
-            Patience::Holding { least, .. } if shard.heat() >= least => HOLDER_PATIENCE,
-            Patience::Holding { .. } => Duration::ZERO,
-        };
-        let queue = match patience {
-            Patience::Free => Queue::Brief,
-            Patience::First => Queue::Lengthy,
-            Patience::Holding { .. } => Queue::Urgent,
-        };
-        let mut effort = Effort { may_run, ..Effort::default() };
-        let check_write_rate = || shard.check_write_rate(&self.host, part, goal, patience);
-        loop {
-            check_write_rate()?;
-            let lock = shard.lock(&self.host, wait, queue).await.map_err(|cause| {
-                let is_slow = matches!(queue, Queue::Urgent) && shard.is_slow(self.host.now());
-                if is_slow { Refusal::Slow(shard.id.clone()) } else { cause.into() }
-            })?;
-            // Those who were before us in the queue may have used up the burst.
-            check_write_rate()?;
-            let tip = shard.tip(self.host.now())?;
-            let attempt = match self.attempt(shard, &tip.state, part, goal, &mut effort, Some(&lock)).await {
-                // A snapshot needed the memory. The tip now stands on it, so this does not happen twice.
-                Err(Refusal::Retry(Cause::PinLost)) => continue,
-                attempt => attempt?,
-            };
-            match attempt {
-                Ok(ran) => return Ok((lock, tip, ran)),
-                Err(_) if matches!(patience, Patience::Holding { warmed: false, .. }) => {
-                    return Err(Refusal::Cold);
-                }
-                Err(miss) => {
-                    drop(lock);
-                    Box::pin(self.fetch(shard, &tip.state, miss, &mut effort)).await?;
-                }
-            }
-        }
-    }
-
+    /// Runs to the end, fetching pages and waiting for a thread as needed.
     pub async fn run_unlocked(
         &self,
         shard: &Shard,
@@ -187,11 +146,55 @@ impl Runner {
         effort: &mut Effort,
     ) -> Result<Ran, Refusal> {
         loop {
-            match self.attempt(shard, image, part, goal, effort, None).await? {
-                Ok(ran) => return Ok(ran),
-                Err(miss) => Box::pin(self.fetch(shard, image, miss, effort)).await?,
+            match self.attempt(shard, image, part, goal, effort).await {
+                Err(Refusal::Unready) => {}
+                result => return result,
+            }
+            if let Some(miss) = effort.missed.take() {
+                Box::pin(self.fetch(shard, image, miss, effort)).await?;
             }
         }
+    }
+
+    /// One attempt, which moves to a thread if it has to. It is [`Refusal::Unready`] if it misses a page.
+    pub async fn attempt(
+        &self,
+        shard: &Shard,
+        image: &Image,
+        part: &Arc<Part>,
+        goal: Goal,
+        effort: &mut Effort,
+    ) -> Result<Ran, Refusal> {
+        match self.run_in_place(shard, image, part, goal, effort).await {
+            Err(Refusal::Unready) if effort.long => {
+                Box::pin(self.run_on(None, shard, image, part, goal, effort)).await
+            }
+            result => result,
+        }
+    }
+
+    /// One attempt on this thread. It is [`Refusal::Unready`] if it misses a page or needs a thread of its own.
+    pub async fn run_in_place(
+        &self,
+        shard: &Shard,
+        image: &Image,
+        part: &Part,
+        goal: Goal,
+        effort: &mut Effort,
+    ) -> Result<Ran, Refusal> {
+        effort.long |= part.is_large();
+        if effort.long {
+            return Err(Refusal::Unready);
+        }
+        let overlay = self.pins.overlay_of(part, shard, image);
+        let performed = self.briefly(part.tenant(), inline(shard, goal), |options| {
+            perform(&self.shared.engine, image, overlay.as_ref(), part, options)
+        });
+        self.conclude(shard, part, performed, effort).await
+    }
+
+    pub async fn await_thread(&self, tenant: &Arc<str>) -> Result<Thread, Cause> {
+        self.shared.front.threads.reserve(tenant).await.ok_or(Cause::Overloaded)
     }
 
     pub async fn fetch(
@@ -217,76 +220,53 @@ impl Runner {
         }
     }
 
-    pub async fn attempt(
+    /// Turns the end of an attempt into its result, and notes in `effort` what the next attempt needs.
+    async fn conclude(
         &self,
+        shard: &Shard,
+        part: &Part,
+        performed: Result<Ran, Halt>,
+        effort: &mut Effort,
+    ) -> Result<Ran, Refusal> {
+        let stop = match performed {
+            Ok(mut ran) => {
+                // The answers' memory is counted now, while a refusal can still say that nothing was committed.
+                count_answers(&mut ran.results.answers, &self.shared.front.transit, part.tenant())
+                    .map_err(|error| Refusal::Failed(Box::new(error)))?;
+                return Ok(ran);
+            }
+            Err(Halt::Conflict(contest)) => {
+                self.turns.note_conflict(contest, self.host.now());
+                return Err(Cause::Conflict.into());
+            }
+            Err(Halt::Stopped(stop)) => stop,
+        };
+        match stop {
+            Stop::OverBudget => effort.long = true,
+            Stop::Miss(miss) => effort.missed = Some(miss),
+            Stop::Unreadable(error) => return Err(Box::pin(self.blame(shard, error)).await),
+            Stop::Canceled => return Err(Refusal::Canceled),
+            Stop::OverLimit(error) => return Err(Refusal::Failed(error)),
+            Stop::Short(index, shortage) => return Err(Refusal::Short(index, Box::new(shortage))),
+        }
+        Err(Refusal::Unready)
+    }
+
+    /// One attempt on a thread of its own. Without a `thread`, it waits for one.
+    pub async fn run_on(
+        &self,
+        thread: Option<Thread>,
         shard: &Shard,
         image: &Image,
         part: &Arc<Part>,
         goal: Goal,
         effort: &mut Effort,
-        lock: Option<&Guard>,
-    ) -> Result<Result<Ran, Miss>, Refusal> {
-        effort.long |= part.is_large();
-        let overlay = self.pins.overlay_of(part, shard, image);
-        loop {
-            let performed = if effort.long {
-                let slow = || Refusal::Slow(shard.id.clone());
-                lock.inspect(|lock| lock.note_slow(self.host.now()));
-                // A run that waits holds its own pages, and needs the allowance that these take up.
-                if self.shared.config.tuning.threads_may_block {
-                    effort.held = Held::default();
-                }
-                let gives_way = lock.is_some() && part.gives_way();
-                let run = Box::pin(async {
-                    tokio::select! {
-                        biased;
-                        performed = self.perform_at_length(shard, image, overlay.clone(), part, goal) => performed,
-                        () = shard.await_rival(&self.host), if gives_way => Err(Cause::GaveWay),
-                    }
-                });
-                match effort.may_run {
-                    Some(limit) => self.host.timeout(limit, run).await.ok_or_else(slow)??,
-                    None => run.await?,
-                }
-            } else {
-                let engine = &self.shared.engine;
-                self.briefly(part.tenant(), inline(shard, goal), |options| {
-                    perform(engine, image, overlay.as_ref(), part, options)
-                })
-            };
-            match performed {
-                Ok(mut ran) => {
-                    // Now, while a refusal can still say that nothing was committed.
-                    let counted =
-                        count_answers(&mut ran.results.answers, &self.shared.front.transit, part.tenant());
-                    return counted.map(|()| Ok(ran)).map_err(|error| Refusal::Failed(Box::new(error)));
-                }
-                Err(Halt::Stopped(Stop::OverBudget)) => effort.long = true,
-                Err(Halt::Stopped(Stop::Miss(miss))) => return Ok(Err(miss)),
-                Err(Halt::Stopped(Stop::Unreadable(error))) => {
-                    return Err(Box::pin(self.blame(shard, error)).await);
-                }
-                Err(Halt::Stopped(Stop::Canceled)) => return Err(Refusal::Canceled),
-                Err(Halt::Stopped(Stop::OverLimit(error))) => return Err(Refusal::Failed(error)),
-                Err(Halt::Stopped(Stop::Short(index, shortage))) => {
-                    return Err(Refusal::Short(index, Box::new(shortage)));
-                }
-                Err(Halt::Conflict(contest)) => {
-                    self.turns.note_conflict(contest, self.host.now());
-                    return Err(Cause::Conflict.into());
-                }
-            }
+    ) -> Result<Ran, Refusal> {
+        // A run that waits holds its own pages, and needs the allowance that these take up.
+        if self.shared.config.tuning.threads_may_block {
+            effort.held = Held::default();
         }
-    }
-
-    async fn perform_at_length(
-        &self,
-        shard: &Shard,
-        image: &Image,
-        overlay: Option<Image>,
-        part: &Arc<Part>,
-        goal: Goal,
-    ) -> Result<Result<Ran, Halt>, Cause> {
+        let overlay = self.pins.overlay_of(part, shard, image);
         let (base, whole) = (image.clone(), part.clone());
         // The wait for a thread counts against the first statement.
         let progress = Arc::new(Progress::default());
@@ -305,10 +285,10 @@ impl Runner {
         };
         let done = tokio::select! {
             biased;
-            done = self.at_length(shard, part.tenant(), image, goal, work) => done?,
+            done = self.at_length(thread, shard, part.tenant(), image, goal, work) => done?,
             () = overrun(&self.host, &watched) => Err(Stop::OverLimit(Box::new(sql::timed_out()))),
         };
-        Ok(done.unwrap_or_else(|stop| Err(Halt::Stopped(stop))))
+        self.conclude(shard, part, done.unwrap_or_else(|stop| Err(Halt::Stopped(stop))), effort).await
     }
 
     /// Does work on this thread, within a budget. A tenant that has often needed most
@@ -324,19 +304,21 @@ impl Runner {
         done
     }
 
-    /// Does work that reads `image` on one of the tenants' threads. Dropping this future stops it.
+    /// Does work that reads `image` on one of the tenants' threads. Dropping this future stops it. A caller
+    /// that brings its `thread` never waits for another, and gets [`Refusal::Unready`] if that one is taken away.
     pub async fn at_length<T: Send + 'static>(
         &self,
+        thread: Option<Thread>,
         shard: &Shard,
         tenant: &Arc<str>,
         image: &Image,
         goal: Goal,
         work: impl Fn(&Engine, RunOptions) -> Result<T, Stop> + Send + Sync + 'static,
-    ) -> Result<Result<T, Stop>, Cause> {
+    ) -> Result<Result<T, Stop>, Refusal> {
         let (shared, database, era, payer) =
             (self.shared.clone(), shard.id.0.clone(), shard.era(), tenant.clone());
         let run = move |stop| {
-            // A large write keeps its lock while it waits here, or it might never finish.
+            // A scan waits for its pages here, since starting again at each miss might never finish.
             let on_miss = if shared.config.tuning.threads_may_block { OnMiss::Wait } else { OnMiss::Stop };
             let options = RunOptions {
                 last: goal == Goal::Commit,
@@ -348,15 +330,21 @@ impl Runner {
             };
             Some(work(&shared.engine, options)).filter(|done| !matches!(done, Err(Stop::Canceled)))
         };
+        let done = async {
+            match thread {
+                Some(thread) => thread.run(run).await.ok_or(Cause::Overloaded)?.ok_or(Refusal::Unready),
+                None => Ok(self.shared.front.threads.run(tenant, run).await.ok_or(Cause::Overloaded)?),
+            }
+        };
         let readers = shard.join_readers(image);
         tokio::select! {
             biased;
-            done = self.shared.front.threads.run(tenant, run) => match done {
+            done = done => match done? {
                 // A thread that waits for its pages misses one only when it has waited far too long.
-                Some(Err(Stop::Miss(_))) if self.shared.config.tuning.threads_may_block => Err(Cause::BucketSlow),
-                done => done.ok_or(Cause::Overloaded),
+                Err(Stop::Miss(_)) if self.shared.config.tuning.threads_may_block => Err(Cause::BucketSlow.into()),
+                done => Ok(done),
             },
-            _ = readers.evicted.wait() => Err(Cause::PinLost),
+            _ = readers.evicted.wait() => Err(Cause::PinLost.into()),
         }
     }
 }
@@ -452,7 +440,3 @@ fn replay(
     };
     differs.map_or(Ok(run), |step| Err(conflict(step)))
 }
-
-/// A part may run this long under any lock. Going out of order for less would cost more than it saves: a busy
-/// shard that is locked first stays locked for round trips, and can deadlock with those who keep the order.
-pub const BRIEF_RUN: Duration = Duration::from_millis(30);

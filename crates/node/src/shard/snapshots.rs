@@ -227,7 +227,7 @@ impl Snapshotter {
             let through = state.history.settled_through();
             state.logged_bytes = 0;
             // Nothing is unsettled or about to be appended, so any later upload was rewound or given up.
-            if through == state.history.newest() && !shard.is_locked() {
+            if through == state.history.newest() && !state.unlogged_uploads.exist() {
                 shard.staging.abandon_after(&state.history.settled().state);
             }
             (state.history.settled().clone(), through, state.covered < Some(through))

@@ -14,16 +14,21 @@ use parking_lot::Mutex;
 use protocol::{Epoch, History, Outcome, ShardId, Tip, Version};
 
 use super::{
-    lock::{Guard, Lock, Queue},
+    lock::{Guard, Lock},
     readers::Readers,
     write_rate::Debt,
 };
-use crate::rpc::{plan::Heat, refusal::Cause};
+use crate::rpc::{
+    place::{Rank, Wait, Waiter},
+    plan::Heat,
+    refusal::{Cause, Refusal},
+};
 
 /// A merchant that floods its database waits in its own queue, and no further than this.
 const LONGEST_QUEUE: usize = 4096;
-/// Nobody who keeps others waiting waits for a statement that has already run this long.
-const SLOW: Duration = Duration::from_millis(10);
+/// How long other locks may be kept waiting for work that is slow or out of order. Giving up at once would cost
+/// more than it saves, since most such work is over by then.
+pub const GRACE: Duration = Duration::from_millis(30);
 const RATE_WINDOW: Duration = Duration::from_millis(500);
 /// Locks per second at which a shard stops being cold.
 const WARM: f32 = 16.0;
@@ -31,7 +36,7 @@ const WARM: f32 = 16.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tenure {
     Serving,
-    /// Settling for a handover, which may still be called off.
+    /// The shard is settling for a handover, which may still be called off.
     Leaving,
     /// The next lease may exist, so this epoch is never served or collected again.
     Left,
@@ -62,15 +67,28 @@ pub struct State {
     pub logged_bytes: usize,
     /// Versions that have created or dropped the database, rewound or not.
     pub changes_of_existence: u64,
-    /// What this shard has added to the node's total, and whether it has counted that as a load's.
+    /// What this shard has added to the node's total of changes that no snapshot holds.
     pub dirty_bytes: usize,
+    /// Whether those bytes are counted as a bulk load's.
     pub is_loaded: bool,
     /// The newest version that bypassed the log.
     pub staged: Option<Version>,
+    pub unlogged_uploads: UnloggedUploads,
     pub snapshot_due: Option<Instant>,
     /// Our newest snapshot, until the next append, whose writer may have begun before it was published.
     pub published: Option<Published>,
     pub readers: Weak<Readers>,
+}
+
+/// Each prepare that has uploaded its change and may yet be appended keeps a clone of this. While there is one, a
+/// snapshot must not take that upload for abandoned.
+#[derive(Clone, Default)]
+pub struct UnloggedUploads(Arc<()>);
+
+impl UnloggedUploads {
+    pub fn exist(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
 }
 
 impl Shard {
@@ -92,6 +110,7 @@ impl Shard {
             dirty_bytes: 0,
             is_loaded: false,
             staged: None,
+            unlogged_uploads: UnloggedUploads::default(),
             snapshot_due: None,
             published: None,
             readers: Weak::new(),
@@ -140,14 +159,14 @@ impl Shard {
         drop(released);
     }
 
-    /// Returns the later prepares that went with it.
+    /// Drops an aborted prepare and all that was built on it. Returns the later prepares among those.
     pub fn rewind(&self, aborted: &Outcome) -> Vec<Outcome> {
         let mut state = self.state.lock();
         self.rewinds.fetch_add(1, Ordering::Relaxed);
         state.history.rewind(aborted)
     }
 
-    /// A stretch of this shard's history in which no version was lost. Ask after taking the tip.
+    /// Names a stretch of this shard's history in which no version was lost. Call it after taking the tip.
     pub fn era(&self) -> u64 {
         self.epoch.0.rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
     }
@@ -163,56 +182,37 @@ impl Shard {
         self.state.lock().traffic.heat
     }
 
-    pub async fn lock(&self, host: &Host, patience: Duration, queue: Queue) -> Result<Guard, Cause> {
+    /// A waiter that holds other locks gets [`Refusal::Unready`] if it must not wait for this one's holder.
+    pub async fn lock(&self, host: &Host, Wait { waiter, patience }: Wait) -> Result<Guard, Refusal> {
         // Heat follows demand. If it followed grants, a jam would cool the shard and so move it
         // earlier in everyone's order, where its lock is held for longer still.
         self.state.lock().traffic.locks += 1;
         if let Some(guard) = self.lock.try_take() {
             return Ok(guard);
         } else if self.lock.waiting() >= LONGEST_QUEUE {
-            return Err(Cause::Overloaded);
+            return Err(Cause::Overloaded.into());
         }
-        host.timeout(patience, self.await_lock(host, queue)).await.ok_or(Cause::LockBusy)?
-    }
-
-    async fn await_lock(&self, host: &Host, queue: Queue) -> Result<Guard, Cause> {
-        let held_up = async {
-            while !self.is_slow(host.now()) {
-                host.sleep(SLOW).await;
+        let outranks_holder = async {
+            let Waiter::Holding(least) = waiter else { return std::future::pending().await };
+            host.sleep(GRACE).await;
+            while self.lock.rank() >= least {
+                host.sleep(GRACE).await;
             }
         };
         tokio::select! {
             biased;
-            guard = self.lock.take(queue) => Ok(guard),
-            () = held_up, if matches!(queue, Queue::Urgent) => Err(Cause::LockBusy),
+            guard = host.timeout(patience, self.lock.take(waiter)) => Ok(guard.ok_or(Cause::LockBusy)?),
+            () = outranks_holder => Err(Refusal::Unready),
         }
     }
 
-    /// Whether a long statement holds the lock.
-    pub fn is_slow(&self, now: Instant) -> bool {
-        self.lock.slow_for(now) >= SLOW
-    }
-
-    pub fn is_locked(&self) -> bool {
-        self.lock.is_held()
+    pub fn is_held_slowly(&self) -> bool {
+        self.lock.rank() == Rank::SLOW
     }
 
     /// Whether anyone is waiting for the lock.
     pub fn is_wanted(&self) -> bool {
         self.lock.waiting() > 0
-    }
-
-    /// For the lock's holder. Returns once it has been slow, and somebody is waiting for it.
-    pub async fn await_rival(&self, host: &Host) {
-        host.sleep(SLOW).await;
-        while !self.is_wanted() {
-            host.sleep(SLOW).await;
-        }
-    }
-
-    /// For the node's own work, which waits for anything but a long statement.
-    pub async fn lock_in_turn(&self, host: &Host) -> Result<Guard, Cause> {
-        self.await_lock(host, Queue::Urgent).await
     }
 }
 

@@ -1,17 +1,13 @@
 //! When a large change is uploaded. See [`pages::Staging`] for how.
 //!
-//! Usually it is appended first, and its entry waits for the upload with the lock released. But a
-//! prepare has only until the vote deadline to become durable. One that is large for the link, or that follows a
-//! load's uploads, would miss it every time. So that one waits for the bucket *before* it is appended,
-//! holding its lock as a slow statement would, and then goes straight to the log. That is a last resort:
-//! a busy database jams if its lock is held across a round trip even a few times a second.
+//! Usually the change is appended first, and its entry waits for the upload with the lock released. But a
+//! prepare has only until the vote deadline to become durable. If it is large for the link, or follows a bulk
+//! load's uploads, it would miss that every time. Such a prepare finishes the uploads *before* it is appended.
+//! They count as slow work, so the [locker](super::locker) does them without the lock if it can.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use bucket::Bucket;
@@ -21,13 +17,12 @@ use pages::Image;
 use protocol::{Gate, Log, Tip};
 
 use super::{
-    lock::Guard,
-    run::{BRIEF_RUN, Change},
+    run::Change,
     state::{Shard, State},
 };
 use crate::{
     health::Health,
-    rpc::refusal::Refusal,
+    rpc::refusal::Cause,
     shared::{Context, Shared},
 };
 
@@ -95,42 +90,37 @@ impl Uploads {
 
     /// Whether a prepare of `change` would wait for uploads that may outlast the vote deadline.
     pub fn would_vote_late(&self, tip: &Tip<Image>, change: Option<&Change>) -> bool {
-        let own = change.map(|change| change.delta.len()).filter(|&it| self.shared.pages.should_stage(it));
+        let own = change.filter(|change| self.is_due(change)).map(|change| change.delta.len());
         let queued = || self.health.staging_bytes.load(Relaxed) + own.unwrap_or(0);
         (own.is_some() || tip.deferred().is_some())
             && queued() > self.bucket.allowance(self.log.lag()).prompt_bytes
     }
 
-    /// Returns once a prepare of `change` would wait for no upload. The lock keeps new ones from joining.
-    pub async fn upload_ahead(
+    /// Uploads `change` if it is large, and waits for the uploads of the versions before it.
+    pub async fn finish(
         &self,
         shard: &Shard,
-        lock: &Guard,
         tip: &Tip<Image>,
         change: Option<&mut Change>,
-        may_run: Option<Duration>,
-    ) -> Result<(), Refusal> {
-        let slow = || Refusal::Slow(shard.id.clone());
-        if may_run.is_some_and(|limit| limit <= BRIEF_RUN) {
-            return Err(slow());
-        }
-        lock.note_slow(self.host.now());
-        let change = change.filter(|change| self.shared.pages.should_stage(change.delta.len()));
+    ) -> Result<(), Cause> {
+        let change = change.filter(|change| self.is_due(change));
         let (staging_bytes, bytes) =
             (&self.health.staging_bytes, change.as_ref().map_or(0, |change| change.delta.len()));
         staging_bytes.fetch_add(bytes, Relaxed);
         let _counted = Counted(staging_bytes, bytes);
-        let uploads = self.health.await_uploads(async {
+        let uploads = async {
             if let Some(change) = change {
-                change.pointer = Some(shard.upload(&change.image, change.delta.clone()).await);
+                let unlogged = shard.state.lock().unlogged_uploads.clone();
+                change.uploaded = Some((shard.upload(&change.image, change.delta.clone()).await, unlogged));
             }
             if let Some(earlier) = tip.deferred() {
                 earlier.logged().await;
             }
-        });
-        Ok(match may_run {
-            Some(limit) => self.host.timeout(limit, uploads).await.ok_or_else(slow)?,
-            None => uploads.await,
-        }?)
+        };
+        self.health.await_uploads(uploads).await
+    }
+
+    fn is_due(&self, change: &Change) -> bool {
+        change.uploaded.is_none() && self.shared.pages.should_stage(change.delta.len())
     }
 }

@@ -38,7 +38,7 @@ impl Writer {
         shard: &Arc<Shard>,
         part: &Part,
         base: &Tip<Image>,
-        Change { image, delta, pointer }: Change,
+        Change { image, delta, uploaded }: Change,
         prepare: Option<Outcome>,
     ) -> Result<Ticket, Cause> {
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));
@@ -47,9 +47,11 @@ impl Writer {
         state.changes_of_existence += u64::from(image.is_empty() != base.state.is_empty());
         let image = state.published.take().map(|snapshot| snapshot.rebase(&image)).unwrap_or(image);
         let is_large = self.shared.pages.should_stage(delta.len());
-        let (logged, staged) = match pointer {
+        // A large change that has not been uploaded yet gets a deferred entry, and is uploaded after the lock.
+        let (logged, staged) = match &uploaded {
+            Some((pointer, _)) => (Some(pointer.clone()), None),
             None if is_large => (None, Some((image.clone(), delta))),
-            _ => (pointer.or(Some(delta)), None),
+            None => (Some(delta), None),
         };
         let ticket =
             state.history.append(&self.log, base, image, logged, prepare).map_err(|_| Cause::Rewound)?;

@@ -12,7 +12,6 @@ use values::SqlState;
 
 use super::state::Shard;
 use crate::rpc::{
-    message::Patience,
     plan::{Goal, Part},
     refusal::Refusal,
 };
@@ -55,13 +54,12 @@ impl Shard {
         host: &Host,
         part: &Part,
         goal: Goal,
-        patience: Patience,
+        has_waited: bool,
     ) -> Result<(), Refusal> {
-        // One that has waited and come back with its other locks should not lose its place again.
-        let burst =
-            if matches!(patience, Patience::Holding { warmed: true, .. }) { 2 * BURST } else { BURST };
+        // One that has waited already should not lose its place again.
+        let burst = if has_waited { 2 * BURST } else { BURST };
         match goal == Goal::Commit && self.ahead_of_write_rate(host, part) > burst {
-            true => Err(Refusal::Cold),
+            true => Err(Refusal::Unready),
             false => Ok(()),
         }
     }

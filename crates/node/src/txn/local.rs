@@ -1,7 +1,7 @@
 //! A transaction on one shard, from its lock to its answer.
 //!
-//! No lock is held across a bucket request, and no answer leaves before the version that it came
-//! from is settled and confirmed. Errors and "0 rows" wait like rows do: a retried payment that
+//! The lock is released before the change goes to the bucket, and no answer leaves before the version that it
+//! came from is settled and confirmed. Errors and "0 rows" wait just as rows do, because a retried payment that
 //! hits a duplicate key concludes that it has been paid.
 
 use std::sync::Arc;
@@ -14,12 +14,14 @@ use crate::{
     health::Health,
     proof::Prover,
     rpc::{
-        message::{Existence, Patience, Reply},
+        message::{Existence, Reply},
+        place::Wait,
         plan::{Goal, Part, Results},
         refusal::Refusal,
     },
     shard::{
         backpressure::Backpressure,
+        locker::{Executed, Job, Locker},
         run::{Change, Effort, Runner},
         state::Shard,
         turns::Turns,
@@ -36,17 +38,20 @@ pub struct LocalTransactions {
     prover: Arc<Prover>,
     turns: Arc<Turns>,
     runner: Arc<Runner>,
+    locker: Arc<Locker>,
     backpressure: Arc<Backpressure>,
     writer: Arc<Writer>,
 }
 
 impl LocalTransactions {
+    #[allow(clippy::too_many_arguments)]
     pub fn new(
         cx: &Context,
         health: &Arc<Health>,
         prover: &Arc<Prover>,
         turns: &Arc<Turns>,
         runner: &Arc<Runner>,
+        locker: &Arc<Locker>,
         backpressure: &Arc<Backpressure>,
         writer: &Arc<Writer>,
     ) -> Arc<Self> {
@@ -57,6 +62,7 @@ impl LocalTransactions {
             prover: prover.clone(),
             turns: turns.clone(),
             runner: runner.clone(),
+            locker: locker.clone(),
             backpressure: backpressure.clone(),
             writer: writer.clone(),
         })
@@ -81,10 +87,10 @@ impl LocalTransactions {
             (ticket, false, ran.results)
         };
         drop(self.turns.finish_turn(&part, goal));
-        // Freed now, its memory is reused while still in the processor's cache.
+        // If the part is freed now, its memory is reused while it is still in the processor's cache.
         drop(part);
         let proof = match !appended && ticket.gate.is_deferred() {
-            // Another's upload can take minutes, and a read has nothing to be in doubt about.
+            // Another transaction's upload can take minutes. We appended nothing, so the wait may be canceled.
             true => Box::pin(self.health.unless_canceled(cancel, self.prover.settle(ticket, false))).await?,
             false => self.prover.settle(ticket, appended).await?,
         };
@@ -94,29 +100,22 @@ impl LocalTransactions {
         Ok(Reply::Results(proof.covers(results)))
     }
 
-    /// Also says whether it appended a commit. It appends only after its last await.
+    /// Also says whether it appended a commit. It appends only after its last await, so it is safe to cancel.
     async fn write(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
         part: &Arc<Part>,
         goal: Goal,
     ) -> Result<(Ticket, bool, Results), Refusal> {
-        // What it sends is our first guess at what it will write.
+        // The size of the statements is our first guess at how much they will write.
         let mut expected_bytes = part.size_in_bytes();
         loop {
-            let admitted = self.backpressure.admit_write(shard, expected_bytes).await?;
-            let (_lock, tip, ran) =
-                match self.runner.run_locked(shard, part, goal, Patience::Free, None).await {
-                    Err(Refusal::Cold) => {
-                        drop(admitted);
-                        Box::pin(shard.await_write_rate(&self.host, part)).await?;
-                        continue;
-                    }
-                    ran => ran?,
-                };
+            let _admitted = self.backpressure.admit_write(shard, expected_bytes).await?;
+            let (_lock, Executed { tip, ran, change }) =
+                self.locker.run(shard, &mut Job::alone(part, goal), Wait::ALONE).await?;
             let commits = goal == Goal::Commit && ran.image.is_some();
             let change = match commits {
-                true => ran.change(&tip.state),
+                true => change,
                 false => Box::pin(self.runner.keep_drawn(shard, &tip.state, &ran.drawn, usize::MAX)).await?,
             };
             match change {
@@ -132,14 +131,6 @@ impl LocalTransactions {
                 }
             }
         }
-    }
-
-    pub async fn warm(self: &Arc<Self>, shard: &Arc<Shard>, part: &Arc<Part>) -> Result<Reply, Refusal> {
-        shard.await_write_rate(&self.host, part).await?;
-        let tip = shard.tip(self.host.now())?;
-        let mut effort = Effort::default();
-        self.runner.run_unlocked(shard, &tip.state, part, Goal::Rollback, &mut effort).await?;
-        Ok(Reply::Warmed { is_slow: effort.long })
     }
 
     pub async fn exists(&self, shard: &Shard) -> Result<Reply, Refusal> {

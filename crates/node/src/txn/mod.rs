@@ -1,15 +1,17 @@
 //! Transactions, as the owners of their shards see them.
 //!
 //! - [`local`] runs one that touches a single shard.
-//! - [`coordinator`] takes one across shards, with a [`participant`] at each owner and a sequencer
-//!   that [`sequencing`] has chosen.
+//! - [`coordinator`] takes one across shards, with the locks that [`locking`] gets, a [`participant`] at each
+//!   owner and a sequencer that [`sequencing`] has chosen.
 //! - [`joint_snapshot`] runs one that only reads several shards.
 //! - [`overlay`] and [`sequences`] serve one that arrives a statement at a time, until its COMMIT takes
 //!   one of the two paths above.
 
 pub mod coordinator;
+pub mod holds;
 pub mod joint_snapshot;
 pub mod local;
+pub mod locking;
 pub mod overlay;
 pub mod participant;
 pub mod sequences;

@@ -172,7 +172,7 @@ impl Overlays {
                 false => self.runner.briefly(tenant, inline(shard, Goal::Pin), |options| {
                     describe(&self.shared.engine, options)
                 }),
-                true => self.runner.at_length(shard, tenant, image, Goal::Pin, describe).await?,
+                true => self.runner.at_length(None, shard, tenant, image, Goal::Pin, describe).await?,
             };
             match described {
                 Ok(described) => break described,

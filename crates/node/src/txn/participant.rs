@@ -4,90 +4,35 @@
 //! once and settle only after it does. Holding the lock until the decision would allow a shard
 //! about seven payments a second.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc};
 
 use bucket::Bucket;
 use bytes::Bytes;
-use host::{Host, Instant, Map};
+use host::Host;
 use pages::Image;
-use parking_lot::Mutex;
-use protocol::{Decision, Decisions, Durability, Gate, IncarnationId, Log, Outcome, Ticket, Tip, TxnId};
-use values::{SqlError, SqlState};
+use protocol::{Decision, Decisions, Durability, Gate, Log, Outcome, Ticket, Tip, TxnId};
 
+use super::holds::{Hold, Holds};
 use crate::{
     health::Health,
     rpc::{
-        link::SILENT_AFTER_PATIENCES,
-        message::{Bid, Notice, Patience, Reply, Vote},
+        message::{Bid, Notice, Reply, Vote},
         peers::Peers,
+        place::Place,
         plan::{Goal, Results, Token},
         refusal::{Cause, Refusal},
     },
     shard::{
-        backpressure::Backpressure,
-        lock::Guard,
+        backpressure::{Admitted, Backpressure},
+        locker::{Executed, Job, Locker},
         pins::{Basis, Pin, Pins},
-        run::{Change, Effort, QUEUE_PATIENCE, Ran, Runner},
-        state::Shard,
-        turns::{Turn, Turns},
-        uploads::Uploads,
+        run::{Change, Effort, Runner},
+        state::{GRACE, Shard},
+        turns::Turns,
         write::Writer,
     },
     shared::Context,
 };
-
-/// A lock that [gives way](Bid::gives_way) is safe for this long, in which brief parts can finish.
-const GIVE_WAY_AFTER: Duration = Duration::from_millis(100);
-/// Every database of the transaction may stay locked while this much is uploaded.
-const LARGEST_PREPARE: usize = 64 << 20;
-
-/// A lock held for a coordinator, and what its statements did.
-pub struct Hold {
-    lock: Option<Guard>,
-    shard: Arc<Shard>,
-    bid: Bid,
-    tip: Tip<Image>,
-    ran: Ran,
-    /// What a commit would keep.
-    change: Option<Change>,
-    turn: Option<Turn>,
-    granted_at: Instant,
-    renewed_at: Instant,
-}
-
-#[derive(Default)]
-pub struct Holds {
-    held: Mutex<Map<Token, Hold>>,
-    /// When each coordinator last let a lock lapse.
-    lapsed_at: Mutex<Map<IncarnationId, Instant>>,
-}
-
-impl Holds {
-    pub fn take(&self, hold: Token) -> Option<Hold> {
-        self.held.lock().remove(&hold)
-    }
-
-    pub fn renew(&self, hold: Token, now: Instant) {
-        self.held.lock().entry(hold).and_modify(|hold| hold.renewed_at = now);
-    }
-
-    /// A lock lapses when its coordinator has been quiet for as long as makes a peer count as silent.
-    pub fn lapse(&self, now: Instant, peers: &Peers) {
-        let mut lapsed_at = self.lapsed_at.lock();
-        lapsed_at.retain(|_, at| now - *at < QUEUE_PATIENCE);
-        self.held.lock().retain(|_, hold| {
-            if hold.bid.gives_way && now - hold.granted_at >= GIVE_WAY_AFTER && hold.shard.is_wanted() {
-                return false;
-            }
-            let term = peers.patience(hold.bid.coordinator).mul_f64(SILENT_AFTER_PATIENCES);
-            let has_lapsed = now - hold.renewed_at >= term;
-            if hold.lock.take_if(|_| has_lapsed).is_some() {
-                lapsed_at.insert(hold.bid.coordinator, now);
-            }
-            !has_lapsed
-        });
-    }
-}
 
 /// Locks our shards for coordinators, and prepares and votes for them.
 pub struct Participant {
@@ -100,8 +45,8 @@ pub struct Participant {
     turns: Arc<Turns>,
     pins: Arc<Pins>,
     runner: Arc<Runner>,
+    locker: Arc<Locker>,
     backpressure: Arc<Backpressure>,
-    uploads: Arc<Uploads>,
     writer: Arc<Writer>,
     pub holds: Holds,
 }
@@ -115,8 +60,8 @@ impl Participant {
         turns: &Arc<Turns>,
         pins: &Arc<Pins>,
         runner: &Arc<Runner>,
+        locker: &Arc<Locker>,
         backpressure: &Arc<Backpressure>,
-        uploads: &Arc<Uploads>,
         writer: &Arc<Writer>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -129,20 +74,35 @@ impl Participant {
             turns: turns.clone(),
             pins: pins.clone(),
             runner: runner.clone(),
+            locker: locker.clone(),
             backpressure: backpressure.clone(),
-            uploads: uploads.clone(),
             writer: writer.clone(),
             holds: Holds::default(),
         })
     }
 
-    pub async fn lock(&self, shard: &Arc<Shard>, bid: Bid) -> Result<Reply, Refusal> {
-        // One that holds other locks must not wait, and has been let in at its first.
-        let is_new_write =
-            bid.patience == Patience::First && bid.goal == Goal::Commit && bid.part.may_write();
-        let _admitted = match is_new_write {
-            true => Some(self.backpressure.admit_write(shard, bid.part.size_in_bytes()).await?),
-            false => None,
+    /// Does the part's slow work with no lock, and keeps the result for [`Self::lock`].
+    pub async fn rehearse(&self, shard: &Shard, bid: Bid) -> Result<Reply, Refusal> {
+        // Slow work under the lock is about to move the tip, and our coordinator could not wait for it later.
+        let began = self.host.now();
+        if shard.is_held_slowly() {
+            drop(shard.lock(&self.host, bid.wait).await?);
+        }
+        let (_admitted, mut job) = (self.admit(shard, &bid).await?, Job::to_prepare(&bid.part, bid.goal));
+        let took = self.locker.rehearse(shard, &mut job, bid.wait.after(self.host.now() - began)).await?;
+        self.holds.keep_rehearsal(bid.hold, bid.coordinator, job, self.host.now());
+        Ok(Reply::Rehearsed(took))
+    }
+
+    /// Runs the part under the shard's lock, and keeps the lock until the coordinator prepares or releases it.
+    pub async fn lock(&self, shard: &Arc<Shard>, bid: Bid, place: Place) -> Result<Reply, Refusal> {
+        let mut job =
+            self.holds.take_rehearsal(bid.hold).unwrap_or_else(|| Job::to_prepare(&bid.part, bid.goal));
+        job.has_rehearsed |= place.leads.is_some();
+        // A transaction is let in once, and never while it holds a lock.
+        let _admitted = match bid.wait.is_first() && !job.has_rehearsed {
+            true => self.admit(shard, &bid).await?,
+            false => Admitted::default(),
         };
         if self.would_spread_trouble(shard) {
             return Err(Cause::BucketSlow.into());
@@ -150,29 +110,42 @@ impl Participant {
             return Err(Cause::Unreachable.into());
         }
         let asked_at = self.host.now();
-        let (lock, tip, ran) =
-            self.runner.run_locked(shard, &bid.part, bid.goal, bid.patience, bid.may_run).await?;
-        // A coordinator that has gone quiet may have left a queue of requests, each good for a whole term.
-        if self.holds.lapsed_at.lock().get(&bid.coordinator).is_some_and(|&at| at > asked_at) {
+        let (lock, mut executed) = match place.leads {
+            None => self.locker.run_briefly(shard, &mut job, bid.wait).await?,
+            Some(_) if bid.wait.is_first() => Box::pin(self.locker.run(shard, &mut job, bid.wait)).await?,
+            // The locks of the earlier leaders are waiting, and each of those took longer to rehearse than we did.
+            Some(took) => {
+                let run = Box::pin(self.locker.run(shard, &mut job, bid.wait));
+                self.host
+                    .timeout(took.saturating_add(GRACE).saturating_mul(4), run)
+                    .await
+                    .ok_or(Refusal::Unready)??
+            }
+        };
+        lock.set_rank(place.rank);
+        // A coordinator that has gone quiet may have left a queue of requests, and each would hold the lock until
+        // it lapsed.
+        if self.holds.has_lapsed_since(bid.coordinator, asked_at) {
             return Err(Cause::LockBusy.into());
         }
-        // It was planned when we seemed quieter. A queue of such would each hold the lock for a round trip.
-        if bid.last.is_some_and(|last| last < shard.heat()) && shard.is_wanted() {
+        // The order was planned when this shard seemed quieter. A queue of such requests would each hold the lock
+        // for a round trip, so the coordinator must plan again.
+        if place.last.is_some_and(|last| last < shard.heat()) && shard.is_wanted() {
             return Err(Cause::LockBusy.into());
         }
-        let mut ran = limit_size(ran, &tip.state, bid.goal);
-        let mut change = (bid.goal == Goal::Commit).then(|| ran.change(&tip.state)).flatten();
-        if self.uploads.would_vote_late(&tip, change.as_ref()) {
-            Box::pin(self.uploads.upload_ahead(shard, &lock, &tip, change.as_mut(), bid.may_run)).await?;
-        }
-        let results = mem::take(&mut ran.results);
-        let (shard, now) = (shard.clone(), self.host.now());
+        let results = mem::take(&mut executed.ran.results);
+        let term = executed.tip.depends_on.as_ref().map(|nearest| nearest.txn().term);
         let turn = self.turns.finish_turn(&bid.part, bid.goal);
-        let term = tip.depends_on.as_ref().map(|nearest| nearest.txn().term);
-        let held =
-            Hold { lock: Some(lock), shard, bid, tip, ran, change, turn, granted_at: now, renewed_at: now };
-        self.holds.held.lock().insert(held.bid.hold, held);
+        self.holds
+            .keep(Hold { lock: Some(lock), shard: shard.clone(), bid, executed, turn }, self.host.now());
         Ok(Reply::Locked(results, term))
+    }
+
+    async fn admit(&self, shard: &Shard, bid: &Bid) -> Result<Admitted, Cause> {
+        match bid.goal == Goal::Commit && bid.part.may_write() {
+            true => self.backpressure.admit_write(shard, bid.part.size_in_bytes()).await,
+            false => Ok(Admitted::default()),
+        }
     }
 
     fn would_spread_trouble(&self, shard: &Shard) -> bool {
@@ -190,22 +163,23 @@ impl Participant {
     /// that followed it there. Each of those would do the same, and the wave need never end.
     async fn run_again(&self, hold: &mut Hold, tip: Tip<Image>) -> Result<Box<Results>, Cause> {
         let (Hold { shard, bid, .. }, mut effort) = (&*hold, Effort::default());
-        let attempt = self.runner.attempt(shard, &tip.state, &bid.part, bid.goal, &mut effort, None);
+        let attempt = self.runner.attempt(shard, &tip.state, &bid.part, bid.goal, &mut effort);
         // The rest of the time is for our prepare to become durable.
-        let Some(Ok(Ok(ran))) = self.host.timeout(self.decisions.vote_deadline() / 3, attempt).await else {
+        let Some(Ok(ran)) = self.host.timeout(self.decisions.vote_deadline() / 3, attempt).await else {
             return Err(Cause::Rewound);
         };
-        let mut ran = limit_size(ran, &tip.state, bid.goal);
-        // The other shards have been told whether to keep their changes, which rests on this.
-        if hold.ran.image.is_some() != ran.image.is_some() {
+        let mut again = Job::to_prepare(&bid.part, bid.goal).executed(tip, ran);
+        // The other shards have been told whether to keep their changes, which rests on whether this part failed.
+        if hold.executed.ran.image.is_some() != again.ran.image.is_some() {
             return Err(Cause::Rewound);
         }
-        let rerun = Box::new(mem::take(&mut ran.results));
-        let change = (bid.goal == Goal::Commit).then(|| ran.change(&tip.state)).flatten();
-        (hold.tip, hold.ran, hold.change) = (tip, ran, change);
+        let rerun = Box::new(mem::take(&mut again.ran.results));
+        hold.executed = again;
         Ok(rerun)
     }
 
+    /// Appends the prepare, releases the lock, and votes once the prepare is durable.
+    ///
     /// A participant that keeps nothing still appends an empty prepare. Without it, a transaction
     /// could carry an undecided write from this shard to another without the dependency.
     pub async fn prepare(
@@ -217,10 +191,10 @@ impl Participant {
     ) -> Result<Reply, Refusal> {
         let mut held = self.holds.take(hold).ok_or(Cause::LockBusy)?;
         let (newest, mut rerun) = (held.shard.state.lock().history.tip(), None);
-        if newest.version < held.tip.version {
+        if newest.version < held.executed.tip.version {
             rerun = Some(Box::pin(self.run_again(&mut held, newest)).await?);
         }
-        let Hold { lock, shard, bid, tip, ran, change, turn, .. } = held;
+        let Hold { lock, shard, bid, executed: Executed { tip, ran, change }, turn } = held;
         let change = match goal {
             Goal::Commit => change,
             Goal::Rollback => {
@@ -229,7 +203,7 @@ impl Participant {
             Goal::Pin => None,
         };
         let outcome = self.decisions.watch(txn);
-        let no_change = || Change { image: tip.state.clone(), delta: Bytes::new(), pointer: None };
+        let no_change = || Change { image: tip.state.clone(), delta: Bytes::new(), uploaded: None };
         let change = change.unwrap_or_else(no_change);
         let ticket = self.writer.append(&shard, &bid.part, &tip, change, Some(outcome.clone()))?;
         drop((lock, turn));
@@ -274,15 +248,4 @@ impl Participant {
             self.peers.tell(txn.coordinator, Notice::Decided(txn, Decision::Abort));
         }
     }
-}
-
-/// An error like any other: it comes after the part's answers, and waits for them to settle.
-fn limit_size(mut ran: Ran, base: &Image, goal: Goal) -> Ran {
-    let written = ran.image.as_ref().map_or(0, |it| it.dirty_bytes().saturating_sub(base.dirty_bytes()));
-    if goal == Goal::Commit && written > LARGEST_PREPARE {
-        let message =
-            format!("a transaction across databases may write {} MiB to each", LARGEST_PREPARE >> 20);
-        (ran.results.error, ran.image) = (Some(SqlError::new(SqlState::LIMIT_EXCEEDED, message)), None);
-    }
-    ran
 }

@@ -17,12 +17,14 @@ use crate::{
     health::Health,
     proof::Prover,
     rpc::{
-        message::{Patience, Reply},
+        message::Reply,
+        place::Wait,
         plan::{Goal, Part, Results},
         refusal::{Cause, Refusal},
     },
     shard::{
-        run::{Ran, Runner, inline},
+        locker::{Executed, Job, Locker},
+        run::{Ran, inline},
         state::Shard,
         write::Writer,
     },
@@ -36,7 +38,7 @@ pub struct Sequences {
     log: Arc<Log>,
     health: Arc<Health>,
     prover: Arc<Prover>,
-    runner: Arc<Runner>,
+    locker: Arc<Locker>,
     writer: Arc<Writer>,
 }
 
@@ -45,7 +47,7 @@ impl Sequences {
         cx: &Context,
         health: &Arc<Health>,
         prover: &Arc<Prover>,
-        runner: &Arc<Runner>,
+        locker: &Arc<Locker>,
         writer: &Arc<Writer>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -54,7 +56,7 @@ impl Sequences {
             log: cx.log.clone(),
             health: health.clone(),
             prover: prover.clone(),
-            runner: runner.clone(),
+            locker: locker.clone(),
             writer: writer.clone(),
         })
     }
@@ -66,11 +68,10 @@ impl Sequences {
         shortage: &Shortage,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
-        let (lock, tip, ran) = self
-            .health
-            .unless_canceled(cancel, self.runner.run_locked(shard, part, Goal::Commit, Patience::Free, None))
-            .await?;
-        let ticket = match ran.change(&tip.state) {
+        let mut job = Job::alone(part, Goal::Commit);
+        let (lock, Executed { tip, ran, change }) =
+            self.health.unless_canceled(cancel, self.locker.run(shard, &mut job, Wait::ALONE)).await?;
+        let ticket = match change {
             Some(change) => self.writer.append(shard, part, &tip, change, None)?,
             None => tip.read(&self.log),
         };

@@ -15,6 +15,7 @@ mod failover;
 mod gray;
 mod handovers;
 mod listings;
+mod locks;
 mod payments;
 mod reads;
 mod sealing;
@@ -181,6 +182,11 @@ pub const STORIES: &[Story] = &stories![
     sequences::a_reservation_dies_with_its_owner in trio,
     sequences::a_reservation_is_rewound in trio,
     sequences::a_rewound_reservation_finds_a_later_ceiling in stalling_trio,
+    locks::an_endless_write_takes_no_lock in watched_trio,
+    locks::a_slow_write_adopts_its_rehearsal in watched_trio,
+    locks::a_leader_holds_no_other_lock in watched_trio,
+    locks::a_write_waits_for_a_thread_without_its_lock in watched_trio,
+    locks::payments_in_every_order_are_never_refused in watched_trio,
     tenants::a_writer_loses_its_client in watched_trio,
     tenants::a_writer_loses_its_clients_node in watched_trio,
     tenants::a_writers_node_is_paused in watched_trio,

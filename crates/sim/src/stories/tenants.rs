@@ -9,13 +9,16 @@ use lab::{
     history::database_name,
 };
 
-use super::Step;
+use super::{
+    Step,
+    locks::{keep_writing, set_long_work},
+};
 use crate::{Cluster, Halt, Setup, micros, millis, secs, storm};
 
 /// Longer than any story.
-const ENDLESS: Duration = secs(600);
+pub(super) const ENDLESS: Duration = secs(600);
 /// Too many steps to be run in place.
-const SLOW_ONE: &str = "(SELECT count(*) FROM generate_series(1, 200000))";
+pub(super) const SLOW_ONE: &str = "(SELECT count(*) FROM generate_series(1, 200000))";
 
 /// With a budget this small, some or all of the workload's own statements need threads of their own.
 pub fn make_statements_slow(setup: &mut Setup) {
@@ -177,7 +180,7 @@ pub async fn a_statement_kills_whoever_runs_it(cluster: &Cluster) -> Step {
     }
 }
 
-/// The memory of an import is freed while a slow write holds its database's lock.
+/// The memory of an import is freed while a slow write runs, and the write then stands on that snapshot.
 pub async fn a_snapshot_passes_a_slow_write(cluster: &Cluster) -> Step {
     let ([owner, ..], [table, _]) = (cluster.cast()?, create_tables(cluster).await?);
     let mut client = cluster.log_in(owner).await.map_err(|_| Halt::Astray)?;
@@ -227,11 +230,21 @@ async fn abandon_a_write(
     client.query(setting).await.map_err(|_| Halt::Astray)?;
     client.query(&format!("SELECT FROM {ours}")).await.map_err(|_| Halt::Astray)?;
 
-    cluster.process(owner, |process| process.set_long_work(ENDLESS));
-    let ended = cluster.world.timeout(secs(1), client.query(&write)).await;
-    cluster.process(owner, |process| process.set_long_work(Duration::ZERO));
+    // Only a write that has lost its race takes the lock, so its first run must end.
+    set_long_work(cluster, owner, millis(400));
+    let outrun = async {
+        cluster.sleep(millis(200)).await;
+        set_long_work(cluster, owner, ENDLESS);
+        cluster.serves(owner, 0).await;
+        cluster.sleep(millis(250)).await;
+        keep_writing(cluster, &ours, millis(1)).await.is_err()
+    };
+    let (ended, is_locked) = join!(cluster.world.timeout(secs(1), client.query(&write)), outrun);
+    set_long_work(cluster, owner, Duration::ZERO);
     if let Some(ended) = ended {
         return Err(Halt::Wrong(format!("an endless write ended with {ended:?}")));
+    } else if !is_locked {
+        return Err(Halt::Wrong("a write that lost its race did not take the lock".into()));
     }
     let _client = (hang == Hang::On).then_some(client);
     harm(gateway);
@@ -242,7 +255,7 @@ async fn abandon_a_write(
 }
 
 /// One in each of the first two databases.
-async fn create_tables(cluster: &Cluster) -> Step<[String; 2]> {
+pub(super) async fn create_tables(cluster: &Cluster) -> Step<[String; 2]> {
     let tables = [0, 1].map(|database| format!("{}.slow", database_name(database)));
     let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
     for table in &tables {

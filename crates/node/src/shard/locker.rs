@@ -1,0 +1,263 @@
+//! Running a part under its shard's lock. One rule keeps the lock free: slow work happens before it is taken.
+//!
+//! 1. The usual part takes the lock and runs in place, in microseconds.
+//! 2. A part that would have to wait for a page, a thread, an upload or its write rate lets go of the lock, and
+//!    *rehearses*: it does all of that on the tip, with no lock. It then takes the lock and adopts the result if
+//!    the tip has not moved, or else runs again in place, with its pages now at hand.
+//! 3. A slow part whose tip has moved has *lost the race*, and on a busy shard it would lose every time. Only such
+//!    a part runs at length under the lock, and it gets its thread before it asks for the lock.
+//!
+//! So an endless statement never takes the lock, and a cold one never holds it while it fetches.
+
+use std::{future::pending, sync::Arc, time::Duration};
+
+use host::{Host, Thread};
+use pages::Image;
+use protocol::Tip;
+
+use super::{
+    lock::Guard,
+    run::{Change, Effort, Ran, Runner},
+    state::Shard,
+    uploads::Uploads,
+};
+use crate::{
+    rpc::{
+        place::{Rank, Wait},
+        plan::{Goal, Part},
+        refusal::{Cause, Refusal},
+    },
+    shared::Context,
+};
+
+/// A part on its way to the lock, with all that has been done for it so far.
+pub struct Job {
+    part: Arc<Part>,
+    goal: Goal,
+    /// A prepare must be durable by the vote deadline, so it cannot wait for uploads once it is appended.
+    is_prepare: bool,
+    effort: Effort,
+    /// Whether its last run left something to upload before it could be appended.
+    must_upload: bool,
+    pub has_rehearsed: bool,
+    /// How long it has waited for threads and for the lock.
+    waited: Duration,
+    /// With the shard's era at the time.
+    rehearsal: Option<Box<(Executed, u64)>>,
+}
+
+/// What a part did to one version.
+pub struct Executed {
+    pub tip: Tip<Image>,
+    pub ran: Ran,
+    /// What a commit would keep.
+    pub change: Option<Change>,
+}
+
+impl Job {
+    /// For a transaction on one shard.
+    pub fn alone(part: &Arc<Part>, goal: Goal) -> Self {
+        let (part, effort) = (part.clone(), Effort::default());
+        Self {
+            part,
+            goal,
+            is_prepare: false,
+            effort,
+            must_upload: false,
+            has_rehearsed: false,
+            waited: Duration::ZERO,
+            rehearsal: None,
+        }
+    }
+
+    /// For a part of a transaction across shards.
+    pub fn to_prepare(part: &Arc<Part>, goal: Goal) -> Self {
+        Self { is_prepare: true, ..Self::alone(part, goal) }
+    }
+
+    /// Whether running it again takes long, even with its pages at hand.
+    pub fn is_slow(&self) -> bool {
+        self.needs_thread() || self.must_upload
+    }
+
+    fn needs_thread(&self) -> bool {
+        self.effort.long || self.part.is_large()
+    }
+
+    pub fn executed(&self, tip: Tip<Image>, mut ran: Ran) -> Executed {
+        let commits = self.goal == Goal::Commit;
+        if commits && self.is_prepare {
+            ran.limit_prepare(&tip.state);
+        }
+        Executed { change: commits.then(|| ran.change(&tip.state)).flatten(), tip, ran }
+    }
+
+    /// The result of the rehearsal, if `tip` still has the content that it ran on.
+    fn adopt(&mut self, shard: &Shard, tip: &Tip<Image>) -> Option<Executed> {
+        let (Executed { tip: base, mut ran, mut change }, era) = *self.rehearsal.take()?;
+        // A snapshot may have been published meanwhile, and the result must then stand on that.
+        let image = ran.image.as_ref().unwrap_or(&base.state).moved(&base.state, &tip.state)?;
+        for stale in ran.image.iter_mut().chain(change.as_mut().map(|change| &mut change.image)) {
+            *stale = image.clone();
+        }
+        (era == shard.era()).then(|| Executed { tip: tip.clone(), ran, change })
+    }
+}
+
+/// Takes shards' locks, and runs parts under them.
+pub struct Locker {
+    host: Host,
+    runner: Arc<Runner>,
+    uploads: Arc<Uploads>,
+}
+
+impl Locker {
+    pub fn new(cx: &Context, runner: &Arc<Runner>, uploads: &Arc<Uploads>) -> Arc<Self> {
+        Arc::new(Self { host: cx.host.clone(), runner: runner.clone(), uploads: uploads.clone() })
+    }
+
+    /// Goes through as many of the three steps as it takes.
+    pub async fn run(&self, shard: &Shard, job: &mut Job, wait: Wait) -> Result<(Guard, Executed), Refusal> {
+        // Bulk loads of one database would each rehearse only to lose to the one that has the lock.
+        job.has_rehearsed |= job.part.is_large() && shard.is_held_slowly();
+        loop {
+            let mut result = self.run_briefly(shard, job, wait).await;
+            if matches!(result, Err(Refusal::Unready)) && job.has_rehearsed && job.is_slow() {
+                result = Box::pin(self.run_at_length(shard, job, wait)).await;
+            }
+            match result {
+                Err(Refusal::Unready) => Box::pin(self.rehearse(shard, job, wait)).await?,
+                result => return result,
+            };
+        }
+    }
+
+    /// Step 1. Gives [`Refusal::Unready`] rather than wait for anything but the lock.
+    pub async fn run_briefly(
+        &self,
+        shard: &Shard,
+        job: &mut Job,
+        wait: Wait,
+    ) -> Result<(Guard, Executed), Refusal> {
+        if job.needs_thread() && job.rehearsal.is_none() {
+            return Err(Refusal::Unready);
+        }
+        let (lock, tip) = self.lock(shard, job, wait).await?;
+        let executed = match job.adopt(shard, &tip) {
+            Some(executed) => executed,
+            None => {
+                let ran =
+                    self.runner.run_in_place(shard, &tip.state, &job.part, job.goal, &mut job.effort).await?;
+                job.executed(tip, ran)
+            }
+        };
+        job.must_upload =
+            job.is_prepare && self.uploads.would_vote_late(&executed.tip, executed.change.as_ref());
+        if job.must_upload { Err(Refusal::Unready) } else { Ok((lock, executed)) }
+    }
+
+    /// Step 2. Returns how long the part took if it is slow, and otherwise zero.
+    pub async fn rehearse(&self, shard: &Shard, job: &mut Job, wait: Wait) -> Result<Duration, Refusal> {
+        if job.goal == Goal::Commit {
+            shard.await_write_rate(&self.host, &job.part).await?;
+        }
+        job.has_rehearsed = true;
+        // A run in place shows whether it needs a thread, for which it must not wait beyond its patience.
+        let (mut began, mut tip, mut era) = (self.host.now(), shard.tip(self.host.now())?, shard.era());
+        let (part, goal) = (&job.part.clone(), job.goal);
+        let mut ran = self.runner.run_in_place(shard, &tip.state, part, goal, &mut job.effort).await;
+        if job.needs_thread() {
+            let thread = self.await_thread(job, wait).await?;
+            (began, tip, era) = (self.host.now(), shard.tip(self.host.now())?, shard.era());
+            ran = self.runner.run_on(Some(thread), shard, &tip.state, part, goal, &mut job.effort).await;
+        }
+        if matches!(ran, Err(Refusal::Unready)) {
+            ran = self.runner.run_unlocked(shard, &tip.state, part, goal, &mut job.effort).await;
+        }
+        match ran {
+            Ok(ran) => job.rehearsal = Some(Box::new((self.upload(shard, job, tip, ran).await?, era))),
+            // A snapshot needed the memory of the version that we ran on, so this race is lost.
+            Err(Refusal::Retry(Cause::PinLost)) => {}
+            Err(refusal) => return Err(refusal),
+        }
+        Ok(if job.is_slow() { self.host.now() - began } else { Duration::ZERO })
+    }
+
+    /// Step 3. It still gives [`Refusal::Unready`] if it turns out to lack something, or loses its thread.
+    async fn run_at_length(
+        &self,
+        shard: &Shard,
+        job: &mut Job,
+        wait: Wait,
+    ) -> Result<(Guard, Executed), Refusal> {
+        if job.goal == Goal::Commit {
+            shard.await_write_rate(&self.host, &job.part).await?;
+        }
+        let thread = match job.needs_thread() {
+            true => Some(self.await_thread(job, wait).await?),
+            false => None,
+        };
+        let (lock, tip) = tokio::select! {
+            biased;
+            locked = self.lock(shard, job, wait) => locked?,
+            () = taken_away(thread.as_ref()) => return Err(Refusal::Unready),
+        };
+        lock.set_rank(Rank::SLOW);
+        let (part, goal, effort) = (&job.part, job.goal, &mut job.effort);
+        let ran = match thread {
+            Some(_) => self.runner.run_on(thread, shard, &tip.state, part, goal, effort).await,
+            None => self.runner.run_in_place(shard, &tip.state, part, goal, effort).await,
+        };
+        match ran {
+            // A snapshot needed the memory. The tip now stands on that snapshot, so this does not happen twice.
+            Err(Refusal::Retry(Cause::PinLost)) => Err(Refusal::Unready),
+            ran => Ok((lock, self.upload(shard, job, tip, ran?).await?)),
+        }
+    }
+
+    async fn await_thread(&self, job: &mut Job, wait: Wait) -> Result<Thread, Cause> {
+        let (began, thread) = (self.host.now(), self.runner.await_thread(job.part.tenant()));
+        // A bulk loader would rather be slowed than refused.
+        if job.part.is_large() {
+            return thread.await;
+        }
+        let thread = self.host.timeout(wait.after(job.waited).patience, thread).await;
+        job.waited += self.host.now() - began;
+        thread.ok_or(Cause::Overloaded)?
+    }
+
+    async fn lock(&self, shard: &Shard, job: &mut Job, wait: Wait) -> Result<(Guard, Tip<Image>), Refusal> {
+        let check_write_rate = || shard.check_write_rate(&self.host, &job.part, job.goal, job.has_rehearsed);
+        check_write_rate()?;
+        let began = self.host.now();
+        let (lock, now) = (shard.lock(&self.host, wait.after(job.waited)).await?, self.host.now());
+        job.waited += now - began;
+        // Those who were before us in the queue may have used up the burst.
+        check_write_rate()?;
+        Ok((lock, shard.tip(now)?))
+    }
+
+    /// Does the uploads that would make a prepare's vote late.
+    async fn upload(
+        &self,
+        shard: &Shard,
+        job: &mut Job,
+        tip: Tip<Image>,
+        ran: Ran,
+    ) -> Result<Executed, Cause> {
+        let mut executed = job.executed(tip, ran);
+        job.must_upload =
+            job.is_prepare && self.uploads.would_vote_late(&executed.tip, executed.change.as_ref());
+        if job.must_upload {
+            self.uploads.finish(shard, &executed.tip, executed.change.as_mut()).await?;
+        }
+        Ok(executed)
+    }
+}
+
+async fn taken_away(thread: Option<&Thread>) {
+    match thread {
+        Some(thread) => thread.taken_away().await,
+        None => pending().await,
+    }
+}

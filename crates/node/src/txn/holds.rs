@@ -1,0 +1,81 @@
+//! The locks and rehearsals that this node keeps for coordinators. They lapse if their coordinator goes quiet.
+
+use std::sync::Arc;
+
+use host::{Instant, Map};
+use parking_lot::Mutex;
+use protocol::IncarnationId;
+
+use crate::{
+    rpc::{link::SILENT_AFTER_PATIENCES, message::Bid, peers::Peers, place::LOCK_PATIENCE, plan::Token},
+    shard::{
+        lock::Guard,
+        locker::{Executed, Job},
+        state::Shard,
+        turns::Turn,
+    },
+};
+
+/// A lock held for a coordinator, and what its statements did.
+pub struct Hold {
+    pub lock: Option<Guard>,
+    pub shard: Arc<Shard>,
+    pub bid: Bid,
+    pub executed: Executed,
+    pub turn: Option<Turn>,
+}
+
+/// Each hold and rehearsal is kept with the time at which it was last renewed.
+#[derive(Default)]
+pub struct Holds {
+    held: Mutex<Map<Token, (Hold, Instant)>>,
+    rehearsed: Mutex<Map<Token, (Job, IncarnationId, Instant)>>,
+    /// When each coordinator last let a lock lapse.
+    lapsed_at: Mutex<Map<IncarnationId, Instant>>,
+}
+
+impl Holds {
+    pub fn keep(&self, hold: Hold, now: Instant) {
+        let _replaced = self.held.lock().insert(hold.bid.hold, (hold, now));
+    }
+
+    pub fn take(&self, token: Token) -> Option<Hold> {
+        self.held.lock().remove(&token).map(|(hold, _)| hold)
+    }
+
+    pub fn keep_rehearsal(&self, token: Token, coordinator: IncarnationId, job: Job, now: Instant) {
+        let _replaced = self.rehearsed.lock().insert(token, (job, coordinator, now));
+    }
+
+    pub fn take_rehearsal(&self, token: Token) -> Option<Job> {
+        self.rehearsed.lock().remove(&token).map(|(job, ..)| job)
+    }
+
+    pub fn release(&self, token: Token) {
+        drop((self.take(token), self.take_rehearsal(token)));
+    }
+
+    pub fn renew(&self, token: Token, now: Instant) {
+        self.held.lock().entry(token).and_modify(|(_, renewed_at)| *renewed_at = now);
+        self.rehearsed.lock().entry(token).and_modify(|(.., renewed_at)| *renewed_at = now);
+    }
+
+    pub fn has_lapsed_since(&self, coordinator: IncarnationId, since: Instant) -> bool {
+        self.lapsed_at.lock().get(&coordinator).is_some_and(|&at| at > since)
+    }
+
+    /// Drops what is kept for a coordinator that has been quiet for as long as makes a peer count as silent.
+    pub fn lapse(&self, now: Instant, peers: &Peers) {
+        let is_quiet = |node, since| now - since >= peers.patience(node).mul_f64(SILENT_AFTER_PATIENCES);
+        self.rehearsed.lock().retain(|_, (_, coordinator, renewed_at)| !is_quiet(*coordinator, *renewed_at));
+        let mut lapsed_at = self.lapsed_at.lock();
+        lapsed_at.retain(|_, at| now - *at < LOCK_PATIENCE);
+        self.held.lock().retain(|_, (hold, renewed_at)| {
+            let has_lapsed = is_quiet(hold.bid.coordinator, *renewed_at);
+            if hold.lock.take_if(|_| has_lapsed).is_some() {
+                lapsed_at.insert(hold.bid.coordinator, now);
+            }
+            !has_lapsed
+        });
+    }
+}

@@ -1,0 +1,288 @@
+//! How a coordinator gets the lock of every shard in a plan, with each part run under its lock.
+//!
+//! **The busiest shard is locked last,** and its owner coordinates, so its lock is held for no network round trip.
+//! Each owner says how busy its shard is, so coordinators agree on the order except just after a change. A wrong
+//! order costs time but never deadlocks: [`Rank`] explains why.
+//!
+//! **Slow work happens before the locks.** If a part cannot run briefly, we release every lock, have all the parts
+//! [rehearse](crate::shard::locker) at the same time, and try again. A part that still cannot has lost its race,
+//! and then *leads*: it is locked before the others, so that it runs at length under no lock but its own. If
+//! several lead, the slowest goes first, and each of the rest may take only a few times as long as it rehearsed.
+//! So one merchant's slow statement never holds another's lock for long. A part whose role may only read its shard
+//! never leads, so that role cannot stall the shard's writers.
+
+use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
+
+use front::Cancel;
+use futures::{StreamExt, stream::FuturesUnordered};
+use host::{Host, Instant};
+use protocol::{IncarnationId, ShardId};
+
+use super::sequencing::Sequencing;
+use crate::{
+    cluster::routes::Router,
+    rpc::{
+        message::{Bid, Notice, Reply, Task},
+        peers::Peers,
+        place::{LOCK_PATIENCE, Place, Rank, Wait},
+        plan::{Heat, Part, Plan, Results, Token},
+        refusal::{Cause, Refusal},
+    },
+    shared::Context,
+};
+
+const RENEW_EVERY: Duration = Duration::from_millis(100);
+/// Each attempt may find another part unready, or another shard out of order.
+const ATTEMPTS: usize = 16;
+/// A brief part leads only after this many, because a busy shard that is locked first is held for round trips.
+const ORDERLY_ATTEMPTS: usize = 4;
+
+/// A part that has run under its shard's lock.
+pub struct Locked {
+    pub part: usize,
+    pub node: IncarnationId,
+    pub hold: Token,
+    pub results: Results,
+    /// How many of its statements come no later than the transaction's first error.
+    pub reached: usize,
+}
+
+/// One attempt's locks and rehearsals, which are released unless prepares have used them.
+pub struct Locks<'a> {
+    locking: &'a Locking,
+    /// In the order in which they were taken.
+    pub held: Vec<Locked>,
+    rehearsed: Vec<(IncarnationId, Token)>,
+    pub used: bool,
+    /// Each part's token is this plus its index.
+    first_token: u64,
+    renewed_at: Instant,
+}
+
+impl Locks<'_> {
+    /// Returns the results in the order of the plan's parts, and puts the locks in that order too.
+    pub fn take_answers(&mut self) -> Vec<Results> {
+        self.held.sort_by_key(|locked| locked.part);
+        self.held.iter_mut().map(|locked| std::mem::take(&mut locked.results)).collect()
+    }
+
+    fn token(&self, part: usize) -> Token {
+        Token(self.first_token.wrapping_add(part as u64))
+    }
+
+    fn tell_all(&self, notice: fn(Token) -> Notice) {
+        let held = self.held.iter().map(|locked| (locked.node, locked.hold));
+        for (node, token) in held.chain(self.rehearsed.iter().copied()) {
+            self.locking.peers.tell(node, notice(token));
+        }
+    }
+
+    /// Waits for `reply`, and keeps what we hold from lapsing. It gives up once `is_hopeless`.
+    async fn renew_until<T>(
+        &mut self,
+        reply: impl Future<Output = T>,
+        is_hopeless: impl Fn() -> bool,
+    ) -> Result<T, Cause> {
+        let (host, mut reply) = (&self.locking.host, pin!(reply));
+        loop {
+            if let Some(reply) = host.timeout(self.renewed_at + RENEW_EVERY - host.now(), &mut reply).await {
+                return Ok(reply);
+            } else if is_hopeless() {
+                return Err(Cause::Unreachable);
+            }
+            self.tell_all(Notice::Renew);
+            self.renewed_at = host.now();
+        }
+    }
+}
+
+impl Drop for Locks<'_> {
+    fn drop(&mut self) {
+        if !self.used {
+            self.tell_all(Notice::Release);
+        }
+    }
+}
+
+/// What earlier attempts have taught us about one part.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    /// How long it rehearsed if it is slow, and otherwise zero.
+    took: Duration,
+    must_rehearse: bool,
+    leads: bool,
+}
+
+/// Takes the locks of the plans that this node coordinates.
+pub struct Locking {
+    host: Host,
+    me: IncarnationId,
+    peers: Arc<Peers>,
+    router: Arc<Router>,
+    sequencing: Arc<Sequencing>,
+}
+
+impl Locking {
+    pub fn new(cx: &Context, peers: &Arc<Peers>, router: &Arc<Router>, sequencing: &Arc<Sequencing>) -> Self {
+        let (peers, router, sequencing) = (peers.clone(), router.clone(), sequencing.clone());
+        Self { host: cx.host.clone(), me: cx.me, peers, router, sequencing }
+    }
+
+    /// The part that is locked last, and whose owner coordinates.
+    pub fn busiest<'a>(&self, plan: &'a Plan) -> &'a Part {
+        let heat_and_name = |part: &&'a Arc<Part>| (self.router.heat(&part.shard), &part.shard);
+        plan.parts.iter().max_by_key(heat_and_name).expect("a plan has parts")
+    }
+
+    pub async fn lock_all(&self, plan: &Plan, cancel: &Cancel) -> Result<Locks<'_>, Refusal> {
+        let must_rehearse = plan.parts.iter().any(|part| part.is_large());
+        let mut progress = vec![Progress { must_rehearse, ..Progress::default() }; plan.parts.len()];
+        // Time in which a slow part runs does not count as waiting, so it moves this forward.
+        let (mut waiting_since, mut has_rehearsed) = (self.host.now(), false);
+        for attempt in 1..=ATTEMPTS {
+            if plan.parts.iter().any(|part| self.is_unreachable(&part.shard)) {
+                return Err(Cause::Unreachable.into());
+            }
+            let (first_token, renewed_at) = (self.host.random(), self.host.now());
+            let (held, rehearsed) = (Vec::with_capacity(plan.parts.len()), Vec::new());
+            let mut locks = Locks { locking: self, held, rehearsed, used: false, first_token, renewed_at };
+            if progress.iter().any(|part| part.must_rehearse) {
+                let wait = Wait::FIRST.after(self.host.now() - waiting_since);
+                waiting_since = waiting_since
+                    + Box::pin(self.rehearse(plan, &mut progress, wait, &mut locks, cancel)).await?;
+            }
+            has_rehearsed |= !locks.rehearsed.is_empty();
+
+            let order = self.order(plan, &progress);
+            match self.lock_in_order(plan, &order, &progress, waiting_since, &mut locks, cancel).await {
+                Ok(()) => return Ok(locks),
+                Err(Refusal::Unready) if has_rehearsed => {
+                    note_loser(plan, order[locks.held.len()].0, attempt, &mut progress)?
+                }
+                Err(Refusal::Unready) => progress.iter_mut().for_each(|part| part.must_rehearse = true),
+                // Each reply has told us its shard's heat, so the next order is a better one.
+                Err(Refusal::Retry(Cause::LockBusy)) if self.host.now() - waiting_since < LOCK_PATIENCE => {
+                    let busiest = &self.busiest(plan).shard;
+                    if self.router.route(busiest).node != self.me {
+                        return Err(Refusal::Busier(busiest.clone(), self.router.heat(busiest)));
+                    }
+                    progress.iter_mut().for_each(|part| part.must_rehearse = has_rehearsed && !part.leads);
+                }
+                Err(refusal) => return Err(refusal),
+            }
+            if cancel.initialized() {
+                return Err(Refusal::Canceled);
+            } else if attempt > ORDERLY_ATTEMPTS && self.host.now() - waiting_since >= LOCK_PATIENCE {
+                break;
+            }
+        }
+        Err(Cause::LockBusy.into())
+    }
+
+    /// Opens the shards, fetches their pages and does all other slow work, for all the parts at once.
+    /// Returns how long the slowest ran.
+    async fn rehearse(
+        &self,
+        plan: &Plan,
+        progress: &mut [Progress],
+        wait: Wait,
+        locks: &mut Locks<'_>,
+        cancel: &Cancel,
+    ) -> Result<Duration, Refusal> {
+        let (began, mut longest) = (self.host.now(), Duration::ZERO);
+        let ask = |index: usize| {
+            let (part, task) = (&plan.parts[index], Task::Rehearse(self.bid(plan, index, locks, wait)));
+            async move { (index, self.router.ask_owner(&part.shard, task, part.creates, cancel).await) }
+        };
+        let mut replies: FuturesUnordered<_> =
+            (0..progress.len()).filter(|&index| progress[index].must_rehearse).map(ask).collect();
+        while let Some((index, replied)) = locks.renew_until(replies.next(), || false).await? {
+            let (node, reply) = replied?;
+            let Reply::Rehearsed(took) = reply else { return Err(Refusal::unexpected(reply)) };
+            (progress[index].took, progress[index].must_rehearse) = (took, false);
+            locks.rehearsed.push((node, locks.token(index)));
+            longest = longest.max(took);
+        }
+        Ok(longest.min(self.host.now() - began))
+    }
+
+    /// The index and heat of each part: leaders first, slowest first, and then the rest, busiest last.
+    fn order(&self, plan: &Plan, progress: &[Progress]) -> Vec<(usize, Heat)> {
+        let mut order: Vec<_> =
+            plan.parts.iter().map(|part| self.router.heat(&part.shard)).enumerate().collect();
+        order.sort_by_key(|&(index, heat)| {
+            let Progress { took, leads, .. } = progress[index];
+            (Reverse(leads.then_some(took)), heat, &plan.parts[index].shard)
+        });
+        order
+    }
+
+    async fn lock_in_order(
+        &self,
+        plan: &Plan,
+        order: &[(usize, Heat)],
+        progress: &[Progress],
+        waiting_since: Instant,
+        locks: &mut Locks<'_>,
+        cancel: &Cancel,
+    ) -> Result<(), Refusal> {
+        let mut highest: Option<(Rank, &ShardId)> = None;
+        for &(index, heat) in order {
+            let (part, Progress { took, leads, .. }) = (&plan.parts[index], progress[index]);
+            let last = order.last().filter(|&&(last, _)| last != index).map(|&(_, heat)| heat);
+            let rank = match last {
+                None => Rank::LAST,
+                Some(_) if leads => Rank::SLOW,
+                Some(_) => Rank::of(heat),
+            };
+            let wait = match highest {
+                None => Wait::FIRST,
+                Some((held, name)) => Wait::holding(held.next(&part.shard < name)),
+            };
+            let wait = wait.after(self.host.now() - waiting_since);
+            let place = Place { rank, leads: leads.then_some(took), last: last.filter(|_| !leads) };
+            let task = Task::Lock(self.bid(plan, index, locks, wait), place);
+            let asking = self.router.ask_owner(&part.shard, task, part.creates, cancel);
+            let (node, reply) = locks.renew_until(asking, || self.is_unreachable(&part.shard)).await??;
+            let Reply::Locked(results, term) = reply else { return Err(Refusal::unexpected(reply)) };
+            term.inspect(|&term| self.sequencing.hear_of(term, self.host.now()));
+            locks.held.push(Locked {
+                part: index,
+                node,
+                hold: locks.token(index),
+                results,
+                reached: usize::MAX,
+            });
+            highest = highest.max(Some((rank, &part.shard)));
+        }
+        Ok(())
+    }
+
+    fn bid(&self, plan: &Plan, index: usize, locks: &Locks, wait: Wait) -> Bid {
+        let (part, hold) = (plan.parts[index].clone(), locks.token(index));
+        Bid { part, goal: plan.goal, hold, wait, coordinator: self.me }
+    }
+
+    /// We give a silent owner up sooner than its link does, since the locks that we hold keep others waiting.
+    fn is_unreachable(&self, shard: &ShardId) -> bool {
+        let owner = self.router.route(shard).node;
+        self.peers.silent_for(owner, self.host.now()) >= self.peers.patience(owner)
+            || self.peers.is_rejoining(owner)
+    }
+}
+
+/// Plans the next attempt, now that the part at `loser` was unready even after a rehearsal.
+fn note_loser(plan: &Plan, loser: usize, attempt: usize, progress: &mut [Progress]) -> Result<(), Cause> {
+    if !plan.parts[loser].may_lead() && !progress[loser].took.is_zero() {
+        return Err(Cause::Outrun);
+    }
+    for (index, (part, progress)) in plan.parts.iter().zip(progress).enumerate() {
+        // A leader that ran out of time is measured again.
+        let has_overrun = progress.leads && index == loser;
+        // Every slow part leads, since its rehearsal is spent or soon will be out of date.
+        let must_lead = !progress.took.is_zero() || (index == loser && attempt >= ORDERLY_ATTEMPTS);
+        progress.leads |= must_lead && part.may_lead();
+        progress.must_rehearse = !progress.leads || has_overrun;
+    }
+    Ok(())
+}

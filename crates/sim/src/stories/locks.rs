@@ -1,0 +1,145 @@
+//! Who may hold a shard's lock, and for how long: slow work that wins or loses its race, and waits in a circle.
+
+use std::{cell::Cell, time::Duration};
+
+use futures::{
+    future::{join_all, try_join_all},
+    join,
+};
+use lab::client::Failure;
+
+use super::{
+    Step,
+    tenants::{ENDLESS, SLOW_ONE, create_tables},
+};
+use crate::{Cluster, Halt, millis, secs};
+
+/// A write to a database whose lock is free takes less than this.
+const PROMPT: Duration = millis(400);
+
+/// Not even its own database waits for it, whether it comes alone or in a payment.
+pub async fn an_endless_write_takes_no_lock(cluster: &Cluster) -> Step {
+    let ([owner, ..], [ours, other]) = (cluster.cast()?, create_tables(cluster).await?);
+    let beside = cluster.dice.pick(&["", &format!("INSERT INTO {other} VALUES (1)")]).to_owned();
+    set_long_work(cluster, owner, ENDLESS);
+    let write = format!("INSERT INTO {ours} VALUES ({SLOW_ONE}); {beside}");
+    let writes = try_join_all([&ours, &other].map(|table| keep_writing(cluster, table, secs(2))));
+    let served = while_running(cluster, &write, async { writes.await.map(drop) }).await;
+    set_long_work(cluster, owner, Duration::ZERO);
+    served
+}
+
+/// Nothing moves the tip, so the write runs only once. A second run would never end.
+pub async fn a_slow_write_adopts_its_rehearsal(cluster: &Cluster) -> Step {
+    let ([owner, ..], [ours, other]) = (cluster.cast()?, create_tables(cluster).await?);
+    let beside = cluster.dice.pick(&["", &format!("INSERT INTO {other} VALUES (1)")]).to_owned();
+    set_long_work(cluster, owner, secs(2));
+    let write = format!("INSERT INTO {ours} VALUES ({SLOW_ONE}); {beside}");
+    let spoil = async {
+        cluster.sleep(secs(1)).await;
+        set_long_work(cluster, owner, ENDLESS);
+    };
+    let (written, ()) = join!(cluster.world.timeout(secs(3), send(cluster, &write)), spoil);
+    set_long_work(cluster, owner, Duration::ZERO);
+    written.and_then(Result::ok).ok_or(Halt::Wrong("a write that won its race ran again".into()))
+}
+
+/// A payment's slow part loses its race, and its second run is endless. The other database must not notice.
+pub async fn a_leader_holds_no_other_lock(cluster: &Cluster) -> Step {
+    let (mut tables, slow) = (create_tables(cluster).await?, cluster.dice.pick(&[0, 1]));
+    tables.swap(0, slow as usize);
+    let (owner, [ours, other]) = (cluster.owner(slow).ok_or(Halt::Astray)?, tables);
+    set_long_work(cluster, owner, secs(1));
+    let payment = format!("INSERT INTO {other} VALUES (1); INSERT INTO {ours} VALUES ({SLOW_ONE})");
+    let meanwhile = async {
+        keep_writing(cluster, &ours, millis(500)).await?;
+        set_long_work(cluster, owner, ENDLESS);
+        // Payments that cannot have the slow database's lock must not keep the other's either.
+        let blocked = format!("INSERT INTO {other} VALUES (2); INSERT INTO {ours} VALUES (2)");
+        let pay = async |number| {
+            cluster.sleep(millis(200) * number).await;
+            send(cluster, &blocked).await
+        };
+        join!(keep_writing(cluster, &other, secs(4)), join_all((0..10).map(pay))).0
+    };
+    let served = while_running(cluster, &payment, meanwhile).await;
+    set_long_work(cluster, owner, Duration::ZERO);
+    served
+}
+
+/// By the time that a write has lost its race, reports have taken all of its tenant's threads.
+pub async fn a_write_waits_for_a_thread_without_its_lock(cluster: &Cluster) -> Step {
+    let ([owner, ..], [table, _]) = (cluster.cast()?, create_tables(cluster).await?);
+    set_long_work(cluster, owner, secs(1));
+    let meanwhile = async {
+        keep_writing(cluster, &table, millis(300)).await?;
+        set_long_work(cluster, owner, secs(5));
+        let report = format!("SELECT count(*) + {SLOW_ONE} FROM {table}");
+        let reports = join_all((0..2).map(|_| send(cluster, &report)));
+        join!(keep_writing(cluster, &table, secs(3)), reports).0
+    };
+    let write = format!("INSERT INTO {table} VALUES ({SLOW_ONE})");
+    let (written, served) = join!(send(cluster, &write), meanwhile);
+    set_long_work(cluster, owner, Duration::ZERO);
+    served.and(written.map_err(|failure| Halt::Wrong(format!("the write ended with {failure}"))))
+}
+
+/// Payments among a few busy databases, some with slow parts that lead, so that locks are taken in every order.
+/// There is no fault, so none may be refused.
+pub async fn payments_in_every_order_are_never_refused(cluster: &Cluster) -> Step {
+    for database in cluster.databases() {
+        send(cluster, &format!("CREATE TABLE d{database}.paid (n BIGINT)"))
+            .await
+            .map_err(|_| Halt::Astray)?;
+    }
+    let (ends, paid) = (cluster.world.now() + secs(5), Cell::new(0));
+    let pay = async |_| {
+        while cluster.world.now() < ends {
+            let leg = |_| {
+                let value = if cluster.dice.chance(0.05) { SLOW_ONE } else { "1" };
+                format!("INSERT INTO d{}.paid VALUES ({value});", cluster.dice.within(0..4))
+            };
+            send(cluster, &(0..3).map(leg).collect::<String>()).await?;
+            paid.update(|paid| paid + 3);
+        }
+        Ok(())
+    };
+    let refused = |failure: Failure| Halt::Wrong(format!("a payment ended with {failure}"));
+    join_all((0..12).map(pay)).await.into_iter().collect::<Result<(), _>>().map_err(refused)?;
+    let (mut client, mut rows) = (cluster.log_in(0).await.map_err(refused)?, 0);
+    for database in cluster.databases() {
+        let answers =
+            client.query(&format!("SELECT count(*) FROM d{database}.paid")).await.map_err(refused)?;
+        rows += answers[0].rows[0].integer(0).unwrap_or(0);
+    }
+    (rows == paid.get()).then_some(()).ok_or(Halt::Wrong(format!("{rows} rows for {paid:?} legs")))
+}
+
+pub(super) fn set_long_work(cluster: &Cluster, node: usize, time: Duration) {
+    cluster.process(node, |process| process.set_long_work(time));
+}
+
+async fn send(cluster: &Cluster, sql: &str) -> Result<(), Failure> {
+    cluster.log_in(cluster.dice.within(0..3)).await?.query(sql).await.map(drop)
+}
+
+/// Runs `step` beside a transaction that must outlast it.
+async fn while_running(cluster: &Cluster, sql: &str, step: impl Future<Output = Step>) -> Step {
+    tokio::select! {
+        biased;
+        ended = send(cluster, sql) => Err(Halt::Wrong(format!("an endless write ended with {ended:?}"))),
+        done = step => done,
+    }
+}
+
+/// Writes to a table for `duration`. Every write must commit promptly.
+pub(super) async fn keep_writing(cluster: &Cluster, table: &str, duration: Duration) -> Step {
+    let ends = cluster.world.now() + duration;
+    while cluster.world.now() < ends {
+        let write = format!("INSERT INTO {table} VALUES (0)");
+        if !matches!(cluster.world.timeout(PROMPT, send(cluster, &write)).await, Some(Ok(()))) {
+            return Err(Halt::Wrong(format!("a write to {table} was kept waiting")));
+        }
+    }
+    Ok(())
+}
