@@ -37,8 +37,11 @@ impl Rank {
 /// Who is asking for a lock. Waiters are served in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Waiter {
-    /// It holds other locks, and so keeps others waiting in turn. It waits only for a holder of this rank or more.
-    Holding(Rank),
+    /// It holds all its other locks, and will let go of them as soon as it has this one. It waits only for a holder
+    /// of this rank or more.
+    Last(Rank),
+    /// The same, but it has more locks to take, so it will hold this one for a round trip.
+    Middle(Rank),
     /// It writes this shard alone, which is usually done in microseconds.
     Alone,
     /// It takes its first lock of several, and will hold it for a round trip. These can come faster than they go,
@@ -53,11 +56,8 @@ pub struct Wait {
 }
 
 impl Wait {
-    pub const ALONE: Self = Self { waiter: Waiter::Alone, patience: LOCK_PATIENCE };
-    pub const FIRST: Self = Self { waiter: Waiter::First, patience: LOCK_PATIENCE };
-
-    pub fn holding(least: Rank) -> Self {
-        Self { waiter: Waiter::Holding(least), patience: LOCK_PATIENCE }
+    pub fn new(waiter: Waiter) -> Self {
+        Self { waiter, patience: LOCK_PATIENCE }
     }
 
     /// What is left after waiting for `spent`. Slow work is never wasted for want of one more short wait.

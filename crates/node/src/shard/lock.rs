@@ -25,7 +25,8 @@ pub struct Lock {
     held: AtomicBool,
     /// How far the holder's rank is below [`Rank::LAST`].
     demotion: AtomicU8,
-    holding: Waiters,
+    last: Waiters,
+    middle: Waiters,
     alone: Waiters,
     first: Waiters,
     overtakers: AtomicUsize,
@@ -54,13 +55,15 @@ impl Lock {
         self.counts().into_iter().sum()
     }
 
-    fn counts(&self) -> [usize; 3] {
-        [&self.holding, &self.alone, &self.first].map(|waiters| waiters.count.load(Ordering::SeqCst))
+    fn counts(&self) -> [usize; 4] {
+        [&self.last, &self.middle, &self.alone, &self.first]
+            .map(|waiters| waiters.count.load(Ordering::SeqCst))
     }
 
     pub async fn take(self: &Arc<Self>, waiter: Waiter) -> Guard {
         let waiters = match waiter {
-            Waiter::Holding(_) => &self.holding,
+            Waiter::Last(_) => &self.last,
+            Waiter::Middle(_) => &self.middle,
             Waiter::Alone => &self.alone,
             Waiter::First => &self.first,
         };
@@ -80,13 +83,15 @@ impl Lock {
     fn wake_one(&self) {
         let has_waited_enough =
             || self.overtakers.fetch_add(1, Ordering::Relaxed) % (MOST_OVERTAKERS + 1) == MOST_OVERTAKERS;
-        let next = match self.counts().map(|count| count > 0) {
-            // The middle lock of three is held for a round trip too, so these two queues take turns.
-            [true, true, _] if self.is_alones_turn.fetch_not(Ordering::Relaxed) => &self.alone,
-            [true, ..] => &self.holding,
-            [_, true, true] if has_waited_enough() => &self.first,
-            [_, true, _] => &self.alone,
-            [.., true] => &self.first,
+        let [last, middle, alone, first] = self.counts().map(|count| count > 0);
+        let next = match (last || middle, alone, first) {
+            // Those who hold other locks take turns with plain writes, so that neither can starve the other.
+            (true, true, _) if self.is_alones_turn.fetch_not(Ordering::Relaxed) => &self.alone,
+            (true, ..) if last => &self.last,
+            (true, ..) => &self.middle,
+            (_, true, true) if has_waited_enough() => &self.first,
+            (_, true, _) => &self.alone,
+            (.., true) => &self.first,
             _ => return,
         };
         next.released.notify_one();
@@ -134,7 +139,9 @@ mod tests {
                 for _ in 0..500 {
                     // Some give up waiting, perhaps just as they are woken.
                     let patience = if contender.is_multiple_of(2) { Duration::ZERO } else { Duration::MAX };
-                    let queue = [Waiter::Holding(Rank::LAST), Waiter::Alone, Waiter::First][contender % 3];
+                    let queue =
+                        [Waiter::Last(Rank::LAST), Waiter::Middle(Rank::LAST), Waiter::Alone, Waiter::First]
+                            [contender / 4];
                     let Ok(_guard) = tokio::time::timeout(patience, lock.take(queue)).await else { continue };
                     assert!(!inside.swap(true, Ordering::SeqCst));
                     tokio::task::yield_now().await;

@@ -28,7 +28,7 @@ use crate::{
     rpc::{
         message::{Request, Task},
         peers::Peers,
-        place::{Rank, Wait},
+        place::{Rank, Wait, Waiter},
         refusal::{Cause, Refusal},
     },
     shared::Context,
@@ -201,7 +201,7 @@ impl Placement {
         }
         {
             // A handover goes before other waiters, but does not wait for slow work.
-            let wait = Wait::holding(Rank::SLOW.next(false));
+            let wait = Wait::new(Waiter::Last(Rank::SLOW.next(false)));
             let _lock = shard.lock(&self.host, wait).await.map_err(|_| Cause::LockBusy)?;
             let mut state = shard.state.lock();
             if state.tenure != Tenure::Serving {

@@ -192,8 +192,10 @@ impl Shard {
         } else if self.lock.waiting() >= LONGEST_QUEUE {
             return Err(Cause::Overloaded.into());
         }
-        let outranks_holder = async {
-            let Waiter::Holding(least) = waiter else { return std::future::pending().await };
+        let must_give_up = async {
+            let (Waiter::Last(least) | Waiter::Middle(least)) = waiter else {
+                return std::future::pending().await;
+            };
             host.sleep(GRACE).await;
             while self.lock.rank() >= least {
                 host.sleep(GRACE).await;
@@ -202,7 +204,7 @@ impl Shard {
         tokio::select! {
             biased;
             guard = host.timeout(patience, self.lock.take(waiter)) => Ok(guard.ok_or(Cause::LockBusy)?),
-            () = outranks_holder => Err(Refusal::Unready),
+            () = must_give_up => Err(Refusal::Unready),
         }
     }
 

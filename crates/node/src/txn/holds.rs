@@ -7,7 +7,13 @@ use parking_lot::Mutex;
 use protocol::IncarnationId;
 
 use crate::{
-    rpc::{link::SILENT_AFTER_PATIENCES, message::Bid, peers::Peers, place::LOCK_PATIENCE, plan::Token},
+    rpc::{
+        link::SILENT_AFTER_PATIENCES,
+        message::Bid,
+        peers::Peers,
+        place::{LOCK_PATIENCE, Rank},
+        plan::Token,
+    },
     shard::{
         lock::Guard,
         locker::{Executed, Job},
@@ -71,6 +77,12 @@ impl Holds {
         let mut lapsed_at = self.lapsed_at.lock();
         lapsed_at.retain(|_, at| now - *at < LOCK_PATIENCE);
         self.held.lock().retain(|_, (hold, renewed_at)| {
+            // Until the lock lapses, those who wait for it should not keep their own locks.
+            if let Some(lock) =
+                hold.lock.as_ref().filter(|_| now - *renewed_at >= peers.patience(hold.bid.coordinator))
+            {
+                lock.set_rank(Rank::SLOW);
+            }
             let has_lapsed = is_quiet(hold.bid.coordinator, *renewed_at);
             if hold.lock.take_if(|_| has_lapsed).is_some() {
                 lapsed_at.insert(hold.bid.coordinator, now);

@@ -15,7 +15,7 @@ use crate::{
     proof::Prover,
     rpc::{
         message::{Existence, Reply},
-        place::Wait,
+        place::{Wait, Waiter},
         plan::{Goal, Part, Results},
         refusal::Refusal,
     },
@@ -112,7 +112,7 @@ impl LocalTransactions {
         loop {
             let _admitted = self.backpressure.admit_write(shard, expected_bytes).await?;
             let (_lock, Executed { tip, ran, change }) =
-                self.locker.run(shard, &mut Job::alone(part, goal), Wait::ALONE).await?;
+                self.locker.run(shard, &mut Job::alone(part, goal), Wait::new(Waiter::Alone)).await?;
             let commits = goal == Goal::Commit && ran.image.is_some();
             let change = match commits {
                 true => change,

@@ -24,7 +24,7 @@ use crate::{
     rpc::{
         message::{Bid, Notice, Reply, Task},
         peers::Peers,
-        place::{LOCK_PATIENCE, Place, Rank, Wait},
+        place::{LOCK_PATIENCE, Place, Rank, Wait, Waiter},
         plan::{Heat, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
     },
@@ -147,7 +147,7 @@ impl Locking {
             let (held, rehearsed) = (Vec::with_capacity(plan.parts.len()), Vec::new());
             let mut locks = Locks { locking: self, held, rehearsed, used: false, first_token, renewed_at };
             if progress.iter().any(|part| part.must_rehearse) {
-                let wait = Wait::FIRST.after(self.host.now() - waiting_since);
+                let wait = Wait::new(Waiter::First).after(self.host.now() - waiting_since);
                 waiting_since = waiting_since
                     + Box::pin(self.rehearse(plan, &mut progress, wait, &mut locks, cancel)).await?;
             }
@@ -235,11 +235,12 @@ impl Locking {
                 Some(_) if leads => Rank::SLOW,
                 Some(_) => Rank::of(heat),
             };
-            let wait = match highest {
-                None => Wait::FIRST,
-                Some((held, name)) => Wait::holding(held.next(&part.shard < name)),
+            let waiter = match highest.map(|(held, name)| held.next(&part.shard < name)) {
+                None => Waiter::First,
+                Some(least) if last.is_some() => Waiter::Middle(least),
+                Some(least) => Waiter::Last(least),
             };
-            let wait = wait.after(self.host.now() - waiting_since);
+            let wait = Wait::new(waiter).after(self.host.now() - waiting_since);
             let place = Place { rank, leads: leads.then_some(took), last: last.filter(|_| !leads) };
             let task = Task::Lock(self.bid(plan, index, locks, wait), place);
             let asking = self.router.ask_owner(&part.shard, task, part.creates, cancel);

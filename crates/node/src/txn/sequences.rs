@@ -18,7 +18,7 @@ use crate::{
     proof::Prover,
     rpc::{
         message::Reply,
-        place::Wait,
+        place::{Wait, Waiter},
         plan::{Goal, Part, Results},
         refusal::{Cause, Refusal},
     },
@@ -69,8 +69,10 @@ impl Sequences {
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         let mut job = Job::alone(part, Goal::Commit);
-        let (lock, Executed { tip, ran, change }) =
-            self.health.unless_canceled(cancel, self.locker.run(shard, &mut job, Wait::ALONE)).await?;
+        let (lock, Executed { tip, ran, change }) = self
+            .health
+            .unless_canceled(cancel, self.locker.run(shard, &mut job, Wait::new(Waiter::Alone)))
+            .await?;
         let ticket = match change {
             Some(change) => self.writer.append(shard, part, &tip, change, None)?,
             None => tip.read(&self.log),
