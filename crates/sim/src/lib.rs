@@ -43,7 +43,7 @@ pub use liveness::Harm;
 pub use run::{Failure, Halt, Report, Story};
 pub use setup::Setup;
 pub use store::{Census, SimulatedBucket, Weather};
-pub use stories::{KNOWN_TO_FAIL, STORIES};
+pub use stories::STORIES;
 pub use trap::{Point, Side, Trap, Traps, Verb};
 
 const fn micros(micros: u64) -> Duration {

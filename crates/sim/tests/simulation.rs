@@ -6,7 +6,7 @@ use std::{
 };
 
 use mistakes::Patched;
-use sim::{Census, Executor, KNOWN_TO_FAIL, STORIES, Setup, Story, Verb};
+use sim::{Census, Executor, STORIES, Setup, Story, Verb};
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -63,7 +63,7 @@ fn the_promises_hold_in_a_long_storm() {
 
 #[test]
 fn the_promises_hold_in_every_story() {
-    for &story in STORIES.iter().filter(|story| !KNOWN_TO_FAIL.contains(&story.name)) {
+    for &story in STORIES {
         let mut setup = Setup::draw(&Executor::new(0).dice);
         (story.prepare)(&mut setup);
         // A crowd on twenty nodes takes twenty seconds, and one with its bystanders timed takes five.

@@ -71,6 +71,10 @@ impl Timing {
             // Below 20 ms, lateness says more about our own threads than about the bucket.
             self.round_trip = usual.mul_f64(1.18).clamp(USUAL_ROUND_TRIP / 5, SLOWEST);
         }
+        // When every request takes seconds, samples are few, and the percentile would be ten seconds late.
+        if self.latencies.iter().rev().take(4).filter(|&&took| took > SLOWEST).count() == 4 {
+            self.round_trip = SLOWEST;
+        }
     }
 
     pub fn latency(&self) -> Duration {

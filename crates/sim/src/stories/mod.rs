@@ -43,9 +43,6 @@ macro_rules! stories {
     };
 }
 
-/// Stories of outages that have not been mended yet. The tests leave them out, and a mend takes its story off.
-pub const KNOWN_TO_FAIL: &[&str] = &["every_nodes_bucket_is_slow"];
-
 pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
     storm::storm_of_short_terms in |setup| setup.node.protocol.gaps_per_term = 0,
