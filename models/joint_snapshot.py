@@ -26,12 +26,14 @@ class Case(NamedTuple):
     writes: dict  # Each one's shards.
     reads: dict = {}
     aborts: bool = False
+    snapshot: str = "ab"  # The shards that R reads.
 
 
 CASES = {
     "payment": Case({"P": "ab", "w": "a"}, {"r": "b"}, aborts=True),
     "two-writes": Case({"v": "a", "w": "b"}, {"r": "a", "s": "b"}),
     "third-shard": Case({"P": "ac", "w": "b"}, {"r": "c"}),
+    "one-shard": Case({"P": "ab", "w": "a"}, {"r": "a", "s": "b"}, snapshot="a"),
     "chain": Case({"P": "ac", "Q": "cb"}, aborts=True),
 }
 MISTAKES = {
@@ -42,7 +44,6 @@ MISTAKES = {
     "sequencer-first": ("third-shard", "the sequencer is asked before the owners"),
     "tips-without-decision": ("third-shard", "the reader takes all tips under their locks, and records nothing"),
 }
-READ = "ab"
 
 
 class State(NamedTuple):
@@ -61,7 +62,7 @@ class State(NamedTuple):
 class Model:
     def __init__(self, case, mistake):
         self.case, self.mistake, self.start = case, mistake, State()
-        self.shards = case.writes | case.reads | {"R": READ}
+        self.shards = case.writes | case.reads | {"R": self.case.snapshot}
 
     def spans(self, txn):
         return len(self.case.writes[txn]) > 1
@@ -129,21 +130,21 @@ class Model:
         pinned, looks, heard = self.versions(state, "R"), state.looks, state.heard
         if not looks and heard is None and not pinned:
             state = self.begin(state, "R")
-        asks_at = 0 if self.mistake == "sequencer-first" else len(READ)
+        asks_at = 0 if self.mistake == "sequencer-first" else len(self.case.snapshot)
         if self.mistake == "tips-without-decision":
-            if not pinned and self.is_free(state, READ):
-                yield "R takes both tips", self.run(state, "R", {it: self.tip(state, it) for it in READ})
+            if not pinned and self.is_free(state, self.case.snapshot):
+                yield "R takes both tips", self.run(state, "R", {it: self.tip(state, it) for it in self.case.snapshot})
         elif heard is None and len(looks) == asks_at:
             heard = {
                 "durable-is-listed": frozenset(self.case.writes),
                 "proposed-is-listed": frozenset(it for it in self.case.writes if self.is_proposed(state, it)),
             }.get(self.mistake, state.listed)
             yield f"R hears that {sorted(heard)} are listed", state._replace(heard=heard)
-        elif len(looks) < len(READ):
-            look = self.newest_durable(state, READ[len(looks)])
-            yield f"R sees {look} on {READ[len(looks)]}", state._replace(looks=looks + (look,))
+        elif len(looks) < len(self.case.snapshot):
+            look = self.newest_durable(state, self.case.snapshot[len(looks)])
+            yield f"R sees {look} on {self.case.snapshot[len(looks)]}", state._replace(looks=looks + (look,))
         else:
-            for shard, look in ((shard, look) for shard, look in zip(READ, looks) if shard not in pinned):
+            for shard, look in ((shard, look) for shard, look in zip(self.case.snapshot, looks) if shard not in pinned):
                 cut = tuple(itertools.takewhile(lambda txn: txn in heard or not self.spans(txn), look))
                 if cut != look:
                     stands = look[len(cut)] in self.tip(state, shard)

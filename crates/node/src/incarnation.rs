@@ -76,7 +76,7 @@ pub struct Incarnation {
     pub overlays: Arc<Overlays>,
     pub participant: Arc<Participant>,
     pub coordinator: Arc<Coordinator>,
-    pub joint_snapshots: JointSnapshots,
+    pub joint_snapshots: Arc<JointSnapshots>,
     pub views: Arc<Views>,
 }
 
@@ -136,14 +136,23 @@ impl Incarnation {
         });
         let sequencing =
             Sequencing::new(cx, &health, &peers, Sequencer::new(host, bucket, cx.me, tuning, announce));
-        let local =
-            LocalTransactions::new(cx, &health, &prover, &turns, &runner, &locker, &backpressure, &writer);
-        let sequences = Sequences::new(cx, &health, &prover, &locker, &writer);
-        let overlays = Overlays::new(cx, &health, &prover, &turns, &pins, &runner);
         let participant =
             Participant::new(cx, &health, &peers, &turns, &pins, &runner, &locker, &backpressure, &writer);
         let coordinator = Coordinator::new(cx, &health, &peers, &router, &sequencing);
         let joint_snapshots = JointSnapshots::new(cx, &peers, &router, &coordinator);
+        let local = LocalTransactions::new(
+            cx,
+            &health,
+            &prover,
+            &turns,
+            &runner,
+            &locker,
+            &backpressure,
+            &writer,
+            &joint_snapshots,
+        );
+        let sequences = Sequences::new(cx, &health, &prover, &locker, &writer);
+        let overlays = Overlays::new(cx, &health, &prover, &turns, &pins, &runner, &joint_snapshots);
         let views = Views::new(cx, &peers);
         Self {
             shared: shared.clone(),

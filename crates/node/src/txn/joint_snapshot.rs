@@ -23,7 +23,8 @@ use futures::{
     stream,
 };
 use host::{Host, Set};
-use protocol::{Cut, Frontier, IncarnationId, TxnId};
+use pages::Image;
+use protocol::{Cut, Frontier, IncarnationId, Tip, TxnId};
 
 use super::coordinator::{Coordinator, merge};
 use crate::{
@@ -35,6 +36,7 @@ use crate::{
         plan::{Goal, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
     },
+    shard::state::Shard,
     shared::Context,
 };
 
@@ -56,9 +58,9 @@ impl JointSnapshots {
         peers: &Arc<Peers>,
         router: &Arc<Router>,
         coordinator: &Arc<Coordinator>,
-    ) -> Self {
+    ) -> Arc<Self> {
         let (peers, router, coordinator) = (peers.clone(), router.clone(), coordinator.clone());
-        Self { host: cx.host.clone(), me: cx.me, peers, router, coordinator }
+        Arc::new(Self { host: cx.host.clone(), me: cx.me, peers, router, coordinator })
     }
 
     /// Pins one moment, and runs each part on its pin. The pins stay only if they are the plan's goal.
@@ -86,15 +88,24 @@ impl JointSnapshots {
         }
     }
 
+    /// The same rule for one of our own shards alone. A read of the newest durable version is right too, but it
+    /// would wait for prepares that are still waiting for their other shards.
+    pub async fn version_in_effect(&self, shard: &Shard) -> Result<Tip<Image>, Cause> {
+        let frontier = [shard.state.lock().history.frontier()];
+        let unlisted = self.unlisted(&frontier).await;
+        shard.serve(self.host.now(), |state| {
+            let cut = unlisted.and_then(|unlisted| state.history.cut(cut_of(&frontier[0], &unlisted)));
+            cut.unwrap_or_else(|| state.history.newest_durable())
+        })
+    }
+
     /// Returns whether it succeeded.
     async fn pin_without_locks(&self, plan: &Plan, pins: &[Token], cancel: &Cancel) -> Result<bool, Refusal> {
         for _ in 0..ATTEMPTS {
             let frontiers = try_join_all(plan.parts.iter().map(|part| self.frontier(part, cancel))).await?;
             let Some(unlisted) = self.unlisted(&frontiers).await else { break };
             let pin = async |index: usize| {
-                let (part, Frontier { version, undecided }) = (&plan.parts[index], &frontiers[index]);
-                let first_unlisted = undecided.iter().find(|txn| unlisted.contains(txn));
-                let cut = first_unlisted.map_or(Cut::At(*version), |&txn| Cut::Before(txn));
+                let (part, cut) = (&plan.parts[index], cut_of(&frontiers[index], &unlisted));
                 let task = Task::Pin {
                     pin: pins[index],
                     cut,
@@ -172,4 +183,9 @@ impl JointSnapshots {
             self.peers.tell(self.router.route(&part.shard).node, Notice::Unpin(pin, None));
         }
     }
+}
+
+fn cut_of(frontier: &Frontier, unlisted: &Set<TxnId>) -> Cut {
+    let first_unlisted = frontier.undecided.iter().find(|txn| unlisted.contains(txn));
+    first_unlisted.map_or(Cut::At(frontier.version), |&txn| Cut::Before(txn))
 }

@@ -6,10 +6,11 @@
 
 use std::sync::Arc;
 
-use front::Cancel;
+use front::{Cancel, Reads};
 use host::Host;
 use protocol::{Log, Ticket};
 
+use super::joint_snapshot::JointSnapshots;
 use crate::{
     health::Health,
     proof::Prover,
@@ -41,6 +42,7 @@ pub struct LocalTransactions {
     locker: Arc<Locker>,
     backpressure: Arc<Backpressure>,
     writer: Arc<Writer>,
+    joint_snapshots: Arc<JointSnapshots>,
 }
 
 impl LocalTransactions {
@@ -54,6 +56,7 @@ impl LocalTransactions {
         locker: &Arc<Locker>,
         backpressure: &Arc<Backpressure>,
         writer: &Arc<Writer>,
+        joint_snapshots: &Arc<JointSnapshots>,
     ) -> Arc<Self> {
         Arc::new(Self {
             host: cx.host.clone(),
@@ -65,6 +68,7 @@ impl LocalTransactions {
             locker: locker.clone(),
             backpressure: backpressure.clone(),
             writer: writer.clone(),
+            joint_snapshots: joint_snapshots.clone(),
         })
     }
 
@@ -79,7 +83,11 @@ impl LocalTransactions {
         let (ticket, appended, results) = if part.may_write() {
             self.health.unless_canceled(cancel, self.write(shard, &part, goal)).await?
         } else {
-            let tip = shard.newest_durable(self.host.now())?;
+            let tip = match part.terms.reads {
+                // Asking the sequencer would save it little, since it has to wait for its confirmation anyway.
+                Reads::Confirmed => shard.newest_durable(self.host.now())?,
+                Reads::Leased => Box::pin(self.joint_snapshots.version_in_effect(shard)).await?,
+            };
             // Asked for now, the confirmation travels while we fetch any pages that are missing.
             let (ticket, mut effort) = (self.prover.ticket(&tip, part.terms.reads), Effort::default());
             let run = self.runner.run_unlocked(shard, &tip.state, &part, goal, &mut effort);

@@ -11,6 +11,7 @@ use host::Host;
 use protocol::{Cut, IncarnationId};
 use sql::{Engine, RunOptions, Statement, Stop, schema_fingerprint};
 
+use super::joint_snapshot::JointSnapshots;
 use crate::{
     health::Health,
     proof::{Counts, Proof, Prover},
@@ -37,6 +38,7 @@ pub struct Overlays {
     turns: Arc<Turns>,
     pins: Arc<Pins>,
     runner: Arc<Runner>,
+    joint_snapshots: Arc<JointSnapshots>,
 }
 
 impl Overlays {
@@ -47,6 +49,7 @@ impl Overlays {
         turns: &Arc<Turns>,
         pins: &Arc<Pins>,
         runner: &Arc<Runner>,
+        joint_snapshots: &Arc<JointSnapshots>,
     ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
@@ -56,6 +59,7 @@ impl Overlays {
             turns: turns.clone(),
             pins: pins.clone(),
             runner: runner.clone(),
+            joint_snapshots: joint_snapshots.clone(),
         })
     }
 
@@ -101,7 +105,11 @@ impl Overlays {
             Footing::Tip => {
                 // A count must hold on the tip when it commits, and a turn is for seeing the last holder's write.
                 let needs_tip = has_turn || part.statements.iter().all(Statement::may_write);
-                let base = if needs_tip { shard.tip(now)? } else { shard.newest_durable(now)? };
+                let base = if needs_tip {
+                    shard.tip(now)?
+                } else {
+                    self.joint_snapshots.version_in_effect(shard).await?
+                };
                 Pin::new(shard, base, Basis::Nothing, part.gateway, now)
             }
             Footing::Pinned | Footing::Overlay => self.pins.get(token, shard)?,
