@@ -145,3 +145,20 @@ async fn a_deferred_key_is_checked_though_nothing_runs_again() -> Result<()> {
     assert_eq!(client.query("COMMIT").await.unwrap_err().code(), Some("23503"));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_sets_the_default_for_reads_and_a_session_may_differ() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &["--reads", "leased"])).await?;
+    let mut client = connect(&cluster, 0).await?;
+    for (change, shown) in [
+        ("SELECT", "leased"),
+        ("SET bucketbound.reads = CONFIRMED", "confirmed"),
+        ("RESET bucketbound.reads", "leased"),
+    ] {
+        let answers = client.query(&format!("{change}; SHOW bucketbound.reads")).await?;
+        assert_eq!(answers[1].rows[0].text(0), Some(shown));
+    }
+    assert_eq!(client.query("SET bucketbound.reads = stale").await.unwrap_err().code(), Some("22023"));
+    Ok(())
+}

@@ -46,7 +46,7 @@ impl Limits {
 pub struct Progress(Mutex<(u64, Option<Duration>)>);
 
 impl Progress {
-    pub fn begin(&self, timeout: Option<Duration>) {
+    pub(crate) fn begin(&self, timeout: Option<Duration>) {
         let mut current = self.0.lock();
         *current = (current.0 + 1, timeout);
     }

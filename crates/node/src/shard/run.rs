@@ -268,9 +268,7 @@ impl Runner {
         }
         let overlay = self.pins.overlay_of(part, shard, image);
         let (base, whole) = (image.clone(), part.clone());
-        // The wait for a thread counts against the first statement.
         let progress = Arc::new(Progress::default());
-        progress.begin(part.all_statements().next().and_then(|first| first.timeout));
         let watched = progress.clone();
         let work = move |engine: &Engine, options: RunOptions| {
             let options = RunOptions { progress: Some(&progress), ..options };

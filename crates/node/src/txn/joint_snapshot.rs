@@ -42,6 +42,7 @@ use crate::{
 
 /// An attempt fails if a write becomes durable on one of the shards within three network round trips.
 const ATTEMPTS: usize = 4;
+const PARTS_AT_ONCE: usize = 64;
 
 /// Runs transactions that only read, and the joint snapshots of interactive ones.
 pub struct JointSnapshots {
@@ -74,9 +75,7 @@ impl JointSnapshots {
                 self.unpin(plan, &pins);
                 pins = self.pin_under_locks(plan, cancel).await?;
             }
-            let steps = (0..pins.len()).map(|index| self.step(&plan.parts[index], pins[index], cancel));
-            // Two at a time, which is as many threads as a tenant can count on.
-            let parts = stream::iter(steps).buffered(2).try_collect().await?;
+            let parts = self.run_parts(plan, &pins, cancel).await?;
             Ok(Proven::jointly(parts, |parts| merge(plan, parts)))
         };
         match (results.await, plan.goal) {
@@ -158,6 +157,30 @@ impl JointSnapshots {
             Reply::Pinned(_, pins) => Ok(pins),
             reply => Err(Refusal::unexpected(reply)),
         }
+    }
+
+    /// Many at once, so that they fetch their pages together. Slow parts can then queue behind each other for
+    /// their tenant's few threads until they are refused, and those go again one at a time.
+    async fn run_parts(
+        &self,
+        plan: &Plan,
+        pins: &[Token],
+        cancel: &Cancel,
+    ) -> Result<Vec<Proven<Results>>, Refusal> {
+        let step = |index: usize| self.step(&plan.parts[index], pins[index], cancel);
+        let first_try = |index| async move {
+            match step(index).await {
+                Err(Refusal::Retry(Cause::Overloaded)) => Ok(None),
+                results => results.map(Some),
+            }
+        };
+        let tried: Vec<_> =
+            stream::iter(0..pins.len()).map(first_try).buffered(PARTS_AT_ONCE).try_collect().await?;
+        let mut parts = Vec::with_capacity(pins.len());
+        for (index, results) in tried.into_iter().enumerate() {
+            parts.push(if let Some(results) = results { results } else { step(index).await? });
+        }
+        Ok(parts)
     }
 
     async fn step(&self, part: &Arc<Part>, pin: Token, cancel: &Cancel) -> Result<Proven<Results>, Refusal> {

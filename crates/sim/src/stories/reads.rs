@@ -59,13 +59,15 @@ const READ_B: &str = "SELECT n FROM b.t FOR UPDATE";
 const WRITE_A: &str = "UPDATE a.t SET n = n - 1";
 const WRITE_B: &str = "UPDATE b.t SET n = n + 1";
 /// The requests of each style, and its round trips with confirmed and with leased reads.
-const STYLES: [(&[&str], [u32; 2]); 6] = [
+const STYLES: [(&[&str], [u32; 2]); 7] = [
     (&["TABLE a.t"], [1, 0]),
     (&["TABLE a.t; TABLE b.t"], [1, 0]),
     (&["BEGIN", READ_A, READ_A, "COMMIT"], [1, 0]),
     (&["BEGIN", READ_A, READ_B, READ_A, "COMMIT"], [2, 0]),
     (&["BEGIN", READ_A, WRITE_A, "COMMIT"], [2, 1]),
     (&["BEGIN", READ_A, READ_B, WRITE_A, WRITE_B, "COMMIT"], [4, 2]),
+    // A `setval` is a write that no COMMIT checks, so what it read has to be confirmed.
+    (&["BEGIN", READ_A, "SELECT setval('a.s', 1000 + n) FROM a.t", "ROLLBACK"], [2, 2]),
 ];
 
 /// Inside a transaction each statement is described first, as some drivers do.
@@ -73,7 +75,8 @@ pub async fn each_style_waits_as_often_as_it_must(cluster: &Cluster) -> Step {
     let count = async {
         let (mut client, mut wrong) = (cluster.log_in(cluster.dice.within(0..3)).await?, Vec::new());
         for name in ["a", "b"] {
-            client.query(&format!("CREATE DATABASE {name}; CREATE TABLE {name}.t AS SELECT 0 AS n")).await?;
+            let contents = format!("CREATE TABLE {name}.t AS SELECT 0 AS n; CREATE SEQUENCE {name}.s");
+            client.query(&format!("CREATE DATABASE {name}; {contents}")).await?;
         }
         for (mode, reads) in [Reads::Confirmed, Reads::Leased].into_iter().enumerate() {
             client.query(&format!("SET bucketbound.reads = {}", reads.name())).await?;
@@ -85,7 +88,7 @@ pub async fn each_style_waits_as_often_as_it_must(cluster: &Cluster) -> Step {
                 cluster.sleep(millis(20)).await;
                 let began = cluster.world.now();
                 for request in requests {
-                    if client.in_transaction() && *request != "COMMIT" {
+                    if client.in_transaction() && !["COMMIT", "ROLLBACK"].contains(request) {
                         client.describe(request).await?;
                     }
                     client.query(request).await?;
