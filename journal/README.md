@@ -32,6 +32,9 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [A verdict that its coordinator has in hand is not forced](forcing-storms.md)
 - [One decision log, in place of chained records](one-decision-log.md)
 - [Transactions that fight over a row take turns](turns.md)
+- [A joint snapshot asks the sequencer, and takes no lock](snapshots-without-locks.md)
+- [Leased reads, and a takeover that waits only for those who used them](leased-reads.md)
+- [A batch reserves its sequence values at once, and each statement has its own timeout](batches-and-timeouts.md)
 - [A transaction across databases that was refused for 60 s](cold-parts.md)
 
 ## Taking over
