@@ -47,3 +47,17 @@ PostgreSQL, serializable, on a log as slow and with 1,500 connections, committed
 
 The mix has 500 customers a merchant, so 0.4% of transactions are retried, and the p99 shows waits and not conflicts. With far fewer rows a retry would be in the p99.
 Retries rose from 322-373 to 429-442 in 100,000, probably because a first read now sees an older version.
+
+## The same rule for one shard
+
+The newest durable version can hold a prepare that is still waiting for its other shard. So a transaction's first read, and a leased read, ask the sequencer too. That costs
+a call whenever the shard has an undecided prepare, so a whole confirmed read does without: it waits for its confirmation anyway.
+
+**Simulated**, with a throwaway story of the same mix on 8 nodes whose work takes no time, two seeds:
+
+| p99 in ms | Read | Write | Payment |
+|---|---|---|---|
+| Newest durable version | 82 | 187-188 | 288-293 |
+| Cut before the first unlisted prepare | 77-78 | 183-184 | 286-287 |
+| Newest durable version, leased | 80 | 167-170 | 239 |
+| Cut, leased | 56-59 | 154 | 223-229 |
