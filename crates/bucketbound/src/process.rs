@@ -22,7 +22,7 @@ const BLOCKING_THREADS: usize = 32;
 #[group(skip)]
 #[command(next_help_heading = "Process")]
 pub struct Args {
-    /// Threads that serve requests [default: one per core]
+    /// The most threads that serve requests. Fewer are used while the load allows [default: one per core]
     #[arg(long, global = true, env = "BUCKETBOUND_THREADS")]
     threads: Option<NonZeroUsize>,
     /// What to log: a level, or a filter such as `info,protocol=debug`
@@ -50,15 +50,13 @@ impl Args {
         logging::start().context("cannot start the log")?;
         self.subscribe()?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        if let Some(threads) = self.threads {
-            builder.worker_threads(threads.get());
-        }
         // One log write wakes hundreds of tasks, and the overflow goes to the shared queue. By
         // default a busy thread looks there so rarely that those tasks become the slowest 1%.
         builder.global_queue_interval(3);
         builder.max_blocking_threads(BLOCKING_THREADS);
         builder.on_thread_start(heap::start_keeping_blocks).on_thread_stop(heap::stop_keeping_blocks);
-        let runtime = builder.enable_all().build().context("cannot start threads")?;
+        let threads = self.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+        let runtime = host::start_runtime(builder.enable_all(), threads).context("cannot start threads")?;
         // With a handler, a log or cache file that reaches the limit on size gives an error, and kills nobody.
         let _ = runtime.block_on(async { signal(SignalKind::from_raw(Signal::XFSZ.as_raw())) });
         // The usual soft limit of 1,024 is far below a busy node's connections.

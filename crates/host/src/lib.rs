@@ -11,13 +11,14 @@ mod real;
 mod time;
 pub mod units;
 mod usage;
+mod workers;
 
 use std::{sync::Arc, time::Duration};
 
 pub use fair::{Debts, TenantThreads, Thread};
 use futures::future::BoxFuture;
 pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind};
-pub use real::RealMachine;
+pub use real::{RealMachine, start_runtime};
 pub use time::Instant;
 use tokio::sync::{SetOnce, oneshot};
 pub use usage::Usage;

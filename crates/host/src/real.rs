@@ -1,17 +1,28 @@
 //! The operating system's clock and randomness, and tokio's threads.
 
 use std::{
-    sync::LazyLock,
+    sync::{Arc, LazyLock, OnceLock},
     time::{Duration, SystemTime},
 };
 
 use futures::future::BoxFuture;
+use tokio::runtime::{Builder, Runtime};
 
-use crate::{Instant, Machine};
+use crate::{Instant, Machine, workers::Workers};
+
+static WORKERS: OnceLock<Arc<Workers>> = OnceLock::new();
+
+/// Builds the process's one runtime for serving requests. Of its `threads`, only as many are used as the load
+/// needs. End it with `shutdown_background`, because dropping it would wait for the others.
+pub fn start_runtime(builder: &mut Builder, threads: usize) -> std::io::Result<Runtime> {
+    let (runtime, workers) = Workers::start(builder, threads)?;
+    assert!(WORKERS.set(workers).is_ok(), "a process has one runtime that serves requests");
+    Ok(runtime)
+}
 
 /// Used only for its pool of blocking threads. [`TenantThreads`](crate::TenantThreads) bounds how many are busy.
-static FOR_TENANTS: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
+static FOR_TENANTS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_current_thread();
     builder.thread_name("tenant").on_thread_start(lower_priority);
     builder.build().expect("a runtime without timers or sockets asks nothing of the system")
 });
@@ -83,8 +94,6 @@ impl Machine for RealMachine {
     }
 
     fn busy_time(&self) -> Duration {
-        let metrics = self.runtime.metrics();
-        let busy = (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker));
-        busy.sum::<Duration>() / metrics.num_workers() as u32
+        WORKERS.get().map_or(Duration::ZERO, |workers| workers.busy_time())
     }
 }
