@@ -197,10 +197,8 @@ impl<'a> Link<'a> {
             let sent = if replies.later.is_empty() { 0 } else { Box::pin(self.send_rows(replies)).await? };
             self.stream.write_all(&replies.bytes[sent..]).await?;
             self.stream.flush().await?;
-            replies.bytes.clear();
-            if replies.bytes.capacity() > KEPT_BYTES {
-                *replies = Replies::default();
-            }
+            // A buffer that was kept would have left the processor's cache by the next request.
+            *replies = Replies::default();
         }
         Ok(())
     }

@@ -50,7 +50,7 @@ impl<B: Backend> Session<'_, B> {
         if !scanned.is_empty() {
             fail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
-        self.reuse(scanned);
+        drop(scanned);
         if let Some(statement) = &statement {
             self.check_not_failed(statement.as_ref().ok())?;
         }

@@ -43,12 +43,8 @@ thread_local! {
 /// Statements, and how many bytes they take.
 type Measured = (Vec<Result<Scanned>>, usize);
 
-fn scan_and_measure(
-    scanner: &mut Scanner,
-    text: &str,
-    declared: usize,
-    mut scanned: Vec<Result<Scanned>>,
-) -> Result<Measured> {
+fn scan_and_measure(scanner: &mut Scanner, text: &str, declared: usize) -> Result<Measured> {
+    let mut scanned = Vec::new();
     let (outcome, bytes) = account::measure(|| scanner.scan(text, declared, &mut scanned));
     outcome.map(|()| (scanned, bytes))
 }
@@ -246,9 +242,8 @@ impl<B: Backend> Session<'_, B> {
         if text.len() >= LONG_TEXT_BYTES {
             return None;
         }
-        let scanned = std::mem::take(&mut self.scanned);
         let briefly = RunOptions { budget: Some(BRIEF_SCAN_STEPS), ..RunOptions::new(ALWAYS_THERE) };
-        let scan = || SCANNER.with_borrow_mut(|scanner| scan_and_measure(scanner, text, declared, scanned));
+        let scan = || SCANNER.with_borrow_mut(|scanner| scan_and_measure(scanner, text, declared));
         self.front.engine.on_account(&briefly, scan).ok()
     }
 
@@ -263,7 +258,7 @@ impl<B: Backend> Session<'_, B> {
         let text = text.to_owned();
         let scan = move |engine: &Engine, options: &RunOptions| {
             engine.on_account(options, || {
-                scan_and_measure(&mut Scanner::default(), &text, declared, Vec::new())
+                scan_and_measure(&mut Scanner::default(), &text, declared)
             })
         };
         self.at_length(scan).await?
@@ -288,12 +283,5 @@ impl<B: Backend> Session<'_, B> {
             }
         }
         self.at_length(check).await?
-    }
-
-    /// Takes back the emptied vector that [`Session::scan`] returned.
-    pub(super) fn reuse(&mut self, scanned: Vec<Result<Scanned>>) {
-        if scanned.capacity() <= 16 {
-            self.scanned = scanned;
-        }
     }
 }

@@ -6,10 +6,12 @@
 use values::Result;
 
 use super::Session;
-use crate::{Backend, room::Room, tally::Weight};
+use crate::{Backend, room::Room, tally::{Tally, Weight}};
 
 pub struct Memory {
     room: Room,
+    /// What the session's settings, savepoints and prepared statements hold.
+    tally: Tally,
     /// The statements that the current message was scanned into, beyond their text and literals.
     pub scanned_bytes: usize,
     /// What the session held when it last waited for its client.
@@ -20,8 +22,8 @@ pub struct Memory {
 }
 
 impl Memory {
-    pub fn new(room: Room, counts_prepared: bool) -> Self {
-        Self { room, scanned_bytes: 0, resting_bytes: 0, counts_prepared }
+    pub fn new(room: Room, tally: Tally, counts_prepared: bool) -> Self {
+        Self { room, tally, scanned_bytes: 0, resting_bytes: 0, counts_prepared }
     }
 }
 
@@ -32,11 +34,11 @@ impl<B: Backend> Session<'_, B> {
             + self.pending.size_in_bytes()
             + self.portals.uncounted_bytes()
             + self.copying.as_ref().map_or(0, |copy| copy.size_in_bytes())
-            + self.initial.tally().bytes()
+            + self.memory.tally.bytes()
     }
 
     pub(super) fn weigh_prepared(&self, bytes: usize) -> Option<Weight> {
-        self.memory.counts_prepared.then(|| self.initial.tally().weigh(bytes))
+        self.memory.counts_prepared.then(|| self.memory.tally.weigh(bytes))
     }
 
     /// For all that it holds, and so much more.

@@ -133,15 +133,13 @@ struct Session<'a, B: Backend> {
     spent: u32,
     /// When that was, if this is a merchant's session. Its turns are timed as well as counted.
     turn_began: Option<Instant>,
-    /// Empty, and kept only for its memory.
-    scanned: Vec<Result<Scanned>>,
 }
 
 pub async fn serve<'a, B: Backend>(front: &'a Front, mut link: Link<'_>, client: Client<'a>, backend: B) {
     let tenant = client.access.tenant();
     let room = || Room::new(&front.host, &front.transit, tenant.as_deref().unwrap_or(&client.database));
     link.room = Some(room());
-    let memory = Memory::new(room(), tenant.is_some());
+    let memory = Memory::new(room(), client.settings.tally().clone(), tenant.is_some());
     let mut session = Session::new(front, client, backend, memory);
     let Err(why) = session.converse(&mut link).await;
     session.block = Block::default();
@@ -181,7 +179,6 @@ impl<'a, B: Backend> Session<'a, B> {
             memory,
             spent: 0,
             turn_began: None,
-            scanned: Vec::new(),
         }
     }
 
@@ -331,7 +328,7 @@ impl<'a, B: Backend> Session<'a, B> {
 
     async fn query(&mut self, text: &str) -> Result<()> {
         self.statements.remove("");
-        let (mut scanned, _) = self.scan(text, 0).await.inspect_err(|_| self.look_for_begin(text))?;
+        let (scanned, _) = self.scan(text, 0).await.inspect_err(|_| self.look_for_begin(text))?;
         let is_control = scanned.iter().all(|it| matches!(it, Ok(Scanned::Control(_))));
         self.show_running(
             if scanned.iter().all(activity::may_be_shown) { text } else { activity::HIDDEN },
@@ -359,7 +356,7 @@ impl<'a, B: Backend> Session<'a, B> {
         };
         self.opens_block = has(|it| matches!(it, Control::Begin { .. }))
             && !has(|it| matches!(it, Control::Commit { .. } | Control::Rollback { .. }));
-        let mut statements = scanned.drain(..);
+        let mut statements = scanned.into_iter();
         while let Some(statement) = statements.next() {
             self.spend_on(statement.as_ref().ok(), 1).await?;
             self.begin_statement(statement.as_ref().ok(), is_implicit)?;
@@ -378,7 +375,6 @@ impl<'a, B: Backend> Session<'a, B> {
             }
         }
         drop(statements);
-        self.reuse(scanned);
         if self.copying.is_some() { Ok(()) } else { self.finish_request().await }
     }
 

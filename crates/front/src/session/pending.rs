@@ -180,7 +180,6 @@ impl<B: Backend> Session<'_, B> {
             );
         }
         if pending.is_empty() {
-            pending.batch.statements.reserve(8);
             self.statements.note_changes();
         }
         if routed.statement.may_write() {
@@ -200,9 +199,9 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn fill_gaps(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
         let Some(first) = self.pending.gaps.first().map(|gap| gap.at) else { return Ok(outcome.error) };
         let ran_ahead = self.replies.split_off(first);
-        let (mut gaps, mut answers) = (std::mem::take(&mut self.pending.gaps), outcome.answers.into_iter());
+        let (gaps, mut answers) = (std::mem::take(&mut self.pending.gaps), outcome.answers.into_iter());
         let mut copied = 0;
-        for gap in gaps.drain(..) {
+        for gap in gaps {
             self.replies.extend_from(&ran_ahead, copied..gap.at - first);
             copied = gap.at - first;
             let Some(answer) = answers.next() else {
@@ -223,9 +222,6 @@ impl<B: Backend> Session<'_, B> {
         }
         self.replies.extend_from(&ran_ahead, copied..ran_ahead.bytes.len());
         self.statements.stop_noting_changes();
-        if gaps.capacity() <= 16 {
-            self.pending.gaps = gaps;
-        }
         Ok(outcome.error)
     }
 

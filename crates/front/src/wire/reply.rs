@@ -9,6 +9,9 @@ use values::{SqlError, Type};
 use super::Frame;
 use crate::UNCOUNTED_BYTES;
 
+/// Holds the replies to a usual transaction.
+const USUAL_BYTES: usize = 512;
+
 #[derive(Clone, Copy)]
 pub enum Severity {
     Warning,
@@ -85,8 +88,15 @@ impl Replies {
         self.put_off(self.bytes.len(), answer, Arc::new(write));
     }
 
+    fn put(&mut self, bytes: &[u8]) {
+        if self.bytes.capacity() == 0 {
+            self.bytes.reserve(USUAL_BYTES);
+        }
+        self.bytes.extend_from_slice(bytes);
+    }
+
     fn message(&mut self, tag: u8, write: impl FnOnce(&mut Vec<u8>)) {
-        self.bytes.extend_from_slice(&[tag, 0, 0, 0, 0]);
+        self.put(&[tag, 0, 0, 0, 0]);
         let start = self.bytes.len() - 4;
         write(&mut self.bytes);
         let length = (self.bytes.len() - start) as u32;
@@ -94,7 +104,7 @@ impl Replies {
     }
 
     fn empty(&mut self, tag: u8) {
-        self.bytes.extend_from_slice(&[tag, 0, 0, 0, 4]);
+        self.put(&[tag, 0, 0, 0, 4]);
     }
 
     pub fn parse_complete(&mut self) {
@@ -118,7 +128,7 @@ impl Replies {
     }
 
     pub fn ready(&mut self, status: u8) {
-        self.bytes.extend_from_slice(&[b'Z', 0, 0, 0, 5, status]);
+        self.put(&[b'Z', 0, 0, 0, 5, status]);
     }
 
     pub fn command_complete(&mut self, tag: impl Display) {
