@@ -23,6 +23,9 @@ type Reason = (&'static str, Option<IncarnationId>);
 pub struct Metrics {
     pub outcomes: Labelled<Counter>,
     pub latencies: Labelled<Histogram>,
+    /// The members of those two families, since every transaction would otherwise lock and search them.
+    by_outcome: [Counter; 4],
+    by_kind: [Histogram; 3],
     pub refused_writes: Counter,
     pub fences: Labelled<Counter>,
     pub takeovers: Labelled<Counter>,
@@ -34,46 +37,48 @@ pub struct Metrics {
 
 impl Default for Metrics {
     fn default() -> Self {
-        let (outcomes, fences, takeovers, forced_decisions, overdue_requests) = Default::default();
+        let outcomes = Labelled::<Counter>::default();
+        let latencies = Labelled::<Histogram>::new_with_constructor(|| Histogram::new(LATENCIES));
+        // These series start at zero, or an alarm on their rate would miss the first event.
+        let by_outcome = ["success", "error", "retry", "unknown"]
+            .map(|it| outcomes.get_or_create_owned(&[("outcome", it)]));
+        let by_kind =
+            ["read", "write", "cross_database"].map(|it| latencies.get_or_create_owned(&[("kind", it)]));
+        let (fences, takeovers, forced_decisions, overdue_requests) = Default::default();
         let (refused_writes, unlogged) = Default::default();
-        let latencies = Labelled::new_with_constructor(|| Histogram::new(LATENCIES));
-        let metrics = Self {
+        Self {
             outcomes,
             latencies,
+            by_outcome,
+            by_kind,
             refused_writes,
             fences,
             takeovers,
             forced_decisions,
             overdue_requests,
             unlogged,
-        };
-        // These series start at zero, or an alarm on their rate would miss the first event.
-        for outcome in ["success", "error", "retry", "unknown"] {
-            drop(metrics.outcomes.get_or_create(&[("outcome", outcome)]));
         }
-        for kind in ["read", "write", "cross_database"] {
-            drop(metrics.latencies.get_or_create(&[("kind", kind)]));
-        }
-        metrics
     }
 }
 
 impl Metrics {
     pub fn time(&self, plan: &Plan, result: &Result<Results, Refusal>, took: Duration) {
+        let ([success, error, retry, unknown], [read, write, cross_database]) =
+            (&self.by_outcome, &self.by_kind);
         let outcome = match result {
-            Ok(Results { error: None, .. }) => "success",
-            Ok(_) | Err(Refusal::Failed(_) | Refusal::NoSuchShard(_) | Refusal::Canceled) => "error",
-            Err(Refusal::Unknown(_)) => "unknown",
-            Err(_) => "retry",
+            Ok(Results { error: None, .. }) => success,
+            Ok(_) | Err(Refusal::Failed(_) | Refusal::NoSuchShard(_) | Refusal::Canceled) => error,
+            Err(Refusal::Unknown(_)) => unknown,
+            Err(_) => retry,
         };
         let kind = match &plan.parts[..] {
             [] => return,
-            [only] if only.may_write() => "write",
-            [_] => "read",
-            _ => "cross_database",
+            [only] if only.may_write() => write,
+            [_] => read,
+            _ => cross_database,
         };
-        self.outcomes.get_or_create(&[("outcome", outcome)]).inc();
-        self.latencies.get_or_create(&[("kind", kind)]).observe(took.as_secs_f64());
+        outcome.inc();
+        kind.observe(took.as_secs_f64());
     }
 
     pub fn took_over(&self, shard: &ShardId, cause: &'static str, from: Option<IncarnationId>) {

@@ -257,9 +257,7 @@ impl<B: Backend> Session<'_, B> {
         self.make_room(text.len().max(expected_bytes)).await?;
         let text = text.to_owned();
         let scan = move |engine: &Engine, options: &RunOptions| {
-            engine.on_account(options, || {
-                scan_and_measure(&mut Scanner::default(), &text, declared)
-            })
+            engine.on_account(options, || scan_and_measure(&mut Scanner::default(), &text, declared))
         };
         self.at_length(scan).await?
     }

@@ -6,7 +6,11 @@
 use values::Result;
 
 use super::Session;
-use crate::{Backend, room::Room, tally::{Tally, Weight}};
+use crate::{
+    Backend,
+    room::Room,
+    tally::{Tally, Weight},
+};
 
 pub struct Memory {
     room: Room,
