@@ -4,7 +4,7 @@
 //! came from is settled and confirmed. Errors and "0 rows" wait just as rows do, because a retried payment that
 //! hits a duplicate key concludes that it has been paid.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use front::{Cancel, Reads};
 use host::Host;
@@ -81,7 +81,8 @@ impl LocalTransactions {
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         let (ticket, appended, results) = if part.may_write() {
-            self.health.unless_canceled(cancel, self.write(shard, &part, goal)).await?
+            // Passed by value, this future would be stored twice in ours, which is copied for every transaction.
+            self.health.unless_canceled(cancel, pin!(self.write(shard, &part, goal))).await?
         } else {
             let tip = match part.terms.reads {
                 // Asking the sequencer would save it little, since it has to wait for its confirmation anyway.
@@ -90,7 +91,7 @@ impl LocalTransactions {
             };
             // Asked for now, the confirmation travels while we fetch any pages that are missing.
             let (ticket, mut effort) = (self.prover.ticket(&tip, part.terms.reads), Effort::default());
-            let run = self.runner.run_unlocked(shard, &tip.state, &part, goal, &mut effort);
+            let run = pin!(self.runner.run_unlocked(shard, &tip.state, &part, goal, &mut effort));
             let ran = self.health.unless_canceled(cancel, run).await?;
             (ticket, false, ran.results)
         };
