@@ -3,7 +3,6 @@
 //! The `lab` feature, which is on by default, adds the commands that try a cluster out. Without it the
 //! binary has only `node`, `status`, `verify` and `export`, and no fault can be injected into it.
 
-mod allocator;
 #[cfg(feature = "lab")]
 mod bench;
 #[cfg(feature = "lab")]
@@ -87,7 +86,7 @@ impl Command {
             Self::Scale(args) => lab::scale::run(args).await,
             #[cfg(feature = "lab")]
             Self::Bucket(args) => {
-                allocator::tune_for_bucket();
+                process::tune_allocator(process::Prefer::Speed);
                 lab::bucket::run(args).await
             }
             #[cfg(feature = "lab")]

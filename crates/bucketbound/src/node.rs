@@ -12,8 +12,14 @@ use host::{Host, Tcp, units};
 use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Tuning};
 use tokio::net::TcpListener;
 
-use crate::{allocator, http, location::Location, process::stop_signal};
+use crate::{
+    http,
+    location::Location,
+    process::{Prefer, stop_signal, tune_allocator},
+};
 
+/// With this much, what the allocator leaves idle fits in the quarter that we allow it.
+const AMPLE_MEMORY: u64 = 4 << 30;
 /// For logins, monitors, peers and the bucket together.
 const OTHER_FILES: usize = 3072;
 
@@ -76,7 +82,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    allocator::tune_for_node(args.memory);
+    if args.memory < AMPLE_MEMORY {
+        tune_allocator(Prefer::Memory);
+    }
     let mut stop = std::pin::pin!(stop_signal()?);
     let monitored = http::Slot::default();
     if let Some(address) = &args.http_listen {
