@@ -5,10 +5,11 @@ use std::{
     num::NonZeroUsize,
     os::unix::process::CommandExt,
     process::Command,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use anyhow::Context;
-use pages::heap;
+use pages::heap::{self, Keep};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -54,8 +55,13 @@ impl Args {
         // default a busy thread looks there so rarely that those tasks become the slowest 1%.
         builder.global_queue_interval(3);
         builder.max_blocking_threads(BLOCKING_THREADS);
-        builder.on_thread_start(heap::start_keeping_blocks).on_thread_stop(heap::stop_keeping_blocks);
         let threads = self.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+        // The workers start first. The threads after them are for blocking work, and there may be many.
+        let started = AtomicUsize::new(0);
+        let keep = move || if started.fetch_add(1, Relaxed) < threads { Keep::Much } else { Keep::Little };
+        builder
+            .on_thread_start(move || heap::start_keeping_blocks(keep()))
+            .on_thread_stop(heap::stop_keeping_blocks);
         let runtime = host::start_runtime(builder.enable_all(), threads).context("cannot start threads")?;
         // With a handler, a log or cache file that reaches the limit on size gives an error, and kills nobody.
         let _ = runtime.block_on(async { signal(SignalKind::from_raw(Signal::XFSZ.as_raw())) });

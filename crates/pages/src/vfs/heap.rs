@@ -18,7 +18,7 @@ use mimalloc::MiMalloc;
 use rusqlite::ffi;
 
 use super::recent::{self, Class};
-pub use super::recent::{start_keeping_blocks, stop_keeping_blocks};
+pub use super::recent::{Keep, start_keeping_blocks, stop_keeping_blocks};
 
 struct Measured;
 

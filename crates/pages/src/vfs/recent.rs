@@ -4,16 +4,38 @@
 //! makes some 140 allocations, most of which live for a microsecond, and so nearly each was a miss in
 //! the processor's cache. A block that was freed a moment ago is still there.
 //!
+//! Transactions end in crowds, when a log write returns, and begin one by one. So a worker keeps enough
+//! blocks to carry over from one crowd to the next.
+//!
 //! Small blocks are always allocated at the full size of their class, so that any block of a class can
-//! stand in for any other, whichever thread made it. A thread keeps about 250 KiB at most.
+//! stand in for any other, whichever thread made it.
 
 use std::{alloc::Layout, cell::Cell, ptr};
 
 /// A page of a database, with what is kept beside it.
 const LARGEST_BYTES: usize = 5 << 10;
 const CLASSES: usize = Class::of_size(LARGEST_BYTES).index + 1;
-const MOST_BLOCKS: usize = 15;
-const MOST_BYTES_OF_A_CLASS: usize = 16 << 10;
+const MOST_BLOCKS: usize = 511;
+/// How much of the next block is fetched into the cache, while the caller fills the one that it was given.
+const PREFETCHED_BYTES: usize = 512;
+
+/// How much a thread keeps.
+#[derive(Clone, Copy)]
+pub enum Keep {
+    /// About 250 KiB at most.
+    Little,
+    /// About 5 MiB at most.
+    Much,
+}
+
+impl Keep {
+    fn blocks_of(self, class: Class) -> usize {
+        match self {
+            Self::Little => ((16 << 10) / class.bytes).min(15),
+            Self::Much => ((256 << 10) / class.bytes).min(MOST_BLOCKS),
+        }
+    }
+}
 
 /// As in mimalloc, sizes go up by 16 bytes at first and then by four steps to each doubling, so
 /// rounding up wastes nothing that it would not.
@@ -65,9 +87,22 @@ thread_local! {
 pub fn take(class: Class) -> Option<*mut u8> {
     STACKS.with(|stacks| {
         let stack = &stacks[class.index];
-        stack.length.set(stack.length.get().checked_sub(1)?);
-        Some(stack.blocks[stack.length.get() as usize].get())
+        let top = stack.length.get().checked_sub(1)?;
+        stack.length.set(top);
+        prefetch(stack.blocks[top.saturating_sub(1) as usize].get(), class.bytes.min(PREFETCHED_BYTES));
+        Some(stack.blocks[top as usize].get())
     })
+}
+
+#[inline]
+fn prefetch(block: *const u8, bytes: usize) {
+    for _line in (0..bytes).step_by(64).map(|offset| block.wrapping_add(offset)) {
+        // SAFETY: a prefetch reads nothing that the program can see, and never faults.
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            std::arch::x86_64::_mm_prefetch(_line.cast(), std::arch::x86_64::_MM_HINT_T0);
+        }
+    }
 }
 
 /// Whether there was room for it.
@@ -85,9 +120,9 @@ pub fn keep(class: Class, block: *mut u8) -> bool {
 }
 
 /// Makes this thread keep blocks. It must call [`stop_keeping_blocks`] before it ends, or they are lost.
-pub fn start_keeping_blocks() {
+pub fn start_keeping_blocks(keep: Keep) {
     for class in classes() {
-        let capacity = MOST_BLOCKS.min(MOST_BYTES_OF_A_CLASS / class.bytes);
+        let capacity = keep.blocks_of(class);
         STACKS.with(|stacks| stacks[class.index].capacity.set(capacity as u32));
     }
 }
@@ -130,7 +165,7 @@ mod tests {
 
     #[test]
     fn a_block_that_was_resized_or_zeroed_can_stand_in_for_the_largest_of_its_class() {
-        start_keeping_blocks();
+        start_keeping_blocks(Keep::Much);
         for bytes in 1..=LARGEST_BYTES {
             let (mut grown, mut shrunk) = (black_box(vec![1u8]), black_box(vec![1u8; 2 * LARGEST_BYTES]));
             grown.reserve_exact(bytes - 1);
