@@ -325,3 +325,17 @@ async fn a_stall_does_not_teach_a_long_wait_for_a_lost_transfer() {
     let took = timed(&host, bucket.put("key", vec![0; 6 * MEGABYTE].into())).await;
     assert!(took < 6 * SECOND, "{took:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn work_that_can_wait_leaves_a_throttled_bucket_to_the_log() {
+    // This is one node's share, if eight have 150 requests a second between them.
+    let (host, bucket, link) = finite(Link { requests_a_second: Some(19), ..Link::default() });
+    let _chores = [Class::Bulk, Class::Background].map(|class| flood(bucket.for_class(class), 50, "key", 1));
+    let (log, mut slow) = (bucket.for_class(Class::Commit), 0);
+    for _ in 0..200 {
+        slow += usize::from(timed(&host, log.put("key", Bytes::new())).await > 4 * LATENCY);
+        host.sleep(log.batch_gap()).await;
+    }
+    let Link { requests, refused, .. } = *link.lock();
+    assert!(slow <= 10 && refused < requests / 4, "{slow} were slow, and {refused} of {requests} refused");
+}

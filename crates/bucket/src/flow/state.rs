@@ -159,6 +159,13 @@ impl State {
         !self.never_hedges && *path == Path::Usual && has_room && is_cheap
     }
 
+    /// How long a request keeps its slot idle after each attempt. One slot sends twenty requests a second, which
+    /// can be a node's whole share of a bucket that throttles. So work that can wait uses only part of a slot.
+    pub fn pause(&self, flight: &Flight) -> Duration {
+        let excess = (self.refused[flight.path as usize] / MOST_REFUSED - 0.5).clamp(0.0, 1.0);
+        if flight.request.class >= Class::Bulk { SLOWEST.mul_f64(excess) } else { Duration::ZERO }
+    }
+
     /// How long a stream of batches should leave between two of them.
     pub fn batch_gap(&self, now: Instant) -> Duration {
         let requests = &self.admission.windows[Path::Usual as usize].requests;
