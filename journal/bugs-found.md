@@ -211,6 +211,7 @@ None of these lost or changed an answer. The stories are in `sim/src/stories/sta
 | A full window gave every turn to the most urgent class, and the others had only their reserves | The scheduler had no tests of its own | Classes keep their places while none can go. `bucket/tests/scheduler.rs` |
 | A successor never looked for the uploads of a database that fits in its manifest. Those of a rewound transaction stayed until a later write | No story counted what was left in the bucket | Replaying a staged entry starts a sweep, and a snapshot of a quiet shard retires every later upload |
 | A role with only SELECT on a database could hold its lock, by reading it slowly in a transaction that wrote elsewhere | The tests of slow readers only read | Such a part [gives way](sharing-a-node.md#locks) to anyone who waits |
+| After one 3 s stall, a lost transfer of 6 MB was waited for 145-210 s, and an outage of seconds under large writers cost a minute | No story followed a stall with a loss | [No measurement lengthens a wait past 5 s](two-windows.md). The stories are in `gray.rs` |
 | A write that was canceled while it waited for the bucket still counted against its database's turn | The queue's test never left it early | A waiter refunds its bytes when it is dropped |
 
 ## Where a cancellation lands

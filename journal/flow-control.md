@@ -1,5 +1,7 @@
 # One scheduler for the bucket, and writers who wait for it
 
+The limits and the rules for repeats have since been [replaced](two-windows.md).
+
 ## The problem
 
 We were fast only while the bucket was infinite. Behind a link of 20 MB/s, a load of 150 MB filled the link, stored 1.3 MB/s, and sent 27 bytes for

@@ -196,7 +196,7 @@ impl Bucket {
     }
 
     pub fn flow(&self) -> Report {
-        self.scheduler.state().report()
+        self.scheduler.state().report(self.host.now())
     }
 
     /// For telling a person why there is no answer.

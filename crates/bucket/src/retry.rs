@@ -107,20 +107,15 @@ impl Bucket {
                     continue;
                 }
             };
-            let pause = self.scheduler.state().pause(flight);
             match reply {
                 Ok(answer) => {
                     self.scheduler.state().answered(flight, &answer.resize(request), sent, self.host.now());
-                    drop(awaited);
-                    if !pause.is_zero() {
-                        self.host.sleep(pause).await;
-                    }
                     return (answer, attempts);
                 }
                 Err(fault) => {
                     flight.retry_at =
-                        Some(self.host.now() + self.host.jitter(pause + flow::backoff(flight.failures)));
-                    self.scheduler.state().failed(flight, &fault);
+                        Some(self.host.now() + self.host.jitter(flow::backoff(flight.failures)));
+                    self.scheduler.state().failed(flight, &fault, self.host.now());
                     self.note_fault(key, fault);
                     awaited.iter().for_each(Awaited::note_failure);
                 }

@@ -1,6 +1,7 @@
 //! The requests that wait to be sent, and which of them goes next.
 //!
-//! Classes share the connections by weight, so an urgent request passes a backlog and the backlog does not starve.
+//! Classes take turns by weight (stride scheduling): sending a request moves its class's clock on by the class's
+//! stride, and the earliest clock goes first. So an urgent request passes a backlog, and the backlog does not starve.
 //!
 //! A bucket is many servers, each with some of the key prefixes, and one of them can be slow by itself. Its
 //! requests would soon hold every slot. So a prefix that has had a straggler is moved to a second [`Path`],
@@ -49,6 +50,7 @@ type Place = (u64, u64);
 pub struct Admission {
     lanes: BTreeMap<Lane, BTreeMap<Place, Waiter>>,
     arrivals: u64,
+    clocks: [u64; Class::ALL.len()],
     /// By path.
     pub windows: [Windows; 2],
     /// How many slots the requests from each lane hold.
@@ -86,8 +88,7 @@ impl Admission {
         loop {
             let open = self.lanes.iter().filter(|(lane, _)| self.blocking(lane).is_none());
             let turns = open.filter_map(|(lane @ (class, ..), waiters)| {
-                let share = (self.classes[*class as usize].in_flight + 1) * class.stride();
-                Some((share, *waiters.first_key_value()?.0, *lane))
+                Some((self.turn(*class), *waiters.first_key_value()?.0, *lane))
             });
             let (place, lane) =
                 untried.take().or_else(|| turns.min().map(|(_, place, lane)| (place, lane)))?;
@@ -97,9 +98,20 @@ impl Admission {
                 self.insert(place, waiter);
             } else if !waiter.granted.is_closed() {
                 self.slow_prefixes.entry(waiter.request.prefix).and_modify(|tried_at| *tried_at = now);
+                self.clocks[lane.0 as usize] = self.turn(lane.0);
                 return Some((waiter, lane.2));
             }
         }
+    }
+
+    /// A class that has been idle has saved up no more than the longest stride.
+    fn turn(&self, class: Class) -> u64 {
+        let earliest = self.clocks.iter().max().unwrap_or(&0).saturating_sub(Class::Background.stride());
+        self.clocks[class as usize].max(earliest) + class.stride()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lanes.is_empty()
     }
 
     /// Drops the waiters whose callers have gone, and moves those whose prefixes have changed paths.

@@ -5,7 +5,8 @@
 //! would outlive its cause. So everything here serves one rule: **a slower bucket makes a node send less.**
 //!
 //! - A request [waits](admission) until there is room in two [windows](window), one of requests and one of
-//!   bytes. Both start small, widen with prompt answers and narrow with late ones.
+//!   bytes. Both start small, widen with prompt answers and narrow with late ones. After 503s there is a
+//!   [rate] limit too.
 //! - A request is [repeated](repeats) only if others are being answered, and mostly out of one budget.
 //! - [Measurements](timing) may shorten a wait, but never lengthen it past [`LONGEST_WAIT`].
 //! - The windows also slow the sources of load: logs write less often, and writers wait before they run.
@@ -13,6 +14,7 @@
 //! Nothing here can change what is true. It only decides when a request is sent.
 
 mod admission;
+mod rate;
 mod repeats;
 mod report;
 mod request;
@@ -20,7 +22,7 @@ mod state;
 mod timing;
 mod window;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use admission::Waiter;
 use host::Host;
@@ -82,12 +84,23 @@ impl Scheduler {
         let (now, mut state) = (self.host.now(), self.state.lock());
         let result = change(&mut state);
         let admitted: Vec<_> = std::iter::from_fn(|| state.admit(now)).collect();
+        let alarm = state.set_alarm(now);
         drop(state);
 
+        alarm.into_iter().for_each(|wait| self.wake_after(wait));
         for (waiter, flight) in admitted {
             let slot = flight.map(|flight| Slot { scheduler: self.clone(), flight });
             drop(waiter.granted.send((Connection(self.clone(), waiter.request.class), slot)));
         }
         result
+    }
+
+    /// Answers make room in the windows, but only time passing frees the rate limit.
+    fn wake_after(self: &Arc<Self>, wait: Duration) {
+        let scheduler = self.clone();
+        self.host.spawn(async move {
+            scheduler.host.sleep(wait.max(Duration::from_millis(1))).await;
+            scheduler.change(|state| state.has_alarm = false);
+        });
     }
 }

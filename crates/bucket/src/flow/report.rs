@@ -17,7 +17,9 @@ pub struct Allowance {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Limit {
-    /// Small requests are queueing at the bucket, failing, or getting 503.
+    /// The bucket says 503.
+    RequestRate,
+    /// Small requests are queueing at the bucket, or failing.
     RequestsInFlight,
     /// Downloads are crowding each other.
     DownloadBytes,
@@ -29,7 +31,7 @@ pub enum Limit {
 
 impl Limit {
     pub fn name(self) -> &'static str {
-        ["requests_in_flight", "download_bytes", "upload_bytes", "connections"][self as usize]
+        ["request_rate", "requests_in_flight", "download_bytes", "upload_bytes", "connections"][self as usize]
     }
 }
 
@@ -48,7 +50,7 @@ pub struct ClassReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub classes: Vec<(Class, ClassReport)>,
-    /// Each limit's present value.
+    /// Each limit's present value. The rate has none while the bucket refuses nothing.
     pub limits: Vec<(Limit, Option<usize>)>,
     /// What the most urgent of the waiting requests is waiting for.
     pub binding: Option<Limit>,

@@ -40,8 +40,8 @@ impl Class {
         ["heartbeat", "commit", "recovery", "read", "takeover", "bulk", "background"][self as usize]
     }
 
-    /// While several classes are waiting, each gets connections in inverse proportion to this.
-    pub(super) fn stride(self) -> usize {
+    /// While several classes are waiting, each gets turns in inverse proportion to this.
+    pub(super) fn stride(self) -> u64 {
         [1, 4, 8, 16, 32, 64, 256][self as usize]
     }
 

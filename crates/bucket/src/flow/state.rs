@@ -8,6 +8,7 @@ use host::Instant;
 use super::{
     Allowance, Class, ClassReport, Flight, LONGEST_WAIT, Limit, Report, Request, Verb,
     admission::{Admission, Path, Waiter, Windows},
+    rate::Rate,
     repeats::Repeats,
     request::Direction,
     timing::{SLOWEST, Timing},
@@ -16,8 +17,6 @@ use crate::{Counts, Fault};
 
 /// A log, or a decision log, takes at most one in this many of the requests that we may send.
 const BATCH_SHARE: u32 = 8;
-/// The window of requests all but stops widening when this share of them gets 503.
-const MOST_REFUSED: f64 = 0.125;
 /// A request that lists or deletes more keys than this says little about latency.
 const FEW_KEYS: usize = 128;
 
@@ -26,8 +25,8 @@ pub struct State {
     pub admission: Admission,
     pub timing: Timing,
     repeats: Repeats,
-    /// The share of recent requests that got 503, by path.
-    refused: [f64; 2],
+    rate: Rate,
+    pub(super) has_alarm: bool,
     /// When the first request was sent after the last was answered, by direction.
     awaited_since: [Option<Instant>; 2],
     pub never_hedges: bool,
@@ -37,7 +36,8 @@ pub struct State {
 impl State {
     /// Takes the next waiter that may go, and counts it as sent.
     pub(super) fn admit(&mut self, now: Instant) -> Option<(Waiter, Option<Flight>)> {
-        let (waiter, path) = self.admission.pop(now)?;
+        let (waiter, path) = self.rate.wait_until(now).is_none().then(|| self.admission.pop(now))??;
+        self.rate.send(now);
         let (request, Counts { get, list, put, delete, .. }) = (waiter.request, &mut self.counts);
         *match request.verb {
             Verb::Get => get,
@@ -68,6 +68,13 @@ impl State {
         Some((waiter, flight))
     }
 
+    /// How long to wait before looking at the queue again, if the rate limit holds it and no alarm is set.
+    pub(super) fn set_alarm(&mut self, now: Instant) -> Option<Duration> {
+        let due = self.rate.wait_until(now).filter(|_| !self.has_alarm && !self.admission.is_empty())?;
+        self.has_alarm = true;
+        Some(due - now)
+    }
+
     pub(super) fn release(&mut self, flight: &mut Flight, now: Instant) {
         self.stop_timing(flight, now);
         self.admission.hold(&flight.request, flight.path, -1);
@@ -86,6 +93,7 @@ impl State {
         let is_prompt = took <= self.timing.allowed_for(request.bytes);
         self.repeats.note_answer(request, sent, is_prompt, now);
         self.awaited_since[kind.direction as usize] = None;
+        self.rate.note(false, now);
         if is_prompt {
             self.admission.slow_prefixes.remove(&request.prefix);
         }
@@ -104,25 +112,23 @@ impl State {
         let kind = request.kind();
         let (Windows { requests, bytes }, timing) = (&mut self.admission.windows[path], &self.timing);
         bytes[kind.direction as usize].adapt(request.bytes as f64, took, timing.allowed_for(request.bytes));
-        // A small window always widens a little, which evens out the shares of the nodes.
-        self.refused[path] *= 15.0 / 16.0;
-        let widening = (1.0 - self.refused[path] / MOST_REFUSED).max(0.25 / requests.size() as f64);
         // A transfer that is slow has too few bytes a second, which is no reason to send fewer small requests.
         let allowed = timing.allowed_latency();
         if took <= allowed || !kind.is_transfer {
-            requests.adapt(if took <= allowed { widening } else { 1.0 }, took, allowed);
+            requests.adapt(1.0, took, allowed);
         }
     }
 
-    /// Only a request's first failure narrows the window, or one sick key would close it for all the others.
-    pub fn failed(&mut self, flight: &mut Flight, fault: &Fault) {
-        let (is_refused, path) = (matches!(fault, Fault::Throttled), flight.path as usize);
+    /// Only a request's first failure moves a limit, or one sick key would close it for all the others.
+    pub fn failed(&mut self, flight: &mut Flight, fault: &Fault, now: Instant) {
+        let is_refused = matches!(fault, Fault::Throttled);
         self.counts.throttled += u64::from(is_refused);
         self.counts.failed += u64::from(!is_refused);
         self.admission.classes[flight.request.class as usize].refused += u64::from(is_refused);
-        if flight.failures == 0 {
-            self.admission.windows[path].requests.narrow(1.0);
-            self.refused[path] += (f64::from(is_refused) - self.refused[path]) / 16.0;
+        if flight.failures == 0 && is_refused && !flight.is_suspect {
+            self.rate.note(true, now);
+        } else if flight.failures == 0 {
+            self.admission.windows[flight.path as usize].requests.narrow(1.0);
         }
         (flight.failures, flight.is_timed) = (flight.failures + 1, false);
     }
@@ -139,7 +145,7 @@ impl State {
             self.admission.slow_prefixes.insert(request.prefix, now);
             flight.path = Path::Slow;
         }
-        let may_hedge = self.may_hedge(flight);
+        let may_hedge = self.may_hedge(flight) && self.rate.limit(now).is_none();
         let may = self.repeats.may_repeat(flight, pending, may_hedge, &self.timing, now);
         if may {
             self.counts.resent += u64::from(flight.retry_at.is_none());
@@ -152,18 +158,10 @@ impl State {
     fn may_hedge(&self, Flight { request, path, .. }: &Flight) -> bool {
         let Windows { requests, bytes } = &self.admission.windows[Path::Usual as usize];
         let bytes = &bytes[request.kind().direction as usize];
-        let is_throttled = self.refused[Path::Usual as usize] > MOST_REFUSED / 2.0;
-        let has_room = !is_throttled && !requests.is_congested() && !bytes.is_congested();
+        let has_room = !requests.is_congested() && !bytes.is_congested();
         let is_cheap = !request.is_transfer()
             || request.class < Class::Bulk && request.bytes <= bytes.size().min(4 << 20) / 4;
         !self.never_hedges && *path == Path::Usual && has_room && is_cheap
-    }
-
-    /// How long a request keeps its slot idle after each attempt. One slot sends twenty requests a second, which
-    /// can be a node's whole share of a bucket that throttles. So work that can wait uses only part of a slot.
-    pub fn pause(&self, flight: &Flight) -> Duration {
-        let excess = (self.refused[flight.path as usize] / MOST_REFUSED - 0.5).clamp(0.0, 1.0);
-        if flight.request.class >= Class::Bulk { SLOWEST.mul_f64(excess) } else { Duration::ZERO }
     }
 
     /// How long a stream of batches should leave between two of them.
@@ -171,6 +169,8 @@ impl State {
         let requests = &self.admission.windows[Path::Usual as usize].requests;
         let share = self.timing.means[Path::Usual as usize] * BATCH_SHARE * u32::from(requests.has_narrowed)
             / requests.size() as u32;
+        let share = share
+            .max(self.rate.limit(now).map_or(Duration::ZERO, |rate| SLOWEST.div_f64(rate) * BATCH_SHARE));
         // When the bucket slows suddenly, its silence says so long before any answer does.
         let silence =
             self.awaited_since[Direction::Write as usize].map_or(Duration::ZERO, |since| now - since);
@@ -193,18 +193,23 @@ impl State {
         (now - since).div_duration_f64(explained.clamp(SLOWEST / 2, LONGEST_WAIT))
     }
 
-    pub fn report(&self) -> Report {
+    pub fn report(&self, now: Instant) -> Report {
         let admission = &self.admission;
         let class = |it| (it, ClassReport { queued: admission.queued(it), ..admission.classes[it as usize] });
         let Windows { requests, bytes: [download, upload] } = &admission.windows[Path::Usual as usize];
+        let rate = self.rate.limit(now).map(|it| it as usize);
         let limits = vec![
+            (Limit::RequestRate, rate),
             (Limit::RequestsInFlight, Some(requests.size())),
             (Limit::DownloadBytes, Some(download.size())),
             (Limit::UploadBytes, Some(upload.size())),
             (Limit::Connections, admission.most_connections),
         ];
         // Writers wait for the window of uploads outside our queue, so it binds whenever it is congested.
-        let binding = admission.binding().or(upload.is_congested().then_some(Limit::UploadBytes));
+        let binding = admission
+            .binding()
+            .or(rate.and(Some(Limit::RequestRate)))
+            .or(upload.is_congested().then_some(Limit::UploadBytes));
         Report { classes: Class::ALL.map(class).into(), limits, binding }
     }
 }

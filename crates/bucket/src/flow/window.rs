@@ -18,7 +18,7 @@ pub struct Window {
 impl Window {
     /// Two hundred nodes that restart together open 1,600 connections at first, and have to earn the rest.
     pub fn of_requests() -> Self {
-        Self::new(2, 8, 64)
+        Self::new(4, 8, 64)
     }
 
     /// The least is a few payments, for a link that has all but closed. The resting size carries a busy log.

@@ -1,0 +1,61 @@
+//! The rate limit. A window cannot stand in for it: one slot sends twenty requests a second, which can be a
+//! node's whole share of a bucket that throttles.
+
+use std::time::Duration;
+
+use host::Instant;
+
+use super::timing::SLOWEST;
+
+/// Requests a second that are always allowed. It is also what evens the nodes' shares out.
+const LEAST_RATE: f64 = 4.0;
+/// On a bucket with a fixed capacity, the share of refusals settles near the root of this: 13%.
+const MARGIN: f64 = 0.02;
+
+/// A bound on requests a second, for a bucket that says 503 rather than queue.
+///
+/// We may send what the bucket has accepted in the last second, and a margin on top that grows without bound
+/// as refusals get rare. So a stray 503 limits nothing, and the limit lifts seconds after its cause.
+#[derive(Default)]
+pub struct Rate {
+    accepted: f64,
+    refused: f64,
+    counted_at: Instant,
+    sent_at: Instant,
+}
+
+impl Rate {
+    pub fn note(&mut self, was_refused: bool, now: Instant) {
+        let kept = self.kept(now);
+        self.accepted = self.accepted * kept + f64::from(!was_refused);
+        self.refused = self.refused * kept + f64::from(was_refused);
+        self.counted_at = now;
+    }
+
+    fn kept(&self, now: Instant) -> f64 {
+        (-(now - self.counted_at).div_duration_f64(SLOWEST)).exp()
+    }
+
+    /// Requests a second, if there is a limit.
+    pub fn limit(&self, now: Instant) -> Option<f64> {
+        let kept = if self.refused > 1.0 { self.kept(now) } else { return None };
+        let (accepted, refused) = (self.accepted * kept, self.refused * kept);
+        (refused > 1.0).then(|| {
+            let margin = MARGIN * (accepted + refused) / (refused - 1.0);
+            accepted / SLOWEST.as_secs_f64() * (1.0 + margin) + LEAST_RATE
+        })
+    }
+
+    /// When the next request may be sent, if that is later than now.
+    pub fn wait_until(&self, now: Instant) -> Option<Instant> {
+        let due = self.sent_at + Duration::from_secs_f64(1.0 / self.limit(now)?);
+        (due > now).then_some(due)
+    }
+
+    pub fn send(&mut self, now: Instant) {
+        // Timers are coarser than the gaps can be, so a few milliseconds that were missed are made up.
+        let gap = self.limit(now).map_or(Duration::ZERO, |limit| Duration::from_secs_f64(1.0 / limit));
+        let earliest = Instant(now.0.saturating_sub(SLOWEST / 100));
+        self.sent_at = (self.sent_at + gap).max(earliest);
+    }
+}
