@@ -159,8 +159,8 @@ impl State {
         let Windows { requests, bytes } = &self.admission.windows[Path::Usual as usize];
         let bytes = &bytes[request.kind().direction as usize];
         let has_room = !requests.is_congested() && !bytes.is_congested();
-        let is_cheap = !request.is_transfer()
-            || request.class < Class::Bulk && request.bytes <= bytes.size().min(4 << 20) / 4;
+        let is_awaited = !request.is_transfer() || request.class < Class::Bulk;
+        let is_cheap = is_awaited && request.bytes <= bytes.size().min(4 << 20) / 8;
         !self.never_hedges && *path == Path::Usual && has_room && is_cheap
     }
 

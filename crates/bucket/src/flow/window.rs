@@ -10,7 +10,8 @@ pub struct Window {
     least: f64,
     /// The window widens to this even while little of it is used, so that a burst finds room.
     resting: f64,
-    /// The share of the last few answers that were late.
+    /// The late answers among the last few, less the prompt ones. Each counts by its size, or small batches
+    /// that slip through a full link would hide that it is full.
     lateness: f64,
     pub has_narrowed: bool,
 }
@@ -44,12 +45,12 @@ impl Window {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.lateness > 0.5
+        self.lateness > 0.0
     }
 
     /// Notes an answer that `took` so long where `allowed` was expected. It moves the window by at most `step`.
     pub fn adapt(&mut self, step: f64, took: Duration, allowed: Duration) {
-        self.lateness += (f64::from(took > allowed) - self.lateness) / 4.0;
+        self.lateness = self.lateness * 0.75 + if took > allowed { step } else { -step };
         if took <= allowed {
             let most = self.resting.max(4.0 * self.used as f64).max(self.size);
             self.size = most.min(self.size + step * (1.0 - took.div_duration_f64(allowed)));
