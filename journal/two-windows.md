@@ -1,0 +1,70 @@
+# Two windows, and no wait that a measurement can stretch
+
+## The problem
+
+[The first scheduler](flow-control.md) ended the collapse under load, but each stall since had got a rule of its own, and it still kept databases out:
+
+| Fault | Story | Cause |
+|---|---|---|
+| One 3 s stall, and later one lost transfer of 6 MB | `an_upload_is_lost_after_a_stall`, `a_download_is_lost_after_a_stall` | The stall was learnt as the link's pace, and the request slept for minutes before its cap was asked |
+| An outage of 2-8 s under four writers of 8 MB | `the_bucket_blips_under_large_writers` | The same, and the cap grew with the bytes in flight |
+
+A new node also allowed itself 64 requests at once, which is 12,800 for 200 nodes. And only a request that had already been sent could be found slow, so a slow
+sixth of the keys took one connection after another.
+
+## What we built
+
+- **One rule for every window.** An answer widens or narrows it by as much as it was early or late. There is a window of requests, and one of bytes for each direction.
+  The log and the uploads share theirs: by Little's law, a late answer never narrows it below what the link would have carried in time.
+- **Slow start.** A node begins with 8 requests and 1 MiB of downloads.
+- **A bound of 5 s** on every wait that comes from a measurement. A transfer that was repeated gives no sample of the pace (Karn's rule). As in TCP, the time that it had waited
+  until then still counts as a lower bound, or a link that had become slow would never be learnt. Page objects shrink to a third on a link that would take over 2.5 s for one.
+- **A slow path.** A request that has had twice its time, while a later one of its size was prompt, moves to a second set of the same windows. Its key prefix follows it, until it is answered promptly.
+- **A hedge needs only a prompt answer that came after the request was sent.** The old rule wanted one that was *sent* later. With a batch every 25 ms, a fifth of hedges lacked that when they fell due (modelled).
+- **The larger a write, the sooner memory is full for it.** That one slope replaces the exception for light writers and the separate factor for loads.
+
+Gone: the log's own window and its rule for heavy batches, twin hedges, the exception for light writers, the table of outstanding PUTs, serial numbers, the second estimate of pace,
+the cap by an assumed narrowest link, and the budget's say over retries while others are answered. The crate is no shorter for it, because the slow path took what they gave:
+about 2,400 lines before and after, where we had aimed at 1,700. About 1,100 of them are not flow control. Its named time constants went from six to five.
+
+## Figures
+
+| | Before | After | Command |
+|---|---|---|---|
+| A lost upload, a lost download, an outage: seeds that fail | 12, 12 and 3 of 12 | 0 of 16 each | `sim --story NAME --seeds 0..16` |
+| `storm_on_a_finite_bucket`: seeds that fail | 1 of 100 | 0 of 130 | `sim --story NAME --seeds 1000..1130` |
+| p99.9 of a PUT, when 0.5% take up to 1 s (simulated) | 160 ms, with two hedges each | 155 ms, with one | `cargo test -p bucket resends_cut -- --nocapture` |
+| 400 connections load through 20 MB/s | 17.3 and 16.5 MB/s stored, 1.07 and 1.09 sent a byte | 15.5, 15.9 and 16.2 MB/s, 1.07-1.11 | `scale bulk --settle 0 --bandwidth 20MB --size 400MB`, or less |
+| The link cut to a tenth: tx/s of 2,000 | 273 | 241, and 607 on a wider cut | `scale squeeze --nodes 4 --rate 2000 --duration 20s` |
+
+The last two rows are of the first commit of this work, on 32 cores with about 100 runnable threads, so they need measuring again. Payments' p99 beside the load was 304-2,378 ms against 323-626,
+and nearly all of the excess fell in the two seconds in which the loaders start. In four short runs one after another, the old nodes gave 397 and 626 ms and the new 304 and 418.
+One of the two squeezes cost three leases, in the second in which the link came back. We take that for a stall that was judged after its cause had gone, and a peer must now do better twice.
+
+## We could not do without the rate limit
+
+We tried a window alone, which stopped widening at 12% of 503s (`a201401`). Then we let bulk work pause in its slots as well ("Let bulk work pause in its slots while the bucket throttles us").
+Both passed the scheduler's tests. On eight real nodes, with `scale squeeze --rate 2000 --to-requests 150 --duration 16s`:
+
+| | 503s a second | Writes refused | Longest outage |
+|---|---:|---:|---:|
+| The first scheduler | 8-20 | 37 | 1.2 s |
+| A window and pauses | 86-394 | 5,613 | 6.2 s |
+| The rate limit again | 3-20 | 27 | 1.19 s |
+
+One slot sends twenty requests a second, and each class has several in reserve. The first entry had said as much. The limit's floor went from 6 a second to 4, because at a share of 19 it had 30% refused.
+
+## What else we got wrong
+
+- **Stragglers cannot be told by the 90th percentile,** which a slow sixth raises. Healthy keys then took 99 s in `a_slow_sixth_of_the_keys_neither_fills_the_window_nor_narrows_it`.
+  The bar now comes from the least latency, and they take 6 s.
+- **Forgiving a slow prefix after a while** flooded its server again. Now one request a second passes the slow path's window instead.
+- **Counting late answers, and not their bytes,** let small batches hide a full link, so heavy ones were hedged (`an_overload_ends_with_its_trigger` seed 12, `storm_on_a_finite_bucket` seed 1032).
+- **Uploads cannot start slowly.** With 1 MiB, `a_crowd_of_loaders_finds_the_link_narrow` failed in 48 seeds of 60: loaders timed out in the writers' queue. That window starts at 4 MiB, as before.
+
+## Left
+
+- When no transfer at all ends promptly, a class repeats one after 5, 10 and then every 20 s. That is a fixed backoff, but it is longer than the bound.
+- Segments and manifests are not cut into pieces.
+- After a sudden cut, small repeats still open about 45 connections a node, and a database can wait out the whole of a 20 s squeeze, as it did before.
+- The slow start and the slow path have been tested on one scheduler, and not on 200 nodes. Month-end with a slow tail has not been measured again.
