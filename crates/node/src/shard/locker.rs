@@ -194,7 +194,8 @@ impl Locker {
             shard.await_write_rate(&self.host, &job.part).await?;
         }
         let thread = match job.needs_thread() {
-            true => Some(self.await_thread(job, wait).await?),
+            // Work that has run once is worth finishing, so this wait is not held to its patience.
+            true => Some(self.runner.await_thread(job.part.tenant()).await?),
             false => None,
         };
         let (lock, tip) = tokio::select! {
