@@ -124,6 +124,12 @@ impl Peers {
         self.links.read().get(&node).inspect(|link| link.rejoin_at(time));
     }
 
+    /// Whether a peer has left a ping unanswered for longer than our patience. Work that keeps others waiting
+    /// gives it up then, well before it counts as silent.
+    pub fn is_unresponsive(&self, node: IncarnationId) -> bool {
+        self.links.read().get(&node).is_some_and(|link| link.silent_for(self.host.now()) >= link.patience())
+    }
+
     /// How long a peer is given to answer from memory.
     pub fn patience(&self, node: IncarnationId) -> Duration {
         self.links.read().get(&node).map_or(LEAST_PATIENCE, |link| link.patience())

@@ -115,7 +115,7 @@ impl Coordinator {
         outcome: &Outcome,
         goal: Goal,
     ) -> Result<Vec<TxnId>, Cause> {
-        let txn = outcome.txn();
+        let (txn, voters) = (outcome.txn(), Vec::from_iter(held.iter().map(|locked| locked.node)));
         let vote = async |locked: &mut Locked| -> Result<Option<TxnId>, Cause> {
             let Locked { node, hold, reached, .. } = *locked;
             let response = self.peers.call(node, Request::Prepare { hold, txn, goal, reached }).await;
@@ -141,9 +141,22 @@ impl Coordinator {
         };
         // The busiest shard was locked last. It prepares first, so that it is released soonest.
         let votes = try_join_all(held.iter_mut().rev().map(vote));
+        // The prepares that have been appended hold up their shards, so we do not wait for a voter that is lost.
+        let given_up = async {
+            let step = self.decisions.vote_deadline() / 12;
+            self.host.sleep(4 * step).await;
+            for _ in 4..12 {
+                if voters.iter().any(|&node| self.peers.is_unresponsive(node)) {
+                    return Cause::Unreachable;
+                }
+                self.host.sleep(step).await;
+            }
+            Cause::BucketSlow
+        };
         let named = tokio::select! {
             biased;
-            votes = self.host.timeout(self.decisions.vote_deadline(), votes) => votes.ok_or(Cause::BucketSlow)??,
+            votes = votes => votes?,
+            cause = given_up => return Err(cause),
             _ = outcome.wait() => return Err(Cause::Rewound),
         };
         Ok(named.into_iter().flatten().collect())

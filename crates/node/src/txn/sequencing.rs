@@ -252,6 +252,10 @@ impl Sequencers for PeerSequencers {
         self.0.members.roster().gone.contains(&node)
     }
 
+    fn is_unresponsive(&self, node: IncarnationId) -> bool {
+        self.0.peers.is_unresponsive(node)
+    }
+
     fn tolerable_lag(&self) -> Duration {
         self.0.tolerable_lag()
     }

@@ -230,7 +230,12 @@ impl Decisions {
 
     /// Builds a query for each term in which a decision is late. If `is_gone` says that the sequencer or
     /// the coordinator is dead, we ask without waiting.
-    pub(super) fn queries(&self, is_gone: impl Fn(IncarnationId) -> bool) -> Vec<DecisionQuery> {
+    /// A late transaction is to expire as soon as its coordinator `is_unresponsive`.
+    pub(super) fn queries(
+        &self,
+        is_gone: impl Fn(IncarnationId) -> bool,
+        is_unresponsive: impl Fn(IncarnationId) -> bool,
+    ) -> Vec<DecisionQuery> {
         let (now, deadline, mut state) = (self.host.now(), self.vote_deadline(), self.state.lock());
         if now - state.aged_at > REMEMBER {
             (state.known[1], state.aged_at) = (mem::take(&mut state.known[0]), now);
@@ -238,8 +243,10 @@ impl Decisions {
         let mut queries = BTreeMap::new();
         for (&txn @ TxnId { term, .. }, InDoubt { outcome, is_inherited }) in &state.in_doubt {
             let waited = now - outcome.since();
-            let is_overdue = waited > deadline || *is_inherited || is_gone(txn.coordinator);
-            if is_overdue || waited > deadline * 2 / 5 || is_gone(term.sequencer) {
+            let is_late = waited > deadline * 2 / 5;
+            let is_orphaned = is_gone(txn.coordinator) || (is_late && is_unresponsive(txn.coordinator));
+            let is_overdue = waited > deadline || *is_inherited || is_orphaned;
+            if is_overdue || is_late || is_gone(term.sequencer) {
                 let new = || DecisionQuery { term, late: Vec::new(), overdue: Vec::new() };
                 let query = queries.entry(term).or_insert_with(new);
                 if is_overdue { &mut query.overdue } else { &mut query.late }.push(txn);

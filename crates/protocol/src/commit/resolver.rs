@@ -26,6 +26,8 @@ const REREAD_EVERY: Duration = Duration::from_secs(10);
 /// How the resolver reaches sequencers on other nodes. An answer only saves us from sealing a term.
 pub trait Sequencers: Clone + Send + Sync + 'static {
     fn is_gone(&self, node: IncarnationId) -> bool;
+    /// Whether a node has not answered for a fraction of a second, though it may be alive.
+    fn is_unresponsive(&self, node: IncarnationId) -> bool;
     /// A sequencer that reports more lag than this is much slower than we would be.
     fn tolerable_lag(&self) -> Duration;
     /// Sends the query to its term's sequencer, which must answer promptly.
@@ -89,7 +91,10 @@ impl Resolver {
         loop {
             self.decisions.some_in_doubt().await;
             self.host.sleep(CHECK_EVERY).await;
-            for query in self.decisions.queries(|node| sequencers.is_gone(node)) {
+            for query in self
+                .decisions
+                .queries(|node| sequencers.is_gone(node), |node| sequencers.is_unresponsive(node))
+            {
                 if self.state.lock().asking.insert(query.term) {
                     self.host.duty(self.clone().query(query, sequencers.clone()));
                 }
