@@ -244,6 +244,11 @@ Each was first put to PostgreSQL 15. The tests are in `front/tests/front/cancels
 |---|---|
 | A query such as `UPDATE ...; BEGIN; COPY ...` whose first statement got 40001 left no failed block, so queries that were sent behind it ran by themselves. PostgreSQL does the same after an error, but we had promised otherwise | The session model allows either state, and conversations have no COPY. Only the audit checks this |
 
+## In the decision log's return
+
+None gave a wrong answer. [one-decision-log.md](one-decision-log.md#two-mends) has two stalls that an outside attack found, and six that came from failing any one node for any length of time.
+The earlier stories missed those because each harmed a chosen node for exactly 3 s.
+
 ## Names that are used again
 
 [a-grant-is-for-one-database.md](a-grant-is-for-one-database.md) has the fix. An outside review found the first, and looking for its siblings the rest.

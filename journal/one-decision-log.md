@@ -58,7 +58,7 @@ bucketbound scale restart --nodes 8 --merchants 2000 --rate 10000 --warm-up 2s
 | A node killed: the same | 0.4, 0.5, 0.5 | 0.2, 0.2, 0.4 |
 | All restarted: longest outage (s) | 2.1, 2.0, 2.0 | 1.7, 1.9, 1.8 |
 
-The harmed nodes were not chosen for being the sequencer, so that case is only simulated.
+The harmed nodes were not chosen for being the sequencer. That case is [below](#any-one-node-fails).
 
 ## Simulated
 
@@ -106,20 +106,54 @@ the term for itself, with about 20 requests under one prefix, where one node cou
 
 ## The risk that it adds
 
-Every payment now depends on one node being prompt. Any node that waits 200 ms for it in vain may seal its term, which aborts the payments in flight everywhere, and they run again.
+Every payment now depends on one node being prompt. Any node that waits 200 ms for it in vain, while other peers answer, may seal its term, which aborts the payments in flight everywhere, and they run again.
 A node with a fast clock, or a sequencer short of processor time, can cause that repeatedly. It costs only time, but we have not measured how much.
 
-## Where it stands
+## Two mends
 
-The decision log is level or better in every comparison above, and we expect to keep it. It is not in the code yet, because nobody but its author has tried to break it,
-and the long storms, `chaos` and the audit have never run on it. It is commit `277014b`, which the next commit takes out: `git revert ecf6ad0` brings it back.
-That commit joins the trial to later work, and has only been compiled.
+The decision log was level or better in every comparison, and an attack on its safety with 9,000 further seeds found nothing. It has replaced the records since `8b8e8bb`.
+That attack did find two ways to stall it. Each is now a story, run with `cargo run -p sim -- --story NAME`.
 
-Before it returns:
+| Story | Before | The mend | The story now demands |
+|---|---|---|---|
+| `peers_are_220_ms_apart`, and `700` | No payment for 30 s, since every sequencer was given 200 ms | [Patience follows the pings](one-deadline.md#patience) | Five round trips and 400 ms for a payment |
+| `the_sequencers_bucket_slows_gradually` | Others' median was 909-946 ms, since the sequencer compared its lag with its own slow requests | It reports its lag, and each asker compares that with its own requests | A median of 200 ms, and none over 1 s |
 
-- Run all of `./test` and the audit on it. The crowds' stories had only 4 seeds each.
-- Three kinds of story are weaker on it, since one hung key no longer stalls anything: `a_long_chain_is_decided_at_once`, `few_go_to_the_bucket_for_a_stall` and those that
-  harm the sequencer. Give each a fault that bites. Every other changed trap needs a second reader too.
-- `second-run-may-*` and `endless-chains` are caught only rarely.
-- Pause, kill and cut off the real sequencer under load, and give one node a fast clock.
-- In a simulated split under load, one client stayed jammed with **both** designs. We do not know why.
+## Any one node fails
+
+The first stories harmed the sequencer or the busiest coordinator for exactly 3 s. `the_stall_is_short_whichever_node_fails` pauses any node, or cuts it from its peers or the bucket, for 0.2 to 4.2 s,
+and times the others until 5 s after it is back. It missed the bar of 1 s in 4 seeds of 30. Nearly every miss was a *second* stall, caused by the failed node, that caught
+payments which were still getting over the first. The bar and the seeds stayed as they were.
+
+| What happened | Stall (s) | The rule now |
+|---|---|---|
+| After a cut, links came back one by one. The node took a healthy sequencer for silent, and sealed its term | 1.12 | A node that was outnumbered by silent peers shares no payment with them for 2.5 s |
+| A node that was cut off could still reach the bucket, and sealed the term that everyone else was retrying in | 1.18 | Two other peers must answer before a sequencer is blamed, much as in Raft's pre-vote |
+| The sequencer came back after 0.6 s and went on in its sealed term | 1.34 | Those who gave it up share no payment with it for 0.9 s |
+| The network came back just as those two peers were asked | 1.22 | They are asked during the wait, and the sequencer has a last 50 ms after them |
+| We let a node that was cut off seal after all at 2.5 s, for its own databases' sake, and it came back just then | 1.32 | It never does. They wait until it is back, or hands them over |
+| No second stall: 600 ms for a paused node's votes, with a payment's own time before and after | 1.01 | A payment is aborted as soon as its coordinator or a voter has outlasted our patience |
+
+The price is paid by the failed node's own databases, whose payments resume up to 2.5 s after a cut has healed. And if the sequencer and every other peer freeze together, the one node left
+waits for their leases to expire.
+
+Seeds 0 to 83 of that story now stall others for 0.47 to 0.94 s.
+
+On five real nodes, the longest wait of a transaction that touched none of the victim's databases, retries included:
+
+```sh
+bucketbound bench --nodes 5 --merchants 500 --rate 1500 --mix 40/30/30 --connections 4000 --duration 9s --warm-up 2s --fault cut@2s+3s:sequencer
+```
+
+| Fault | The sequencer (s) | Node 0 (s) |
+|---|---|---|
+| `kill@2s` | 0.97 | 0.69 |
+| `pause@2s+3s` | 0.80 | 0.56 |
+| `cut@2s+3s` | **1.24** | 0.61 |
+
+These are single runs of a development build, on 32 cores with a load average of 80 to 130. One misses the bar.
+
+## What is left
+
+- A sequencer whose *links* slow down is replaced only once it misses the median patience of 200 ms. Until then every payment takes that much longer.
+- Nodes whose payments share no database can stay in different terms for good. That costs only PUTs.

@@ -1,5 +1,7 @@
 # A bounded life for every request
 
+The watch over each request has since been replaced: see [one-deadline.md](one-deadline.md).
+
 ## The problem
 
 On 200 calm machines, three single requests hung for 45 to 60 s, during loading and the last audit. The logs said nothing. **We have not found the cause.**
