@@ -1,6 +1,9 @@
 //! Frames on a byte stream. Senders only append to a buffer, and one task writes whatever has
 //! gathered there, so a burst of replies costs one system call.
 //!
+//! Frames are numbered, and a gap ends the connection, which fails its calls. TCP loses nothing, but a faulty proxy
+//! might, and a call whose frame was lost would wait for ever on a link that still answers pings.
+//!
 //! Waking a thread in another process costs more than running a transaction's SQL. A whole
 //! transaction is about to wait for the log's batch window anyway, so on a busy link it waits a
 //! fraction of that for others to share the cost.
@@ -24,7 +27,7 @@ use super::{
 };
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
-const PREAMBLE: [u8; 8] = *b"BKBPEER\x0b";
+const PREAMBLE: [u8; 8] = *b"BKBPEER\x0c";
 /// Above the largest result and the largest pipeline.
 const LARGEST_FRAME: usize = 1 << 30;
 /// A buffer that has grown past this is not kept.
@@ -88,6 +91,7 @@ struct Gathered {
     bytes: Vec<u8>,
     haste: Haste,
     has_piece: bool,
+    next_number: u64,
 }
 
 pub struct Outbox {
@@ -100,8 +104,12 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new() -> Self {
-        let gathered =
-            Mutex::new(Gathered { bytes: PREAMBLE.to_vec(), haste: Haste::Urgent, has_piece: false });
+        let gathered = Mutex::new(Gathered {
+            bytes: PREAMBLE.to_vec(),
+            haste: Haste::Urgent,
+            has_piece: false,
+            next_number: 0,
+        });
         let outbox = Self {
             gathered,
             filled: Notify::new(),
@@ -135,15 +143,18 @@ impl Outbox {
     fn send_within(&self, most_bytes: usize, haste: Haste, frame: &Frame) -> bool {
         let mut gathered = self.gathered.lock();
         gathered.has_piece |= matches!(frame, Frame::Piece(_));
-        let (start, bytes) = (gathered.bytes.len(), &mut gathered.bytes);
+        let (numbered, start, bytes) =
+            ((gathered.next_number, frame), gathered.bytes.len(), &mut gathered.bytes);
         bytes.extend([0; 4]);
-        if postcard::to_io(frame, Bounded { end: bytes.len().saturating_add(most_bytes), bytes }).is_err() {
+        if postcard::to_io(&numbered, Bounded { end: bytes.len().saturating_add(most_bytes), bytes }).is_err()
+        {
             assert!(most_bytes < usize::MAX, "messages serialize");
             bytes.truncate(start);
             return false;
         }
         let length = (bytes.len() - start - 4) as u32;
         bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
+        gathered.next_number += 1;
         if start == 0 || (haste, gathered.haste) == (Haste::Urgent, Haste::Patient) {
             gathered.haste = haste;
             drop(gathered);
@@ -225,11 +236,12 @@ pub struct Inbox<R> {
     stream: R,
     buffer: BytesMut,
     greeted: bool,
+    next_number: u64,
 }
 
 impl<R: AsyncRead + Unpin> Inbox<R> {
     pub fn new(stream: R) -> Self {
-        Self { stream, buffer: BytesMut::new(), greeted: false }
+        Self { stream, buffer: BytesMut::new(), greeted: false, next_number: 0 }
     }
 
     /// Calls `heard` whenever bytes arrive, since a large frame is a sign of life long before it ends.
@@ -271,10 +283,16 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
             return Err(invalid(format!("a frame of {length} bytes is too large")));
         }
         let Some(body) = self.body() else { return Ok(None) };
-        let (frame, []) = postcard::take_from_bytes(body).map_err(|error| invalid(error.to_string()))? else {
+        let ((number, frame), []) =
+            postcard::take_from_bytes::<(u64, Frame)>(body).map_err(|error| invalid(error.to_string()))?
+        else {
             return Err(invalid("a frame is longer than its message".into()));
         };
+        if number > self.next_number {
+            return Err(invalid("a frame has been lost".into()));
+        }
         self.buffer.advance(4 + body.len());
+        self.next_number = self.next_number.max(number + 1);
         Ok(Some(frame))
     }
 

@@ -267,8 +267,7 @@ impl Locking {
     /// We give a silent owner up sooner than its link does, since the locks that we hold keep others waiting.
     fn is_unreachable(&self, shard: &ShardId) -> bool {
         let owner = self.router.route(shard).node;
-        self.peers.silent_for(owner, self.host.now()) >= self.peers.patience(owner)
-            || self.peers.is_rejoining(owner)
+        self.peers.is_unresponsive(owner) || self.peers.is_rejoining(owner)
     }
 }
 

@@ -87,7 +87,7 @@ fn mutated_messages() {
     });
 }
 
-/// The link stays up and pings are answered, so nothing but the watch on each call can notice.
+/// The link stays up and pings are answered, so only the frames' numbers show what is missing.
 #[test]
 fn lost_messages_hang_no_request() {
     for seed in 0..10 {
