@@ -11,7 +11,7 @@ A request could time out in six ways, each added after some hang and each watchi
 |---|---|
 | `Cancel` set a timer in every wait that it could end | Work only waits for its `Cancel` to be set. The session's one timer sets it. At a peer, the link check does, from the time left that the call carried |
 | `overdue.rs` polled every request each 5 s on every node, and `host/waits.rs` traced where it waited and which waits were excused | One net, at the client's node. It is armed only once the request has been told to stop |
-| `Working` frames, and a count of looks for each call | Every call gets a reply, and a link that is silent for 2.5 s fails its calls |
+| `Working` frames, and a count of looks for each call | Every call gets a reply. A link fails its calls if it is silent for 2.5 s, or if the frames' numbers show a gap |
 | `Incoming::watch`, a timer for each connection | The same link check, every 100 ms |
 | `within_deadline` polled the log's lag between two limits | A plain timeout |
 | A grace for the callee's deadline, and a wait for the session to say why | The link check acts one round late, so the session knows first |
@@ -46,3 +46,6 @@ We did not build the alternative, one patience that doubles at each timeout. A p
 
 The net first gave a request 30 s after its deadline, whatever it was. `a_crowd_of_loaders_finds_the_link_narrow` failed in 26 seeds of 30: a load's commit was still being uploaded,
 and its client heard 40003. A request that may commit now has ten minutes.
+
+We took it that TCP loses no frame, and removed `Working` with nothing in its place. `lost_messages_hang_no_request` drops frames, and its requests then waited out `statement_timeout` and the net.
+Numbering the frames finds the loss by the next ping, where `Working` took 35 s.

@@ -147,11 +147,12 @@ bucketbound bench --nodes 5 --merchants 500 --rate 1500 --mix 40/30/30 --connect
 
 | Fault | The sequencer (s) | Node 0 (s) |
 |---|---|---|
-| `kill@2s` | 0.97 | 0.69 |
-| `pause@2s+3s` | 0.80 | 0.56 |
-| `cut@2s+3s` | **1.24** | 0.61 |
+| `kill@2s` | 0.97, 0.63, 0.46 | 0.69 |
+| `pause@2s+3s` | 0.80, 0.81, 0.85 | 0.56 |
+| `cut@2s+3s` | **1.24**, 0.84, 0.85, 0.75, 0.85 | 0.61 |
 
-These are single runs of a development build, on 32 cores with a load average of 80 to 130. One misses the bar.
+These are all the runs of this code, in a development build, on 32 cores that other work kept at a load average of 66 to 132. One misses the bar. It ran at a load of 130 and kept no logs,
+so we do not know that the load was the cause. The later runs of the sequencer were at 66 to 85.
 
 ## What is left
 
