@@ -46,11 +46,11 @@ One of the two squeezes cost three leases, in the second in which the link came 
 We tried a window alone, which stopped widening at 12% of 503s (`a201401`). Then we let bulk work pause in its slots as well ("Let bulk work pause in its slots while the bucket throttles us").
 Both passed the scheduler's tests. On eight real nodes, with `scale squeeze --rate 2000 --to-requests 150 --duration 16s`:
 
-| | 503s a second | Writes refused | Longest outage |
+| | 503s a second | Writes refused, with overdrafts | Longest outage |
 |---|---:|---:|---:|
 | The first scheduler | 8-20 | 37 | 1.2 s |
-| A window and pauses | 86-394 | 5,613 | 6.2 s |
-| The rate limit again | 3-20 | 27 | 1.19 s |
+| A window and pauses | 11-394 | 5,613 | 6.2 s |
+| The rate limit again | 3-46 | 27 | 1.2 s |
 
 One slot sends twenty requests a second, and each class has several in reserve. The first entry had said as much. The limit's floor went from 6 a second to 4, because at a share of 19 it had 30% refused.
 
