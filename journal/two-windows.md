@@ -60,11 +60,12 @@ One slot sends twenty requests a second, and each class has several in reserve. 
   The bar now comes from the least latency, and they take 6 s.
 - **Forgiving a slow prefix after a while** flooded its server again. Now one request a second passes the slow path's window instead.
 - **Counting late answers, and not their bytes,** let small batches hide a full link, so heavy ones were hedged (`an_overload_ends_with_its_trigger` seed 12, `storm_on_a_finite_bucket` seed 1032).
+- **Probes backed off during an outage,** and the longer gap outlived it (`the_bucket_blips_under_large_writers` seed 2). They now back off only while other requests are answered.
 - **Uploads cannot start slowly.** With 1 MiB, `a_crowd_of_loaders_finds_the_link_narrow` failed in 48 seeds of 60: loaders timed out in the writers' queue. That window starts at 4 MiB, as before.
 
 ## Left
 
-- When no transfer at all ends promptly, a class repeats one after 5, 10 and then every 20 s. That is a fixed backoff, but it is longer than the bound.
+- When small requests are answered but no transfer ends promptly, a class repeats one after 5, 10 and then every 20 s. That is a fixed backoff, but it is longer than the bound.
 - Segments and manifests are not cut into pieces.
 - After a sudden cut, small repeats still open about 45 connections a node, and a database can wait out the whole of a 20 s squeeze, as it did before.
 - The slow start and the slow path have been tested on one scheduler, and not on 200 nodes. Month-end with a slow tail has not been measured again.

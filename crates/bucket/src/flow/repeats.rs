@@ -59,8 +59,8 @@ pub struct Repeats {
     evidence: [[Evidence; SIZES]; 2],
     /// By direction: the probes that transfers have sent since one was answered promptly.
     probes: [u32; 2],
-    /// When each class may send its next probe.
-    probe_due: BTreeMap<(Class, Kind), Instant>,
+    /// When each class sent its last probe.
+    probed_at: BTreeMap<(Class, Kind), Instant>,
     debt: usize,
 }
 
@@ -131,9 +131,10 @@ impl Repeats {
             let is_passed_over =
                 alike.newest_sent > flight.last_sent || now - alike.answered_at >= lost_after;
             let direction = request.kind().direction as usize;
-            let gap = LONGEST_WAIT * (1 << self.probes[direction].min(2));
+            let gap = LONGEST_WAIT * (1 << self.probes[direction].saturating_sub(1).min(2));
             let may = is_lost && is_passed_over && self.may_probe(request, gap, now);
-            self.probes[direction] += u32::from(may);
+            // A probe that is sent into an outage says nothing of the link, so it does not count.
+            self.probes[direction] += u32::from(may && is_overtaken);
             may
         }
     }
@@ -146,11 +147,13 @@ impl Repeats {
         may
     }
 
-    /// If a probe is sent now, the next of its class waits for `gap`.
+    /// A probe needs a `gap` since the last of its class.
     fn may_probe(&mut self, request: &Request, gap: Duration, now: Instant) -> bool {
-        let due = self.probe_due.entry((request.class, request.kind())).or_default();
-        let may = now >= *due;
-        *due = if may { now + gap } else { *due };
+        let lane = (request.class, request.kind());
+        let may = self.probed_at.get(&lane).is_none_or(|&at| now - at >= gap);
+        if may {
+            self.probed_at.insert(lane, now);
+        }
         may
     }
 }
