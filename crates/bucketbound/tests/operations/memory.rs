@@ -59,6 +59,8 @@ async fn a_small_node_refuses_what_it_has_no_room_for() -> Result<()> {
     // Its statement fitted when it ran. That its replay does not is no conflict, and no commit either.
     client.query("BEGIN").await?;
     client.query(&insert(40)).await?;
+    // Nothing is replayed on a database that has not changed.
+    other.query("CREATE TABLE m.change (n int)").await?;
     other.query("BEGIN").await?;
     other.query(&insert(70)).await?;
     assert_eq!(code_of(client, "COMMIT").await.as_deref(), Some("53200"));
