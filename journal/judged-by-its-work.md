@@ -32,7 +32,7 @@ is prompt for 4 s, or the request itself stays unanswered, it reports a stall to
 under a quarter of the reported time, and does so again 4 s later, the peer declares the node gone. The node comes back cordoned until its trials have been prompt for 8 s.
 Round trips to most of its peers are one more kind of trial.
 
-On real processes the longest outage was 9.6 s with 3.5 s added, 9.6 s with failing uploads, and 7.6 s in a split of five to four (measured once each, debug build, busy machine:
+On real processes, with 3.5 s added, with failing uploads, and in a split of five to four, no database was out for over 11 s (measured twice each, debug build, busy machine:
 `cargo test -p bucketbound --test failures -- is_replaced split --nocapture`).
 
 ## What we considered
@@ -52,6 +52,8 @@ These were reasoned out, and not built.
   replaced within a second. Now a trial has the same verb, and a peer with a stalled request of its own does not judge.
 - **One comparison was enough at first.** When a squeeze ended, `scale squeeze` lost three leases in one second: slow trials from before lost to prompt ones from after.
 - **We took a link's patience for its round trip.** Above 2.5 s no ping is ever answered, so the patience never grew, and each new connection's greeting ended the silence.
+- **Serving slowly took more than not refusing.** With 3 s added for everyone, the bucket's round trip was learnt too late and stopped at 1 s, so votes missed their deadline and every sequencer
+  looked stuck. And an answer's deadline of 5 s was less than a payment's two writes. It is 10 s now. `every_nodes_bucket_is_slow` went from 8 failures in 128 seeds to none in 640.
 - **We gave uploads four times what 64 kB/s would take.** Fifty loaders on 100 kB/s took longer, with their retries, and were left in doubt. It is ten times now. Stuck uploads cost the lease much sooner.
 
 ## What went

@@ -153,7 +153,10 @@ async fn a_node_cut_from_the_bucket_shows_in_readiness_doubts_metrics_and_logs()
     eventually("it is fenced", async || Ok(metric(http[1], "fences_total").await? == 1.0)).await?;
     eventually("it is ready again", async || Ok(get(http[1], "/ready").await?.0 == 200)).await?;
     let (fence, gone) = (&events(cluster, 1, "fenced")?[0], &events(cluster, 0, "a node is gone")?[0]);
-    assert!(fence["cause"].is_string() && gone["cause"] == "its heartbeat has expired", "{fence} {gone}");
+    assert!(
+        fence["cause"].is_string() && gone["cause"] == "its work has stalled, and ours has not",
+        "{fence} {gone}"
+    );
     let mut takeovers = events(cluster, 0, "took databases over")?;
     takeovers.retain(|event| event["from"] == fence["incarnation"]);
     let logged: f64 = takeovers.iter().map(|event| event["databases"].as_f64().unwrap()).sum();
