@@ -87,7 +87,7 @@ impl Incarnation {
             let opened = self.shards.open(&shard, creates, resolve, task.awaits_opening()).await;
             let shard = match (opened, &task) {
                 // The shard is ours to open, and the plan will open it along with the others.
-                (Err(Refusal::Unready), Task::Coordinate(_)) => None,
+                (Err(Refusal::Unready), Task::Coordinate(..)) => None,
                 (opened, _) => Some(opened?),
             };
             if task.begins_transaction() {
@@ -99,10 +99,10 @@ impl Incarnation {
             Ok(shard) => shard,
             Err(refusal) => return Response { result: Err(refusal), heat: None },
         };
-        if let Task::Coordinate(plan) = &task {
+        if let Task::Coordinate(plan, waited) = &task {
             let result = match plan.only_reads() {
                 true => Box::pin(self.joint_snapshots.run(plan, cancel)).await,
-                false => Box::pin(self.coordinator.coordinate(plan, cancel)).await,
+                false => Box::pin(self.coordinator.coordinate(plan, *waited, cancel)).await,
             };
             return Response { result, heat: shard.map(|shard| shard.heat()) };
         }
@@ -120,7 +120,7 @@ impl Incarnation {
             }
             Task::Frontier => self.overlays.frontier(&shard),
             Task::Pin { pin, cut, gateway, reads } => self.overlays.pin(&shard, pin, cut, gateway, reads),
-            Task::Open | Task::Coordinate(_) => Ok(Reply::Done),
+            Task::Open | Task::Coordinate(..) => Ok(Reply::Done),
             Task::Step { part, pin, footing, reveal } => {
                 Box::pin(self.overlays.step(&shard, &part, pin, footing, reveal, cancel)).await
             }

@@ -18,6 +18,7 @@ use crate::{
     proof::Proven,
     rpc::{
         message::{Footing, Reply, Request, Task},
+        place::LOCK_PATIENCE,
         plan::{Goal, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
     },
@@ -108,7 +109,7 @@ impl Client {
     async fn retry(
         &self,
         shard: &ShardId,
-        task: Task,
+        mut task: Task,
         creates: bool,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
@@ -130,9 +131,12 @@ impl Client {
         let mut losses = 0;
         loop {
             let incarnation = self.node.current();
+            if let Task::Coordinate(_, waited) = &mut task {
+                *waited = host.now() - began;
+            }
             let (shard, creates) = match &task {
                 // The last attempt may have shown another of its shards to be the busiest.
-                Task::Coordinate(plan) => {
+                Task::Coordinate(plan, _) => {
                     let busiest = incarnation.coordinator.locking.busiest(plan);
                     (&busiest.shard, busiest.creates)
                 }
@@ -148,7 +152,8 @@ impl Client {
                 Cause::Rewound if matches!(task, Task::Step { footing, .. } if footing != Footing::Tip) => {
                     Duration::ZERO
                 }
-                Cause::Rewound | Cause::Moving | Cause::LockBusy | Cause::Outrun => RETRY_FOR,
+                Cause::LockBusy => LOCK_PATIENCE,
+                Cause::Rewound | Cause::Moving | Cause::Outrun => RETRY_FOR,
                 // A step whose reply was lost may have changed its overlay, or may yet.
                 Cause::Unreachable | Cause::Lost if matches!(task, Task::Step { .. }) => Duration::ZERO,
                 Cause::Lost if !task.is_repeatable() => Duration::ZERO,
@@ -183,7 +188,9 @@ impl Client {
             [only] if plan.goal != Goal::Pin => {
                 self.ask_cancellably(only, Task::Run(only.clone(), plan.goal), cancel).await
             }
-            [first, ..] => self.ask_cancellably(first, Task::Coordinate(plan.clone()), cancel).await,
+            [first, ..] => {
+                self.ask_cancellably(first, Task::Coordinate(plan.clone(), Duration::ZERO), cancel).await
+            }
         }
     }
 

@@ -71,7 +71,7 @@ pub enum Haste {
 impl Haste {
     pub fn of_call(request: &Request) -> Self {
         match request {
-            Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. } => Self::Patient,
+            Request::Owner { task: Task::Run(..) | Task::Coordinate(..), .. } => Self::Patient,
             Request::Owner { task: Task::Lock(bid, _), .. } if bid.wait.is_first() => Self::Patient,
             _ => Self::Urgent,
         }
@@ -79,7 +79,7 @@ impl Haste {
 
     pub fn of_return(request: &Request) -> Self {
         match request {
-            Request::Owner { task: Task::Run(..) | Task::Coordinate(_), .. } | Request::Prepare { .. } => {
+            Request::Owner { task: Task::Run(..) | Task::Coordinate(..), .. } | Request::Prepare { .. } => {
                 Self::Patient
             }
             _ => Self::Urgent,

@@ -65,7 +65,8 @@ pub enum Footing {
 pub enum Task {
     Run(Arc<Part>, Goal),
     /// Given to the owner of the busiest shard, which then holds its lock for no round trip.
-    Coordinate(Arc<Plan>),
+    /// With the time that earlier tries have taken.
+    Coordinate(Arc<Plan>, Duration),
     /// Run the part with no lock, and keep the result for the `Lock` that follows.
     Rehearse(Bid),
     /// Run the part under the shard's lock, and keep that until the prepare.
@@ -108,14 +109,14 @@ pub enum Task {
 impl Task {
     /// Only such work is held back under overload. What has begun is worth finishing.
     pub fn begins_transaction(&self) -> bool {
-        matches!(self, Self::Run(..) | Self::Coordinate(_) | Self::Step { footing: Footing::Tip, .. })
+        matches!(self, Self::Run(..) | Self::Coordinate(..) | Self::Step { footing: Footing::Tip, .. })
     }
 
     /// Whether it may wait while its shard is opened. A lock must not, and a plan opens all its shards together.
     pub fn awaits_opening(&self) -> bool {
         match self {
-            Self::Lock(bid, place) => bid.wait.is_first() && place.leads.is_some(),
-            Self::Coordinate(_) => false,
+            Self::Lock(bid, place) => bid.wait.is_first() && place.leads,
+            Self::Coordinate(..) => false,
             _ => true,
         }
     }
@@ -126,7 +127,7 @@ impl Task {
         match self {
             Self::Step { .. } | Self::Reserve(..) => false,
             Self::Run(part, _) => !part.may_write(),
-            Self::Coordinate(plan) => {
+            Self::Coordinate(plan, _) => {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
             }
             _ => true,
@@ -136,7 +137,7 @@ impl Task {
     pub fn sets_sequence(&self) -> bool {
         match self {
             Self::Run(part, _) => part.sets_sequence(),
-            Self::Coordinate(plan) => plan.parts.iter().any(|part| part.sets_sequence()),
+            Self::Coordinate(plan, _) => plan.parts.iter().any(|part| part.sets_sequence()),
             Self::Reserve(_, shortage) => shortage.sets(),
             _ => false,
         }
@@ -146,7 +147,7 @@ impl Task {
     pub fn may_commit(&self) -> bool {
         match self {
             Self::Run(part, Goal::Commit) => part.may_write(),
-            Self::Coordinate(plan) => plan.may_commit(),
+            Self::Coordinate(plan, _) => plan.may_commit(),
             _ => false,
         }
     }
@@ -198,7 +199,7 @@ impl Request {
                 Some(part.tenant())
             }
             Task::Step { part, .. } | Task::Reserve(part, _) => Some(part.tenant()),
-            Task::Coordinate(plan) => plan.parts.first().map(|part| part.tenant()),
+            Task::Coordinate(plan, _) => plan.parts.first().map(|part| part.tenant()),
             Task::Describe { terms, .. } => Some(terms.tenant_or(&shard.0)),
             _ => None,
         }

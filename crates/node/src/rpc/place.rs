@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use super::plan::Heat;
 
 /// How long a transaction waits for locks and threads, in all, before its client hears 40001.
-pub const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+pub const LOCK_PATIENCE: Duration = Duration::from_secs(4);
+/// How long other locks may be kept waiting for work that is slow or out of order. Giving up at once would cost
+/// more than it saves, since most such work is over by then.
+pub const GRACE: Duration = Duration::from_millis(30);
 
 /// What a lock's holder tells those who wait for it while they hold other locks.
 ///
@@ -53,16 +56,23 @@ pub enum Waiter {
 pub struct Wait {
     pub waiter: Waiter,
     pub patience: Duration,
+    /// How long it waits for a holder whose rank is too low.
+    pub grace: Duration,
 }
 
 impl Wait {
     pub fn new(waiter: Waiter) -> Self {
-        Self { waiter, patience: LOCK_PATIENCE }
+        Self { waiter, patience: LOCK_PATIENCE, grace: GRACE }
     }
 
-    /// What is left after waiting for `spent`. Slow work is never wasted for want of one more short wait.
+    /// What is left after waiting for `spent`. There is always time for a lock that is passing between holders.
     pub fn after(self, spent: Duration) -> Self {
-        Self { patience: self.patience.saturating_sub(spent).max(LOCK_PATIENCE / 8), ..self }
+        Self { patience: self.patience.saturating_sub(spent).max(4 * GRACE), ..self }
+    }
+
+    /// For a transaction that has done slow work, which a refusal would only make its client send again.
+    pub fn to_finish(self) -> Self {
+        Self { patience: 15 * LOCK_PATIENCE, ..self }
     }
 
     pub fn is_first(self) -> bool {
@@ -75,8 +85,8 @@ impl Wait {
 pub struct Place {
     /// The rank at which it will be held.
     pub rank: Rank,
-    /// Set if the part has lost its race and may run at length. It is how long the part's rehearsal took.
-    pub leads: Option<Duration>,
+    /// Whether the part has lost its race, and so may run at length.
+    pub leads: bool,
     /// The heat of the shard that will be locked last, if this one was put before it for being quieter.
     pub last: Option<Heat>,
 }

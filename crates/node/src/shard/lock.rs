@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 
 use crate::rpc::place::{Rank, Waiter};
 
-/// A transaction's first lock is granted next once this many plain writes have been put before it.
+/// A transaction's first lock is granted next once this many other waiters have been put before it.
 const MOST_OVERTAKERS: usize = 32;
 
 #[derive(Default)]
@@ -85,11 +85,11 @@ impl Lock {
             || self.overtakers.fetch_add(1, Ordering::Relaxed) % (MOST_OVERTAKERS + 1) == MOST_OVERTAKERS;
         let [last, middle, alone, first] = self.counts().map(|count| count > 0);
         let next = match (last || middle, alone, first) {
+            (.., true) if has_waited_enough() => &self.first,
             // Those who hold other locks take turns with plain writes, so that neither can starve the other.
             (true, true, _) if self.is_alones_turn.fetch_not(Ordering::Relaxed) => &self.alone,
             (true, ..) if last => &self.last,
             (true, ..) => &self.middle,
-            (_, true, true) if has_waited_enough() => &self.first,
             (_, true, _) => &self.alone,
             (.., true) => &self.first,
             _ => return,

@@ -230,8 +230,9 @@ impl Locker {
     async fn lock(&self, shard: &Shard, job: &mut Job, wait: Wait) -> Result<(Guard, Tip<Image>), Refusal> {
         let check_write_rate = || shard.check_write_rate(&self.host, &job.part, job.goal, job.has_rehearsed);
         check_write_rate()?;
+        let wait = if job.has_rehearsed && job.is_slow() { wait.to_finish() } else { wait.after(job.waited) };
         let began = self.host.now();
-        let (lock, now) = (shard.lock(&self.host, wait.after(job.waited)).await?, self.host.now());
+        let (lock, now) = (shard.lock(&self.host, wait).await?, self.host.now());
         job.waited += now - began;
         // Those who were before us in the queue may have used up the burst.
         check_write_rate()?;

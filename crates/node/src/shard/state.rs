@@ -19,16 +19,13 @@ use super::{
     write_rate::Debt,
 };
 use crate::rpc::{
-    place::{Rank, Wait, Waiter},
+    place::{GRACE, Rank, Wait, Waiter},
     plan::Heat,
     refusal::{Cause, Refusal},
 };
 
 /// A merchant that floods its database waits in its own queue, and no further than this.
 const LONGEST_QUEUE: usize = 4096;
-/// How long other locks may be kept waiting for work that is slow or out of order. Giving up at once would cost
-/// more than it saves, since most such work is over by then.
-pub const GRACE: Duration = Duration::from_millis(30);
 const RATE_WINDOW: Duration = Duration::from_millis(500);
 /// Locks per second at which a shard stops being cold.
 const WARM: f32 = 16.0;
@@ -183,7 +180,7 @@ impl Shard {
     }
 
     /// A waiter that holds other locks gets [`Refusal::Unready`] if it must not wait for this one's holder.
-    pub async fn lock(&self, host: &Host, Wait { waiter, patience }: Wait) -> Result<Guard, Refusal> {
+    pub async fn lock(&self, host: &Host, Wait { waiter, patience, grace }: Wait) -> Result<Guard, Refusal> {
         // Heat follows demand. If it followed grants, a jam would cool the shard and so move it
         // earlier in everyone's order, where its lock is held for longer still.
         self.state.lock().traffic.locks += 1;
@@ -196,7 +193,7 @@ impl Shard {
             let (Waiter::Last(least) | Waiter::Middle(least)) = waiter else {
                 return std::future::pending().await;
             };
-            host.sleep(GRACE).await;
+            host.sleep(grace).await;
             while self.lock.rank() >= least {
                 host.sleep(GRACE).await;
             }

@@ -8,7 +8,7 @@
 //!
 //! That is two waits for the bucket, and no lock is held during either.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use front::Cancel;
 use futures::future::try_join_all;
@@ -62,13 +62,18 @@ impl Coordinator {
         })
     }
 
-    pub async fn coordinate(self: &Arc<Self>, plan: &Plan, cancel: &Cancel) -> Result<Reply, Refusal> {
+    pub async fn coordinate(
+        self: &Arc<Self>,
+        plan: &Plan,
+        waited: Duration,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
         if !plan.is_sound() {
             return Err(Refusal::unexpected(Reply::Done));
         }
         // Finding a sequencer can take a while, so it too happens before the locks.
         self.health.unless_canceled(cancel, async { Ok(self.sequencing.await_term().await?) }).await?;
-        self.decide(plan, self.locking.lock_all(plan, cancel).await?).await
+        self.decide(plan, self.locking.lock_all(plan, waited, cancel).await?).await
     }
 
     /// Steps 2 to 4. They cannot be canceled: once a prepare is appended, only a decision can say what happened.

@@ -14,7 +14,7 @@
 //! transaction makes them do so. That takes two round trips, so it is what we fall back on when the shards
 //! keep moving. `models/joint_snapshot.py` checks the rule, and shows what goes wrong with simpler ones.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use front::Cancel;
 use futures::{
@@ -153,7 +153,7 @@ impl JointSnapshots {
             Arc::new(Part { creates, terms, gateway, ..Part::new(part.shard.clone()) })
         };
         let empty = Plan { parts: plan.parts.iter().map(bare).collect(), order: Vec::new(), goal: Goal::Pin };
-        match Box::pin(self.coordinator.coordinate(&empty, cancel)).await? {
+        match Box::pin(self.coordinator.coordinate(&empty, Duration::ZERO, cancel)).await? {
             Reply::Pinned(_, pins) => Ok(pins),
             reply => Err(Refusal::unexpected(reply)),
         }

@@ -7,7 +7,7 @@
 //! **Slow work happens before the locks.** If a part cannot run briefly, we release every lock, have all the parts
 //! [rehearse](crate::shard::locker) at the same time, and try again. A part that still cannot has lost its race,
 //! and then *leads*: it is locked before the others, so that it runs at length under no lock but its own. If
-//! several lead, the slowest goes first, and each of the rest may take only a few times as long as it rehearsed.
+//! several lead, the slowest goes first, and each of the rest may take only a few times as long as those before.
 //! So one merchant's slow statement never holds another's lock for long. A part whose role may only read its shard
 //! never leads, so that role cannot stall the shard's writers.
 
@@ -24,7 +24,7 @@ use crate::{
     rpc::{
         message::{Bid, Notice, Reply, Task},
         peers::Peers,
-        place::{LOCK_PATIENCE, Place, Rank, Wait, Waiter},
+        place::{GRACE, LOCK_PATIENCE, Place, Rank, Wait, Waiter},
         plan::{Heat, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
     },
@@ -33,7 +33,7 @@ use crate::{
 
 const RENEW_EVERY: Duration = Duration::from_millis(100);
 /// Each attempt may find another part unready, or another shard out of order.
-const ATTEMPTS: usize = 16;
+const ATTEMPTS: usize = 64;
 /// A brief part leads only after this many, because a busy shard that is locked first is held for round trips.
 const ORDERLY_ATTEMPTS: usize = 4;
 
@@ -134,11 +134,15 @@ impl Locking {
         plan.parts.iter().max_by_key(heat_and_name).expect("a plan has parts")
     }
 
-    pub async fn lock_all(&self, plan: &Plan, cancel: &Cancel) -> Result<Locks<'_>, Refusal> {
+    pub async fn lock_all(
+        &self,
+        plan: &Plan,
+        waited: Duration,
+        cancel: &Cancel,
+    ) -> Result<Locks<'_>, Refusal> {
         let must_rehearse = plan.parts.iter().any(|part| part.is_large());
         let mut progress = vec![Progress { must_rehearse, ..Progress::default() }; plan.parts.len()];
-        // Time in which a slow part runs does not count as waiting, so it moves this forward.
-        let (mut waiting_since, mut has_rehearsed) = (self.host.now(), false);
+        let (began, mut has_rehearsed) = (Instant(self.host.now().0.saturating_sub(waited)), false);
         for attempt in 1..=ATTEMPTS {
             if plan.parts.iter().any(|part| self.is_unreachable(&part.shard)) {
                 return Err(Cause::Unreachable.into());
@@ -147,23 +151,23 @@ impl Locking {
             let (held, rehearsed) = (Vec::with_capacity(plan.parts.len()), Vec::new());
             let mut locks = Locks { locking: self, held, rehearsed, used: false, first_token, renewed_at };
             if progress.iter().any(|part| part.must_rehearse) {
-                let wait = Wait::new(Waiter::First).after(self.host.now() - waiting_since);
-                waiting_since = waiting_since
-                    + Box::pin(self.rehearse(plan, &mut progress, wait, &mut locks, cancel)).await?;
+                let wait = self.wait(Waiter::First, began, &progress);
+                Box::pin(self.rehearse(plan, &mut progress, wait, &mut locks, cancel)).await?;
             }
             has_rehearsed |= !locks.rehearsed.is_empty();
 
             let order = self.order(plan, &progress);
-            match self.lock_in_order(plan, &order, &progress, waiting_since, &mut locks, cancel).await {
+            match self.lock_in_order(plan, &order, &progress, began, &mut locks, cancel).await {
                 Ok(()) => return Ok(locks),
                 Err(Refusal::Unready) if has_rehearsed => {
                     note_loser(plan, order[locks.held.len()].0, attempt, &mut progress)?
                 }
                 Err(Refusal::Unready) => progress.iter_mut().for_each(|part| part.must_rehearse = true),
                 // Each reply has told us its shard's heat, so the next order is a better one.
-                Err(Refusal::Retry(Cause::LockBusy)) if self.host.now() - waiting_since < LOCK_PATIENCE => {
+                Err(Refusal::Retry(Cause::LockBusy)) if !self.is_out_of_time(began, &progress) => {
                     let busiest = &self.busiest(plan).shard;
-                    if self.router.route(busiest).node != self.me {
+                    // Slow work is not handed on, since the next coordinator would begin it again.
+                    if self.router.route(busiest).node != self.me && !has_done_slow_work(&progress) {
                         return Err(Refusal::Busier(busiest.clone(), self.router.heat(busiest)));
                     }
                     progress.iter_mut().for_each(|part| part.must_rehearse = has_rehearsed && !part.leads);
@@ -172,7 +176,7 @@ impl Locking {
             }
             if cancel.initialized() {
                 return Err(Refusal::Canceled);
-            } else if attempt > ORDERLY_ATTEMPTS && self.host.now() - waiting_since >= LOCK_PATIENCE {
+            } else if attempt > ORDERLY_ATTEMPTS && self.is_out_of_time(began, &progress) {
                 break;
             }
         }
@@ -180,7 +184,6 @@ impl Locking {
     }
 
     /// Opens the shards, fetches their pages and does all other slow work, for all the parts at once.
-    /// Returns how long the slowest ran.
     async fn rehearse(
         &self,
         plan: &Plan,
@@ -188,8 +191,7 @@ impl Locking {
         wait: Wait,
         locks: &mut Locks<'_>,
         cancel: &Cancel,
-    ) -> Result<Duration, Refusal> {
-        let (began, mut longest) = (self.host.now(), Duration::ZERO);
+    ) -> Result<(), Refusal> {
         let ask = |index: usize| {
             let (part, task) = (&plan.parts[index], Task::Rehearse(self.bid(plan, index, locks, wait)));
             async move { (index, self.router.ask_owner(&part.shard, task, part.creates, cancel).await) }
@@ -201,9 +203,8 @@ impl Locking {
             let Reply::Rehearsed(took) = reply else { return Err(Refusal::unexpected(reply)) };
             (progress[index].took, progress[index].must_rehearse) = (took, false);
             locks.rehearsed.push((node, locks.token(index)));
-            longest = longest.max(took);
         }
-        Ok(longest.min(self.host.now() - began))
+        Ok(())
     }
 
     /// The index and heat of each part: leaders first, slowest first, and then the rest, busiest last.
@@ -222,13 +223,13 @@ impl Locking {
         plan: &Plan,
         order: &[(usize, Heat)],
         progress: &[Progress],
-        waiting_since: Instant,
+        began: Instant,
         locks: &mut Locks<'_>,
         cancel: &Cancel,
     ) -> Result<(), Refusal> {
         let mut highest: Option<(Rank, &ShardId)> = None;
         for &(index, heat) in order {
-            let (part, Progress { took, leads, .. }) = (&plan.parts[index], progress[index]);
+            let (part, leads) = (&plan.parts[index], progress[index].leads);
             let last = order.last().filter(|&&(last, _)| last != index).map(|&(_, heat)| heat);
             let rank = match last {
                 None => Rank::LAST,
@@ -240,8 +241,11 @@ impl Locking {
                 Some(least) if last.is_some() => Waiter::Middle(least),
                 Some(least) => Waiter::Last(least),
             };
-            let wait = Wait::new(waiter).after(self.host.now() - waiting_since);
-            let place = Place { rank, leads: leads.then_some(took), last: last.filter(|_| !leads) };
+            // A lock may be kept waiting for about as long as its own part took.
+            let shortest =
+                locks.held.iter().map(|locked| progress[locked.part].took).min().unwrap_or_default();
+            let wait = Wait { grace: GRACE.max(shortest), ..self.wait(waiter, began, progress) };
+            let place = Place { rank, leads, last: last.filter(|_| !leads) };
             let task = Task::Lock(self.bid(plan, index, locks, wait), place);
             let asking = self.router.ask_owner(&part.shard, task, part.creates, cancel);
             let (node, reply) = locks.renew_until(asking, || self.is_unreachable(&part.shard)).await??;
@@ -259,6 +263,15 @@ impl Locking {
         Ok(())
     }
 
+    fn wait(&self, waiter: Waiter, began: Instant, progress: &[Progress]) -> Wait {
+        let wait = Wait::new(waiter);
+        if has_done_slow_work(progress) { wait.to_finish() } else { wait.after(self.host.now() - began) }
+    }
+
+    fn is_out_of_time(&self, began: Instant, progress: &[Progress]) -> bool {
+        self.host.now() - began >= LOCK_PATIENCE && !has_done_slow_work(progress)
+    }
+
     fn bid(&self, plan: &Plan, index: usize, locks: &Locks, wait: Wait) -> Bid {
         let (part, hold) = (plan.parts[index].clone(), locks.token(index));
         Bid { part, goal: plan.goal, hold, wait, coordinator: self.me }
@@ -269,6 +282,10 @@ impl Locking {
         let owner = self.router.route(shard).node;
         self.peers.is_unresponsive(owner) || self.peers.is_rejoining(owner)
     }
+}
+
+fn has_done_slow_work(progress: &[Progress]) -> bool {
+    progress.iter().any(|part| !part.took.is_zero())
 }
 
 /// Plans the next attempt, now that the part at `loser` was unready even after a rehearsal.

@@ -27,7 +27,7 @@ use crate::{
         locker::{Executed, Job, Locker},
         pins::{Basis, Pin, Pins},
         run::{Change, Effort, Runner},
-        state::{GRACE, Shard},
+        state::Shard,
         turns::Turns,
         write::Writer,
     },
@@ -98,7 +98,7 @@ impl Participant {
     pub async fn lock(&self, shard: &Arc<Shard>, bid: Bid, place: Place) -> Result<Reply, Refusal> {
         let mut job =
             self.holds.take_rehearsal(bid.hold).unwrap_or_else(|| Job::to_prepare(&bid.part, bid.goal));
-        job.has_rehearsed |= place.leads.is_some();
+        job.has_rehearsed |= place.leads;
         // A transaction is let in once, and never while it holds a lock.
         let _admitted = match bid.wait.is_first() && !job.has_rehearsed {
             true => self.admit(shard, &bid).await?,
@@ -111,15 +111,12 @@ impl Participant {
         }
         let asked_at = self.host.now();
         let (lock, mut executed) = match place.leads {
-            None => self.locker.run_briefly(shard, &mut job, bid.wait).await?,
-            Some(_) if bid.wait.is_first() => Box::pin(self.locker.run(shard, &mut job, bid.wait)).await?,
-            // The locks of the earlier leaders are waiting, and each of those took longer to rehearse than we did.
-            Some(took) => {
+            false => self.locker.run_briefly(shard, &mut job, bid.wait).await?,
+            true if bid.wait.is_first() => Box::pin(self.locker.run(shard, &mut job, bid.wait)).await?,
+            // The locks of the earlier leaders are waiting. Our grace is how long the briefest of those rehearsed.
+            true => {
                 let run = Box::pin(self.locker.run(shard, &mut job, bid.wait));
-                self.host
-                    .timeout(took.saturating_add(GRACE).saturating_mul(4), run)
-                    .await
-                    .ok_or(Refusal::Unready)??
+                self.host.timeout(bid.wait.grace.saturating_mul(4), run).await.ok_or(Refusal::Unready)??
             }
         };
         lock.set_rank(place.rank);
