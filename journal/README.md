@@ -60,6 +60,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 - [Images, and SQLite connections that belong to no database](images-and-shared-connections.md)
 - [The layout of a snapshot](snapshot-layout.md)
+- [First answers first: small manifests, single pages, and prefetching with what is left](first-answers-first.md)
+- [Finding all of a transaction's missing pages in one run](scouting.md)
+- [Spare root pages, in place of auto-vacuum](spare-root-pages.md)
+- [When the busy rows exceed memory](beyond-memory.md)
 - [Collecting pages, and testing that it is safe](page-garbage.md)
 
 ## SQL and sessions

@@ -34,7 +34,7 @@ Root pages would have spoilt the sharing. SQLite takes a new table's root from w
 databases of different sizes would leave thousands of fingerprints. With `auto_vacuum` on, it keeps roots together at the start of the
 file, moving data out of their way, and the same definitions give the same roots whatever came between. A test holds that. It costs a
 page of back pointers for every 800 or so: 342 MB against 314 MB above, and no time that showed through the noise (without it, 7.7,
-19.4 and 13.4 µs).
+19.4 and 13.4 µs). Those back pointers later proved to stall large databases, and [spare root pages](spare-root-pages.md) replaced them.
 
 ## Nothing is shared between threads
 

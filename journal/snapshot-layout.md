@@ -1,5 +1,7 @@
 # The layout of a snapshot
 
+The sizes below have since shrunk, and nothing is fetched ahead of a first answer: see [first answers first](first-answers-first.md).
+
 ## The problem
 
 One layout has to serve a 100 KB database, where the number of PUTs is the bill, and a 110 GB one,

@@ -1,10 +1,10 @@
-//! What the first transaction on a cold database costs, with the bucket answering in 20-80 ms.
+//! What the first transaction on a cold database costs, in round trips, requests and bytes.
 //!
 //!     cargo run --release -p pages --example cold_open -- [MEGABYTES] [TRANSACTIONS]
 //!
 //! It loads a database, ages it with transactions and snapshots so that its pages lie scattered,
 //! and then opens it again and again with empty caches. The bucket is in memory, so it needs RAM of
-//! about half the database's size, and moving bytes takes no time.
+//! about the database's size. Its clock is simulated, and the lease and the log are not included.
 
 mod billing;
 
@@ -16,12 +16,11 @@ use std::{
 use bucket::{Bucket, MemoryStore};
 use futures::{StreamExt, stream};
 use host::Host;
-use pages::{
-    Archive, CacheConfig, Connection, Held, Image, OnMiss, PAGE_SIZE, PageStore, ReadFailure, Tuning,
-};
+use pages::{Archive, CacheConfig, Connection, Held, Image, OnMiss, PAGE_SIZE, PageStore, ReadFailure};
 
 const PREFIX: &str = "00/shard/cold/";
 const TRIALS: usize = 200;
+const ROUND_TRIP: Duration = Duration::from_millis(50);
 const SNAPSHOT_EVERY: u64 = 5000;
 
 type Transaction = fn(&rusqlite::Connection, u64, u64) -> rusqlite::Result<()>;
@@ -41,6 +40,7 @@ async fn run(
     let mut held = Held::default();
     loop {
         connection.attach(image, OnMiss::Stop);
+        connection.scout(true);
         let outcome = work(connection.sqlite());
         match connection.detach() {
             Ok(image) => return outcome.map(|()| image).unwrap(),
@@ -51,10 +51,10 @@ async fn run(
 }
 
 impl Bench {
-    fn node(&self, memory_bytes: usize, tuning: Tuning) -> (Arc<PageStore>, Bucket) {
-        let bucket = Bucket::new(self.host.clone(), Arc::new(self.objects.clone()));
+    fn node(&self, memory_bytes: usize) -> (Arc<PageStore>, Bucket) {
+        let bucket = Bucket::new(self.host.clone(), Arc::new(self.objects.clone())).with_resends(false);
         let config = CacheConfig { memory_bytes, disk: None };
-        (PageStore::with_tuning(self.host.clone(), bucket.clone(), config, tuning), bucket)
+        (PageStore::new(self.host.clone(), bucket.clone(), config), bucket)
     }
 
     async fn open(&self, node: &Arc<PageStore>, epoch: u64) -> (Archive, Image) {
@@ -89,8 +89,7 @@ impl Bench {
     }
 
     async fn load_and_age(&self, transactions: u64) {
-        let (node, bucket) =
-            self.node((self.accounts * billing::ACCOUNT_BYTES) as usize * 2 + (1 << 30), Tuning::default());
+        let (node, bucket) = self.node((self.accounts * billing::ACCOUNT_BYTES) as usize * 2 + (1 << 30));
         let (connection, (mut archive, mut tip), start) =
             (Connection::open().unwrap(), self.open(&node, 1).await, Instant::now());
         tip = run(&connection, &tip, |sqlite| sqlite.execute_batch(billing::SCHEMA)).await;
@@ -121,27 +120,26 @@ impl Bench {
         );
     }
 
-    /// Milliseconds from the manifest's GET to the answer, misses, GETs, and KiB read.
+    /// Round trips from the manifest's GET to the answer, misses, GETs, and KiB read.
     async fn trial(&self, transaction: Transaction) -> [u64; 4] {
-        let ((node, bucket), connection) =
-            (self.node(1 << 30, Tuning::default()), Connection::open().unwrap());
-        let (start, draw) = (Instant::now(), rand::random());
+        let ((node, bucket), connection) = (self.node(1 << 30), Connection::open().unwrap());
+        let (start, draw) = (self.host.now(), rand::random());
         let (_archive, image) = self.open(&node, u64::MAX).await;
         run(&connection, &image, |sqlite| transaction(sqlite, self.accounts, draw)).await;
         [
-            start.elapsed().as_millis() as u64,
+            (self.host.now() - start).div_duration_f64(ROUND_TRIP) as u64,
             node.stats().misses,
             bucket.counts().get,
             node.stats().bucket_bytes_read >> 10,
         ]
     }
 
-    async fn report(&self, case: &str) {
+    async fn report(&self) {
         for (kind, transaction) in [("read", billing::enquire as Transaction), ("commit", billing::bill)] {
             let trials: Vec<_> =
                 stream::iter(0..TRIALS).map(|_| self.trial(transaction)).buffered(4).collect().await;
-            print!("first {kind:6} {case:16} p50/p99:");
-            for (column, unit) in ["ms", "misses", "GETs", "KiB"].into_iter().enumerate() {
+            print!("first {kind:6} p50/p99:");
+            for (column, unit) in ["round trips", "misses", "GETs", "KiB"].into_iter().enumerate() {
                 let mut values: Vec<_> = trials.iter().map(|trial| trial[column]).collect();
                 values.sort_unstable();
                 print!("  {}/{} {unit}", values[TRIALS / 2], values[TRIALS * 99 / 100 - 1]);
@@ -151,23 +149,14 @@ impl Bench {
     }
 }
 
-#[tokio::main]
+#[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
     let argument = |position, default| {
         std::env::args().nth(position).map_or(default, |text| text.parse().expect("a number"))
     };
-    let host = Host::real();
-    let objects = MemoryStore::new(host.clone(), Duration::from_millis(20)..Duration::from_millis(80));
+    let host = Host::paused(rand::random);
+    let objects = MemoryStore::new(host.clone(), ROUND_TRIP);
     let bench = Bench { host, objects, accounts: (argument(1, 2000) << 20) / billing::ACCOUNT_BYTES };
     bench.load_and_age(argument(2, 100_000)).await;
-    bench.report("with a warm set").await;
-
-    let (node, _) = bench.node(1 << 30, Tuning { inline_bytes: 0, warm_bytes: 0, ..Tuning::default() });
-    let (mut archive, mut tip) = bench.open(&node, 2).await;
-    let connection = Connection::open().unwrap();
-    for draw in rand::random::<[u64; 10]>() {
-        tip = run(&connection, &tip, |sqlite| billing::bill(sqlite, bench.accounts, draw)).await;
-    }
-    bench.publish(&mut archive, &mut tip).await;
-    bench.report("without").await;
+    bench.report().await;
 }

@@ -44,6 +44,8 @@ const SCHEMA: &str = "
 
 /// About 150 KB of SQL.
 const ROWS_PER_TRANSACTION: i64 = 3_000;
+/// Enough to keep a database's lock busy. Hundreds would only queue for it, and some be refused for a minute.
+const LOADERS_PER_MERCHANT: usize = 4;
 
 /// Most merchants take two transactions: one creates the database, one its tables and rows.
 pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>) -> Result<()> {
@@ -52,13 +54,22 @@ pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>) -> Result<()> {
         ledger.batches(0..customers, ROWS_PER_TRANSACTION).map(move |numbers| (merchant, numbers))
     };
     let merchants = 0..ledger.merchants.len();
-    let first = merchants.clone().flat_map(|merchant| batches(merchant).take(1)).collect();
-    // Each merchant's batches are spread over the whole load, or every connection would queue for one database.
-    let mut rest: Vec<_> = merchants.flat_map(|merchant| batches(merchant).skip(1)).collect();
-    rest.sort_by_key(|(merchant, numbers)| (numbers.start << 20) / ledger.merchants[*merchant].numbers.end);
-    for (label, batches) in [("Creating merchants", first), ("Loading large merchants", rest)] {
-        let task = |(merchant, numbers)| load_batch(pool.clone(), ledger.clone(), merchant, numbers);
-        pool.for_each(label, batches, task).await?;
+    let first = merchants.clone().map(|merchant| batches(merchant).take(1).collect()).collect();
+    let share = |merchant, loader| batches(merchant).skip(1 + loader).step_by(LOADERS_PER_MERCHANT).collect();
+    let rest = merchants
+        .flat_map(|merchant| (0..LOADERS_PER_MERCHANT).map(move |loader| share(merchant, loader)))
+        .collect();
+    for (label, shares) in [("Creating merchants", first), ("Loading large merchants", rest)] {
+        let task = |share: Vec<_>| {
+            let (pool, ledger) = (pool.clone(), ledger.clone());
+            async move {
+                for (merchant, numbers) in share {
+                    load_batch(pool.clone(), ledger.clone(), merchant, numbers).await?;
+                }
+                Ok(())
+            }
+        };
+        pool.for_each(label, shares, task).await?;
     }
 
     // A column per generator lets each audit its own part of the one contended row.

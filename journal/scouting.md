@@ -1,0 +1,27 @@
+# Finding all of a transaction's missing pages in one run
+
+## The problem
+
+A run stopped at its first miss, fetched that page and began again. An invoice touches three random leaves and a payment's side three or four,
+so a cold one took that many round trips in a row, and ran that many times more. Three round trips have a p99 of 217 ms, and the budget is 250.
+
+## Options
+
+- **Work out the keys from the plan,** and walk the trees ourselves. We would have to encode and compare records as SQLite does, for each kind of statement.
+- **After a miss, run each later statement alone.** That is a run for each statement, and it finds only one of the three leaves that a single `INSERT` lacks.
+- **Give SQLite a stand-in for the missing page,** and let it go on. Chosen: it is 40 lines, and knows nothing about statements.
+
+The stand-in is a leaf with one row of NULL, since SQLite calls an empty one corrupt. A lookup finds nothing there, an insert succeeds, and the run goes
+on to its next miss. The run was doomed at the first, so nothing that it says is believed. It ends at the fifteenth further miss, at the first error, or when
+it turns out to be a scan. Four cold lookups take one fetch, where they took four (`cargo test -p sql --test engine a_brief_run`).
+
+## What must not see a stand-in
+
+- **Anything that is kept.** Scouting begins only once SQLite has loaded the schema, and a definition ends a doomed run. Looking at this showed an older hole:
+  SQLite ignores an error while it reads its estimates, so a miss there would have left a connection planning without them. Such a connection now forgets its schema.
+- **Code that is sure of a row.** Drawing from a sequence asserts that its counter was found. Reading the code for assertions found that one, and the test now has 400 sequences.
+- **A statement without a budget,** which false rows could keep running for ever. Long runs wait for each page instead.
+
+## Limits
+
+A page whose key comes from a missing row needs a second wave: the row behind an index entry, or the old entry of an indexed column. So does each level of a tree.
