@@ -135,7 +135,13 @@ impl Bench {
     }
 
     async fn report(&self) {
-        for (kind, transaction) in [("read", billing::enquire as Transaction), ("commit", billing::bill)] {
+        let look_up: Transaction = |sqlite, accounts, random| {
+            sqlite
+                .prepare_cached("SELECT cents FROM accounts WHERE id = ?")?
+                .exists([(random % accounts) as i64])
+                .map(drop)
+        };
+        for (kind, transaction) in [("row", look_up), ("read", billing::enquire), ("commit", billing::bill)] {
             let trials: Vec<_> =
                 stream::iter(0..TRIALS).map(|_| self.trial(transaction)).buffered(4).collect().await;
             print!("first {kind:6} p50/p99:");

@@ -30,7 +30,9 @@ use crate::{
 const PIECE_BYTES: usize = 1 << 20;
 const FIRST_WINDOW_BYTES: usize = 32 << 10;
 /// The mean wait before the first round, and after one that found the link busy.
-const PAUSE: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(500);
+/// Small reads that take longer than this on average are queueing, even if we have never seen a faster one.
+const LONGEST_READ: Duration = Duration::from_millis(120);
 /// A round whose median request takes longer than this has filled the link by itself.
 const LONGEST_ROUND: Duration = Duration::from_millis(300);
 /// For how long a slow read, or the opening of a database, says something about the present.
@@ -56,12 +58,17 @@ struct State {
 }
 
 impl State {
-    /// At 20-80 ms the mean is 50 ms, and the limit 80. The limit has a ceiling, because a node that joins a jam has
-    /// never seen a read that did not queue.
+    fn is_opening(&self, now: Instant) -> bool {
+        self.opened_at.is_some_and(|opened_at| now - opened_at < MEMORY)
+    }
+
+    /// At 20-80 ms the mean is 50 ms, and while databases are being opened the limit is 80. Afterwards a longer queue is
+    /// worth its price, since each frame that is fetched ahead saves some transaction a round trip.
     fn is_queueing(&self, now: Instant) -> bool {
-        let (limit, (mean, measured_at)) =
+        let (strict, (mean, measured_at)) =
             (3 * self.fastest.unwrap_or_default() + Duration::from_millis(20), self.latency);
-        mean > limit.min(LONGEST_ROUND / 2) && now - measured_at < MEMORY
+        let limit = if self.is_opening(now) { strict.min(LONGEST_READ) } else { LONGEST_READ };
+        mean > limit && now - measured_at < MEMORY
     }
 }
 
@@ -92,7 +99,7 @@ impl Prefetcher {
     /// Whether databases are queueing for their first answers, so that even the rest of a frame is too much to fetch.
     pub fn is_rationed(&self, now: Instant) -> bool {
         let state = self.state.lock();
-        state.is_queueing(now) && state.opened_at.is_some_and(|opened_at| now - opened_at < MEMORY)
+        state.is_queueing(now) && state.is_opening(now)
     }
 
     fn is_queueing(&self, now: Instant) -> bool {
@@ -165,7 +172,10 @@ async fn run(store: Arc<PageStore>) {
         let mut times = join_all(round.into_iter().map(timed)).await;
         times.sort_unstable();
         is_busy = prefetcher.is_queueing(host.now()) || times.get(times.len() / 2) > Some(&LONGEST_ROUND);
-        window = (window + window / 4).min(prefetcher.widest_window);
+        if !is_busy {
+            let is_opening = prefetcher.state.lock().is_opening(host.now());
+            window = (window + window / if is_opening { 4 } else { 2 }).min(prefetcher.widest_window);
+        }
     }
 }
 

@@ -28,6 +28,7 @@ const PARALLEL_READS: usize = 64;
 /// Unwanted frames that one GET reads through rather than become two, and the most that it reads.
 const MAX_GAP_FRAMES: u16 = 8;
 const MAX_READ_FRAMES: u16 = 128;
+const LOOKUP_PAGES: usize = 16;
 /// A run that has read this many pages is a scan, and stops marking pages as used.
 const SCAN_PAGES: u32 = 1024;
 
@@ -261,6 +262,8 @@ impl Snapshot {
         is_narrow: bool,
     ) -> Result<Vec<Run>, PageError> {
         pages.sort_unstable();
+        // A few lookups take a GET each. Reading through the gaps between them would cost many times the bytes.
+        let longest_gap = if pages.len() <= LOOKUP_PAGES { 1 } else { MAX_GAP_FRAMES };
         let mut runs: Vec<Run> = Vec::new();
         for (object, span, number) in pages {
             let near = |run: &&mut Run| {
@@ -268,8 +271,7 @@ impl Snapshot {
                 let is_near = || match is_narrow {
                     true => span.frame == last.frame && span.range().start <= last.range().end,
                     false => {
-                        span.frame - last.frame <= MAX_GAP_FRAMES
-                            && span.frame - first.frame < MAX_READ_FRAMES
+                        span.frame - last.frame <= longest_gap && span.frame - first.frame < MAX_READ_FRAMES
                     }
                 };
                 run.object.number == object && is_near()

@@ -144,7 +144,7 @@ impl PageStore {
             full_capacity: memory.capacity(),
             memory,
             read_ahead: Arc::new(Semaphore::new(read_ahead_pages)),
-            prefetcher: Prefetcher::new((config.memory_bytes / 8).min(MOST_DISK_BACKLOG / 2)),
+            prefetcher: Prefetcher::new((config.memory_bytes / 4).min(MOST_DISK_BACKLOG / 2)),
             disk,
             disk_backlog: Arc::new(Semaphore::new(
                 (config.memory_bytes / 8).clamp(LEAST_DISK_BACKLOG, MOST_DISK_BACKLOG),
@@ -253,8 +253,17 @@ impl PageStore {
             decoded => decoded,
         });
         let decoded = decoded.await?;
-        if !is_span {
-            self.keep_on_disk(nonce, range.start, bytes);
+        match self.disk.clone() {
+            // The disk is all that these bytes are for, so a slow one slows the prefetcher down.
+            Some(disk) if urgency == Urgency::Ahead => {
+                let write = async {
+                    let turn = self.disk_writers.clone().acquire_owned().await;
+                    self.host.offload(move || (disk.write(nonce, range.start, &bytes), drop(turn))).await
+                };
+                self.host.timeout(DISK_PATIENCE, write).await;
+            }
+            _ if is_span => {}
+            _ => self.keep_on_disk(nonce, range.start, bytes),
         }
         Ok(decoded)
     }

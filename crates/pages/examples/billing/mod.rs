@@ -58,7 +58,7 @@ pub fn enquire(sqlite: &Connection, accounts: u64, random: u64) -> Result<()> {
     for query in
         ["SELECT cents FROM accounts WHERE id = ?", "SELECT cents FROM invoices WHERE account = ? LIMIT 1"]
     {
-        sqlite.prepare_cached(query)?.query_row(account, |row| row.get::<_, i64>(0))?;
+        sqlite.prepare_cached(query)?.exists(account)?;
     }
     sqlite.prepare_cached("COMMIT")?.execute([]).map(drop)
 }
