@@ -75,7 +75,12 @@ impl Repeats {
                 (evidence.newest_prompt, evidence.prompt_at) = (evidence.newest_prompt.max(sent), now);
             }
         }
-        self.probes[direction] *= u32::from(!(is_prompt && is_transfer));
+        if is_prompt && is_transfer {
+            // Larger transfers may still need a probe of their own, which must not wait out the old back-off.
+            self.probes[direction] = 0;
+            let waits = self.probe_due.iter_mut().filter(|((_, kind), _)| *kind == request.kind());
+            waits.for_each(|(_, due)| *due = (*due).min(now + LONGEST_WAIT));
+        }
         self.debt = self.debt.saturating_sub(1);
     }
 
