@@ -39,6 +39,8 @@ use crate::{
 const SNAPSHOTS_AT_ONCE: usize = 32;
 /// When to look again at garbage that a reader had pinned, or at a snapshot that failed.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
+/// How long to wait for memory that a commit or a snapshot is about to free.
+const SETTLING: Duration = Duration::from_millis(20);
 
 /// The shards that await a snapshot, soonest first.
 #[derive(Default)]
@@ -155,14 +157,18 @@ impl Snapshotter {
         loop {
             let turn = turns.clone().acquire_owned().await;
             let shard = loop {
-                let (now, pressed) = (self.host.now(), backlog.dirty_bytes() > self.shared.budget.dirty);
+                let now = self.host.now();
                 let wait = match backlog.due.lock().first_entry() {
-                    Some(first) if first.key().0 <= now || pressed => break first.remove(),
+                    Some(first) if first.key().0 <= now => break first.remove(),
                     // Memory can fill up without the backlog changing.
                     Some(first) => (first.key().0 - now).min(Duration::from_millis(250)),
                     None => Duration::from_secs(3600),
                 };
-                self.host.timeout(wait, backlog.changed.notified()).await;
+                if backlog.dirty_bytes() <= self.shared.budget.dirty {
+                    self.host.timeout(wait, backlog.changed.notified()).await;
+                } else if !self.hurry_dirtiest() {
+                    self.host.sleep(wait.min(SETTLING)).await;
+                }
             };
             // Its upload is a copy of its dirty pages, so a large one takes several turns.
             let share = shard.state.lock().dirty_bytes * SNAPSHOTS_AT_ONCE / self.shared.budget.uploads;
@@ -173,6 +179,22 @@ impl Snapshotter {
                 drop((turn, more_turns));
             });
         }
+    }
+
+    /// Makes the snapshots of the dirtiest shards due, until the others hold two thirds of the budget. A snapshot costs
+    /// a few requests whatever its size, so these free the most memory for them. Returns whether any was needed.
+    fn hurry_dirtiest(&self) -> bool {
+        let waiting: Vec<_> = self.backlog.due.lock().values().cloned().collect();
+        let mut waiting: Vec<_> =
+            waiting.iter().map(|shard| (shard.state.lock().dirty_bytes, shard)).collect();
+        waiting.sort_by_key(|(bytes, _)| *bytes);
+        let (mut kept_bytes, most) = (0, self.shared.budget.dirty / 3 * 2);
+        let hurried = waiting.iter().skip_while(|(bytes, _)| {
+            kept_bytes += bytes;
+            kept_bytes <= most
+        });
+        hurried.for_each(|(_, shard)| self.snapshot_soon(shard));
+        kept_bytes > most
     }
 
     pub async fn snapshot_on_request(
@@ -254,7 +276,7 @@ impl Snapshotter {
             }
         } else {
             // What holds the memory has yet to settle, so do not come straight back.
-            self.host.sleep(Duration::from_millis(20)).await;
+            self.host.sleep(SETTLING).await;
         }
         Ok(Snapshotted::id(archive.newest().expect("this epoch has a snapshot")))
     }
