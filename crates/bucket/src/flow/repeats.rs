@@ -75,12 +75,7 @@ impl Repeats {
                 (evidence.newest_prompt, evidence.prompt_at) = (evidence.newest_prompt.max(sent), now);
             }
         }
-        if is_prompt && is_transfer {
-            // Larger transfers may still need a probe of their own, which must not wait out the old back-off.
-            self.probes[direction] = 0;
-            let waits = self.probe_due.iter_mut().filter(|((_, kind), _)| *kind == request.kind());
-            waits.for_each(|(_, due)| *due = (*due).min(now + LONGEST_WAIT));
-        }
+        self.probes[direction] *= u32::from(!(is_prompt && is_transfer));
         self.debt = self.debt.saturating_sub(1);
     }
 
