@@ -83,6 +83,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md)
 - [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md)
 - [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md)
+- [Advisory locks](advisory-locks.md)
 - [A second look at SQL answers: constants, collations, and the parts of a WITH](a-second-look-at-answers.md)
 - [How often a volatile call is evaluated](volatile-calls.md)
 

@@ -1,6 +1,7 @@
 //! A node's open sessions: how many there may be, what each is doing, and how to cancel or end one.
 
 use std::{
+    collections::BTreeSet,
     net::SocketAddr,
     sync::{
         Arc,
@@ -12,7 +13,7 @@ use std::{
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use sql::{Activity, Signal};
+use sql::{Activity, Signal, advisory::Hold};
 use tokio::sync::{Notify, SetOnce};
 use values::{Result, SqlError, SqlState, fail};
 
@@ -55,6 +56,19 @@ pub struct Line {
     /// Why the session must end.
     pub ended: SetOnce<SqlError>,
     pub activity: Mutex<Activity>,
+    pub locks: Mutex<LockState>,
+}
+
+/// What other sessions may ask about this one's advisory locks.
+#[derive(Default)]
+pub struct LockState {
+    pub holds: BTreeSet<Hold>,
+    pub waits_for: Vec<Hold>,
+}
+
+/// Stands for a node's name in a merchant's database, where the name itself has no business.
+pub fn node_hash(name: &str) -> u64 {
+    name.bytes().fold(0, |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3))
 }
 
 /// A session's place in the registry, until it is dropped.
@@ -70,6 +84,7 @@ pub enum Inquiry {
     Count { role: String, database: String },
     List { role: Option<RoleId> },
     Signal { role: Option<RoleId>, signals: Vec<(u32, Signal)> },
+    Locks { database: String, holds: Vec<Hold> },
 }
 
 /// The answer to an [`Inquiry`], with only the part that it asked for.
@@ -78,6 +93,8 @@ pub struct Report {
     pub of_role: usize,
     pub in_database: usize,
     pub sessions: Vec<Activity>,
+    /// Those that were taken on this node. With each that is still held comes what its session waits for.
+    pub holds: Vec<(Hold, Option<Vec<Hold>>)>,
 }
 
 /// The part of a statement that `pg_stat_activity` shows.
@@ -87,7 +104,7 @@ pub fn shown(text: &str) -> &str {
 
 impl Line {
     /// Stops the session's statement and then the session. A commit in flight is still answered.
-    fn end(&self, message: &str) {
+    pub fn end(&self, message: &str) {
         self.ended.set(SqlError::new(SqlState::SHUTTING_DOWN, message)).ok();
         self.interrupt();
     }
@@ -168,6 +185,7 @@ impl Registry {
             drain: Notify::new(),
             ended: SetOnce::new(),
             activity: Mutex::new(activity),
+            locks: Mutex::default(),
         });
         seated.lines.insert(process, line.clone());
         *seated.by_role.entry(role.name.clone()).or_default() += 1;
@@ -214,6 +232,15 @@ impl Registry {
                 let describe =
                     |line: Arc<Line>| Activity { node: node.clone(), ..line.activity.lock().clone() };
                 report.sessions = lines.into_iter().map(describe).collect();
+            }
+            Inquiry::Locks { database, holds } => {
+                for &hold in holds.iter().filter(|hold| hold.node == node_hash(node)) {
+                    // A copy of a database has the rows of the original's locks.
+                    let line = seated.lines.get(&hold.process).filter(|line| *line.database == **database);
+                    let state =
+                        line.map(|line| line.locks.lock()).filter(|state| state.holds.contains(&hold));
+                    report.holds.push((hold, state.map(|state| state.waits_for.clone())));
+                }
             }
             Inquiry::Signal { role, signals } => {
                 for (process, signal) in signals {

@@ -3,9 +3,11 @@
 
 use std::sync::Arc;
 
-use account::Reservation;
+use account::{Metered, Reservation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::{Format, Formats};
 
 /// A statement's result: its command tag, columns and rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +85,8 @@ pub enum Command {
     Comment,
     SetConstraints,
     Show,
+    Fetch,
+    Move,
     /// One that has no count of rows to report.
     CreateTableAs,
     Create(Object),
@@ -122,6 +126,8 @@ impl Command {
             Self::Update => write!(f, "UPDATE {count}"),
             Self::Delete => write!(f, "DELETE {count}"),
             Self::Copy => write!(f, "COPY {count}"),
+            Self::Fetch => write!(f, "FETCH {count}"),
+            Self::Move => write!(f, "MOVE {count}"),
             Self::Truncate => f.write_str("TRUNCATE TABLE"),
             Self::Vacuum => f.write_str("VACUUM"),
             Self::Analyze => f.write_str("ANALYZE"),
@@ -205,6 +211,33 @@ impl Answer {
         self.count = self.count.saturating_sub(count);
         let (columns, rows) = (self.columns.clone(), self.rows.split_to(bytes));
         Self { columns, rows, ..Self::counted(self.command, count) }
+    }
+
+    /// The same rows, which are in the text format, in other formats and perhaps from last to first.
+    pub fn recast(&self, formats: &Formats, backwards: bool) -> values::Result<Self> {
+        let (mut rows, mut buffer) = (Vec::from_iter(self.rows().metered()), Vec::new());
+        if backwards {
+            rows.reverse();
+        }
+        for row in rows {
+            account::spend(1 + row.0.len() / 4)?;
+            let mut fields = Vec::new();
+            for (at, (text, column)) in
+                row.fields().zip(self.columns.as_deref().unwrap_or_default()).enumerate()
+            {
+                let mut bytes = Vec::new();
+                match (text, formats.of(at)) {
+                    (Some(text), Format::Binary) => {
+                        let ty = values::Type::try_from(column.oid)?;
+                        ty.write_binary(&ty.read_text(text, &Default::default())?, &mut bytes);
+                    }
+                    _ => bytes.extend(text.unwrap_or_default()),
+                }
+                fields.push(text.map(|_| bytes));
+            }
+            buffer.extend(Self::one_row(self.command, Arc::default(), &fields).rows);
+        }
+        Ok(Self { rows: buffer.into(), ..self.clone() })
     }
 
     /// What is left in a portal when all of it has been read.

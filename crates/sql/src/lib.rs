@@ -10,12 +10,14 @@
 //! | `engine`, `worker`, `transaction` | Run statements on an image, with plans and connections kept by `schema` |
 //!
 //! Beside that path, `database` creates and drops databases, `sequence` draws values that a replay can
-//! draw again, `system` makes up `pg_catalog`, and [`mod@file`] checks and exports a database on disk.
+//! draw again, `advisory` keeps advisory locks,
+//! `system` makes up `pg_catalog`, and [`mod@file`] checks and exports a database on disk.
 //!
 //! All of it pays the thread's [`account`], which the engine opens for each run under its `limits`.
 //!
 //! This crate knows nothing of the bucket, of leases or of sockets.
 
+pub mod advisory;
 mod answer;
 mod bind;
 mod cache;

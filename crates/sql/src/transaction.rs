@@ -7,7 +7,7 @@ use account::Metered;
 use values::{Category, Env, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
-    Answer, Column, Command, Description, Format, Formats, Progress, Source, Statement, Stop,
+    Answer, Column, Command, Description, Format, Formats, Progress, Source, Statement, Stop, advisory,
     catalog::MAX_CATALOG_BYTES,
     define::Definer,
     naming,
@@ -25,6 +25,7 @@ pub struct Transaction<'a> {
     schema: Arc<Schema>,
     /// Set before anything changes SQLite's schema.
     defined: &'a mut bool,
+    has_changed_locks: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -34,7 +35,7 @@ impl<'a> Transaction<'a> {
         schema: Arc<Schema>,
         defined: &'a mut bool,
     ) -> Self {
-        Self { connection, caches, schema, defined }
+        Self { connection, caches, schema, defined, has_changed_locks: false }
     }
 
     fn plan(&mut self, statement: &Statement) -> Result<Arc<Cached>> {
@@ -95,12 +96,33 @@ impl<'a> Transaction<'a> {
         if !one_read {
             self.connection.execute("COMMIT", ())?;
         }
-        Ok(self.schema.catalog.relations().next().is_some())
+        Ok(self.has_changed_locks || self.schema.catalog.relations().next().is_some())
+    }
+
+    /// Comes before any change to SQLite's schema.
+    fn begin_defining(&mut self) -> Result<()> {
+        // Definitions are cached, and must not be made from stand-in pages.
+        self.connection.stop_if_doomed()?;
+        self.connection.file.scout(false);
+        *self.defined = true;
+        Ok(())
+    }
+
+    fn change_locks(&mut self, statement: &Statement) -> Result<Answer> {
+        self.has_changed_locks = true;
+        if !advisory::has_table(self.connection)? {
+            self.begin_defining()?;
+            advisory::create_table(self.connection)?;
+        }
+        advisory::apply(self.connection, statement)
     }
 
     fn statement(&mut self, statement: &Statement) -> Result<Answer> {
         self.connection.context().shelf = Shelf::default();
         account::begin_statement();
+        if *statement.template == *advisory::TEMPLATE {
+            return self.change_locks(statement);
+        }
         let plan = &self.plan(statement)?.plan;
         check(plan, statement)?;
         let arguments = self.begin(plan, statement)?;
@@ -108,10 +130,7 @@ impl<'a> Transaction<'a> {
         let mut answer = match &plan.work {
             Work::Steps(members, step) => run::steps(runner, &self.schema, plan, members, step, statement)?,
             Work::Define(definition) => {
-                // Definitions are cached, and must not be made from stand-in pages.
-                self.connection.stop_if_doomed()?;
-                self.connection.file.scout(false);
-                *self.defined = true;
+                self.begin_defining()?;
                 let mut definer = Definer::new(runner, (*self.schema.catalog).clone());
                 let answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));
                 estimates::revise(self.connection, &self.schema.catalog, &definer.catalog)?;

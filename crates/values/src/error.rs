@@ -15,6 +15,7 @@ impl SqlState {
     pub const RETRY: Self = Self(*b"40001");
     /// Wholly committed or wholly absent, and we cannot say which.
     pub const OUTCOME_UNKNOWN: Self = Self(*b"40003");
+    pub const DEADLOCK: Self = Self(*b"40P01");
     pub const LIMIT_EXCEEDED: Self = Self(*b"54000");
     pub const CANCELED: Self = Self(*b"57014");
     pub const INTERNAL: Self = Self(*b"XX000");
@@ -88,6 +89,7 @@ impl SqlState {
     pub const AMBIGUOUS_PARAMETER: Self = Self(*b"42P08");
     pub const AMBIGUOUS_ALIAS: Self = Self(*b"42P09");
     pub const INVALID_COLUMN_REFERENCE: Self = Self(*b"42P10");
+    pub const INVALID_CURSOR_DEFINITION: Self = Self(*b"42P11");
     pub const INVALID_TABLE_DEFINITION: Self = Self(*b"42P16");
     pub const INVALID_OBJECT_DEFINITION: Self = Self(*b"42P17");
     pub const INDETERMINATE_DATATYPE: Self = Self(*b"42P18");
@@ -103,6 +105,7 @@ impl SqlState {
     pub const WRONG_OBJECT_STATE: Self = Self(*b"55000");
     pub const OBJECT_IN_USE: Self = Self(*b"55006");
     pub const FIXED_SETTING: Self = Self(*b"55P02");
+    pub const LOCK_NOT_AVAILABLE: Self = Self(*b"55P03");
     pub const SHUTTING_DOWN: Self = Self(*b"57P01");
     pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");
 

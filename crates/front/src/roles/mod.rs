@@ -190,6 +190,10 @@ impl<'a> Access<'a> {
         self.require(database, Right::Read, database)
     }
 
+    pub fn check_writing(&self, database: &str) -> Result<()> {
+        self.require(database, Right::Write, database)
+    }
+
     /// Every statement passes here before the backend hears of it. One that the scanner took for a
     /// read cannot write: the engine refuses that.
     pub fn check(&self, database: &str, query: &Query) -> Result<()> {

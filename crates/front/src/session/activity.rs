@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use sql::{
     SessionState, Sessions, Signal, Statement,
     scan::{Control, Query, Scanned},
@@ -56,7 +57,7 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    /// Runs a query of sessions here, and then sends its signals.
+    /// Runs a query of sessions here, with the advisory locks that it takes, and then sends its signals.
     pub(super) async fn consult_sessions(
         &mut self,
         mut statement: Statement,
@@ -97,9 +98,16 @@ impl<B: Backend> Session<'_, B> {
             are_all: role.is_none(),
             visible,
             signals: Default::default(),
+            lock_calls: Default::default(),
         });
         statement.sessions = Some(sessions.clone());
-        let answer = self.evaluate_locally(statement).await?;
+        let answer = loop {
+            let evaluated = self.evaluate_locally(statement.clone()).await;
+            let Some(call) = sessions.lock_calls.lock().next.take() else { break evaluated? };
+            // Erasing its type keeps the session's future within the compiler's limit on nesting.
+            let result = self.call_lock_function(call).boxed().await?;
+            sessions.lock_calls.lock().results.push(result);
+        };
 
         let signals = Vec::from_iter(std::mem::take(&mut *sessions.signals.lock()));
         for &(process, signal) in &signals {

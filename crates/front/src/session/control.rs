@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use sql::{
     Answer, Arguments, Column, Command, Format, Source,
     scan::{Call, Control, Modes, Operand, Placement, SessionFunction},
@@ -97,8 +98,13 @@ impl<B: Backend> Session<'_, B> {
                 self.statements.remove_all_named();
                 "DEALLOCATE ALL"
             }
+            Control::Fetch { name, motion, returns_rows } => {
+                return self.fetch(name, *motion, *returns_rows, reply).boxed().await;
+            }
             Control::Close(Some(name)) => {
-                self.portals.get(name)?;
+                if self.portals.cursor(name).is_none() {
+                    self.portals.get(name)?;
+                }
                 self.close_portal(name).await?;
                 "CLOSE CURSOR"
             }
@@ -182,6 +188,8 @@ impl<B: Backend> Session<'_, B> {
     async fn discard_all(&mut self) -> Result<()> {
         self.check_placement(Placement::Alone("DISCARD ALL"))?;
         self.statements.remove_all_named();
+        self.portals.cursors.clear();
+        self.release_session_locks().boxed().await?;
         self.reset_all()?;
         self.commit_alone().await
     }
@@ -198,6 +206,9 @@ impl<B: Backend> Session<'_, B> {
                 let (mut fields, mut bytes) = (Vec::with_capacity(calls.len()), 0);
                 for (column, call) in calls.iter().enumerate() {
                     self.spend(0).await?;
+                    if call.function == SessionFunction::AdvisoryUnlockAll {
+                        self.release_session_locks().boxed().await?;
+                    }
                     let field = self.call(call, arguments, formats.of(column))?;
                     bytes += field.as_ref().map_or(0, Vec::len);
                     if bytes > MAX_ROW_BYTES {

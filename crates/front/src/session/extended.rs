@@ -170,6 +170,12 @@ impl<B: Backend> Session<'_, B> {
                 return Ok(());
             }
         }
+        if let Object::Portal(name) = object
+            && let Some(cursor) = self.portals.cursor(name)
+        {
+            self.replies.columns(cursor.all.columns.as_deref(), &TEXT);
+            return Ok(());
+        }
         let described = match object {
             Object::Statement(name) => self.statements.get(name)?.clone(),
             Object::Portal(name) => self.portals.get(name)?.prepared.clone(),
@@ -235,7 +241,12 @@ impl<B: Backend> Session<'_, B> {
                 if self.pending.changes_schema && database.is_some() {
                     self.run_pending().await?;
                 }
-                return self.describe_prepared(database, prepared, query).await;
+                let mut description = self.describe_prepared(database, prepared, query).await?;
+                description.columns.take_if(|_| query.cursor.is_some());
+                return Ok(description);
+            }
+            Some(Scanned::Control(Control::Fetch { name, returns_rows: true, .. })) => {
+                self.portals.cursor(name).and_then(|cursor| cursor.all.columns.clone())
             }
             Some(Scanned::Control(control)) => control::columns(control),
             _ => None,
@@ -312,7 +323,9 @@ impl<B: Backend> Session<'_, B> {
         let (name, limit) = body.execute()?;
         let prepared = match self.portals.get(name) {
             Ok(portal) => portal.prepared.clone(),
-            Err(error) => return self.check_not_failed(None).and(Err(error)),
+            Err(error) => {
+                return self.check_not_failed(None).and(Err(self.refuse_to_execute_cursor(name, error)));
+            }
         };
         self.spend_on(prepared.statement.as_ref(), 1).await?;
         self.portals.check_size()?;

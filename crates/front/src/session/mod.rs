@@ -11,10 +11,12 @@
 
 mod activity;
 mod administer;
+mod advisory;
 mod authority;
 mod catalog;
 mod control;
 mod copying;
+mod cursor;
 mod extended;
 mod fairness;
 mod local;
@@ -105,6 +107,7 @@ struct Session<'a, B: Backend> {
     told: Option<Values>,
     statements: Statements,
     portals: Portals,
+    locks: advisory::Locks,
     block: Block<B::Transaction>,
     copying: Option<Box<CopyIn>>,
     /// The database that the last catalog query named.
@@ -144,6 +147,7 @@ pub async fn serve<'a, B: Backend>(front: &'a Front, mut link: Link<'_>, client:
     let Err(why) = session.converse(&mut link).await;
     session.block = Block::default();
     front.host.timeout(PARTING, link.close(why)).await;
+    session.leave_no_locks().await;
 }
 
 impl<'a, B: Backend> Session<'a, B> {
@@ -161,6 +165,7 @@ impl<'a, B: Backend> Session<'a, B> {
             told: None,
             statements: Statements::default(),
             portals: Portals::default(),
+            locks: Default::default(),
             block: Block::default(),
             copying: None,
             catalog_in_use: None,
@@ -438,9 +443,12 @@ impl<'a, B: Backend> Session<'a, B> {
         database: Option<Arc<str>>,
         mut statement: Statement,
         query: &Query,
-        reply: Reply,
+        mut reply: Reply,
     ) -> Result<()> {
         self.check_placement(query.placement)?;
+        if let Some(declaration) = &query.cursor {
+            reply = self.declare(declaration, &mut statement, reply).boxed().await?;
+        }
         match database {
             Some(mut database) => {
                 if query.reads_only_catalog() {
@@ -465,6 +473,9 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             None => Box::pin(self.run_locally(statement, reply)).await,
         }?;
+        if query.cursor.is_some() {
+            Box::pin(self.run_pending_in_passing()).await?;
+        }
         if let Placement::Alone(_) = query.placement {
             self.commit_alone().await?;
             // PostgreSQL counts it towards the rest of its pipeline.

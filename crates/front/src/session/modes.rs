@@ -95,7 +95,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// A query of several statements counts as a block. A pipeline does not.
-    fn is_in_block(&self) -> bool {
+    pub(super) fn is_in_block(&self) -> bool {
         !matches!(self.block.status, Status::Idle) || self.block.is_implicit
     }
 

@@ -5,7 +5,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use sql::{Answer, Formats, scan::CopyOptions};
+use sql::{
+    Answer, Formats,
+    scan::{CopyOptions, Declaration},
+};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{
@@ -30,6 +33,11 @@ pub enum Reply {
         fetch: Option<Fetch>,
     },
     Copy(Box<CopyOptions>),
+    /// The rows are kept for FETCH. `describes` says that the client has asked what DECLARE itself returns.
+    Cursor {
+        declaration: Box<Declaration>,
+        describes: bool,
+    },
     /// One of several statements behind a command that has its own tag.
     Silent,
     /// The same, for a command about this role.
@@ -184,6 +192,7 @@ impl<B: Backend> Session<'_, B> {
         }
         if routed.statement.may_write() {
             self.portals.note_write(&routed.database);
+            self.block.has_written = true;
         }
         let (mark, pending) = (self.mark(), &mut self.pending);
         if let Some(savepoint) = &mark.savepoint {
@@ -229,6 +238,13 @@ impl<B: Backend> Session<'_, B> {
         let (describe, formats, fetch) = match reply {
             Reply::Rows { describe, formats, fetch } => (describe, formats, fetch),
             Reply::Copy(options) => return copy::write(&mut self.replies, &answer, &options),
+            Reply::Cursor { declaration, describes } => {
+                if describes {
+                    self.replies.columns(None, &super::TEXT);
+                }
+                self.portals.declare(*declaration, answer);
+                return self.replies.command_complete("DECLARE CURSOR");
+            }
             Reply::Silent | Reply::Role(_) => return,
         };
         if let Some(Fetch { untyped: Some(prepared), .. }) = &fetch {

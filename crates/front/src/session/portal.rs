@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use sql::{Answer, Arguments, Formats};
+use sql::{Answer, Arguments, Formats, scan::Declaration};
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Session, prepared::Prepared};
+use super::{Session, cursor::Cursor, prepared::Prepared};
 use crate::{Backend, UNCOUNTED_BYTES};
 
 const MAX_PORTALS: usize = 256;
@@ -57,6 +57,7 @@ pub struct Binding {
 #[derive(Default)]
 pub struct Portals {
     open: Vec<Portal>,
+    pub cursors: Vec<Cursor>,
     newest: PortalId,
 }
 
@@ -69,17 +70,30 @@ impl Portals {
         binding: Binding,
         formats: Formats,
     ) -> Result<()> {
-        if self.open.iter().any(|portal| portal.is_named(name)) {
-            fail!(DUPLICATE_PORTAL, "cursor \"{name}\" already exists");
-        }
-        if self.open.len() == MAX_PORTALS {
-            fail!(LIMIT_EXCEEDED, "a transaction may hold at most {MAX_PORTALS} portals");
-        }
-        self.check_size()?;
+        self.check_room_for(name)?;
         self.newest.0 += 1;
         let (id, name, state) = (self.newest, name.into(), State::Bound(binding));
         self.open.push(Portal { id, name, prepared, database, formats, owes_description: false, state });
         Ok(())
+    }
+
+    pub fn check_room_for(&mut self, name: &str) -> Result<()> {
+        if self.find(name).is_some() || self.cursor(name).is_some() {
+            fail!(DUPLICATE_PORTAL, "cursor \"{name}\" already exists");
+        }
+        if self.open.len() + self.cursors.len() >= MAX_PORTALS {
+            fail!(LIMIT_EXCEEDED, "a session may hold at most {MAX_PORTALS} portals and cursors");
+        }
+        self.check_size()
+    }
+
+    pub fn declare(&mut self, declaration: Declaration, rows: Answer) {
+        self.newest.0 += 1;
+        self.cursors.push(Cursor::new(self.newest, declaration, rows));
+    }
+
+    pub fn cursor(&mut self, name: &str) -> Option<&mut Cursor> {
+        self.cursors.iter_mut().find(|cursor| cursor.declaration.name == name)
     }
 
     pub fn newest(&self) -> PortalId {
@@ -107,7 +121,8 @@ impl Portals {
             State::Run | State::Failed => 0,
             State::Rest(rest) => rest.size_in_bytes().min(most_of_a_result),
         };
-        self.open.iter().map(|portal| portal.name.len() + size(portal)).sum()
+        let cursors = self.cursors.iter().map(|cursor| cursor.all.size_in_bytes().min(most_of_a_result));
+        self.open.iter().map(|portal| portal.name.len() + size(portal)).chain(cursors).sum()
     }
 
     pub fn check_size(&self) -> Result<()> {
@@ -135,11 +150,16 @@ impl Portals {
     /// For a return to a savepoint.
     pub fn close_newer_than(&mut self, id: PortalId) {
         self.open.retain(|portal| portal.id <= id);
+        self.cursors.retain(|cursor| cursor.id <= id);
         self.open.iter_mut().for_each(|portal| portal.owes_description = false);
     }
 
-    pub fn clear(&mut self) {
+    pub fn end_transaction(&mut self, committed: bool) {
         self.open.clear();
+        self.cursors.retain_mut(|cursor| {
+            cursor.is_committed |= committed;
+            cursor.is_committed && cursor.declaration.outlasts_transaction
+        });
     }
 }
 
@@ -153,6 +173,10 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) async fn close_portal(&mut self, name: &str) -> Result<()> {
+        if self.portals.cursor(name).is_some() {
+            Box::pin(self.run_pending_in_passing()).await?;
+            self.portals.cursors.retain(|cursor| cursor.declaration.name != name);
+        }
         self.prepare_to_change(name).await?;
         self.portals.open.retain(|portal| !portal.is_named(name));
         Ok(())
@@ -160,9 +184,12 @@ impl<B: Backend> Session<'_, B> {
 
     /// All but the one that is running.
     pub(super) async fn close_portals(&mut self) -> Result<()> {
-        if self.portals.open.iter().any(|portal| portal.id <= self.pending.spares_portals) {
+        if !self.portals.cursors.is_empty()
+            || self.portals.open.iter().any(|portal| portal.id <= self.pending.spares_portals)
+        {
             Box::pin(self.run_pending_in_passing()).await?;
         }
+        self.portals.cursors.clear();
         self.portals.open.retain(|portal| Some(portal.id) == self.position.portal);
         Ok(())
     }

@@ -27,6 +27,8 @@ pub struct Savepoint {
     pub newest_portal: PortalId,
     /// How many of the block's changes came before it.
     changes: usize,
+    /// How many of the transaction's advisory locks did.
+    locks: usize,
     /// The backend's, once a statement has run under it.
     mark: OnceLock<usize>,
     depth: usize,
@@ -98,6 +100,7 @@ impl<B: Backend> Session<'_, B> {
             modes: self.block.modes,
             newest_portal: self.portals.newest(),
             changes: self.block.changes.len(),
+            locks: self.locks.count_of_transaction(),
             mark: OnceLock::new(),
             depth,
             _weight: self.initial.tally().weigh(size_of::<Savepoint>() + size_of::<Settings>() + name.len()),
@@ -118,6 +121,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn restore(&mut self, savepoint: &Savepoint) {
         (self.settings, self.block.modes) = (savepoint.settings.clone(), savepoint.modes);
         self.portals.close_newer_than(savepoint.newest_portal);
+        self.release_transaction_locks(savepoint.locks);
     }
 
     pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<()> {

@@ -56,6 +56,7 @@ pub struct Block<T> {
     pub is_implicit: bool,
     /// How many it has begun.
     pub statements: usize,
+    pub has_written: bool,
     /// There once a statement has had to run before the end was in sight.
     pub interactive: Option<T>,
     /// It has written to the roles, and may have made the first, which nobody else can see yet.
@@ -87,6 +88,7 @@ impl<T> Default for Block<T> {
             reads: None,
             is_implicit: false,
             statements: 0,
+            has_written: false,
             interactive: None,
             changes_roles: false,
             changes: Vec::new(),
@@ -153,6 +155,14 @@ impl<B: Backend> Session<'_, B> {
         batch
     }
 
+    /// What goes with a commit, so that it fails if the session has lost an advisory lock.
+    async fn checks_of(&mut self, ending: Ending) -> Result<Option<Routed>> {
+        match ending == Ending::Commit && self.block.has_written && !self.locks.is_empty() {
+            true => self.check_of_locks().boxed().await.map(Some),
+            false => Ok(None),
+        }
+    }
+
     async fn run_interactively(&mut self, early_counts: bool) -> Result<()> {
         if self.pending.is_empty() {
             return Ok(());
@@ -192,7 +202,9 @@ impl<B: Backend> Session<'_, B> {
         if again.is_some() && self.pending.sets_sequence() {
             return Box::pin(self.end_interactive(ending)).await;
         }
-        let Batch { statements, time } = self.take_batch();
+        let check = self.checks_of(ending).await?;
+        let Batch { mut statements, time } = self.take_batch();
+        statements.extend(check);
         let mut outcome = {
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
             self.watch.limit(time.limit(), &self.cancel, whole).await
@@ -245,7 +257,9 @@ impl<B: Backend> Session<'_, B> {
         let Some(transaction) = self.block.interactive.take().filter(|_| ending == Ending::Commit) else {
             return Ok(None);
         };
-        let Batch { statements, time } = self.take_batch();
+        let check = self.checks_of(ending).await?;
+        let Batch { mut statements, time } = self.take_batch();
+        statements.extend(check);
         let outcome = {
             let commit = pin!(transaction.commit(statements, &self.cancel));
             self.watch.limit(time.limit(), &self.cancel, commit).await
@@ -259,6 +273,9 @@ impl<B: Backend> Session<'_, B> {
         self.begin_turn();
         if outcome.error.as_ref().is_some_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
             self.report_changes("unknown");
+        }
+        if let Some(lost) = outcome.error.as_ref().filter(|error| **error == sql::advisory::lost()) {
+            self.seat.line.end(&lost.message);
         }
         // A cancel request that came too late for this call still stops the rest of the client's request.
         if outcome.error.is_some() || self.cancel.has_timed_out() {
@@ -307,7 +324,8 @@ impl<B: Backend> Session<'_, B> {
             self.block.guesses.iter().filter_map(Weak::upgrade).for_each(|it| it.confirm_types());
         }
         self.block = Block::default();
-        self.portals.clear();
+        self.portals.end_transaction(committed);
+        self.release_transaction_locks(0);
         self.settings.end_transaction(committed);
     }
 
@@ -328,7 +346,8 @@ impl<B: Backend> Session<'_, B> {
             Some(savepoint) => self.restore(&savepoint),
             None => {
                 (self.block.interactive, self.block.modes) = (None, self.block.inherited_modes);
-                self.portals.clear();
+                self.portals.end_transaction(false);
+                self.release_transaction_locks(0);
                 self.settings.end_transaction(false);
             }
         }

@@ -7,6 +7,7 @@ mod faults;
 mod fuzz;
 mod greed;
 mod limits;
+mod locks;
 mod model;
 mod reused_names;
 mod roles;

@@ -125,6 +125,14 @@ impl Binder<'_> {
                 self.sets_sequence = true;
                 self.builtin(name, arguments)
             }
+            // Each half of a key in two parts is an `integer`.
+            (_, [high, _]) if name.contains("advisory") && system::builtin(name).is_some() => {
+                if !values::can_cast(high.ty, Type::Int4, Coercion::Implicit) {
+                    fail!(UNDEFINED_FUNCTION, "function {name} does not take these arguments");
+                }
+                let arguments = self.coerce_all(arguments, &[Type::Int4; 2])?;
+                self.builtin(name, arguments)
+            }
             ("clock_timestamp", []) => {
                 Err(values::SqlError::unsupported(name, "Use statement_timestamp(), or now()."))
             }

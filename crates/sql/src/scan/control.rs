@@ -4,6 +4,7 @@ use values::{Result, SqlError};
 
 use super::{
     cursor::{self, Cursor},
+    declare::{self, Motion},
     lexer::{Kind, Token},
     prepare::{self, Constant},
     role::{self, RoleChange},
@@ -38,6 +39,12 @@ pub enum Control {
     Reset(Option<String>),
     Deallocate(Option<String>),
     Close(Option<String>),
+    /// FETCH, or else MOVE.
+    Fetch {
+        name: String,
+        motion: Motion,
+        returns_rows: bool,
+    },
     Show(String),
     DiscardAll,
     Prepare {
@@ -127,6 +134,10 @@ pub fn parse(cursor: &mut Cursor) -> Result<Option<Control>> {
         Control::Deallocate(all_or(cursor, Cursor::name)?)
     } else if cursor.eat("close") {
         Control::Close(all_or(cursor, Cursor::name)?)
+    } else if cursor.eat("fetch") {
+        declare::fetch(cursor, true)?
+    } else if cursor.eat("move") {
+        declare::fetch(cursor, false)?
     } else if cursor.eat("discard all") {
         Control::DiscardAll
     } else if cursor.eat("discard plans") {

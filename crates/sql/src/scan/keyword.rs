@@ -56,12 +56,14 @@ pub enum Keyword {
     BackendPid,
     /// A function that cancels or ends a session.
     Signals,
+    /// A function that takes or releases an advisory lock.
+    Advisory,
 }
 
 impl Keyword {
     pub fn of(word: &[u8]) -> Self {
         let mut buffer = [0; 24];
-        let Some(lower) = buffer.get_mut(..word.len()) else { return Self::None };
+        let Some(lower) = buffer.get_mut(..word.len()) else { return Self::of_long(word) };
         for (lower, byte) in lower.iter_mut().zip(word) {
             *lower = byte.to_ascii_lowercase();
         }
@@ -111,8 +113,15 @@ impl Keyword {
             b"current_schema" | b"current_schemas" => Self::CurrentSchema,
             b"pg_backend_pid" => Self::BackendPid,
             b"pg_cancel_backend" | b"pg_terminate_backend" => Self::Signals,
+            [b'p', b'g', b'_', ..] if Self::of_long(word) == Self::Advisory => Self::Advisory,
             [b'p', b'g', b'_', ..] => Self::OfDatabase,
             _ => Self::None,
         }
+    }
+
+    fn of_long(word: &[u8]) -> Self {
+        let starts =
+            |prefix: &[u8]| word.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix));
+        if starts(b"pg_advisory_") || starts(b"pg_try_advisory_") { Self::Advisory } else { Self::None }
     }
 }

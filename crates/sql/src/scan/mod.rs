@@ -10,6 +10,7 @@
 mod control;
 mod copy;
 mod cursor;
+mod declare;
 mod keyword;
 mod lexer;
 mod names;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 pub use control::{Call, Control, Modes, Operand, SessionFunction, no_two_phase_commit};
 pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
 pub use cursor::identifier_list;
+pub use declare::{Declaration, Motion};
 pub use names::Names;
 pub(crate) use outline::Outline;
 pub use placement::Placement;
@@ -62,6 +64,8 @@ pub struct Query {
     pub drops_database: bool,
     pub placement: Placement,
     pub names: Names,
+    /// Set if it is the query of a DECLARE.
+    pub cursor: Option<Box<Declaration>>,
 }
 
 impl Query {
@@ -148,6 +152,10 @@ impl Scanner {
             _ => {
                 if let Some(control) = control::parse(&mut cursor)? {
                     return Ok(Scanned::Control(control));
+                } else if let mut cursor = Cursor::new(text, &self.tokens)
+                    && cursor.eat("declare")
+                {
+                    return declare::declare(cursor, query).map(Scanned::Query);
                 }
             }
         }

@@ -35,6 +35,7 @@ pub struct Names {
     pub lists_search_path: bool,
     /// It reads `pg_stat_activity`, or signals a session.
     pub lists_sessions: bool,
+    /// It asks for its session's process, or takes or releases an advisory lock.
     pub asks_own_process: bool,
     /// It reads some table other than `pg_stat_activity`.
     pub other_tables: bool,
@@ -288,7 +289,7 @@ impl Walk {
         self.sets_sequence |= name == Keyword::Setval;
         self.names.lists_sessions |= name == Keyword::Signals;
         self.names.lists_search_path |= name == Keyword::CurrentSchema;
-        self.names.asks_own_process |= name == Keyword::BackendPid;
+        self.names.asks_own_process |= matches!(name, Keyword::BackendPid | Keyword::Advisory);
         self.names.catalog |= matches!(
             name,
             Keyword::Nextval

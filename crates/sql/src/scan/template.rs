@@ -131,6 +131,7 @@ pub fn query(
         drops_database: walk.manages_database && first == Kind::Word(Keyword::Drop),
         placement: if is_data { Placement::Anywhere } else { Placement::of(Cursor::new(text, tokens)) },
         names,
+        cursor: None,
     })
 }
 

@@ -109,6 +109,8 @@ pub struct Shelf {
     pub system: Vec<(&'static str, Range<usize>)>,
     /// The handle of the value of each subquery that runs only once, by the subquery's key.
     pub kept: Map<String, i64>,
+    /// How many calls the statement has made of the functions for advisory locks.
+    pub lock_calls: usize,
 }
 
 pub fn list(handles: impl IntoIterator<Item = usize>) -> String {

@@ -15,6 +15,9 @@ pub const SEQUENCES: &str = "\"bucketbound sequences\"";
 /// What a transaction has noted about deferrable and NOT VALID foreign keys. Empty in every committed version.
 pub const DEFERRED: &str = "\"bucketbound deferred\"";
 
+/// The rows of [advisory locks](crate::advisory). A database has it only once a lock has been taken in it.
+pub const LOCKS: &str = "\"bucketbound locks\"";
+
 fn stored(name: &str, number: usize) -> String {
     let taken = name.starts_with("sqlite_") || ["rowid", "json_each", "generate_series"].contains(&name);
     if syntax::is_plain(name) && !taken {

@@ -54,6 +54,7 @@ pub struct Sessions {
     /// In the order of their processes.
     pub visible: Vec<Activity>,
     pub signals: Mutex<std::collections::BTreeSet<(u32, Signal)>>,
+    pub lock_calls: Mutex<crate::advisory::Calls>,
 }
 
 pub const TABLE: Table = Table {

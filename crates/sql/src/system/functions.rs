@@ -140,6 +140,15 @@ const fn define(name: &'static str, args: &'static [Type], result: Type, body: B
     }
 }
 
+/// It takes one key of 64 bits, or two of 32.
+macro_rules! advisory {
+    ($name:literal, $result:ident) => {
+        define($name, &[Int8, Int4], Type::$result, |context, key| crate::advisory::call($name, context, key))
+            .optional(1)
+            .has_effects()
+    };
+}
+
 static BUILTINS: &[Builtin] = &[
     define("pg_limit", &[Int8], Int8, |_, count| match count[0] {
         Value::Int(..0) => fail!(INVALID_LIMIT, "LIMIT must not be negative"),
@@ -178,6 +187,20 @@ static BUILTINS: &[Builtin] = &[
     .has_effects(),
     define("pg_terminate_backend", &[Int4], Bool, |context, it| {
         activity::signal(context, &it[0], Signal::Terminate)
+    })
+    .has_effects(),
+    advisory!("pg_advisory_lock", Void),
+    advisory!("pg_advisory_lock_shared", Void),
+    advisory!("pg_advisory_xact_lock", Void),
+    advisory!("pg_advisory_xact_lock_shared", Void),
+    advisory!("pg_try_advisory_lock", Bool),
+    advisory!("pg_try_advisory_lock_shared", Bool),
+    advisory!("pg_try_advisory_xact_lock", Bool),
+    advisory!("pg_try_advisory_xact_lock_shared", Bool),
+    advisory!("pg_advisory_unlock", Bool),
+    advisory!("pg_advisory_unlock_shared", Bool),
+    define("pg_advisory_unlock_all", &[], Type::Void, |context, _| {
+        crate::advisory::call("pg_advisory_unlock_all", context, &[])
     })
     .has_effects(),
     define("current_database", &[], Name, |context, _| Ok(of_session(context)?.connected_to().into())),

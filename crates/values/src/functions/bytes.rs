@@ -1,5 +1,6 @@
 //! Byte strings, their encodings and digests, and random uuids.
 
+use account::Metered;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use sha2::{Digest, Sha256, Sha512};
 
@@ -46,6 +47,10 @@ pub fn add(table: &mut Scalars) {
         })
         .stable();
 
+    table.add("hashtext(text) -> int4", |call| Ok((hash(call[0].text().as_bytes(), 0) as i32).into()));
+    table.add("hashtextextended(text, int8) -> int8", |call| {
+        Ok((hash(call[0].text().as_bytes(), call[1].int() as u64) as i64).into())
+    });
     table.add("md5(text) -> text", |call| Ok(md5(call[0].text().as_bytes())));
     table.add("md5(bytea) -> text", |call| Ok(md5(call[0].bytes())));
     table.add("sha256(bytea) -> bytea", |call| Ok(digest::<Sha256>(call[0].bytes())));
@@ -59,6 +64,40 @@ pub fn add(table: &mut Scalars) {
             Ok(bytes.to_vec().into())
         })
         .volatile();
+}
+
+/// PostgreSQL's variant of Jenkins's lookup3. Applications make the keys of advisory locks with it.
+fn hash(bytes: &[u8], seed: u64) -> u64 {
+    fn add(state: &mut [u32; 3], words: [u32; 3]) {
+        state.iter_mut().zip(words).for_each(|(own, word)| *own = own.wrapping_add(word));
+    }
+    fn mix(state: &mut [u32; 3]) {
+        for (round, bits) in [4, 6, 8, 16, 19, 4].into_iter().enumerate() {
+            let [own, next, last] = [0, 1, 2].map(|offset| (round + offset) % 3);
+            state[own] = state[own].wrapping_sub(state[last]) ^ state[last].rotate_left(bits);
+            state[last] = state[last].wrapping_add(state[next]);
+        }
+    }
+    let words = |block: &[u8]| {
+        [0, 4, 8].map(|at| u32::from_le_bytes([0, 1, 2, 3].map(|byte| *block.get(at + byte).unwrap_or(&0))))
+    };
+    let mut state = [0x9e37_79b9_u32.wrapping_add(bytes.len() as u32).wrapping_add(3_923_095); 3];
+    if seed != 0 {
+        add(&mut state, [(seed >> 32) as u32, seed as u32, 0]);
+        mix(&mut state);
+    }
+    let (blocks, rest) = bytes.as_chunks::<12>();
+    for block in blocks.iter().metered() {
+        add(&mut state, words(block));
+        mix(&mut state);
+    }
+    let [a, b, c] = words(rest);
+    add(&mut state, [a, b, c << 8]);
+    for (round, bits) in [14, 11, 25, 16, 4, 14, 24].into_iter().enumerate() {
+        let (own, last) = ((round + 2) % 3, state[(round + 1) % 3]);
+        state[own] = (state[own] ^ last).wrapping_sub(last.rotate_left(bits));
+    }
+    u64::from(state[1]) << 32 | u64::from(state[2])
 }
 
 fn md5(bytes: &[u8]) -> Value {

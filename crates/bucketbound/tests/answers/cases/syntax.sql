@@ -129,7 +129,7 @@ EXECUTE p1 (3000000000)
 ? EXECUTE p1 (1.5)
 ? EXECUTE p1 (1 + 1)
 DEALLOCATE p1
-? BEGIN; DECLARE c1 CURSOR FOR SELECT 1; FETCH c1; COMMIT
+BEGIN; DECLARE c1 CURSOR FOR SELECT 1; FETCH c1; COMMIT
 
 ## only PostgreSQL's grammar says what is a syntax error
 CREATE TABLE t (a int, b int[])

@@ -26,8 +26,8 @@ use crate::{
 };
 
 /// PostgreSQL's statements that we lack.
-const OTHER_VERBS: &str = "call, cluster, declare, do, explain, fetch, import foreign schema, listen, load, \
-    merge, move, notify, reassign owned, refresh materialized view, reindex, security label";
+const OTHER_VERBS: &str = "call, cluster, do, explain, import foreign schema, listen, load, \
+    merge, notify, reassign owned, refresh materialized view, reindex, security label";
 /// The kinds of object that we lack.
 const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constraint trigger, conversion, \
     database, default conversion, default privileges, domain, event trigger, extension, foreign data wrapper, \

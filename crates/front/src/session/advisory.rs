@@ -1,0 +1,238 @@
+//! Advisory locks, from the side of the sessions.
+//!
+//! A lock is [a row in the session's own database](sql::advisory), and safety rests on that alone. The rest is
+//! about when a row may be removed. A session releases a lock by forgetting it, which costs nothing, and so does one
+//! that dies. Whoever meets the row asks its node whether the session still holds it, and removes it if not, or if
+//! that node has left the cluster. A session that was only cut off finds its row gone when it next commits.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    time::Duration,
+};
+
+use host::Instant;
+use sql::advisory::{self, Call, Change, Hold, Lock};
+use values::{Result, SqlError, SqlState, fail};
+
+use super::Session;
+use crate::{
+    Backend, Ending, Routed,
+    limits::{Limit, UNLIMITED},
+    registry::{Inquiry, node_hash},
+};
+
+/// Each commit checks them all.
+const MAX_LOCKS: usize = 1000;
+/// A session that waits asks again after a tenth of the time that it has waited so far, but within these bounds.
+const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(250)];
+/// PostgreSQL's `deadlock_timeout`.
+const BEFORE_SEEKING_DEADLOCK: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Locks {
+    holds: BTreeMap<Lock, Hold>,
+    /// How many times each has been taken for the session, and not released.
+    of_session: BTreeMap<Lock, u64>,
+    /// In the order in which they were taken.
+    of_transaction: Vec<Lock>,
+    /// Rows of ours that may be left. The next change removes them.
+    released: Vec<Hold>,
+}
+
+impl Locks {
+    pub fn is_empty(&self) -> bool {
+        self.holds.is_empty()
+    }
+
+    /// A mark for [`Session::release_transaction_locks`].
+    pub fn count_of_transaction(&self) -> usize {
+        self.of_transaction.len()
+    }
+}
+
+impl<B: Backend> Session<'_, B> {
+    pub(super) async fn call_lock_function(&mut self, call: Call) -> Result<bool> {
+        match call {
+            Call::Lock { lock, waits, for_transaction } => {
+                if !self.locks.holds.contains_key(&lock) && !self.take_lock(lock, waits).await? {
+                    return Ok(false);
+                } else if !for_transaction {
+                    *self.locks.of_session.entry(lock).or_default() += 1;
+                } else if !self.locks.of_transaction.contains(&lock) {
+                    self.locks.of_transaction.push(lock);
+                }
+            }
+            Call::Unlock(lock) => {
+                let Some(count) = self.locks.of_session.get_mut(&lock) else {
+                    let mode = if lock.is_shared { "ShareLock" } else { "ExclusiveLock" };
+                    self.warn(SqlState::WARNING, &format!("you don't own a lock of type {mode}"));
+                    return Ok(false);
+                };
+                *count -= 1;
+                self.locks.of_session.retain(|_, count| *count > 0);
+                self.forget_unused_holds();
+            }
+            Call::UnlockAll => self.release_session_locks().await?,
+        }
+        Ok(true)
+    }
+
+    pub(super) async fn release_session_locks(&mut self) -> Result<()> {
+        if !self.locks.of_session.is_empty() {
+            // A release cannot be taken back if a statement before it turns out to have failed.
+            self.run_pending_in_passing().await?;
+            self.locks.of_session.clear();
+            self.forget_unused_holds();
+        }
+        Ok(())
+    }
+
+    /// All but the first `kept`.
+    pub(super) fn release_transaction_locks(&mut self, kept: usize) {
+        if self.locks.of_transaction.len() > kept {
+            self.locks.of_transaction.truncate(kept);
+            self.forget_unused_holds();
+        }
+    }
+
+    fn forget_unused_holds(&mut self) {
+        let Locks { holds, of_session, of_transaction, released } = &mut self.locks;
+        let of_transaction = BTreeSet::from_iter(of_transaction.iter());
+        let is_unused =
+            |lock: &Lock, _: &mut Hold| !of_session.contains_key(lock) && !of_transaction.contains(lock);
+        for (_, hold) in holds.extract_if(.., is_unused) {
+            self.seat.line.locks.lock().holds.remove(&hold);
+            released.extend((released.len() < 2 * MAX_LOCKS).then_some(hold));
+        }
+    }
+
+    /// For a session that has ended. If this fails, its rows stay until their keys are next wanted.
+    pub(super) async fn leave_no_locks(&mut self) {
+        self.locks.of_session.clear();
+        self.locks.of_transaction.clear();
+        self.forget_unused_holds();
+        if !self.locks.released.is_empty() {
+            self.cancel = Default::default();
+            Box::pin(self.change_locks(Change::default(), Some(super::PARTING))).await.ok();
+        }
+    }
+
+    /// The last statement of a commit. It also removes the rows of the locks that end with the transaction.
+    pub(super) async fn check_of_locks(&mut self) -> Result<Routed> {
+        let check = Vec::from_iter(self.locks.holds.values().copied());
+        let remove =
+            check.iter().filter(|hold| !self.locks.of_session.contains_key(&hold.lock)).copied().collect();
+        let statement = Change { check, remove, ..Change::default() }.statement();
+        self.routed(self.own.clone(), statement).await
+    }
+
+    /// In a transaction of its own. Returns the holds that are in the way.
+    async fn change_locks(&mut self, mut change: Change, limit: Option<Duration>) -> Result<Vec<Hold>> {
+        self.check_access(|access| access.check_writing(&self.own))?;
+        change.remove.extend(&self.locks.released);
+        let routed = self.routed(self.own.clone(), change.statement()).await?;
+        let whole = pin!(self.backend.whole(vec![routed], Ending::Commit, &self.cancel));
+        let outcome = self.watch.limit(limit, &self.cancel, whole).await;
+        self.waited = true;
+        outcome.error.map_or(Ok(()), Err)?;
+        self.locks.released.clear();
+        advisory::conflicts(&outcome.answers[0])
+    }
+
+    async fn take_lock(&mut self, lock: Lock, waits: bool) -> Result<bool> {
+        if self.locks.holds.len() == MAX_LOCKS {
+            fail!(OUT_OF_MEMORY, "a session may hold at most {MAX_LOCKS} advisory locks");
+        }
+        let (node, token) = (node_hash(&self.front.node), self.front.host.random());
+        let hold = Hold { lock, node, process: self.seat.process, token };
+        // Others may meet its row before we hear that it is there.
+        self.seat.line.locks.lock().holds.insert(hold);
+        self.locks.holds.insert(lock, hold);
+        let taken = self.add_row(hold, waits).await;
+        self.seat.line.locks.lock().waits_for.clear();
+        self.begin_turn();
+        if taken != Ok(true) {
+            self.forget_unused_holds();
+        }
+        taken
+    }
+
+    async fn add_row(&mut self, hold: Hold, waits: bool) -> Result<bool> {
+        let (began, mut gone) = (self.front.host.now(), Vec::new());
+        let beside = self.locks.holds.get(&Lock { is_shared: !hold.lock.is_shared, ..hold.lock }).copied();
+        loop {
+            let change = Change { remove: gone.clone(), add: Some(hold), beside, check: Vec::new() };
+            let time_left =
+                self.time_limit().map(|limit| limit.saturating_sub(self.front.host.now() - began));
+            let in_the_way = match self.change_locks(change, time_left).await {
+                Ok(in_the_way) if in_the_way.is_empty() => return Ok(true),
+                Ok(in_the_way) => in_the_way,
+                // To make the same change twice does no harm.
+                Err(error) if [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {
+                    self.pause(began, false).await?;
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
+            loop {
+                let held = self.still_held(&in_the_way).await;
+                if held.is_empty() {
+                    break;
+                } else if !waits {
+                    return Ok(false);
+                }
+                self.seat.line.locks.lock().waits_for = held.keys().copied().collect();
+                if self.front.host.now() - began > BEFORE_SEEKING_DEADLOCK && self.is_deadlocked(held).await {
+                    fail!(DEADLOCK, "deadlock detected");
+                }
+                self.pause(began, true).await?;
+            }
+            gone = in_the_way;
+        }
+    }
+
+    /// Those that may still be held, each with what its session waits for.
+    async fn still_held(&mut self, holds: &[Hold]) -> BTreeMap<Hold, Vec<Hold>> {
+        let inquiry = Inquiry::Locks { database: self.own.to_string(), holds: holds.into() };
+        let reports = self.front.inquire(&mut self.backend, inquiry).await;
+        let is_any_silent = reports.iter().any(Option::is_none);
+        let told = Vec::from_iter(reports.into_iter().flatten().flat_map(|report| report.holds));
+        let is_in_doubt = |hold: &&Hold| is_any_silent && !told.iter().any(|(own, _)| own == *hold);
+        let mut held = BTreeMap::from_iter(holds.iter().filter(is_in_doubt).map(|&hold| (hold, Vec::new())));
+        held.extend(told.into_iter().filter_map(|(hold, waits_for)| Some((hold, waits_for?))));
+        held
+    }
+
+    /// Of the sessions in a cycle, only the one with the highest process finds it, so only one fails.
+    async fn is_deadlocked(&mut self, mut held: BTreeMap<Hold, Vec<Hold>>) -> bool {
+        let mut seen = BTreeSet::new();
+        loop {
+            let passable = held.into_iter().filter(|(hold, _)| hold.process < self.seat.process);
+            let next = Vec::from_iter(
+                passable.flat_map(|(_, waits_for)| waits_for).filter(|&hold| seen.insert(hold)),
+            );
+            if next.is_empty() {
+                return false;
+            } else if next.iter().any(|hold| self.locks.holds.get(&hold.lock) == Some(hold)) {
+                return true;
+            }
+            held = self.still_held(&next).await;
+        }
+    }
+
+    async fn pause(&mut self, began: Instant, is_for_lock: bool) -> Result<()> {
+        let (host, waited) = (&self.front.host, self.front.host.now() - began);
+        let lock_timeout = Limit::StatementTimeout.parse(&self.show("lock_timeout")?).unwrap_or(UNLIMITED);
+        if self.time_limit().is_some_and(|limit| waited >= limit) {
+            return Err(sql::timed_out());
+        } else if is_for_lock && waited.as_millis() >= lock_timeout.into() {
+            return Err(SqlError::new(
+                SqlState::LOCK_NOT_AVAILABLE,
+                "canceling statement due to lock timeout",
+            ));
+        }
+        let pause = host.jitter((waited / 10).clamp(PAUSES[0], PAUSES[1]));
+        host.timeout(pause, self.cancel.wait()).await.cloned().map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,80 @@
+//! Advisory locks between sessions.
+
+use std::time::Duration;
+
+use front::Config;
+
+use crate::{Server, databases::Caller, wire::Wire};
+
+async fn try_lock(wire: &mut Wire, call: &str, expected: &str) {
+    wire.check(
+        &format!("Q SELECT pg_try_advisory_{call} AS a"),
+        &format!("T(a:16) D({expected}) C(SELECT 1) Z(I)"),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_lock_is_kept_from_others_until_it_is_released_in_any_way() {
+    let (server, mut holder) = Server::with_table().await;
+    let mut other = server.connect().await;
+    for (take, release) in [
+        ("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock(1)"),
+        ("SELECT pg_advisory_lock_shared(1)", "SELECT pg_advisory_unlock_all()"),
+        ("BEGIN; SELECT pg_advisory_xact_lock(1); INSERT INTO t VALUES (1)", "COMMIT"),
+        ("BEGIN; SELECT pg_advisory_xact_lock(1)", "SELECT 1 / 0"),
+        ("ROLLBACK; BEGIN; SAVEPOINT s; SELECT pg_advisory_xact_lock(1)", "ROLLBACK TO s"),
+    ] {
+        for (request, is_free) in [(take, "f"), (release, "t")] {
+            holder.send(&format!("Q {request}")).await;
+            holder.receive_until_ready(1).await;
+            try_lock(&mut other, "xact_lock(1)", is_free).await;
+            try_lock(&mut other, "xact_lock(0, 1)", "t").await;
+        }
+    }
+    holder.check("Q ROLLBACK", "C(ROLLBACK) Z(I)").await;
+    try_lock(&mut holder, "lock_shared(1)", "t").await;
+    try_lock(&mut other, "lock_shared(1)", "t").await;
+    other.check("Q SET lock_timeout = '50ms'", "C(SET) Z(I)").await;
+    other.check("Q SELECT pg_advisory_lock(1)", "E(55P03) Z(I)").await;
+    other.check("Q RESET lock_timeout", "C(RESET) Z(I)").await;
+    other.send("Q SELECT pg_advisory_lock(1) AS a").await;
+    assert!(tokio::time::timeout(Duration::from_millis(100), other.receive()).await.is_err());
+    drop(holder);
+    other.expect("T(a:2278) D() C(SELECT 1) Z(I)").await;
+}
+
+#[tokio::test]
+async fn one_of_two_sessions_in_a_deadlock_fails() {
+    let server = Server::new(Config::default());
+    let mut wires = [server.connect().await, server.connect().await];
+    for (key, wire) in wires.iter_mut().enumerate() {
+        let request = format!("Q BEGIN; SELECT pg_advisory_xact_lock({key}) AS a");
+        wire.check(&request, "C(BEGIN) T(a:2278) D() C(SELECT 1) Z(T)").await;
+    }
+    for (key, wire) in wires.iter_mut().enumerate() {
+        wire.send(&format!("Q SELECT pg_advisory_xact_lock({}) AS a", 1 - key)).await;
+    }
+    let mut replies = [wires[0].receive_until_ready(1).await, wires[1].receive_until_ready(1).await];
+    replies.sort();
+    assert_eq!(replies, ["E(40P01) Z(E)", "T(a:2278) D() C(SELECT 1) Z(T)"]);
+}
+
+/// The two nodes share their databases, and each takes the other to have left the cluster.
+#[tokio::test]
+async fn a_holder_that_was_given_up_loses_its_connection_and_commits_nothing() {
+    for (before, after) in
+        [("SELECT 1", "INSERT INTO t VALUES (1)"), ("BEGIN; INSERT INTO t VALUES (1)", "COMMIT")]
+    {
+        let (server, mut holder) = Server::with_table().await;
+        let elsewhere = Server::over(server.databases.clone(), Config::default(), Caller::Duties);
+        let mut successor = elsewhere.connect().await;
+        try_lock(&mut holder, "lock(1)", "t").await;
+        holder.send(&format!("Q {before}")).await;
+        holder.receive_until_ready(1).await;
+        try_lock(&mut successor, "lock(1)", "t").await;
+        holder.send(&format!("Q {after}")).await;
+        assert!(holder.receive_until_ready(2).await.ends_with("(57P01) closed"));
+        successor.check("Q SELECT a FROM m1.t", "T(a:23) C(SELECT 0) Z(I)").await;
+    }
+}

@@ -1,0 +1,171 @@
+//! Advisory locks, as rows in the database that they belong to.
+//!
+//! A row says which session took a lock. Taking one is a transaction of its own, and each transaction in which a
+//! holder writes ends by checking that its rows are still there. So whatever happens to nodes and clocks, a session
+//! that has lost a lock commits nothing after the next holder has taken it. Whether a row's session still wants
+//! the lock is for the sessions to find out among themselves.
+
+use serde::{Deserialize, Serialize};
+use values::{Result, SqlError, SqlState, Value, fail};
+
+use crate::{
+    Answer, Arguments, Command, Effect, Format, Statement,
+    sqlite::{Connection, context::Context, failure, layout::LOCKS},
+};
+
+/// No client can send this template, since it has no statement in it.
+pub(crate) const TEMPLATE: &str = "-- advisory locks";
+/// The statement is evaluated again after each call.
+const MAX_CALLS: usize = 1000;
+
+/// PostgreSQL keeps the two kinds of key apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Key {
+    One(i64),
+    Pair(i32, i32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lock {
+    pub key: Key,
+    pub is_shared: bool,
+}
+
+/// One taking of a lock. A session that takes the same lock again later makes another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Hold {
+    pub lock: Lock,
+    /// A hash of the name of the session's node.
+    pub node: u64,
+    pub process: u32,
+    pub token: u64,
+}
+
+/// What one statement does to the rows, in this order.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Change {
+    /// Fails with [`lost`] unless these are all there.
+    pub check: Vec<Hold>,
+    pub remove: Vec<Hold>,
+    /// It is added unless others conflict with it, which are then the answer.
+    pub add: Option<Hold>,
+    /// The same session's hold of that key in the other mode, which is no conflict.
+    pub beside: Option<Hold>,
+}
+
+pub fn lost() -> SqlError {
+    SqlError::new(SqlState::SHUTTING_DOWN, "terminating connection because it has lost an advisory lock")
+        .with_detail("Its node was out of touch, and another session took the lock. Nothing was committed.")
+}
+
+fn encode(data: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(data).expect("plain data serializes")
+}
+
+fn decode<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).or_else(|_| fail!(CORRUPT, "the record of an advisory lock is damaged"))
+}
+
+/// Reads the answer to a [`Change`].
+pub fn conflicts(answer: &Answer) -> Result<Vec<Hold>> {
+    answer.rows().flat_map(|row| row.fields().flatten()).map(decode).collect()
+}
+
+impl Change {
+    pub fn statement(&self) -> Statement {
+        let mut arguments = Arguments::default();
+        arguments.push_parameter(values::Type::Bytea.oid(), Format::Binary, Some(&encode(self)));
+        Statement::new(TEMPLATE.into(), arguments, Effect::Write)
+    }
+}
+
+/// A database gets the table with its first lock.
+pub(crate) fn has_table(connection: &Connection) -> Result<bool> {
+    let mut query = connection.prepare("SELECT 1 FROM sqlite_schema WHERE name = ?")?;
+    query.exists([LOCKS.trim_matches('"')]).map_err(failure)
+}
+
+pub(crate) fn create_table(connection: &Connection) -> Result<()> {
+    connection.offer_root()?;
+    connection.execute_once(&format!(
+        "CREATE TABLE {LOCKS} (key BLOB, hold BLOB, PRIMARY KEY (key, hold)) WITHOUT ROWID"
+    ))
+}
+
+pub(crate) fn apply(connection: &Connection, statement: &Statement) -> Result<Answer> {
+    let bytes = statement.arguments.iter().next().and_then(|argument| argument.bytes);
+    let Change { check, remove, add, beside } = decode(bytes.unwrap_or_default())?;
+    let row = |hold: &Hold| [encode(&hold.lock.key), encode(hold)];
+    let the_row = format!("FROM {LOCKS} WHERE key = ? AND hold = ?");
+    for hold in &check {
+        if !connection.prepare(&format!("SELECT 1 {the_row}"))?.exists(row(hold)).map_err(failure)? {
+            return Err(lost());
+        }
+    }
+    remove.iter().try_for_each(|hold| connection.execute(&format!("DELETE {the_row}"), row(hold)))?;
+    let mut conflicts = Vec::new();
+    if let Some(new) = add {
+        let mut query = connection.prepare(&format!("SELECT hold FROM {LOCKS} WHERE key = ?"))?;
+        for bytes in query.query_map([encode(&new.lock.key)], |row| row.get(0)).map_err(failure)? {
+            let bytes: Vec<u8> = bytes.map_err(failure)?;
+            let other: Hold = decode(&bytes)?;
+            if other != new && Some(other) != beside && !(other.lock.is_shared && new.lock.is_shared) {
+                conflicts.push(Some(bytes));
+            }
+        }
+        if conflicts.is_empty() {
+            connection.execute(&format!("INSERT OR IGNORE INTO {LOCKS} VALUES (?, ?)"), row(&new))?;
+        }
+    }
+    Ok(Answer::one_row(Command::Select, Default::default(), &conflicts))
+}
+
+/// A call of one of the functions.
+#[derive(Clone, Copy, Debug)]
+pub enum Call {
+    Lock { lock: Lock, waits: bool, for_transaction: bool },
+    Unlock(Lock),
+    UnlockAll,
+}
+
+/// The engine cannot wait for a lock. So a statement stops at its first call whose result is not known. The session
+/// makes that call, and evaluates the statement again.
+#[derive(Debug, Default)]
+pub struct Calls {
+    pub results: Vec<bool>,
+    pub next: Option<Call>,
+}
+
+/// The body of every function, which its name tells apart.
+pub(crate) fn call(name: &str, context: &mut Context, arguments: &[Value]) -> Result<Value> {
+    let Some(sessions) = &context.sessions else {
+        let hint = "Take or release the lock in a query that reads no table.";
+        return Err(SqlError::unsupported(format_args!("{name} together with a table"), hint));
+    };
+    let lock = |key| Lock { key, is_shared: name.ends_with("_shared") };
+    let lock = match arguments {
+        [] => None,
+        [key] => Some(lock(Key::One(key.int()))),
+        [high, low, ..] => Some(lock(Key::Pair(high.int() as i32, low.int() as i32))),
+    };
+    let call = match lock {
+        None => Call::UnlockAll,
+        Some(lock) if name.contains("_unlock") => Call::Unlock(lock),
+        Some(lock) => {
+            Call::Lock { lock, waits: !name.contains("_try_"), for_transaction: name.contains("_xact_") }
+        }
+    };
+    let mut calls = sessions.lock_calls.lock();
+    context.shelf.lock_calls += 1;
+    match (calls.results.get(context.shelf.lock_calls - 1), call) {
+        (Some(_), Call::Lock { waits: true, .. } | Call::UnlockAll) => Ok("".into()),
+        (Some(&result), _) => Ok(result.into()),
+        (None, _) if calls.results.len() == MAX_CALLS => {
+            fail!(LIMIT_EXCEEDED, "a statement may take or release at most {MAX_CALLS} advisory locks")
+        }
+        (None, call) => {
+            calls.next = Some(call);
+            fail!(INTERNAL, "the session has yet to make this call")
+        }
+    }
+}
