@@ -19,10 +19,6 @@ CHECKS = [
     "lost", "resurrected", "torn", "invented", "answer", "refusal", "stale", "order",
     "sequence", "error", "conflict", "recovery", "overload", "processes", "coverage",
 ]  # fmt: skip
-CASES = [
-    "committed", "absent", "unknown, present", "unknown, not present", "answers", "refusals",
-    "values kept without a commit",
-]  # fmt: skip
 PROMPT = 5  # Seconds. The documents give no figure for a refusal under overload.
 NO_TENANT, TENANT_EXISTS = ("42P01", "3F000", "3D000"), ("42P04", "42P06")
 MISTAKES = {
@@ -88,9 +84,6 @@ class Checker:
         self.found["processes"] += self.record["troubles"]
         sealers = [event["nodes"] for event in self.record["events"] if event["kind"] == "sealers"]
         self.counts["sealed terms"] = sum(map(bool, sealers))
-        for needed in [*CASES, "sealed terms" if sealers else "shed"]:  # A run has mass deaths or an overload.
-            if not self.counts[needed]:
-                self.fail("coverage", f"the run has no case of: {needed}")
         return self
 
     def read_the_end(self):

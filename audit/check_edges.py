@@ -5,6 +5,7 @@ What a crate or `pg_database` shows becomes edges in the same graph as every oth
 
 import collections
 import functools
+import math
 
 import check
 from check import with_own_writes
@@ -12,13 +13,30 @@ from crates import CRATES
 from edges import BAND
 from workload import DATABASES
 
-CHECKS = [*check.CHECKS, "bulk", "listing", "setval", "session", "squeeze", "verify"]
-CASES = [
+CHECKS = [*check.CHECKS, "bulk", "listing", "setval", "session", "squeeze", "verify", "outage", "stall"]
+USUAL_CASES = [
+    "committed", "absent", "unknown, present", "unknown, not present", "answers", "refusals",
+    "values kept without a commit", "leased reads that did not wait", "interactive reads across databases",
+]  # fmt: skip
+EDGE_CASES = [
     "crates weighed", "loads in one database", "loads across databases", "loads beside an alteration",
     "names listed", "names gone", "values after a rolled back setval", "late BEGINs",
     "writes stopped by cancel", "writes stopped by timeout",
 ]  # fmt: skip
-DIRECTED_CASES = ["late BEGINs that heard 40003 and committed", "commits in the squeeze"]  # Not with mass deaths.
+CASES = {  # What a run of each course must have come across.
+    "whole": [
+        *USUAL_CASES,
+        *EDGE_CASES,
+        "shed",
+        "late BEGINs that heard 40003 and committed",
+        "commits in the squeeze",
+    ],
+    "mass-death": [*USUAL_CASES, *EDGE_CASES, "sealed terms"],
+    "gray": [*USUAL_CASES, "loads in one database", "loads across databases", "watched"],
+    "bystanders": [*USUAL_CASES, "watched", "bystanders' payments"],
+}
+LONGEST_OUTAGE, LONGEST_STALL = 20, 1  # Seconds.
+QUICKEST_BUCKET = 0.02
 
 
 class Checker(check.Checker):
@@ -26,14 +44,15 @@ class Checker(check.Checker):
         super().__init__(record)
         self.found = {name: [] for name in CHECKS}
         self.lodgers = collections.defaultdict(dict)  # name -> the transactions that did create and drop it
+        self.waits = []
 
     def run(self):
         super().run()
         self.check_counters()
         self.check_squeeze()
         self.check_verify()
-        squeezed = any(event["kind"] == "end of the squeeze" for event in self.record["events"])
-        for needed in CASES + DIRECTED_CASES * squeezed:
+        self.check_watches()
+        for needed in CASES[self.record["course"]]:
             if not self.counts[needed]:
                 self.fail("coverage", f"the run has no case of: {needed}")
         return self
@@ -150,6 +169,10 @@ class Checker(check.Checker):
         if any(step["op"] == "begin" for step in steps[1:]):
             self.counts["late BEGINs"] += 1
             self.counts["late BEGINs that heard 40003 and committed"] += took_effect and errors[:1] == ["40003"]
+        if took_effect and (read := {step["db"] for step in steps if step["op"] in ("read", "scan")}):
+            quick = transaction["end"] - transaction["start"] < QUICKEST_BUCKET
+            self.counts["leased reads that did not wait"] += transaction.get("leased", False) and quick
+            self.counts["interactive reads across databases"] += transaction["style"] == "interactive" and len(read) > 1
         if errors[:1] == ["57014"] and any(map(check.target, steps)):
             self.counts[f"writes stopped by {transaction['interrupt']}"] += 1
         if loads := [step for step in steps if step["op"] == "load"]:
@@ -204,9 +227,39 @@ class Checker(check.Checker):
                 if len(thirds) < 3:
                     self.fail("squeeze", f"no write committed in a third of the squeeze: {dict(thirds)}")
 
+    def check_watches(self):
+        """A watcher waits from its first try until one commits, however many are refused on the way."""
+        tries = collections.defaultdict(list)
+        for name, transaction in self.transactions.items():
+            tries[name.split("#")[0]].append(transaction)
+        for event in (event for event in self.record["events"] if "watchers" in event):
+            longest = {"outage": 0, "stall": 0}
+            for watcher, databases in event["watchers"].items():
+                wait = longest_wait(tries[watcher], event["since"])
+                is_bystander = set(databases) <= set(event["spared"])
+                self.counts["watched"] += 1
+                self.counts["bystanders' payments"] += is_bystander and len(databases) > 1
+                name, bar = ("stall", LONGEST_STALL) if is_bystander else ("outage", LONGEST_OUTAGE)
+                longest[name] = max(longest[name], round(wait, 2))
+                if wait > bar:
+                    self.fail(name, f"{event['fault']}: {watcher} waited {wait:.2f} s for {databases}")
+            if 0 in event["hits"]:
+                self.fail("coverage", f"{event['fault']}: the fault struck nothing")
+            self.waits.append(longest | {name: event[name] for name in ("fault", "own lag", "load")})
+
     def check_verify(self):
         sound, damaged = self.record["verify"]["sound"], self.record["verify"]["damaged"]
         if sound["status"] != 0:
             self.fail("verify", f"it rejects the stopped cluster: {sound['output']}")
         if damaged["status"] != 1 or damaged["key"] not in damaged["output"]:
             self.fail("verify", f"it does not name the damaged {damaged['key']}: {damaged['output']}")
+
+
+def longest_wait(tries, since):
+    waits, began = [], None
+    for transaction in tries:
+        began = began or transaction["start"]
+        if transaction["outcome"] == "committed":
+            waits += [transaction["end"] - max(began, since)] * (transaction["end"] > since)
+            began = None
+    return math.inf if began or not waits else max(waits)

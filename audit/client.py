@@ -7,6 +7,7 @@ and the wire. Times are the machine's monotonic clock, which all processes share
 import asyncio
 import contextlib
 import json
+import os
 import random
 import re
 import time
@@ -14,10 +15,11 @@ import time
 import psycopg
 from psycopg.pq import DiagnosticField, ExecStatus, TransactionStatus
 
-from workload import Planner, Specialist, plain, statement
+from workload import Planner, Reader, Specialist, plain, statement
 
 STYLES = {"string": 5, "pipeline": 3, "prepared": 3, "synced": 1, "interactive": 3}
 UNDOING = ("synced", "interactive", "burst")  # A burst with savepoints has one statement in each query.
+LEASED = {"options": "-c bucketbound.reads=leased"}
 LOST = (psycopg.OperationalError, OSError, TimeoutError)
 
 
@@ -25,11 +27,11 @@ class Session:
     """One connection."""
 
     @classmethod
-    async def open(cls, address, patience=2):
+    async def open(cls, address, patience=2, user="postgres", **login):
         self, (host, port) = cls(), address.split(":")
         async with asyncio.timeout(patience):
             self.connection = await psycopg.AsyncConnection.connect(
-                host=host, port=port, user="postgres", sslmode="disable", gssencmode="disable", autocommit=True
+                host=host, port=port, user=user, sslmode="disable", gssencmode="disable", autocommit=True, **login
             )
         self.address, self.pq, self.prepared, self.names = address, self.connection.pgconn, {}, 0
         return self
@@ -155,14 +157,14 @@ class Client:
 
     session_type = Session
 
-    def __init__(self, name, seed, record, planner=Planner):
-        self.random, self.record = random.Random(f"{seed}/{name}"), record
+    def __init__(self, name, seed, record, planner=Planner, **login):
+        self.random, self.record, self.login = random.Random(f"{seed}/{name}"), record, login
         self.name, self.planner, self.session, self.count = name, planner(self.random, name), None, 0
 
     async def connect(self, address, patience=2):
         self.hang_up()
         with contextlib.suppress(*LOST):
-            self.session = await self.session_type.open(address, patience)
+            self.session = await self.session_type.open(address, patience, **self.login)
         return self.session
 
     def hang_up(self):
@@ -177,7 +179,7 @@ class Client:
             steps = [plain("BEGIN"), *steps, plain(ending.upper(), ending)]
         self.count += 1
         entry = {"id": f"{self.name}#{self.count}", "node": session.address, "style": style, "interrupt": interrupt}
-        entry["start"] = time.monotonic()
+        entry.update(leased=self.login == LEASED, start=time.monotonic())
         try:
             async with asyncio.timeout(patience):
                 if interrupt == "timeout":
@@ -226,6 +228,23 @@ class Client:
             retry = claims[0] if claims and entry["outcome"] == "unknown" else None
 
 
+async def insist(address, sql, acceptable=()):
+    """The rows of a query outside the workload, asked again for as long as the answer is 40001."""
+    with open(os.devnull, "w") as nowhere:
+        client, deadline = Client("setup", 0, nowhere), time.monotonic() + 40
+        while await client.connect(address, patience=10) and time.monotonic() < deadline:
+            entry = await client.run([step := plain(sql)], patience=30)
+            client.hang_up()
+            if entry["outcome"] == "committed":
+                return step["rows"]
+            if step.get("error") in acceptable:
+                return None
+            if step.get("error") != "40001":
+                raise RuntimeError(f"no answer: {step}")
+            await asyncio.sleep(0.3)
+    raise RuntimeError(f"{address} did not serve {sql}")
+
+
 def crowd(number, size, seed, addresses, path, stop):
     """One process's share of the clients."""
 
@@ -233,6 +252,10 @@ def crowd(number, size, seed, addresses, path, stop):
         with open(path, "w") as record:
             clients = [Client(f"c{number * size + index}", seed, record) for index in range(size)]
             specialists = [Client(f"s{number}x{index}", seed, record, Specialist) for index in range(size // 2)]
+            clients += [Client(f"l{number}x{index}", seed, record, **LEASED) for index in range(2)]
+            specialists += [
+                Client(f"r{number}x{index}", seed, record, Reader, **login) for index, login in enumerate([{}, LEASED])
+            ]
             await asyncio.gather(
                 *(client.work(addresses, stop) for client in clients),
                 *(client.work(addresses, stop, STYLES | {"interactive": 12}) for client in specialists),

@@ -132,6 +132,11 @@ class Cluster:
         command = [self.binary, *arguments, "--bucket", bucket]
         return subprocess.run(command, env=env, capture_output=True, text=True, timeout=120, check=False)
 
+    def statuses(self):
+        """What `status` says of each node that answers."""
+        said = {node["address"]: node["status"] for node in json.loads(self.tool("status", "--json").stdout)["nodes"]}
+        return {node: said[node.peers.address] for node in self.nodes if said.get(node.peers.address)}
+
     def request(self, method, path, body=None):
         request = urllib.request.Request(f"http://{self.bucket_address}/{path}", body, method=method)
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30) as reply:

@@ -6,7 +6,7 @@ import itertools
 import os
 
 from check import PROMPT, is_across, is_whole, target
-from check_edges import CHECKS, Checker
+from check_edges import CHECKS, LONGEST_OUTAGE, LONGEST_STALL, Checker
 from client import outcome
 from workload import GUARD
 
@@ -56,6 +56,8 @@ def forgeries(record, truth):
     cell, n, trail, cents, digest = read["rows"][0]
     yield "answer", "a read is a cent out", forged(read, rows=[[cell, n, trail, int(cents) + 1, digest]])
     yield "stale", "a read is old", answer(read, 0)
+    _, leased = find("committed", lambda t, s: t.get("leased") and s["op"] == "read" and int(s["rows"][0][1]) > 50)
+    yield "stale", "a leased read is old", answer(leased, 0)
     yield "order", "a read comes from the future", answer(read, len(truth.history[read["db"], "append", read["cell"]]))
 
     def torn_read(t, s):
@@ -209,7 +211,31 @@ def edge_forgeries(record, truth):
     yield "verify", "verify misses a changed bit", forged(record["verify"]["damaged"], status=0)
 
 
+def watch_forgeries(record, truth):
+    """The same, for the courses of `gray.py`."""
+    event = [event for event in record["events"] if "watchers" in event][-1]
+
+    def refused_for(seconds, is_bystander):
+        watcher = next(
+            name for name, dbs in event["watchers"].items() if (set(dbs) <= {*event["spared"]}) == is_bystander
+        )
+        tries = [t for t in record["transactions"] if t["id"].startswith(f"{watcher}#")]
+        first = next(t["start"] for t in tries if t["start"] > event["since"])
+        refused = {t["id"] for t in tries if first <= t["start"] and t["end"] <= first + seconds}
+        return forged(
+            record,
+            transactions=[t | {"outcome": "unknown"} if t["id"] in refused else t for t in record["transactions"]],
+        )
+
+    yield "outage", "a database is out for too long", refused_for(LONGEST_OUTAGE, False)
+    if event["spared"]:
+        yield "stall", "a bystander is refused for too long", refused_for(LONGEST_STALL, True)
+    yield "coverage", "a fault strikes nothing", forged(event, hits=[0])
+
+
 def undetected(record, truth):
+    is_watched = bool(truth.waits)
+    kinds = [watch_forgeries] if is_watched else [forgeries, edge_forgeries]
     missed, tried, running = [], set(), collections.deque()
 
     def hear_from_the_oldest():
@@ -218,7 +244,7 @@ def undetected(record, truth):
         print(f"  {'caught' if caught else 'MISSED'} by {check}: {story}", flush=True)
         missed.extend([] if caught else [story])
 
-    for check, story, forgery in itertools.chain(forgeries(record, truth), edge_forgeries(record, truth)):
+    for check, story, forgery in itertools.chain(*(kind(record, truth) for kind in kinds)):
         if len(running) == AT_ONCE:
             hear_from_the_oldest()
         if not (child := os.fork()):
@@ -228,4 +254,5 @@ def undetected(record, truth):
         tried.add(check)
     while running:
         hear_from_the_oldest()
-    return missed + [f"nothing tries {check}" for check in CHECKS if check not in tried]
+    untried = set() if is_watched else set(CHECKS) - tried - {"outage", "stall"}
+    return missed + [f"nothing tries {check}" for check in untried]

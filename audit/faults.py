@@ -8,7 +8,7 @@ import shutil
 import signal
 import time
 
-from client import Client
+from client import LEASED, Client, insist
 from edges import QuietBurster, endless, enquiry, lodging
 from wire import WireClient
 from workload import DATABASES, PROBE, Payer, Planner, plain
@@ -30,13 +30,26 @@ class Director:
         self.random, self.events, self.clients = random.Random(seed), [], 0
         self.thinkers = []
 
-    def client(self, kind="p", planner=Planner, sender=Client):
+    def client(self, kind="p", planner=Planner, sender=Client, **login):
         self.clients += 1
-        return sender(f"{kind}{self.clients}", self.seed, self.record, planner)
+        return sender(f"{kind}{self.clients}", self.seed, self.record, planner, **login)
 
     def note(self, kind, **more):
         self.events.append({"kind": kind, "at": time.monotonic(), **more})
+        more.pop("watchers", None)
         print(f"  {self.events[-1]['at'] - self.events[0]['at']:6.1f} s  {kind} {more or ''}", flush=True)
+
+    async def ask(self, sql):
+        return await insist(self.cluster.nodes[0].sql, sql)
+
+    async def owners(self):
+        nodes = {node.peers.address: node for node in self.cluster.nodes}
+        return {name: nodes.get(node) for name, node in await self.ask("SELECT name, node FROM pg_cluster.databases")}
+
+    async def any_owner(self):
+        """A node that has just been replaced owns nothing, and a fault there would test nothing."""
+        owners = await self.owners()
+        return self.random.choice([node for node in self.cluster.nodes if node in map(owners.get, DATABASES)])
 
     async def await_service(self, without=None, through=(), paying=False):
         """From now the 30 s run: writes to every database, through the healthy nodes, until each has answered.
@@ -78,6 +91,7 @@ class Director:
     async def depose(self, node, fault):
         """Keeps up a fault until others have taken over, then asks the old owner about what they have written."""
         ambush = [client for client in [self.client() for _ in DATABASES * 2] if await client.connect(node.sql)]
+        leased = [client for client in [self.client(**LEASED) for _ in DATABASES] if await client.connect(node.sql)]
         others = [other for other in self.cluster.nodes if other is not node]
         lodgers = [(f"lodger_{client.name}", client) for client in [self.client() for _ in range(LODGERS)]]
         lodgers = [(name, client) for name, client in lodgers if await client.connect(node.sql)]
@@ -95,9 +109,11 @@ class Director:
                 ]
             ]
             asks += [asyncio.create_task(client.run([enquiry(name)], patience=10)) for name, client in lodgers]
+            scans = ([{"op": "scan", "db": db}] for db in DATABASES)
+            asks += [asyncio.create_task(client.run(scan, patience=10)) for client, scan in zip(leased, scans)]
             await asyncio.sleep(1.5)
         await asyncio.gather(*asks)
-        for client in [*ambush, *(client for _, client in lodgers)]:
+        for client in [*ambush, *leased, *(client for _, client in lodgers)]:
             client.hang_up()
 
     @contextlib.contextmanager
@@ -162,7 +178,7 @@ class Director:
             "kill everything": lambda node: self.kill_everything(),
         }
         for name in self.random.sample(list(faults), len(faults)):
-            node = self.random.choice(self.cluster.nodes)
+            node = await self.any_owner()
             self.note(name, node=node.number)
             held = [(self.cluster.nodes[index % len(self.cluster.nodes)], db) for index, db in enumerate(DATABASES)]
             self.thinkers += [asyncio.create_task(self.tickets_across(*one, wait)) for one in held for wait in (3, 20)]
@@ -290,6 +306,38 @@ class Director:
         await self.restart(node, signal.SIGKILL, "old", self.await_service(without=node))
         await asyncio.gather(writes, node.ready())
 
+    async def race_a_read_lease(self):
+        """An owner is taken for dead at once and cannot learn so, while its clients go on with leased reads."""
+        node, stop = await self.any_owner(), asyncio.Event()
+        self.note("a leased reader's node seems dead", node=node.number)
+
+        async def read(client, db):
+            while not stop.is_set() and (client.session or await client.connect(node.sql)):
+                await client.run([{"op": "read", "db": db, "cell": PROBE}], patience=10)
+                await asyncio.sleep(0.05)
+            client.hang_up()
+
+        reads = asyncio.gather(*(read(self.client(**LEASED), db) for db in DATABASES))
+        await asyncio.sleep(1.5)
+        with self.cut(node, [], ["in"]):
+            node.peers.refuse()
+            await self.await_service(without=node)
+            await node.peers.listen()
+        stop.set()
+        await asyncio.gather(reads, node.ready())
+
+    async def restart_on_old_disks(self):
+        """Every node gets back the disk of its first stop. They are then all given copies of one node's."""
+        for source in (None, self.random.choice(self.cluster.nodes)):
+            self.note("every node restarts on an old disk", source=source and source.number)
+            await self.cluster.kill_nodes()
+            for node in self.cluster.nodes:
+                node.wipe()
+                await asyncio.to_thread(shutil.copytree, (source or node).cache.with_suffix(".old"), node.cache)
+            await self.cluster.start_nodes()
+            await self.await_service(through=self.cluster.nodes, paying=True)
+            await asyncio.sleep(2)
+
     async def cut_a_pair(self):
         pair = self.random.sample(self.cluster.nodes, 2)
         self.note("two nodes cut from each other", nodes=[node.number for node in pair])
@@ -380,3 +428,5 @@ class Director:
         await self.lose_the_deciding_replies([self.random.choice(self.cluster.nodes)])
         await self.lose_the_deciding_replies(self.cluster.nodes)
         await self.abandon_endless_writes()
+        await self.race_a_read_lease()
+        await self.restart_on_old_disks()

@@ -16,6 +16,7 @@ class Proxy:
         self.gate = None  # Awaited with whatever goes to the target, and says whether it held that back.
         self.deafness = None  # While this pattern is set, a request that matches it is delivered but not answered.
         self.deaf = set()
+        self.snag = None  # Is shown whatever goes to the target, and may answer "lose" or "reset" for that connection.
 
     async def listen(self):
         if not self.server:
@@ -66,7 +67,7 @@ class Proxy:
             writer.close()
 
     async def pump(self, reader, writer, direction, source, caller):
-        was_held = False
+        was_held, fate = False, None
         with contextlib.suppress(OSError):
             while True:
                 data = await reader.read(1 << 18)
@@ -77,7 +78,11 @@ class Proxy:
                     break
                 if direction == "in" and self.deafness and self.deafness.match(data):
                     self.deaf.add(caller)
-                if writer in self.deaf:
+                fate = fate or (self.snag and direction == "in" and self.snag(data))
+                if fate == "reset":
+                    caller.transport.abort()
+                    break
+                if writer in self.deaf or fate == "lose":
                     continue
                 if self.gate and direction == "in":
                     was_held |= await self.gate(data)

@@ -4,13 +4,13 @@ import argparse
 import asyncio
 import collections
 import gc
+import itertools
 import json
 import multiprocessing
 import os
 import random
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 import check
@@ -18,31 +18,20 @@ import crates
 import doctor
 import edges
 from check_edges import Checker
-from client import Client, crowd
+from client import crowd, insist
 from cluster import Cluster
 from faults import Director
+from gray import Bystanders, GrayFailures
 from mass_death import Undertaker, payers
-from workload import DATABASES, TENANTS, plain, schema
+from workload import DATABASES, TENANTS, schema
 
-NODES, CROWDS, CROWD_SIZE = 4, 3, 28
-MASS_DEATH_NODES, PAYING_CROWD_SIZE = 8, 150
-
-
-async def insist(address, sql, acceptable=()):
-    """The rows of a query outside the workload, asked again for as long as the answer is 40001."""
-    with open(os.devnull, "w") as nowhere:
-        client, deadline = Client("setup", 0, nowhere), time.monotonic() + 40
-        while await client.connect(address, patience=10) and time.monotonic() < deadline:
-            entry = await client.run([step := plain(sql)], patience=30)
-            client.hang_up()
-            if entry["outcome"] == "committed":
-                return step["rows"]
-            if step.get("error") in acceptable:
-                return None
-            if step.get("error") != "40001":
-                raise RuntimeError(f"no answer: {step}")
-            await asyncio.sleep(0.3)
-    raise RuntimeError(f"{address} did not serve {sql}")
+USUAL, PAYING, EDGES = (crowd, 28), (payers, 150), (edges.crowd, None)
+COURSES = {  # Who directs the faults, how many nodes there are, and each process of clients.
+    "whole": (Director, 4, [USUAL, USUAL, USUAL, EDGES]),
+    "mass-death": (Undertaker, 8, [USUAL, PAYING, PAYING, EDGES]),
+    "gray": (GrayFailures, 9, [USUAL, EDGES]),
+    "bystanders": (Bystanders, 4, [USUAL]),
+}
 
 
 async def read_back(address, db):
@@ -50,25 +39,24 @@ async def read_back(address, db):
     return {
         "cells": await insist(address, f"SELECT id, n, cents, md5(pad), trail FROM {db}.cells"),
         "receipts": await insist(address, f"SELECT id, key, token, md5(pad) FROM {db}.receipts"),
-        "tables": [name for (name,) in tables if name not in ("cells", "receipts", "crates")],
+        "tables": [name for (name,) in tables if name not in ("cells", "receipts", "crates", "ballast")],
         "crates": [await insist(address, crates.WEIGH.format(db=db, crate=crate)) for crate in crates.CRATES],
     }
 
 
 async def make_record(options, cluster, directory):
-    await cluster.start(MASS_DEATH_NODES if options.mass_death else NODES, options.node_flags)
+    direct, nodes, clientele = COURSES[options.course]
+    await cluster.start(nodes, options.node_flags)
     addresses = [node.sql for node in cluster.nodes]
     await asyncio.gather(*(insist(addresses[0], schema(db)) for db in DATABASES))
     spawn = multiprocessing.get_context("spawn")
     stop, crowds = spawn.Event(), []
-    for number in range(CROWDS + 1):
-        clients, size = (payers, PAYING_CROWD_SIZE) if options.mass_death and number else (crowd, CROWD_SIZE)
-        clients = edges.crowd if number == CROWDS else clients
+    for number, (clients, size) in enumerate(clientele):
         arguments = (number, size, options.seed, addresses, directory / f"clients-{number}.jsonl", stop)
         crowds.append(spawn.Process(target=clients, args=arguments, daemon=True))
         crowds[-1].start()
     with open(directory / "clients-probes.jsonl", "w") as record:
-        director = (Undertaker if options.mass_death else Director)(cluster, options.seed, record)
+        director = direct(cluster, options.seed, record)
         await director.run(options.seconds)
 
     director.note("kill every node under load, wipe every disk, and read back")
@@ -80,7 +68,9 @@ async def make_record(options, cluster, directory):
     for node in cluster.nodes:
         node.wipe()
     await cluster.start_nodes()
-    ends = await asyncio.gather(*(read_back(addresses[index % NODES], db) for index, db in enumerate(DATABASES)))
+    ends = await asyncio.gather(
+        *(read_back(node.sql, db) for node, db in zip(itertools.cycle(cluster.nodes), DATABASES))
+    )
     guests = {}
     for db, tenant in TENANTS.items():
         rows = await insist(addresses[0], f"SELECT token FROM {tenant}.guests ORDER BY id", check.NO_TENANT)
@@ -89,7 +79,7 @@ async def make_record(options, cluster, directory):
     await cluster.kill_nodes()
     verified = await asyncio.to_thread(cluster.verify, random.Random(options.seed))
     end = {"end": dict(zip(DATABASES, ends)), "guests": guests, "events": director.events}
-    end.update(databases=databases, verify=verified)
+    end.update(databases=databases, verify=verified, course=options.course)
     (directory / "end.json").write_text(json.dumps({**end, "troubles": cluster.troubles + cluster.panics()}))
 
 
@@ -98,6 +88,8 @@ def report(record, checker):
     print(f"{len(record['transactions'])} transactions: {dict(checker.counts)}\nerrors: {dict(errors.most_common())}")
     print(f"seconds until all databases took writes: {checker.recoveries}\nload average: {os.getloadavg()[1]:.0f}")
     print(f"slowest refusal under overload: {checker.slowest_refusal:.1f} s")
+    for wait in checker.waits:
+        print("  {fault:62} outage {outage:5} s, stall {stall:4} s (own lag {own lag} s, load {load})".format(**wait))
     for name, violations in checker.found.items():
         print(f"{name:12} {f'FAILED {len(violations)} times' if violations else 'holds'}")
         for violation in violations[:5]:
@@ -114,7 +106,13 @@ def main():
     parser.add_argument(
         "--dir", type=Path, help="where the record and the logs go (default: a new temporary directory)"
     )
-    parser.add_argument("--mass-death", action="store_true", help="instead, kill many nodes on a weak bucket")
+    for course, help in {
+        "mass-death": "kill many nodes on a weak bucket",
+        "gray": "time each database's outage while something is slow or half broken",
+        "bystanders": "time merchants' stalls while a node that they do not need fails",
+    }.items():
+        parser.add_argument(f"--{course}", dest="course", action="store_const", const=course, help=f"instead, {help}")
+    parser.set_defaults(course="whole")
     parser.add_argument("--bucket-flags", default="", help="such as --bucket-flags='--bandwidth 20MB'")
     parser.add_argument("--recheck", action="store_true", help="only check the record that is already in --dir")
     parser.add_argument(
@@ -126,9 +124,8 @@ def main():
     if not options.recheck:
         print(f"seed {options.seed}, record in {directory}", flush=True)
         (directory / "cluster").mkdir(parents=True)
-        cluster = Cluster(
-            options.binary.resolve(), directory / "cluster", not options.mass_death, options.bucket_flags.split()
-        )
+        proxies_peers = options.course != "mass-death"
+        cluster = Cluster(options.binary.resolve(), directory / "cluster", proxies_peers, options.bucket_flags.split())
         try:
             asyncio.run(make_record(options, cluster, directory))
         finally:

@@ -231,6 +231,17 @@ class Specialist(Planner):
         return self.random.choice([self.tickets, self.key_first, self.nested])()
 
 
+class Reader(Planner):
+    """Reads the busiest accounts of several databases, comes back to one, and sometimes thinks in between."""
+
+    def draw(self):
+        databases = self.random.sample(DATABASES[:6], self.random.choice([1, 2, 2, 3, 5]))
+        return [
+            {"op": self.random.choice(["read", "scan"]), "db": db, "cell": 0, "think": self.random.choice([0, 0, 0.3])}
+            for db in [*databases, databases[0]]
+        ]
+
+
 class Payer(Planner):
     """Draws only payments, among a few small accounts, so that nearly every one builds on another that is undecided."""
 
