@@ -194,13 +194,21 @@ impl<B: Backend> Session<'_, B> {
 
     /// As [`Session::spend`], for a message about a statement. A BEGIN is let through, and the next statement
     /// is refused instead. Otherwise those that were sent ahead would find no block, and would commit one by one.
+    /// Nor does a cancel request stop a block's end, since clients take any answer to that to end the block.
     pub(super) async fn spend_on(&mut self, statement: Option<&Scanned>, work: u32) -> Result<()> {
         self.keep_rights_fresh().await;
-        let opens_block = matches!(
-            (statement, &self.block.status),
-            (Some(Scanned::Control(Control::Begin { .. })), Status::Idle)
-        );
-        self.spend(work).await.or_else(|error| if opens_block { Ok(()) } else { Err(error) })
+        let Err(error) = self.spend(work).await else { return Ok(()) };
+        let is_let_through = match statement {
+            Some(Scanned::Control(Control::Begin { .. })) => matches!(self.block.status, Status::Idle),
+            // An empty block gets no such favour, or nothing could stop a query of a million of them.
+            Some(Scanned::Control(Control::Commit { .. } | Control::Rollback { .. })) => {
+                self.block.has_snapshot
+                    && error.state == SqlState::CANCELED
+                    && !self.seat.line.ended.initialized()
+            }
+            _ => false,
+        };
+        if is_let_through { Ok(()) } else { Err(error) }
     }
 
     /// Gives the statements, and the bytes that they take beyond their text and literals. A list of roles or of

@@ -66,6 +66,9 @@ impl<B: Backend> Session<'_, B> {
         // Only a block outlasts a request, so one was begun after this statement. Forgetting that
         // would let the rest of a refused transaction commit piecemeal.
         let in_block = in_block || spans_requests && concerns_them_all(error);
+        // A cancel request may have struck a statement after that BEGIN, even one whose COMMIT has come too.
+        let in_block =
+            in_block || error.state == SqlState::CANCELED && matches!(self.block.status, Status::Open);
         self.block.status = if in_block { Status::Open } else { Status::Idle };
         self.statements.undo_changes_after(changes_to_statements);
         (self.block.has_snapshot, self.block.savepoint, self.told) = (has_snapshot, savepoint, told);

@@ -235,7 +235,9 @@ impl<B: Backend> Session<'_, B> {
         }
         self.renew_cancel();
         let Outcome { answers, error } = self.run_batch(batch, false).await;
-        let error = error.filter(|error| error.state != SqlState::CANCELED).unwrap_or(cancellation);
+        // The transaction arrived whole, so it must not hear of a conflict that only this second run met.
+        let is_own = |error: &SqlError| ![SqlState::CANCELED, SqlState::RETRY].contains(&error.state);
+        let error = error.filter(is_own).unwrap_or(cancellation);
         Outcome { answers, error: Some(error) }
     }
 

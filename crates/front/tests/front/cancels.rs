@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use values::SqlState;
+
 use crate::{Server, databases::Fault, scripts::both, wire::Wire};
 
 pub async fn cancel(server: &Server, key: &[u8]) {
@@ -154,4 +156,43 @@ async fn a_cancel_request_ends_a_slow_statement_before_a_savepoint() {
     wire.expect("C(BEGIN) E(57014) Z(E)").await;
     wire.check("Q ROLLBACK TO s | Q COMMIT", "E(3B001) Z(E) C(ROLLBACK) Z(I)").await;
     wire.check(NO_ROWS.0, NO_ROWS.1).await;
+}
+
+#[tokio::test]
+async fn a_cancel_that_may_have_struck_after_a_late_begin_leaves_a_failed_block() {
+    let (server, mut wire) = Server::with_table().await;
+    server.databases.fail_next(Fault::Hang);
+    wire.send("Q DELETE FROM t; BEGIN; DELETE FROM t; COMMIT; BEGIN | Q INSERT INTO t VALUES (1) | Q COMMIT")
+        .await;
+    server.databases.called().await;
+    cancel(&server, &wire.cancel_key).await;
+    wire.expect("E(57014) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)").await;
+    wire.check(NO_ROWS.0, NO_ROWS.1).await;
+}
+
+#[tokio::test]
+async fn a_cancel_that_is_too_late_for_the_last_statement_does_not_keep_its_block_open() {
+    for end in ["COMMIT", "ROLLBACK"] {
+        let (server, mut wire) = Server::with_table().await;
+        wire.check("Q BEGIN; SAVEPOINT s", "C(BEGIN) C(SAVEPOINT) Z(T)").await;
+        server.databases.fail_next(Fault::CommitLate);
+        // Reading the list of databases is a call of its own, and nothing is pending after it.
+        wire.send(&format!("Q DELETE FROM t; SELECT 1 FROM pg_database WHERE false; {end}")).await;
+        server.databases.called().await;
+        cancel(&server, &wire.cancel_key).await;
+        let replies = wire.receive_until_ready(1).await;
+        assert!(replies.ends_with("Z(I)"), "{replies}");
+    }
+}
+
+/// It arrived whole, so it must not hear of a conflict that only our running it again has caused.
+#[tokio::test]
+async fn a_cancellation_is_not_turned_into_a_conflict() {
+    let (server, mut wire) = Server::with_table().await;
+    server.databases.fail_next(Fault::Hang);
+    wire.send("Q BEGIN; INSERT INTO t VALUES (1); SAVEPOINT s; INSERT INTO t VALUES (2); COMMIT").await;
+    server.databases.called().await;
+    server.databases.fail_next(Fault::Refuse(SqlState::RETRY));
+    cancel(&server, &wire.cancel_key).await;
+    wire.expect("C(BEGIN) E(57014) Z(E)").await;
 }
