@@ -303,3 +303,14 @@ are from its first transaction. So `verify` prints the names for which it finds 
 | `sum(6 / n) FILTER (WHERE n <> 0) OVER ()` evaluated the rows that it filters out | The filter guards the arguments |
 | Two equal aggregates over a volatile call shared their values; a volatile key of a window or an aggregate was evaluated twice | Refused with 0A000 |
 | Not of this class: `SELECT f FROM a LEFT JOIN b USING (f) GROUP BY a.f` got 42803 if `a.f` had to be cast | A column of `USING` is grouped if those that it is computed from are |
+| A volatile subquery that a recursive term joins was made once, so every round stored the same id. Found by hand afterwards, in 92 further shapes | Refused with 0A000 |
+
+## Cancellations, again
+
+The audit found the first two, and a comparison with PostgreSQL the third. Their tests are in `crates/front/tests/front/cancels.rs`.
+
+| Bug | Fix |
+|---|---|
+| A cancel request that came too late for a block's last statement failed its COMMIT, and left the block open | It passes over the end of a block |
+| A whole transaction that timed out beside a savepoint ran again, and could hear of a conflict | It hears of its timeout |
+| A cancelled `INSERT; BEGIN; ...; COMMIT; BEGIN` left the session idle, so the next query committed alone | A cancellation leaves a failed block if a BEGIN was among the statements sent together |

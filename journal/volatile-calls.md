@@ -45,3 +45,4 @@ no choice. Statements without a volatile call are planned as before. We reasoned
 
 A sequence may have other gaps, since a joined subquery is made in full and no outer condition is pushed into it.
 A `VALUES` of several rows draws in the order of the table's columns, where PostgreSQL follows the `INSERT`'s list.
+In `SELECT nextval('s') a, nextval('s') b ... ORDER BY a`, PostgreSQL takes the two calls for one, and we draw twice.

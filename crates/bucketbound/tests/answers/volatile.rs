@@ -62,6 +62,6 @@ async fn volatile_calls_are_evaluated_as_often_as_in_postgres() -> Result<()> {
     different.iter().take(setting("EXAMPLES", 10) as usize).for_each(|report| println!("{report}"));
     println!("{total} steps, {} refused, {count} different", refused.len());
     assert!(different.is_empty(), "some steps got other answers");
-    assert!(refused.len() <= total / 8, "too much was refused");
+    assert!(refused.len() <= total / 50, "too much was refused");
     Ok(())
 }

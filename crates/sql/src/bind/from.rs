@@ -330,6 +330,7 @@ impl Binder<'_> {
             return Ok(Source { kind, ..self.shelved(&collected(&query), query.outputs, true) });
         }
         if query.volatility.is_volatile() {
+            self.joined_draws += usize::from(joining.is_join);
             query = if joining.is_join { self.materialized(query) } else { self.fenced(query) };
         }
         Ok(Source { kind, ..self.derived(&query) })

@@ -210,6 +210,8 @@ pub struct Binder<'a> {
     volatility: Volatility,
     /// How many volatile WITH members and functions in FROM rely on SQLite to keep their rows.
     kept_rows: usize,
+    /// How many volatile subqueries in FROM are joined, and so are made only once.
+    joined_draws: usize,
     writes: bool,
     locks_rows: bool,
     reads_in_zone: bool,
@@ -251,6 +253,7 @@ impl<'a> Binder<'a> {
             reads: Vec::new(),
             volatility: Volatility::Immutable,
             kept_rows: 0,
+            joined_draws: 0,
             writes: false,
             locks_rows: false,
             reads_in_zone: false,

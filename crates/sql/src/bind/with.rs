@@ -122,7 +122,15 @@ impl Binder<'_> {
                 let mut anchor = self.open(anchor);
                 anchor.outputs.iter_mut().for_each(|field| field.value.nullable = true);
                 self.declare(member, anchor.outputs.clone(), Rows::Recursing(name.clone()), first)?;
+                let joined_draws = self.joined_draws;
                 let step = self.body(step)?;
+                // SQLite would keep its rows for every round, and PostgreSQL may make them anew.
+                if self.joined_draws > joined_draws {
+                    return Err(SqlError::unsupported(
+                        "a volatile function in a subquery that a recursive query joins",
+                        "Call the function in the select list of the recursive term.",
+                    ));
+                }
                 let mut step = self.open(step);
                 let operator = self.reconcile(&mut anchor, &SetOperator::Union, quantifier, &mut step)?;
                 let declared = self.common_tables.pop().expect("it was declared above");

@@ -45,6 +45,11 @@ SELECT nextval('s')
 ? UPDATE t SET a = 0 RETURNING (WITH one AS (SELECT nextval('s') n) SELECT n + id FROM one)
 ? INSERT INTO t (id) VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET a = (SELECT n + t.id FROM unnest(ARRAY[nextval('s')]) n) RETURNING a
 
+## a recursive term does not give every round the same value
+CREATE SEQUENCE s
+WITH RECURSIVE r (id, x) AS (SELECT 1, 0::bigint UNION ALL SELECT id + 1, nextval('s') FROM r WHERE id < 4) SELECT count(DISTINCT x) FROM r
+? WITH RECURSIVE r (id, x) AS (SELECT 1, 0::bigint UNION ALL SELECT id + 1, n FROM r, (SELECT nextval('s') n) q WHERE id < 4) SELECT count(DISTINCT x) FROM r
+
 ## conditions that are taken apart to place volatile calls
 CREATE TABLE t (k int, a int, b int); CREATE UNIQUE INDEX ON t (k) WHERE a > 0 AND (b > 0 AND b < 9)
 SELECT k FROM t WHERE a = 1 AND (false AND 1 / 0 = 1)
