@@ -9,14 +9,9 @@ mod client;
 pub mod envelope;
 mod flow;
 mod format;
-mod latency;
-mod memory;
 mod probe;
-mod rehearsal;
 mod retry;
-mod s3;
 mod stall;
-mod striped;
 
 use std::ops::Range;
 
@@ -25,12 +20,7 @@ pub use client::Bucket;
 pub use flow::{Allowance, Class, ClassReport, Limit, Report};
 pub use format::FORMAT_KEY;
 use futures::future::BoxFuture;
-pub use latency::Latency;
-pub use memory::MemoryStore;
-pub use rehearsal::Rehearsal;
-pub use s3::S3Store;
 pub use stall::{Likeness, NARROWEST_LINK, Unanswered};
-pub use striped::Striped;
 
 /// The most keys that S3 lists, or deletes, in one request.
 pub const KEYS_PER_REQUEST: usize = 1000;

@@ -10,10 +10,11 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Bucket, Class, Created, Fault, Latency, Listed, MemoryStore, Store};
+use bucket::{Bucket, Class, Created, Fault, Listed, Store};
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use host::Host;
+use stores::{Latency, MemoryStore};
 use xxhash_rust::xxh3::xxh3_64;
 
 type Reply<T> = BoxFuture<'static, Result<T, Fault>>;

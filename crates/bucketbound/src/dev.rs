@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, io::Write, path::PathBuf};
 
 use anyhow::Context;
-use bucket::Latency;
 use futures::future::join_all;
 use lab::{
     bucket::Capacity,
     cluster::{Cluster, Manifest, NodeOptions, Options, Storage},
 };
+use stores::Latency;
 
 use crate::process::stop_signal;
 

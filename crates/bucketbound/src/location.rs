@@ -3,9 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, anyhow};
-use bucket::{Bucket, S3Store, Striped};
+use bucket::Bucket;
 use host::{Host, Outgoing};
 use node::{ClusterKey, Inspector, SecureNetwork, Visitor};
+use stores::{S3Store, Striped};
 
 /// A bucket is asked until it answers, but a person is waiting.
 const PATIENCE: Duration = Duration::from_secs(15);

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bucket::{Bucket, Latency, S3Store, spread};
+use bucket::{Bucket, spread};
 use bytes::Bytes;
 use clap::Parser;
 use futures::future::try_join_all;
@@ -21,6 +21,7 @@ use lab::{
     cluster::{Cluster, Options, Storage, Usage},
     units,
 };
+use stores::{Latency, S3Store};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

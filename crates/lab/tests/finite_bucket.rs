@@ -2,10 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use bucket::{Fault, Latency, S3Store, Store};
+use bucket::{Fault, Store};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use lab::bucket::{Args, Capacity, Server, Stats, variables};
+use stores::{Latency, S3Store};
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},

@@ -5,11 +5,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bucket::{Bucket, Created, Fault, Latency, S3Store, Store};
+use bucket::{Bucket, Created, Fault, Store};
 use bytes::Bytes;
 use futures::future::join_all;
 use host::Host;
 use lab::bucket::{Args, Faults, Outage, Server, Stats, variables};
+use stores::{Latency, S3Store};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 

@@ -4,12 +4,13 @@ mod contract;
 
 use std::{sync::Arc, time::Duration};
 
-use bucket::{Bucket, Latency, MemoryStore, S3Store, Store, Striped};
+use bucket::{Bucket, Store};
 use host::Host;
 use lab::{
     bucket::{Args, Faults, Server, variables},
     cluster::{Cluster, Options, Storage},
 };
+use stores::{Latency, MemoryStore, S3Store, Striped};
 
 const QUICK: Latency = Latency::millis(0, 3);
 

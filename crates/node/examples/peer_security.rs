@@ -4,11 +4,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bucket::{Bucket, Latency, MemoryStore};
+use bucket::Bucket;
 use futures::future::join_all;
 use host::{Host, Network, Stream, Tcp};
 use lab::cluster::{Port, Usage};
 use node::{ClusterKey, SecureNetwork};
+use stores::{Latency, MemoryStore};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// About a forwarded transaction, and its answer.

@@ -13,10 +13,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bucket::{Bucket, MemoryStore};
+use bucket::Bucket;
 use futures::{StreamExt, stream};
 use host::Host;
 use pages::{Archive, CacheConfig, Connection, Held, Image, OnMiss, PAGE_SIZE, PageStore, ReadFailure};
+use stores::MemoryStore;
 
 const PREFIX: &str = "00/shard/cold/";
 const TRIALS: usize = 200;

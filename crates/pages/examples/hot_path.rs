@@ -12,10 +12,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bucket::{Bucket, MemoryStore};
+use bucket::Bucket;
 use host::Host;
 use pages::{Archive, CacheConfig, Connection, Image, OnMiss, PageStore};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use stores::MemoryStore;
 use tokio::runtime::Handle;
 
 const ROUNDS: usize = 5;

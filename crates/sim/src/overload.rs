@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use bucket::Latency;
 use futures::future::{join_all, try_join_all};
 use lab::bucket::Capacity;
+use stores::Latency;
 
 use crate::{
     Cluster, Dice, Halt, Setup,

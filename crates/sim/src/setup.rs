@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use bucket::Latency;
 use lab::history::Shape;
+use stores::Latency;
 
 use crate::{Dice, micros, millis, secs};
 

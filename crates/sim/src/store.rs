@@ -5,11 +5,12 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use bucket::{Fault, Latency, Listed, MemoryStore, Store};
+use bucket::{Fault, Listed, Store};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
+use stores::{Latency, MemoryStore};
 use tokio::sync::oneshot;
 
 use crate::{

@@ -5,10 +5,11 @@ mod contract;
 
 use std::time::Duration;
 
-use bucket::{Fault, Latency};
+use bucket::Fault;
 use futures::future::join_all;
 use lab::bucket::Capacity;
 use sim::{Executor, SimulatedBucket, Weather};
+use stores::Latency;
 
 #[test]
 fn the_simulated_bucket_keeps_the_contract() {

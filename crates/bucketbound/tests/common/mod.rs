@@ -8,11 +8,11 @@ use std::{
 };
 
 use anyhow::Result;
-use bucket::Latency;
 use lab::{
     client::{Answer, Connection, Failure, Login},
     cluster::{Cluster, Options, Storage},
 };
+use stores::Latency;
 use tokio::time::{sleep, timeout};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_bucketbound");

@@ -3,13 +3,13 @@
 use std::cell::Cell;
 
 use anyhow::Result;
-use bucket::Latency;
 use futures::future::{join_all, try_join_all};
 use lab::{
     bucket::Capacity,
     client::Failure,
     cluster::{Cache, Cluster, Options, Storage},
 };
+use stores::Latency;
 use tokio::time::sleep;
 
 use crate::support::*;

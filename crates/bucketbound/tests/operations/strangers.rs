@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use bucket::{Bucket, FORMAT_KEY, MemoryStore};
+use bucket::{Bucket, FORMAT_KEY};
 use host::{ConnectError, Host, Network, Outgoing};
 use lab::cluster::{Cache, Cluster, NodeOptions, Port};
 use node::{ClusterKey, SecureNetwork};
+use stores::MemoryStore;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -43,7 +44,7 @@ async fn only_holders_of_the_key_are_heard_and_silent_strangers_delay_nobody() -
     eventually("it says why", async || Ok(log_of(&cluster, 0)?.contains("holds this cluster's key"))).await?;
 
     let elsewhere =
-        Bucket::new(Host::real(), Arc::new(MemoryStore::new(Host::real(), bucket::Latency::NONE)));
+        Bucket::new(Host::real(), Arc::new(MemoryStore::new(Host::real(), stores::Latency::NONE)));
     let foreign = network(&ClusterKey::adopt(&elsewhere).await?);
     assert_eq!(foreign.connect(&address).await.err(), Some(ConnectError::Unreachable));
     let nobody = Port::any()?;

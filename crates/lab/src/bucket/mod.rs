@@ -25,13 +25,13 @@ use std::{
     time::Duration,
 };
 
-pub use ::bucket::Latency;
 use anyhow::Context;
 pub use capacity::Capacity;
 pub use census::Census;
 pub use control::{Control, Stats};
 pub use faults::{Faults, Outage};
 use parking_lot::{Mutex, RwLock};
+pub use stores::Latency;
 use tokio::task::JoinSet;
 
 use self::{

@@ -19,7 +19,6 @@ use std::{
     time::Duration,
 };
 
-use ::bucket::S3Store;
 use anyhow::{Context, anyhow};
 use futures::future::{join_all, try_join_all};
 pub use host::Usage;
@@ -28,6 +27,7 @@ use parking_lot::Mutex;
 pub use port::Port;
 pub use process::{Launch, Process};
 pub use storage::Storage;
+use stores::S3Store;
 
 use self::{process::Family, storage::OpenStorage};
 use crate::bucket::{Capacity, Control, Faults, Latency, Stats};

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use bucket::{Bucket, Rehearsal, Store};
+use bucket::{Bucket, Store};
 use host::Host;
 use pages::{CacheConfig, Image, PageStore};
 use protocol::{
     Damage, Decisions, IncarnationId, LogRecovery, NotAcquired, RecoveryPeers, Resolver, Rights, ShardId,
     Takeover, TxnId, Version, keys,
 };
+use stores::Rehearsal;
 use tracing::Instrument;
 
 use crate::shard::storage::Snapshotted;

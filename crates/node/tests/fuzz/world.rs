@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
-use bucket::{Bucket, MemoryStore};
+use bucket::Bucket;
 use futures::{FutureExt, future::BoxFuture};
 use host::{ConnectError, Host, Machine, Network, Stream};
 use lab::client::{Connection, Failure, Login, Statement, Style};
@@ -10,6 +10,7 @@ use node::{Config, Node, Tuning};
 use pages::{CacheConfig, PageStore};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use stores::MemoryStore;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream},
     sync::{SetOnce, mpsc},

@@ -3,7 +3,7 @@
 
 use std::{ops::Deref, sync::Arc, time::Duration};
 
-use bucket::{Bucket, Counts, MemoryStore};
+use bucket::{Bucket, Counts};
 use bytes::Bytes;
 use host::Host;
 use pages::{
@@ -11,6 +11,7 @@ use pages::{
     Tuning,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use stores::MemoryStore;
 
 pub const PREFIX: &str = "7f/shard/m17/";
 pub const ROUND_TRIP: Duration = Duration::from_millis(50);

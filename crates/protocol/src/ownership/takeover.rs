@@ -199,7 +199,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     }
 
     /// Returns what a successor would recover, without claiming the shard. This seals the holder's log, so
-    /// it must be run on a [rehearsal](bucket::Rehearsal) of the bucket.
+    /// it must be run on a `stores::Rehearsal` of the bucket.
     pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
         let epoch = self.list().await.survey.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
         let lease = Lease::read(&self.bucket, self.shard, epoch).await?;

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use bucket::Latency;
 use futures::{future::join_all, join};
 use protocol::{IncarnationId, Member, Roster, ShardId};
+use stores::Latency;
 
 use super::{LONGEST_STALL, Step, chains::within, crowds::pay_through};
 use crate::{Cluster, Halt, Point, Setup, Trap, Verb, aborts, delays, millis, secs};

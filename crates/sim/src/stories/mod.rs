@@ -27,8 +27,8 @@ mod tenants;
 
 use std::time::Duration;
 
-use bucket::Latency;
 use lab::history::{Action, Outcome, Shape};
+use stores::Latency;
 
 use crate::{
     Cluster, Halt, Point, Setup, Story, Trap, Verb, aborts, chores, cluster::list, delays, micros, millis,

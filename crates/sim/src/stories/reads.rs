@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use bucket::Latency;
 use front::Reads;
 use lab::client::Failure;
+use stores::Latency;
 
 use super::{Step, trio, watched_trio};
 use crate::{Cluster, Halt, Setup, millis, secs, storm::storm};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use bucket::Latency;
 use node::NodeId;
+use stores::Latency;
 
 use super::Step;
 use crate::{Cluster, Halt, Point, Setup, Verb, millis, secs};

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use bucket::Latency;
 use futures::{future::join_all, join};
 use lab::{
     client::{Statement, Style},
     history::database_name,
 };
+use stores::Latency;
 
 use super::{
     Step,

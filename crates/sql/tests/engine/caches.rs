@@ -5,10 +5,11 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Bucket, MemoryStore};
+use bucket::Bucket;
 use host::Host;
 use pages::{CacheConfig, Held, Image, PageStore};
 use sql::{Engine, Run, RunOptions, Stop, schema_fingerprint};
+use stores::MemoryStore;
 
 use crate::{billing, run, support::*};
 

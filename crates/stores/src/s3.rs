@@ -5,6 +5,7 @@
 
 use std::{error::Error, ops::Range, sync::Arc};
 
+use bucket::{Fault, KEYS_PER_REQUEST, Listed, Reply, Store};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{
@@ -13,8 +14,6 @@ use object_store::{
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
-
-use crate::{Fault, KEYS_PER_REQUEST, Listed, Reply, Store};
 
 /// Past the end of any object, yet a number that every server can parse.
 const FAR_END: u64 = 1 << 50;

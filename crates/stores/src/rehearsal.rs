@@ -5,10 +5,11 @@
 
 use std::{ops::Range, sync::Arc};
 
+use bucket::{Listed, Reply, Store};
 use bytes::Bytes;
 use host::Host;
 
-use crate::{Latency, Listed, MemoryStore, Reply, Store};
+use crate::{Latency, MemoryStore};
 
 #[derive(Clone)]
 pub struct Rehearsal {

@@ -6,12 +6,13 @@ use std::{
     sync::Arc,
 };
 
+use bucket::{KEYS_PER_REQUEST, Listed, Reply, Store};
 use bytes::Bytes;
 use host::Host;
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{KEYS_PER_REQUEST, Latency, Listed, Reply, Store};
+use crate::Latency;
 
 type Objects = BTreeMap<String, Bytes>;
 

@@ -6,11 +6,10 @@
 
 use std::ops::Range;
 
+use bucket::{KEYS_PER_REQUEST, Listed, Reply, Store};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::{KEYS_PER_REQUEST, Listed, Reply, Store};
 
 pub struct Striped<S>(Vec<S>);
 

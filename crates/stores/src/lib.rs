@@ -1,0 +1,16 @@
+//! The places where objects can be kept. Each is a [`bucket::Store`], which makes single requests.
+//!
+//! A cluster runs on an [`S3Store`]. The others are for tools, for tests and for the simulator. All of them
+//! keep one contract, which `crates/lab/tests/store_contract.rs` checks.
+
+mod latency;
+mod memory;
+mod rehearsal;
+mod s3;
+mod striped;
+
+pub use latency::Latency;
+pub use memory::MemoryStore;
+pub use rehearsal::Rehearsal;
+pub use s3::S3Store;
+pub use striped::Striped;
