@@ -46,6 +46,11 @@ impl Limits {
 pub struct Progress(Mutex<(u64, Option<Duration>)>);
 
 impl Progress {
+    /// Whatever holds a run up before its first statement begins counts against that statement's `timeout`.
+    pub fn new(timeout: Option<Duration>) -> Self {
+        Self(Mutex::new((0, timeout)))
+    }
+
     pub(crate) fn begin(&self, timeout: Option<Duration>) {
         let mut current = self.0.lock();
         *current = (current.0 + 1, timeout);

@@ -268,7 +268,7 @@ impl Runner {
         }
         let overlay = self.pins.overlay_of(part, shard, image);
         let (base, whole) = (image.clone(), part.clone());
-        let progress = Arc::new(Progress::default());
+        let progress = Arc::new(Progress::new(part.all_statements().next().and_then(|it| it.timeout)));
         let watched = progress.clone();
         let work = move |engine: &Engine, options: RunOptions| {
             let options = RunOptions { progress: Some(&progress), ..options };
