@@ -165,7 +165,7 @@ pub const STORIES: &[Story] = &stories![
     staging::payments_reach_a_database_that_is_being_loaded in watched_trio,
     staging::a_crowd_of_loaders_finds_the_link_narrow in watched_trio,
     staging::the_uploads_of_failed_payments_are_collected in staging::with_prompt_snapshots,
-    staging::a_successor_collects_what_it_replayed in staging::with_prompt_snapshots,
+    staging::a_successor_collects_what_it_replayed in staging::with_roomy_manifests,
     births::a_database_is_created_behind_a_listing in trio,
     births::a_database_is_created_behind_a_savepoint in trio,
     listings::a_deposed_owner_is_asked_about_a_dropped_database in trio,

@@ -136,6 +136,11 @@ pub fn with_prompt_snapshots(setup: &mut Setup) {
     setup.node.snapshot_after = secs(2);
 }
 
+pub fn with_roomy_manifests(setup: &mut Setup) {
+    with_prompt_snapshots(setup);
+    setup.pages.inline_bytes = 512 << 10;
+}
+
 /// The page objects of database 0.
 fn uploads(cluster: &Cluster) -> Vec<String> {
     cluster.bucket.keys("/db/d0/").into_iter().filter(|key| key.contains("/pages/")).collect()
