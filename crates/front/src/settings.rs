@@ -132,6 +132,8 @@ pub struct Settings {
     /// Apart from `values`, which has left the processor's cache by the time that the next request needs this.
     application_name: Option<Arc<str>>,
     search_path: Option<Arc<SearchPath>>,
+    /// The client connected to a database other than `postgres`, so its search path is one of schemas in there.
+    pub sees_schemas: bool,
     /// Where unqualified names lead. `None` for the database that the client connected to.
     pub database: Option<Arc<str>>,
     /// What the session asks for. Its [`Access`](crate::roles::Access) says what it gets.
@@ -151,6 +153,7 @@ impl Settings {
             values: Arc::new(values),
             application_name: None,
             search_path: None,
+            sees_schemas: false,
             database: None,
             limits: Amounts::default(),
             read_only: false,
@@ -216,6 +219,10 @@ impl Settings {
             }
             let _weight = self.tally().weigh(size_of_strings(values.iter()));
             self.search_path = Some(Arc::new(SearchPath { names: values.into(), _weight }));
+            if self.sees_schemas {
+                Arc::make_mut(self.for_statements.get_or_insert_default()).search_path = Some(values.into());
+                return Ok(());
+            }
             let first = self.places().next().filter(|name| *name != sql::PUBLIC);
             self.database = first.map(Arc::from);
             return Ok(());
@@ -286,6 +293,10 @@ impl Settings {
         match known(name) {
             _ if name == "search_path" => {
                 (self.search_path, self.database) = (initial.search_path.clone(), initial.database.clone());
+                if let Some(settings) = self.for_statements.as_mut().filter(|_| self.sees_schemas) {
+                    Arc::make_mut(settings).search_path =
+                        initial.search_path.as_ref().map(|path| path.names.to_vec());
+                }
                 Ok(())
             }
             _ if let Some(limit) = Limit::named(name) => {

@@ -213,6 +213,7 @@ async fn seat<'a>(
     }
 
     let mut settings = Settings::new(startup.user);
+    settings.sees_schemas = *database != *sql::ALWAYS_THERE;
     if front.reads != Reads::default() {
         settings.set_from_text(READS, front.reads.name())?;
     }

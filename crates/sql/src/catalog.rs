@@ -8,13 +8,14 @@ use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, SqlState, Type, Typmod, fail};
 
 use crate::Object;
+pub use crate::namespace::{Name, Namespace, PUBLIC_ID, STORED_PATH};
 
 /// An object's oid. Never reused within a database.
 pub type Id = u32;
 
 /// Lower oids are PostgreSQL's own.
 const FIRST_ID: Id = 16384;
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 /// Every change of schema copies, encodes and hashes the catalog, and nothing can stop those half-way.
 pub const MAX_CATALOG_BYTES: usize = 16 << 20;
 pub const MAX_COLUMNS: usize = 1600;
@@ -24,10 +25,13 @@ pub const SYSTEM_COLUMNS: [&str; 6] = ["ctid", "xmin", "xmax", "cmin", "cmax", "
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
     ids_taken: u32,
+    pub schemas: Vec<Namespace>,
     pub tables: Vec<Table>,
     pub views: Vec<View>,
     pub sequences: Vec<Sequence>,
     pub comments: Vec<(Part, String)>,
+    /// Apart from the others, because a key's constraint shares its index's oid.
+    pub constraint_comments: Vec<(Id, String)>,
 }
 
 /// A relation, or one of its columns.
@@ -40,6 +44,7 @@ pub struct Part {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Table {
     pub id: Id,
+    pub schema: Id,
     pub name: String,
     /// A dropped column keeps its place, so positions are for ever.
     pub columns: Vec<Column>,
@@ -163,18 +168,29 @@ pub enum Action {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct View {
     pub id: Id,
+    pub schema: Id,
     pub name: String,
     pub query: String,
     pub columns: Vec<Column>,
     pub uses: Vec<Part>,
-    /// How many columns each relation that it reads had then. `*` never grows to take in later ones.
-    pub widths: Vec<(Id, usize)>,
+    pub sources: Vec<ViewSource>,
     pub parameters: Vec<String>,
+}
+
+/// A relation that a view's query names, as it was when the view was made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewSource {
+    /// It goes on meaning this relation, whatever is renamed and whatever the search path is.
+    pub written: Name,
+    pub relation: Id,
+    /// How many columns it had. `*` never grows to take in later ones.
+    pub width: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sequence {
     pub id: Id,
+    pub schema: Id,
     pub name: String,
     pub ty: Type,
     pub start: i64,
@@ -217,6 +233,16 @@ impl<'a> Relation<'a> {
         }
     }
 
+    /// An index is in its table's.
+    pub fn schema(self) -> Id {
+        match self {
+            Self::Table(Table { schema, .. })
+            | Self::Index(Table { schema, .. }, _)
+            | Self::View(View { schema, .. })
+            | Self::Sequence(Sequence { schema, .. }) => *schema,
+        }
+    }
+
     pub fn kind(self) -> Object {
         match self {
             Self::Table(_) => Object::Table,
@@ -245,6 +271,15 @@ impl<'a> Relation<'a> {
 }
 
 impl Catalog {
+    /// That of a new database.
+    pub fn blank() -> Self {
+        Self { schemas: vec![Namespace::public()], ..Self::default() }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.relations().next().is_none() && self.schemas.iter().all(|schema| schema.id == PUBLIC_ID)
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![FORMAT]).expect("plain data serializes")
     }
@@ -294,23 +329,8 @@ impl Catalog {
             .chain(indexes)
     }
 
-    pub fn find(&self, name: &str) -> Option<Relation<'_>> {
-        self.relations().inspect(|_| account::charge(1)).find(|relation| relation.name() == name)
-    }
-
     pub fn find_id(&self, id: Id) -> Option<Relation<'_>> {
         self.relations().inspect(|_| account::charge(1)).find(|relation| relation.id() == id)
-    }
-
-    pub fn relation(&self, name: &str) -> Result<Relation<'_>> {
-        self.find(name).ok_or_else(|| no_relation(name))
-    }
-
-    pub fn table_named(&self, name: &str) -> Result<&Table> {
-        match self.relation(name)? {
-            Relation::Table(table) => Ok(table),
-            _ => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"),
-        }
     }
 
     pub fn table(&self, id: Id) -> &Table {
@@ -384,12 +404,15 @@ impl Table {
         keys.chain(self.indexes.iter().flat_map(|index| &index.predicate)).map(|expression| &*expression.text)
     }
 
-    pub fn has_constraint(&self, name: &str) -> bool {
+    pub fn constraints(&self) -> impl Iterator<Item = (Id, &str)> {
         account::charge(1 + self.indexes.len() + self.checks.len() + self.foreign_keys.len());
-        (self.indexes.iter().filter(|index| index.is_constraint()).map(|index| &*index.name))
-            .chain(self.checks.iter().map(|check| &*check.name))
-            .chain(self.foreign_keys.iter().map(|key| &*key.name))
-            .any(|own| own == name)
+        (self.indexes.iter().filter(|index| index.is_constraint()).map(|index| (index.id, &*index.name)))
+            .chain(self.checks.iter().map(|check| (check.id, &*check.name)))
+            .chain(self.foreign_keys.iter().map(|key| (key.id, &*key.name)))
+    }
+
+    pub fn has_constraint(&self, name: &str) -> bool {
+        self.constraints().any(|(_, own)| own == name)
     }
 
     pub fn names(&self, columns: &[usize]) -> Vec<&str> {

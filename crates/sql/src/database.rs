@@ -1,4 +1,5 @@
-//! Creating and dropping the database itself. It looks like a schema, so both words are taken.
+//! Creating and dropping the database itself. On a connection to `postgres` it looks like a schema, so
+//! there both words are taken.
 //!
 //! A name can be dropped and given to another merchant while the first still has statements under way.
 //! So each database gets a [`DatabaseId`] when it is created, and a statement can be confined to one.
@@ -78,8 +79,7 @@ static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
          CREATE TABLE {SEQUENCES} (id INTEGER PRIMARY KEY, last INTEGER, called INTEGER, life INTEGER, made_in INTEGER);
          CREATE TABLE {DEFERRED} (foreign_key INTEGER, value BLOB, PRIMARY KEY (foreign_key, value)) WITHOUT ROWID"
     );
-    let made =
-        connection.execute_once(&tables).and_then(|()| schema::store(&connection, &Catalog::default()));
+    let made = connection.execute_once(&tables).and_then(|()| schema::store(&connection, &Catalog::blank()));
     made.expect("a new file takes our tables");
     connection
         .file
@@ -133,11 +133,10 @@ impl Management {
         let starts = |text: &[u8], word: &[u8]| {
             text.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word))
         };
+        let nouns: &[&[u8]] =
+            if statement.naming.sees_schemas { &[b"database"] } else { &[b"database", b"schema"] };
         [&b"create"[..], b"drop"].iter().any(|verb| {
-            starts(text, verb)
-                && [&b"database"[..], b"schema"]
-                    .iter()
-                    .any(|noun| starts(text[verb.len()..].trim_ascii_start(), noun))
+            starts(text, verb) && nouns.iter().any(|noun| starts(text[verb.len()..].trim_ascii_start(), noun))
         })
     }
 

@@ -188,7 +188,9 @@ impl Engine {
 
 /// Fails if the parser finds a syntax error in a template. Any other mistake is left for when it runs.
 pub fn check_syntax(template: Arc<str>) -> Result<(), SqlError> {
-    let statement = Statement::new(template, Arguments::default(), Effect::Read);
+    let mut statement = Statement::new(template, Arguments::default(), Effect::Read);
+    // The grammar of schemas is the same whatever they stand for.
+    statement.naming.sees_schemas = true;
     let error = match Management::is(&statement) {
         true => Management::parse(&statement).err(),
         false => syntax::statement(&statement.template).err(),

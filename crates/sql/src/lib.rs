@@ -29,6 +29,7 @@ mod engine;
 pub mod file;
 mod grammar;
 mod limits;
+mod namespace;
 mod naming;
 mod plan;
 mod run;

@@ -1,6 +1,6 @@
 //! How the client named the database that a statement runs on.
 //!
-//! To a client a database is also a schema. So what the catalogs call it, and what it means for it to be
+//! To a client of `postgres` a database is also a schema. So what the catalogs call it, and what it means for it to be
 //! missing, depend on how the client came to it. The template has lost that, and it travels beside it.
 
 use std::sync::Arc;
@@ -16,6 +16,8 @@ pub const PUBLIC: &str = "public";
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Naming {
     pub reached: Reached,
+    /// The client connected to a database other than `postgres`, so to it a schema is one inside a database.
+    pub sees_schemas: bool,
     /// Whether the search path goes on to other databases. One statement touches one, so we cannot look there.
     pub path_continues: bool,
     /// Only for a statement that may ask about it.
@@ -37,14 +39,14 @@ pub enum Reached {
 pub struct SessionNames {
     /// The database that the client connected to.
     pub database: Arc<str>,
-    /// The search path, without the entries that name no schema here.
+    /// On a connection to `postgres`: the search path, without the entries that name no database.
     pub path: Vec<String>,
 }
 
 impl Naming {
     /// Whether the client takes the database for a schema. If it is missing, it is then as if empty.
     pub(crate) fn means_schema(&self) -> bool {
-        matches!(self.reached, Reached::ByQualifier | Reached::BySearchPath)
+        !self.sees_schemas && matches!(self.reached, Reached::ByQualifier | Reached::BySearchPath)
     }
 
     /// For whatever is about to answer that there is no such relation.

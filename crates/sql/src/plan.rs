@@ -1,7 +1,7 @@
 //! What the typed pass makes of a template: SQLite statements, and what to do with their rows.
 //!
-//! A plan depends on the catalog, the template and the arguments' types, and on the values of those
-//! that it has [pinned](Pin). It depends on nothing else: not the database's name, the session, or the data.
+//! A plan depends on the catalog, the search path, the template and the arguments' types, and on the values of
+//! those that it has [pinned](Pin). It depends on nothing else: not the database's name, the session, or the data.
 
 use std::sync::Arc;
 

@@ -6,8 +6,7 @@
 //! in PostgreSQL's dialect, with two changes that make it the same for every database and for most
 //! values, so that its plan is made once:
 //!
-//! - The database's name (or `public`) is gone wherever it qualified a name. `pg_catalog.` and
-//!   `information_schema.` stay. The name in CREATE or DROP DATABASE stays, and is ignored.
+//! - The database's name is gone wherever it qualified a name. A schema's stays. The name in CREATE or DROP DATABASE stays, and is ignored.
 //! - In SELECT, VALUES, INSERT, UPDATE and DELETE, a number or string may be lifted into an
 //!   argument wherever the grammar allows a parameter. That excludes `numeric(12, 2)` and
 //!   `ESCAPE '!'`. Ours allows `DATE $1` and `INTERVAL $1`. Lifting never changes the meaning: where a
@@ -98,11 +97,19 @@ pub struct Settings {
     /// What SET CONSTRAINTS ALL last said in this transaction. It ran on one database, but it holds for the
     /// keys of the others too, and for keys that are made later.
     pub all_deferred: Option<bool>,
+    /// The schemas that unqualified names are looked for in, unless they are the default ones.
+    pub search_path: Option<Vec<String>>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { user: "postgres".into(), time_zone: "UTC".into(), prepared_in: None, all_deferred: None }
+        Self {
+            user: "postgres".into(),
+            time_zone: "UTC".into(),
+            prepared_in: None,
+            all_deferred: None,
+            search_path: None,
+        }
     }
 }
 
@@ -157,6 +164,8 @@ impl Statement {
     /// What it takes beyond its own struct. A few words of a catalog query bring a copy of the search path.
     pub fn size_in_bytes(&self) -> usize {
         let path = self.naming.session.iter().flat_map(|session| &session.path);
+        let path =
+            path.chain(self.settings.iter().flat_map(|settings| settings.search_path.iter().flatten()));
         let databases = self.databases.iter().flat_map(|all| all.iter().map(|(name, _)| name));
         let names: usize = path.chain(databases).map(|name| size_of::<String>() + name.len()).sum();
         self.template.len() + self.arguments.size_in_bytes() + names

@@ -10,6 +10,7 @@ use sqlparser::{
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type, Typmod, fail};
 
 use crate::{
+    catalog::Name,
     define::{
         self,
         tree::{Definition, Upkeep},
@@ -40,7 +41,7 @@ pub enum Tree {
     Parsed(Box<ast::Statement>),
     Definition(Box<Definition>),
     /// The names, or none for ALL, and whether they are to be deferred.
-    SetConstraints(Vec<String>, bool),
+    SetConstraints(Vec<Name>, bool),
     Upkeep(Upkeep),
 }
 
@@ -235,17 +236,23 @@ pub fn qualified(object: &ObjectName) -> Result<(Option<String>, String)> {
     }
 }
 
-/// The name of something in this database. The scanner has removed the database's own name.
+pub fn object_name(object: &ObjectName) -> Result<Name> {
+    qualified(object).map(|(schema, name)| Name { schema, name })
+}
+
+/// A name inside a string, as in `'audit.events'::regclass`.
+pub fn name_in(text: &str) -> Result<Name> {
+    match is_plain(text) {
+        true => Ok(Name::plain(text)),
+        false => object_name(&parse(text, |parser| parser.parse_object_name(false))?),
+    }
+}
+
+/// A name that nothing can qualify, such as a column's in a list of them.
 pub fn local(object: &ObjectName) -> Result<String> {
     match qualified(object)? {
         (None, name) => Ok(name),
-        (Some(schema), _) if schema == "pg_catalog" || schema == "information_schema" => {
-            fail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{object}\" is in a system catalog")
-        }
-        (Some(_), _) => Err(SqlError::unsupported(
-            format_args!("the qualified name {object}"),
-            "One statement touches one database.",
-        )),
+        (Some(_), _) => refuse(format_args!("the qualified name {object}")),
     }
 }
 

@@ -96,7 +96,7 @@ impl<'a> Transaction<'a> {
         if !one_read {
             self.connection.execute("COMMIT", ())?;
         }
-        Ok(self.has_changed_locks || self.schema.catalog.relations().next().is_some())
+        Ok(self.has_changed_locks || !self.schema.catalog.is_blank())
     }
 
     /// Comes before any change to SQLite's schema.
@@ -125,7 +125,7 @@ impl<'a> Transaction<'a> {
         }
         let plan = &self.plan(statement)?.plan;
         check(plan, statement)?;
-        let arguments = self.begin(plan, statement)?;
+        let arguments = self.begin(&cached, statement)?;
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
         let mut answer = match &plan.work {
             Work::Steps(members, step) => run::steps(runner, &self.schema, plan, members, step, statement)?,
@@ -166,7 +166,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Readies the context for a statement, and decodes its arguments.
-    fn begin(&mut self, plan: &Plan, statement: &Statement) -> Result<Vec<Value>> {
+    fn begin(&mut self, Cached { plan, path, .. }: &Cached, statement: &Statement) -> Result<Vec<Value>> {
         let context = &mut *self.connection.context();
         let zone = match &statement.settings {
             None => Zone::UTC,
@@ -178,6 +178,7 @@ impl<'a> Transaction<'a> {
         context.env.elapsed = statement.elapsed;
         context.settings.clone_from(&statement.settings);
         context.naming.clone_from(&statement.naming);
+        context.path.clone_from(path);
         context.databases.clone_from(&statement.databases);
         context.roles.clone_from(&statement.roles);
         context.sessions.clone_from(&statement.sessions);

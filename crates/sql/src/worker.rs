@@ -17,6 +17,7 @@ use crate::{
     Argument, RunOptions, Source, Statement, Stop, bind,
     cache::Cache,
     catalog::Catalog,
+    namespace::Path,
     plan::Plan,
     schema::{self, Schema, schema_fingerprint},
     sqlite::{Connection, context::Shelf},
@@ -166,6 +167,7 @@ pub struct Cached {
     digest: blake3::Hash,
     template: Arc<str>,
     signature: Vec<(bool, u32)>,
+    pub path: Path,
     pub plan: Plan,
 }
 
@@ -225,11 +227,13 @@ impl Caches {
         let template = &statement.template;
         account::spend_on(template.len() + statement.arguments.size_in_bytes())?;
         let mut hasher = FxHasher::default();
-        (&schema.digest.as_bytes()[..8], template).hash(&mut hasher);
+        let path = schema.catalog.path(statement);
+        (&schema.digest.as_bytes()[..8], template, &path).hash(&mut hasher);
         signature(statement).for_each(|argument| argument.hash(&mut hasher));
         let is_ours = |cached: &Arc<Cached>| {
             cached.digest.as_bytes() == schema.digest.as_bytes()
                 && cached.template == *template
+                && cached.path == path
                 && signature(statement).eq(cached.signature.iter().copied())
         };
         let fits = |cached: &Cached| {
@@ -249,12 +253,13 @@ impl Caches {
         account::spend(template.len() * STEPS_PER_TEMPLATE_BYTE)?;
         let (tree, tree_bytes) = self.tree(template)?;
         let (plan, plan_bytes) =
-            account::measure(|| bind::plan(schema, &tree, &planned(statement).collect::<Vec<_>>()));
+            account::measure(|| bind::plan(schema, &path, &tree, &planned(statement).collect::<Vec<_>>()));
         let (plan, signature) = (plan?, signature(statement).collect());
         // What was made after a refusal may be incomplete, and must not be kept.
         account::spend(0)?;
         let bytes = 1024 + template.len() + plan_bytes + if plan.holds_tree() { tree_bytes } else { 0 };
-        let cached = Arc::new(Cached { digest: schema.digest, template: template.clone(), signature, plan });
+        let cached =
+            Arc::new(Cached { digest: schema.digest, template: template.clone(), signature, path, plan });
         self.plans.insert(key, cached.clone(), bytes);
         Ok(cached)
     }

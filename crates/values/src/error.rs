@@ -84,6 +84,7 @@ impl SqlState {
     pub const DUPLICATE_PORTAL: Self = Self(*b"42P03");
     pub const DUPLICATE_DATABASE: Self = Self(*b"42P04");
     pub const DUPLICATE_STATEMENT: Self = Self(*b"42P05");
+    pub const RESERVED_NAME: Self = Self(*b"42939");
     pub const DUPLICATE_SCHEMA: Self = Self(*b"42P06");
     pub const DUPLICATE_TABLE: Self = Self(*b"42P07");
     pub const AMBIGUOUS_PARAMETER: Self = Self(*b"42P08");

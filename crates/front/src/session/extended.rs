@@ -377,6 +377,9 @@ impl<B: Backend> Session<'_, B> {
             _ if zone(&binding.settings) != zone(&self.settings.current.for_statements) => {
                 "a change of time zone"
             }
+            _ if path(&binding.settings) != path(&self.settings.current.for_statements) => {
+                "a change of search_path"
+            }
             _ => return Ok(()),
         };
         Err(SqlError::unsupported(
@@ -395,6 +398,10 @@ impl<B: Backend> Session<'_, B> {
         self.replies.close_complete();
         Ok(())
     }
+}
+
+fn path(settings: &Option<Arc<sql::Settings>>) -> Option<&[String]> {
+    settings.as_ref()?.search_path.as_deref()
 }
 
 fn check_count(bind: &Bind, prepared: &Prepared) -> Result<()> {

@@ -251,7 +251,12 @@ impl<B: Backend> Session<'_, B> {
             return None;
         }
         let briefly = RunOptions { budget: Some(BRIEF_SCAN_STEPS), ..RunOptions::new(ALWAYS_THERE) };
-        let scan = || SCANNER.with_borrow_mut(|scanner| scan_and_measure(scanner, text, declared));
+        let sees_schemas = self.sees_schemas();
+        let scan = || {
+            SCANNER.with_borrow_mut(|scanner| {
+                scan_and_measure(scanner.seeing_schemas(sees_schemas), text, declared)
+            })
+        };
         self.front.engine.on_account(&briefly, scan).ok()
     }
 
@@ -263,9 +268,11 @@ impl<B: Backend> Session<'_, B> {
     ) -> Result<Measured> {
         // For our copy of the text, and then for what is made of it.
         self.make_room(text.len().max(expected_bytes)).await?;
-        let text = text.to_owned();
+        let (text, sees_schemas) = (text.to_owned(), self.sees_schemas());
         let scan = move |engine: &Engine, options: &RunOptions| {
-            engine.on_account(options, || scan_and_measure(&mut Scanner::default(), &text, declared))
+            engine.on_account(options, || {
+                scan_and_measure(Scanner::default().seeing_schemas(sees_schemas), &text, declared)
+            })
         };
         self.at_length(scan).await?
     }

@@ -428,7 +428,7 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     fn statement(&mut self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
-        let mut statement = Statement::new(query.template.clone(), arguments, self.effect(query));
+        let mut statement = Statement::new(query.template.clone(), arguments, query.effect);
         statement.naming = self.naming(query);
         (statement.now, statement.elapsed) = self.block.start(&self.front.host);
         statement.seed = self.front.host.random();
@@ -451,7 +451,7 @@ impl<'a, B: Backend> Session<'a, B> {
         }
         match database {
             Some(mut database) => {
-                if query.reads_only_catalog() {
+                if query.reads_only_catalog() && !self.sees_schemas() {
                     database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
                 }
                 if query.names.lists_databases || query.names.lists_roles || query.names.lists_search_path {

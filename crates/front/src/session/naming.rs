@@ -2,51 +2,46 @@
 
 use std::sync::Arc;
 
-use sql::{ALWAYS_THERE, Effect, Naming, PUBLIC, Reached, SessionNames, scan::Query};
+use sql::{Naming, PUBLIC, Reached, SessionNames, scan::Query};
 use values::{Result, SqlError, fail};
 
 use super::Session;
 use crate::Backend;
 
 impl<B: Backend> Session<'_, B> {
+    /// False on a connection to `postgres`, where a schema is a database.
+    pub(super) fn sees_schemas(&self) -> bool {
+        self.settings.current.sees_schemas
+    }
+
     /// The one database that a statement names. `None` if it needs none.
     pub(super) fn named_database<'q>(&'q self, query: &'q Query) -> Result<Option<&'q Arc<str>>> {
         let settings = &self.settings.current;
-        if query.names.unqualified && settings.database.is_none() && settings.places().next().is_none() {
+        if query.names.unqualified
+            && settings.database.is_none()
+            && !settings.sees_schemas
+            && settings.places().next().is_none()
+        {
             return Err(SqlError::unsupported(
                 "an unqualified name while search_path is empty",
                 "Qualify the name.",
             ));
         }
         let database = query.names.resolve(&self.own, self.current_database())?;
-        if query.manages_database && *self.own != *ALWAYS_THERE {
-            let is_own = database == Some(&self.own);
-            if query.names.says_schema && (query.drops_database || !is_own) {
-                // Here it would be a database, shared with every other merchant who chose the same name.
-                return Err(SqlError::unsupported(
-                    "a schema inside a merchant's database",
-                    "Keep its tables in public. To create or drop a database, say DATABASE, or connect to postgres.",
-                ));
-            } else if query.drops_database && is_own {
-                self.check_access(|access| access.check(&self.own, query))?;
-                fail!(OBJECT_IN_USE, "cannot drop the currently open database");
-            }
+        if query.drops_database && settings.sees_schemas && database == Some(&self.own) {
+            self.check_access(|access| access.check(&self.own, query))?;
+            fail!(OBJECT_IN_USE, "cannot drop the currently open database");
         }
         Ok(database)
     }
 
     /// On a connection to a merchant's database, a right on a schema would be one on another merchant's database.
     pub(super) fn check_schemas_are_databases(&self) -> Result<()> {
-        if *self.own != *ALWAYS_THERE {
+        if self.sees_schemas() {
             let hint = "Grant and revoke ON DATABASE.";
             return Err(SqlError::unsupported("a privilege on a schema inside a merchant's database", hint));
         }
         Ok(())
-    }
-
-    /// `CREATE SCHEMA IF NOT EXISTS public` must not bring back a database that has been dropped.
-    pub(super) fn effect(&self, query: &Query) -> Effect {
-        if query.names.says_schema && *self.own != *ALWAYS_THERE { Effect::Write } else { query.effect }
     }
 
     pub(super) fn naming(&self, query: &Query) -> Naming {
@@ -61,11 +56,12 @@ impl<B: Backend> Session<'_, B> {
         let searches = names.unqualified || (names.qualifier.is_none() && !names.public);
         let session = || SessionNames {
             database: self.own.clone(),
-            path: settings.schemas().map(String::from).collect(),
+            path: settings.schemas().filter(|_| !settings.sees_schemas).map(String::from).collect(),
         };
         Naming {
             reached,
-            path_continues: searches && settings.places().skip(1).any(is_elsewhere),
+            sees_schemas: settings.sees_schemas,
+            path_continues: searches && !settings.sees_schemas && settings.places().skip(1).any(is_elsewhere),
             session: names.catalog.then(|| Box::new(session())),
         }
     }

@@ -252,7 +252,8 @@ impl Binder<'_> {
     /// Every table's row is a type too.
     fn data_type(&self, data_type: &DataType) -> Result<(Type, Typmod)> {
         syntax::data_type(data_type).map_err(|error| {
-            match self.catalog.find(syntax::type_name(data_type).0.trim_end_matches("[]")) {
+            let name = syntax::name_in(syntax::type_name(data_type).0.trim_end_matches("[]"));
+            match name.ok().and_then(|name| self.catalog.find(&name, self.path)) {
                 Some(Relation::Table(_) | Relation::View(_)) => syntax::refusal("a row as a value"),
                 _ => error,
             }
@@ -294,15 +295,23 @@ impl Binder<'_> {
     }
 
     pub(super) fn cast_to_alias(&mut self, value: Typed, alias: Alias) -> Result<Typed> {
+        if let (Alias::Class, Type::Unknown, Some(Direct::Constant(Value::Text(name)))) =
+            (alias, value.ty, &value.direct)
+            && let Ok(name) = syntax::name_in(name)
+            && let Some(id) = system::class(self.catalog, &name, self.path_of_text())
+        {
+            // The name may come to mean another relation, so nothing that is stored may be computed from it.
+            self.note(Volatility::Stable);
+            let oid = Typed::constant(i64::from(id).into(), Type::Oid);
+            return Ok(Typed { alias: Some(alias), volatility: Volatility::Stable, ..oid });
+        }
         // PostgreSQL looks a literal up at once, so a wrong name fails even if no row needs it.
         if let (Type::Unknown, Some(Direct::Constant(Value::Text(name))), None) =
             (value.ty, &value.direct, self.stored)
             && syntax::is_plain(name)
         {
             match alias {
-                Alias::Class
-                    if system::class(self.catalog, "", name).is_none() && !name.starts_with("pg_") =>
-                {
+                Alias::Class if !name.starts_with("pg_") => {
                     return Err(catalog::no_relation(name));
                 }
                 Alias::Type if Alias::named(name).is_none() => {

@@ -18,7 +18,7 @@ use super::{
     with::{Rows, misplaced_recursion},
 };
 use crate::{
-    catalog::{Id, Part, Relation, no_relation},
+    catalog::{Id, Name, Part, Relation, ViewSource, no_relation},
     sqlite::{layout, names},
     syntax::{self, refuse},
     system,
@@ -215,9 +215,11 @@ impl Binder<'_> {
             }
             other => match Named::of(other)? {
                 Named { name, alias, arguments: None, with_ordinality: _ } => {
-                    let (schema, name) = syntax::qualified(name)?;
-                    let source = self.named(schema.as_deref(), &name, joining)?;
-                    (name, source, alias)
+                    let name = syntax::object_name(name)?;
+                    let (source, home) = self.named(&name, joining)?;
+                    let mut names = Namespace::aliased(&name.name, source.kind, source.fields, alias)?;
+                    names.relations[0].schema = home.filter(|_| alias.is_none());
+                    return Ok((source.sql, names));
                 }
                 Named { name, alias, arguments: Some(arguments), with_ordinality } => {
                     let is_qualified = name.0.len() > 1;
@@ -234,7 +236,9 @@ impl Binder<'_> {
         Ok((source.sql, Namespace::aliased(&name, source.kind, source.fields, alias)?))
     }
 
-    fn named(&mut self, schema: Option<&str>, name: &str, joining: &mut Joining) -> Result<Source> {
+    /// What a name in FROM stands for, and the name of its schema if it has one.
+    fn named(&mut self, written: &Name, joining: &mut Joining) -> Result<(Source, Option<String>)> {
+        let Name { schema, name } = written;
         if schema.is_none()
             && let Some(member) = self.member_named(name)?
         {
@@ -246,7 +250,7 @@ impl Binder<'_> {
                 kind,
                 fields: seen_as(&source, &fields),
             };
-            return match rows {
+            let source = match rows {
                 Rows::Named(name, bytes) => {
                     self.copied_bytes += bytes;
                     Ok(named(name, Kind::Computed))
@@ -257,8 +261,10 @@ impl Binder<'_> {
                 }
                 Rows::None => refuse(format_args!("reading WITH query \"{name}\", which has no RETURNING,")),
             };
+            return Ok((source?, None));
         }
-        if let Some(table) = system::table(schema, name) {
+        let known = self.view_sources.iter().find(|source| source.written == *written);
+        if let Some(table) = system::table(written, self.path_of_text()).filter(|_| known.is_none()) {
             let fields = table
                 .columns()
                 .map(|(name, ty, typmod, alias)| {
@@ -270,15 +276,21 @@ impl Binder<'_> {
             if let Some(Field { value, .. }) = table.view_definition().map(|at| &mut source.fields[at]) {
                 *value = Typed { ty: value.ty, ..self.builtin("pg_get_viewdef", vec![value.clone()])? };
             }
-            return Ok(Source { kind: Kind::System, ..source });
+            return Ok((Source { kind: Kind::System, ..source }, None));
         }
-        let relation = match (schema, self.catalog.find(name)) {
-            (None, Some(relation)) => relation,
-            (None, None) if !name.starts_with("pg_") => return Err(no_relation(name)),
-            (None | Some("pg_catalog" | "information_schema"), _) => {
+        let found = match known {
+            Some(source) => self.catalog.find_id(source.relation),
+            None => self.catalog.find(written, self.path),
+        };
+        let relation = match (found, schema.as_deref()) {
+            (Some(relation), _) => relation,
+            (None, None) if name.starts_with("pg_") => {
                 return refuse(format_args!("the system table {name}"));
             }
-            (Some(schema), _) => return Err(no_relation(&format!("{schema}.{name}"))),
+            (None, Some("pg_catalog" | "information_schema")) => {
+                return refuse(format_args!("the system table {name}"));
+            }
+            (None, _) => return Err(no_relation(&written.to_string())),
         };
         let mut source = match relation {
             Relation::Table(table) => {
@@ -293,21 +305,29 @@ impl Binder<'_> {
             Relation::Index(_, _) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
         };
         self.used.push(Part { relation: relation.id(), column: None });
-        if let Some((_, width)) = self.widths.iter().find(|(id, _)| *id == relation.id()) {
-            source.fields.retain(|field| field.origin.is_some_and(|origin| origin.column < Some(*width)));
+        match known {
+            Some(ViewSource { width, .. }) => {
+                source.fields.retain(|field| field.origin.is_some_and(|origin| origin.column < Some(*width)));
+            }
+            None if self.named.iter().any(|source| source.written == *written) => {}
+            None => self.named.push(ViewSource {
+                written: written.clone(),
+                relation: relation.id(),
+                width: relation.columns().len(),
+            }),
         }
-        Ok(source)
+        Ok((source, schema.clone().or_else(|| self.catalog.schema_name(relation.schema()).map(String::from))))
     }
 
     fn view(&mut self, id: Id, joining: &mut Joining) -> Result<Source> {
         let view = self.catalog.views.iter().find(|view| view.id == id).expect("the view was just found");
-        let (used, outer_widths) = (self.used.len(), std::mem::replace(&mut self.widths, &view.widths));
+        let (used, outer) = (self.used.len(), std::mem::replace(&mut self.view_sources, &view.sources));
         let query = syntax::query(&view.query)?;
         let scope = Scope::empty(Clause::Plain("a view"));
         let mut source =
             self.apart(scope, |binder| binder.subquery_source(&query, Namespace::default(), joining))?;
         self.used.truncate(used);
-        self.widths = outer_widths;
+        self.view_sources = outer;
         for (position, (field, column)) in source.fields.iter_mut().zip(&view.columns).enumerate() {
             (field.name, field.origin) =
                 (column.name.clone(), Some(Part { relation: id, column: Some(position) }));

@@ -44,7 +44,7 @@ pub use writer::is_one_family;
 
 use crate::{
     Argument, Column, Command, Source,
-    catalog::{Catalog, Id, Part, Relation},
+    catalog::{Catalog, Id, Name, Part, Relation, STORED_PATH, ViewSource},
     define::tree::Upkeep,
     plan::{Direct, Pin, Plan, Scalar, Slot, Sql, Work},
     schema::Schema,
@@ -178,6 +178,8 @@ pub fn finish(draft: &str) -> Sql {
 
 pub struct Binder<'a> {
     catalog: &'a Catalog,
+    /// Where the statement's unqualified names are looked for. See also [`Binder::path_of_text`].
+    pub path: &'a [Id],
     arguments: &'a [Argument<'a>],
     /// The arguments' types, unknown until something decides them.
     parameters: Vec<Type>,
@@ -196,8 +198,10 @@ pub struct Binder<'a> {
     scopes: Vec<Scope>,
     common_tables: Vec<with::CommonTable>,
     undefined: Vec<with::Undefined>,
-    /// Within a view, how many columns its relations had.
-    pub widths: &'a [(Id, usize)],
+    /// Within a view, what the names in its FROM lists stand for.
+    pub view_sources: &'a [ViewSource],
+    /// What those of the statement itself have stood for.
+    pub named: Vec<ViewSource>,
     depth: usize,
     sources: usize,
     /// How much SQLite will copy, of WITH members and subqueries' outputs. That can grow exponentially.
@@ -220,20 +224,28 @@ pub struct Binder<'a> {
 }
 
 impl<'a> Binder<'a> {
-    fn new(catalog: &'a Catalog, arguments: &'a [Argument<'a>]) -> Result<Self> {
+    fn new(catalog: &'a Catalog, path: &'a [Id], arguments: &'a [Argument<'a>]) -> Result<Self> {
         let declared = |argument: &Argument| match argument.oid {
             0 => Ok(Type::Unknown),
             oid => Type::try_from(oid),
         };
         let parameters = arguments.iter().map(declared).collect::<Result<_>>()?;
         let constants = Constants::of_statement();
-        Ok(Self { arguments, parameters, constants, stored: None, ..Self::for_definition(catalog, true) })
+        Ok(Self {
+            path,
+            arguments,
+            parameters,
+            constants,
+            stored: None,
+            ..Self::for_definition(catalog, true)
+        })
     }
 
     /// For expressions and queries that the catalog keeps.
     pub fn for_definition(catalog: &'a Catalog, zone_is_utc: bool) -> Self {
         Self {
             catalog,
+            path: STORED_PATH,
             arguments: &[],
             parameters: Vec::new(),
             untyped: None,
@@ -245,7 +257,8 @@ impl<'a> Binder<'a> {
             scopes: vec![Scope::empty(Clause::Plain("this place"))],
             common_tables: Vec::new(),
             undefined: Vec::new(),
-            widths: &[],
+            view_sources: &[],
+            named: Vec::new(),
             depth: 0,
             sources: 0,
             copied_bytes: 0,
@@ -260,6 +273,11 @@ impl<'a> Binder<'a> {
             sets_sequence: false,
             copied: None,
         }
+    }
+
+    /// The path for any name outside FROM. A definition has had those qualified before it is bound.
+    fn path_of_text(&self) -> &'a [Id] {
+        if self.stored.is_some() { STORED_PATH } else { self.path }
     }
 
     fn nested<T>(&mut self, levels: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -300,13 +318,13 @@ impl<'a> Binder<'a> {
     }
 }
 
-pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result<Plan> {
-    let mut binder = Binder::new(&schema.catalog, arguments)?;
+pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argument]) -> Result<Plan> {
+    let mut binder = Binder::new(&schema.catalog, path, arguments)?;
     let (command, work, fields) = match &**tree {
-        Tree::Upkeep(upkeep) => (check_upkeep(&schema.catalog, upkeep)?, Work::Nothing, None),
+        Tree::Upkeep(upkeep) => (check_upkeep(&schema.catalog, path, upkeep)?, Work::Nothing, None),
         Tree::SetConstraints(names, deferred) => (
             Command::SetConstraints,
-            Work::SetConstraints(deferrable(&schema.catalog, names, *deferred)?, *deferred),
+            Work::SetConstraints(deferrable(&schema.catalog, path, names, *deferred)?, *deferred),
             None,
         ),
         Tree::Definition(definition) => (definition.command(), Work::Define(tree.clone()), None),
@@ -348,21 +366,30 @@ pub fn plan(schema: &Schema, tree: &Arc<Tree>, arguments: &[Argument]) -> Result
 }
 
 /// The deferrable keys among those that SET CONSTRAINTS names.
-fn deferrable(catalog: &Catalog, names: &[String], deferred: bool) -> Result<Vec<Id>> {
-    let keys = || catalog.foreign_keys().map(|(_, key)| key).filter(|key| key.deferrable);
-    for name in names {
-        if !catalog.tables.iter().any(|table| table.has_constraint(name)) {
+fn deferrable(catalog: &Catalog, path: &[Id], names: &[Name], deferred: bool) -> Result<Vec<Id>> {
+    let keys = || catalog.foreign_keys().filter(|(_, key)| key.deferrable);
+    let mut named = Vec::new();
+    for written @ Name { name, schema } in names {
+        schema.iter().try_for_each(|schema| catalog.schema(schema).map(drop))?;
+        let has_it =
+            |schema: &Id| catalog.tables.iter().any(|it| it.schema == *schema && it.has_constraint(name));
+        let Some(schema) = catalog.schemas_for(written, path).iter().copied().find(has_it) else {
             fail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
-        } else if deferred && !keys().any(|key| key.name == *name) {
+        };
+        let earlier = named.len();
+        named.extend(
+            keys().filter(|(table, key)| table.schema == schema && key.name == *name).map(|it| it.1.id),
+        );
+        if deferred && named.len() == earlier {
             fail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable");
         }
     }
-    Ok(keys().filter(|key| names.is_empty() || names.contains(&key.name)).map(|key| key.id).collect())
+    Ok(keys().map(|(_, key)| key.id).filter(|id| names.is_empty() || named.contains(id)).collect())
 }
 
-fn check_upkeep(catalog: &Catalog, Upkeep { command, targets }: &Upkeep) -> Result<Command> {
-    for (name, columns) in targets.iter().filter(|(name, _)| crate::system::table(None, name).is_none()) {
-        match catalog.relation(name)? {
+fn check_upkeep(catalog: &Catalog, path: &[Id], Upkeep { command, targets }: &Upkeep) -> Result<Command> {
+    for (name, columns) in targets.iter().filter(|(name, _)| crate::system::table(name, path).is_none()) {
+        match catalog.relation(name, path)? {
             Relation::Table(table) => drop(write::targets(table, columns)?),
             Relation::Index(..) | Relation::Sequence(_) if *command == Command::Lock => {
                 fail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{name}\"")

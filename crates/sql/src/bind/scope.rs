@@ -105,6 +105,8 @@ pub enum Kind {
 #[derive(Clone)]
 pub struct Entry {
     pub name: String,
+    /// For a relation without an alias, which tells it from one of the same name in another schema.
+    pub schema: Option<String>,
     pub kind: Kind,
     pub fields: Vec<Field>,
 }
@@ -120,7 +122,7 @@ pub struct Namespace {
 
 impl Namespace {
     pub fn of(name: String, kind: Kind, fields: Vec<Field>) -> Self {
-        Self { visible: fields.clone(), relations: vec![Entry { name, kind, fields }] }
+        Self { visible: fields.clone(), relations: vec![Entry { name, schema: None, kind, fields }] }
     }
 
     pub fn of_table(name: String, table: &Table, place: Place) -> Self {
@@ -142,8 +144,9 @@ impl Namespace {
 
     pub fn extend(&mut self, other: Self) -> Result<()> {
         account::spend((self.visible.len() + other.visible.len()) * STEPS_PER_FIELD)?;
-        for name in other.relations.iter().map(|entry| &entry.name) {
-            if self.relations.iter().any(|own| own.name == *name) {
+        for Entry { name, schema, .. } in &other.relations {
+            let is_apart = |own: &Entry| own.schema.is_some() && schema.is_some() && own.schema != *schema;
+            if self.relations.iter().any(|own| own.name == *name && !is_apart(own)) {
                 fail!(DUPLICATE_ALIAS, "table name \"{name}\" specified more than once");
             }
         }
@@ -171,7 +174,13 @@ impl Namespace {
     }
 
     pub fn relation(&self, name: &str) -> Result<Option<&Entry>> {
-        let mut matches = self.relations.iter().filter(|entry| entry.name == name);
+        self.relation_in(None, name)
+    }
+
+    fn relation_in(&self, schema: Option<&str>, name: &str) -> Result<Option<&Entry>> {
+        let is_in =
+            |entry: &&Entry| entry.schema.as_deref().zip(schema).is_none_or(|(own, given)| own == given);
+        let mut matches = self.relations.iter().filter(|entry| entry.name == name).filter(is_in);
         match (matches.next(), matches.next()) {
             (_, Some(_)) => fail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous"),
             (found, None) => Ok(found),
@@ -343,7 +352,8 @@ impl Binder<'_> {
             _ => fail!(SYNTAX_ERROR, "improper qualified name (too many dotted names)"),
         };
         if let Some(qualifier) = qualifier {
-            let (level, entry) = self.relation(&qualifier)?;
+            let schema = if let [schema, _, _] = parts { Some(syntax::name(schema)) } else { None };
+            let (level, entry) = self.relation_in(schema.as_deref(), &qualifier)?;
             let Some(field) = only(&entry.fields, &name)?.cloned() else {
                 return Err(no_column(&name, &format!("{qualifier}.{name}"), entry.kind == Kind::System));
             };
@@ -366,8 +376,12 @@ impl Binder<'_> {
 
     /// A relation, and the level at which it is found.
     pub(super) fn relation(&self, name: &str) -> Result<(usize, &Entry)> {
+        self.relation_in(None, name)
+    }
+
+    pub(super) fn relation_in(&self, schema: Option<&str>, name: &str) -> Result<(usize, &Entry)> {
         for (level, scope) in self.scopes.iter().enumerate().rev() {
-            if let Some(entry) = scope.names.relation(name)? {
+            if let Some(entry) = scope.names.relation_in(schema, name)? {
                 return Ok((level, entry));
             }
         }

@@ -232,7 +232,8 @@ impl Binder<'_> {
                     options,
                 ) => {
                     check_star(options)?;
-                    self.relation(&syntax::qualified(name)?.1).map(|(level, entry)| (level, &entry.fields))?
+                    let (schema, name) = syntax::qualified(name)?;
+                    self.relation_in(schema.as_deref(), &name).map(|(level, entry)| (level, &entry.fields))?
                 }
                 other => return refuse(other),
             };

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Command,
-    catalog::{Fill, Relation, Table},
+    catalog::{Fill, Relation, Table, no_relation},
     plan::{Member, Slot, Sql, Step, Work, Write, WriteKind},
     schema::Schema,
     sqlite::layout,
@@ -157,15 +157,14 @@ impl<'a> Binder<'a> {
     }
 
     fn target(&mut self, name: &ObjectName) -> Result<(&'a Table, String)> {
-        let name = syntax::local(name)?;
-        if system::table(None, &name).is_some()
-            || (name.starts_with("pg_") && self.catalog.find(&name).is_none())
-        {
+        let name = syntax::object_name(name)?;
+        if system::table(&name, self.path).is_some() {
             return refuse(format_args!("writing to the system table {name}"));
         }
-        match self.catalog.relation(&name)? {
-            Relation::View(_) => refuse("writing through a view"),
-            _ => Ok((self.catalog.table_named(&name)?, name)),
+        match self.catalog.find(&name, self.path) {
+            None => Err(no_relation(&name.to_string())),
+            Some(Relation::View(_)) => refuse("writing through a view"),
+            Some(_) => Ok((self.catalog.table_named(&name, self.path)?, name.name)),
         }
     }
 
@@ -185,7 +184,7 @@ impl<'a> Binder<'a> {
 
     /// The query behind COPY TO.
     fn copied(&self, name: &ObjectName, columns: &[ast::Ident]) -> Result<Box<ast::Query>> {
-        let list = match syntax::local(name).ok().and_then(|name| self.catalog.find(&name)) {
+        let list = match self.catalog.find(&syntax::object_name(name)?, self.path) {
             Some(Relation::Table(table)) => {
                 let quoted = |at: usize| format!("\"{}\"", table.columns[at].name.replace('"', "\"\""));
                 join(copied_columns(table, columns)?.into_iter().map(quoted), ", ")

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Object,
     bind::Place,
-    catalog::{Column, Fill, Id, IndexKind, Part, Relation, Table},
+    catalog::{Column, Fill, Id, IndexKind, Name, Part, Relation, Table},
     run::Inputs,
     sqlite::layout,
     syntax::{self, refuse},
@@ -85,8 +85,8 @@ fn in_order(operations: &[Operation]) -> Result<Vec<&Operation>> {
 }
 
 impl Definer<'_> {
-    pub(super) fn alter(&mut self, kind: Object, name: &str, alteration: &Alteration) -> Result<()> {
-        let relation = self.catalog.relation(name)?;
+    pub(super) fn alter(&mut self, kind: Object, name: &Name, alteration: &Alteration) -> Result<()> {
+        let relation = self.relation(name)?;
         // For the sake of old scripts, ALTER TABLE and ALTER INDEX rename anything.
         if matches!(kind, Object::View | Object::Sequence)
             && !matches!(alteration, Alteration::RenameColumn(..))
@@ -95,6 +95,8 @@ impl Definer<'_> {
         }
         match (alteration, relation) {
             (Alteration::Rename(to), _) => self.rename(relation.id(), to),
+            (Alteration::SetSchema(to), _) => self.set_schema(relation.id(), to),
+            (Alteration::Owner, _) => Ok(()),
             (Alteration::RenameColumn(old, new), _) => self.rename_column(relation.id(), old, new),
             (Alteration::Sequence(options), _) => self.alter_sequence(relation.id(), options),
             (Alteration::RenameConstraint(old, new), Relation::Table(table)) => {
@@ -321,6 +323,7 @@ impl Definer<'_> {
                 (column.ty, column.typmod) = self.data_type(data_type)?;
                 column.collation = collation(written.as_ref(), column.ty)?;
                 check_column_type(&column)?;
+                let using = using.as_deref().map(|using| self.qualified(using)).transpose()?;
                 return self.retype(id, position, column, using.as_deref());
             }
         }

@@ -77,11 +77,11 @@ impl Definer<'_> {
     fn constraint_name(&self, declared: &Declared, columns: &[&str], label: &str) -> Result<String> {
         let (table, is_key) = (self.catalog.table(declared.table), matches!(label, "key" | "pkey"));
         let is_taken = |name: &str| {
-            self.catalog.tables.iter().any(|table| table.has_constraint(name))
-                || (is_key && self.catalog.find(name).is_some())
+            self.catalog.tables.iter().any(|other| other.schema == table.schema && other.has_constraint(name))
+                || (is_key && self.catalog.find_in(table.schema, name).is_some())
         };
         let name = declared.name.cloned().unwrap_or_else(|| invent(&table.name, columns, label, is_taken));
-        let name = if is_key { self.free(name)? } else { name };
+        let name = if is_key { self.free(table.schema, name)? } else { name };
         check_constraint_name(table, &name).map(|()| name)
     }
 
@@ -144,7 +144,7 @@ impl Definer<'_> {
             deferrable,
             deferred,
         } = written;
-        let (table, parent) = (self.catalog.table(declared.table), self.catalog.table_named(parent)?);
+        let (table, parent) = (self.catalog.table(declared.table), self.table_named(parent)?);
         check_durability(table, parent)?;
         let columns = table.positions(columns)?;
         check_width(columns.len())?;

@@ -6,7 +6,7 @@ use values::{Result, SqlError, SqlState, fail};
 use super::Definer;
 use crate::{
     Object,
-    catalog::{Fill, ForeignKey, Id, IndexKind, Part, Relation},
+    catalog::{Fill, ForeignKey, Id, IndexKind, Name, Part, Relation},
     sqlite::layout,
 };
 
@@ -25,18 +25,22 @@ impl Definer<'_> {
     pub(super) fn drop(
         &mut self,
         kind: Object,
-        names: &[String],
+        names: &[Name],
         if_exists: bool,
         cascade: bool,
     ) -> Result<()> {
         let mut doomed = Vec::new();
         for name in names {
-            match self.catalog.find(name) {
+            match self.find(name) {
                 Some(found) => doomed.push(found.of_kind(kind)?.id()),
                 None => {
                     self.check_absent(name)?;
+                    let Name { schema, name } = name;
                     match kind {
                         _ if if_exists => {}
+                        _ if let Some(Err(error)) = schema.as_ref().map(|it| self.catalog.schema(it)) => {
+                            return Err(error);
+                        }
                         Object::Index => fail!(UNDEFINED_OBJECT, "index \"{name}\" does not exist"),
                         _ => fail!(
                             UNDEFINED_TABLE,
@@ -47,6 +51,10 @@ impl Definer<'_> {
                 }
             }
         }
+        self.drop_relations(doomed, cascade)
+    }
+
+    pub(super) fn drop_relations(&mut self, doomed: Vec<Id>, cascade: bool) -> Result<()> {
         // Dropping a foreign key forgets its pending checks, so they are looked for first, and reported last.
         let mut pending = Ok(());
         for found in doomed.iter().filter_map(|&id| self.catalog.find_id(id)) {
@@ -93,6 +101,11 @@ impl Definer<'_> {
         if !self.catalog.comments.is_empty() {
             let relations: Set<_> = self.catalog.relations().map(Relation::id).collect();
             self.catalog.comments.retain(|(part, _)| relations.contains(&part.relation));
+        }
+        if !self.catalog.constraint_comments.is_empty() {
+            let constraints = self.catalog.tables.iter().flat_map(|table| table.constraints());
+            let constraints: Set<_> = constraints.map(|(id, _)| id).collect();
+            self.catalog.constraint_comments.retain(|(id, _)| constraints.contains(id));
         }
     }
 
@@ -157,9 +170,9 @@ impl Definer<'_> {
         self.sqlite(&format!("DELETE FROM {} WHERE id IN ({id}, -{id})", layout::SEQUENCES))
     }
 
-    pub(super) fn truncate(&mut self, names: &[String], restarts: bool, cascade: bool) -> Result<()> {
-        let id = |name: &String| {
-            let id = self.catalog.table_named(name)?.id;
+    pub(super) fn truncate(&mut self, names: &[Name], restarts: bool, cascade: bool) -> Result<()> {
+        let id = |name: &Name| {
+            let id = self.table_named(name)?.id;
             self.check_nothing_pending(id, "TRUNCATE").map(|()| id)
         };
         let mut tables = names.iter().map(id).collect::<Result<Vec<_>>>()?;

@@ -45,7 +45,7 @@ impl Definer<'_> {
     pub(super) fn create_index(&mut self, written: &NewIndex) -> Result<()> {
         let NewIndex { name, if_not_exists, table, unique, hashed, keys, include, parameters, predicate } =
             written;
-        let table = self.catalog.table_named(table)?;
+        let table = self.table_named(table)?;
         let predicate =
             predicate.as_ref().map(|expr| self.row_expression(expr, table.id, Purpose::Predicate));
         let width = keys.len() + include.len();
@@ -68,9 +68,11 @@ impl Definer<'_> {
         let name = name.clone().unwrap_or_else(|| {
             let columns = index_column_names(table, &index);
             let columns: Vec<_> = columns.iter().map(String::as_str).collect();
-            invent(&table.name, &columns, "idx", |name| self.catalog.find(name).is_some())
+            invent(&table.name, &columns, "idx", |name| self.catalog.find_in(table.schema, name).is_some())
         });
-        let (table, Some(name)) = (table.id, self.claim(&name, *if_not_exists)?) else { return Ok(()) };
+        let (table, Some(name)) = (table.id, self.claim(table.schema, &name, *if_not_exists)?) else {
+            return Ok(());
+        };
         (index.id, index.name) = (self.catalog.new_id(), name);
         self.store_index(self.catalog.table(table), &index)?;
         self.catalog.table_mut(table).indexes.push(index);

@@ -12,6 +12,7 @@ pub mod read;
 mod regclass;
 mod rename;
 mod retype;
+mod schema;
 mod sequence;
 mod table;
 pub mod tree;
@@ -26,7 +27,8 @@ use self::tree::{Commented, Definition};
 use crate::{
     Answer,
     bind::{Binder, STORED, finish},
-    catalog::{Catalog, Expression, Id, Part, Relation, Table},
+    catalog::{Catalog, Expression, Id, Name, Part, Relation, Table},
+    namespace::{Path, SYSTEM_SCHEMAS},
     naming,
     run::{self, Inputs, Runner},
     sqlite::layout,
@@ -41,11 +43,13 @@ const OLD_TABLE: &str = "\"bucketbound old\"";
 pub struct Definer<'a> {
     runner: Runner<'a>,
     pub catalog: Catalog,
+    path: Path,
 }
 
 impl<'a> Definer<'a> {
     pub fn new(runner: Runner<'a>, catalog: Catalog) -> Self {
-        Self { runner, catalog }
+        let path = runner.connection.context().path.clone();
+        Self { runner, catalog, path }
     }
 
     /// Returns an answer only if it is not the usual one.
@@ -60,11 +64,19 @@ impl<'a> Definer<'a> {
             }
             Definition::CreateIndex(index) => self.create_index(index),
             Definition::CreateView(view) => self.create_view(view),
-            Definition::CreateSequence { name, if_not_exists, options } => {
-                let Some(name) = self.claim(name, *if_not_exists)? else { return Ok(None) };
-                self.create_sequence(name, Type::Int8, options, None).map(drop)
+            Definition::CreateSchema { name, if_not_exists } => {
+                self.create_schema(name.as_deref(), *if_not_exists)
             }
-            Definition::Alter { kind, name, if_exists, alteration } => match self.catalog.find(name) {
+            Definition::DropSchemas { names, if_exists, cascade } => {
+                self.drop_schemas(names, *if_exists, *cascade)
+            }
+            Definition::AlterSchema(name, to) => self.alter_schema(name, to.as_deref()),
+            Definition::CreateSequence { name, if_not_exists, options } => {
+                let schema = self.home(name)?;
+                let Some(name) = self.claim(schema, &name.name, *if_not_exists)? else { return Ok(None) };
+                self.create_sequence((schema, name), Type::Int8, options, None).map(drop)
+            }
+            Definition::Alter { kind, name, if_exists, alteration } => match self.find(name) {
                 None if *if_exists => self.check_absent(name),
                 _ => self.alter(*kind, name, alteration),
             },
@@ -81,7 +93,35 @@ impl<'a> Definer<'a> {
     }
 
     fn binder(&self) -> Binder<'_> {
-        Binder::for_definition(&self.catalog, self.runner.connection.context().env.zone == Zone::UTC)
+        let mut binder =
+            Binder::for_definition(&self.catalog, self.runner.connection.context().env.zone == Zone::UTC);
+        binder.path = &self.path;
+        binder
+    }
+
+    fn find(&self, name: &Name) -> Option<Relation<'_>> {
+        self.catalog.find(name, &self.path)
+    }
+
+    fn relation(&self, name: &Name) -> Result<Relation<'_>> {
+        self.catalog.relation(name, &self.path)
+    }
+
+    fn table_named(&self, name: &Name) -> Result<&Table> {
+        self.catalog.table_named(name, &self.path)
+    }
+
+    /// The schema in which something of this name is created.
+    fn home(&self, name: &Name) -> Result<Id> {
+        let id = match (&name.schema, self.path.first()) {
+            (Some(schema), _) => self.catalog.schema(schema)?,
+            (None, Some(first)) => *first,
+            (None, None) => fail!(UNKNOWN_SCHEMA, "no schema has been selected to create in"),
+        };
+        if let Some((_, schema)) = SYSTEM_SCHEMAS.iter().find(|(own, _)| *own == id) {
+            fail!(INSUFFICIENT_PRIVILEGE, "permission denied to create \"{schema}.{}\"", name.name);
+        }
+        Ok(id)
     }
 
     fn sqlite(&self, sql: &str) -> Result<()> {
@@ -101,18 +141,18 @@ impl<'a> Definer<'a> {
     }
 
     /// The name for a new relation, or `None` if it is taken and that was expected.
-    fn claim(&self, name: &str, if_not_exists: bool) -> Result<Option<String>> {
-        if if_not_exists && self.catalog.find(name).is_some() {
+    fn claim(&self, schema: Id, name: &str, if_not_exists: bool) -> Result<Option<String>> {
+        if if_not_exists && self.catalog.find_in(schema, name).is_some() {
             Ok(None)
         } else {
-            self.free(name.into()).map(Some)
+            self.free(schema, name.into()).map(Some)
         }
     }
 
     /// For IF EXISTS, before it passes over a name that this database lacks.
-    fn check_absent(&self, name: &str) -> Result<()> {
-        if name.starts_with("pg_") {
-            return Err(crate::catalog::no_relation(name));
+    fn check_absent(&self, name: &Name) -> Result<()> {
+        if crate::system::table(name, &self.path).is_some() {
+            return Err(crate::catalog::no_relation(&name.name));
         }
         self.runner.connection.context().naming.check_absent()
     }
@@ -131,12 +171,12 @@ impl<'a> Definer<'a> {
     }
 
     /// Hands the name back, if a new relation can have it.
-    fn free(&self, name: String) -> Result<String> {
+    fn free(&self, schema: Id, name: String) -> Result<String> {
         let context = self.runner.connection.context();
         if context.is_missing {
             return naming::no_schema(&context.database);
         }
-        if self.catalog.find(&name).is_some() {
+        if self.catalog.find_in(schema, &name).is_some() {
             fail!(DUPLICATE_TABLE, "relation \"{name}\" already exists");
         }
         if self.catalog.relations().count() >= MAX_RELATIONS {
@@ -150,7 +190,7 @@ impl<'a> Definer<'a> {
 
     /// Checks an expression over one row of a table, and readies it for the catalog.
     fn row_expression(&self, expr: &Expr, table: Id, purpose: Purpose) -> Result<Expression> {
-        let mut binder = self.binder();
+        let (mut binder, expr) = (self.binder(), &*self.qualified(expr)?);
         let value = binder.over_row(expr, self.catalog.table(table), STORED, purpose.clause())?;
         refuse_subquery(expr, purpose.clause())?;
         if purpose != Purpose::Check && value.volatility != Volatility::Immutable {
@@ -168,11 +208,22 @@ impl<'a> Definer<'a> {
     }
 
     fn comment(&mut self, on: &Commented, comment: Option<&str>) -> Result<()> {
+        let comment = comment.filter(|text| !text.is_empty()).map(String::from);
         let part = match on {
-            Commented::Relation(kind, name) => {
-                Part { relation: self.catalog.relation(name)?.of_kind(*kind)?.id(), column: None }
+            Commented::Schema(name) => return self.own_schema(name).map(|schema| schema.comment = comment),
+            Commented::Constraint(table, name) => {
+                let table = self.table_named(table)?;
+                let Some((id, _)) = table.constraints().find(|(_, own)| own == name) else {
+                    return Err(constraint::no_constraint(table, name));
+                };
+                self.catalog.constraint_comments.retain(|(own, _)| *own != id);
+                self.catalog.constraint_comments.extend(comment.map(|text| (id, text)));
+                return Ok(());
             }
-            Commented::Column(name, column) => match self.catalog.relation(name)? {
+            Commented::Relation(kind, name) => {
+                Part { relation: self.relation(name)?.of_kind(*kind)?.id(), column: None }
+            }
+            Commented::Column(name, column) => match self.relation(name)? {
                 Relation::View(view) => {
                     Part { relation: view.id, column: Some(view::position(view, column)?) }
                 }
@@ -183,7 +234,7 @@ impl<'a> Definer<'a> {
             },
         };
         self.catalog.comments.retain(|(own, _)| *own != part);
-        self.catalog.comments.extend(comment.filter(|text| !text.is_empty()).map(|text| (part, text.into())));
+        self.catalog.comments.extend(comment.map(|text| (part, text)));
         Ok(())
     }
 }

@@ -1,17 +1,17 @@
 //! Relations that a definition names in a string, as in `'INV-' || nextval('numbers')`.
 //!
 //! PostgreSQL looks such a name up once, and holds the oid. We keep the text, and look it up at each
-//! use. To mean the same, the name must exist when it is written, be rewritten when its relation is
+//! use. To mean the same, the name must exist when it is written, be qualified, be rewritten when its relation is
 //! renamed, and take its default or check along when that is dropped. A view counts it among its uses.
 
-use std::ops::ControlFlow;
+use std::{borrow::Cow, ops::ControlFlow};
 
-use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, VisitMut};
-use values::{Result, quote_identifier as quote};
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Visit, VisitMut};
+use values::Result;
 
 use super::{Definer, drop::may_go};
 use crate::{
-    catalog::{Fill, Id, Part, Relation, Table, no_relation},
+    catalog::{Catalog, Fill, Id, Part, Relation, STORED_PATH, Table, no_relation},
     syntax::{self, refuse},
     system::{self, Alias},
 };
@@ -63,10 +63,57 @@ fn texts(table: &mut Table) -> impl Iterator<Item = &mut String> {
     defaults.chain(table.checks.iter_mut().map(|check| &mut check.condition.text))
 }
 
+/// Rewrites the names that `old` finds by `path`, as the stored definitions of `new` spell them.
+fn requalify(tree: &mut impl VisitMut, old: &Catalog, path: &[Id], new: &Catalog) -> Result<()> {
+    let mut outcome = Ok(());
+    each_name(tree, |literal, text| {
+        let Ok(name) = syntax::name_in(text) else { return };
+        if system::table(&name, path).is_some() {
+            return;
+        }
+        match old.relation(&name, path).map(|relation| new.find_id(relation.id())) {
+            Ok(Some(now)) => {
+                *literal = ast::Value::SingleQuotedString(new.stored_name(now.schema(), now.name()).quoted())
+            }
+            Err(error) if text.parse::<Id>().is_err() => outcome = Err(error),
+            _ => {}
+        }
+    });
+    outcome
+}
+
+/// Stops at an expression that is too deep to be copied, which recurses.
+struct Depth(usize);
+
+impl ast::Visitor for Depth {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        const MAX_DEPTH: usize = 200;
+        self.0 += 1;
+        if self.0 > MAX_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.0 -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
 impl Definer<'_> {
+    /// A part of a definition, with its names such that they mean the same without the session's search path.
+    pub(super) fn qualified<'t, T: Clone + Visit + VisitMut>(&self, tree: &'t T) -> Result<Cow<'t, T>> {
+        if *self.path == *STORED_PATH {
+            return Ok(Cow::Borrowed(tree));
+        } else if Visit::visit(tree, &mut Depth(0)).is_break() {
+            return Err(syntax::too_deep());
+        }
+        let mut tree = tree.clone();
+        requalify(&mut tree, &self.catalog, &self.path, &self.catalog).map(|()| Cow::Owned(tree))
+    }
+
     fn class(&self, name: &str) -> Option<Id> {
-        let database = &self.runner.connection.context().database;
-        name.parse().ok().or_else(|| system::class(&self.catalog, database, name))
+        name.parse().ok().or_else(|| system::class(&self.catalog, &syntax::name_in(name).ok()?, STORED_PATH))
     }
 
     /// Those of this database, for a definition that is being made.
@@ -90,19 +137,20 @@ impl Definer<'_> {
             .try_for_each(|text| self.relations_named(syntax::expression(text)?).map(drop))
     }
 
-    /// Comes before the relation takes its new name.
-    pub(super) fn follow_rename(&mut self, id: Id, to: &str) -> Result<()> {
-        let mut tables = self.catalog.tables.clone();
+    /// Has the stored definitions name what they named `before`.
+    pub(super) fn follow_renames(&mut self, before: &Catalog) -> Result<()> {
+        let (mut tables, mut views) = (self.catalog.tables.clone(), self.catalog.views.clone());
         for text in tables.iter_mut().flat_map(texts) {
             let mut tree = syntax::expression(text)?;
-            each_name(&mut tree, |literal, name| {
-                if self.class(name) == Some(id) {
-                    *literal = ast::Value::SingleQuotedString(quote(to));
-                }
-            });
+            requalify(&mut tree, before, STORED_PATH, &self.catalog)?;
             *text = syntax::stored(&tree, syntax::expression)?;
         }
-        self.catalog.tables = tables;
+        for view in &mut views {
+            let mut tree = syntax::query(&view.query)?;
+            requalify(&mut tree, before, STORED_PATH, &self.catalog)?;
+            view.query = syntax::stored(&tree, syntax::query)?;
+        }
+        (self.catalog.tables, self.catalog.views) = (tables, views);
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Renaming relations, columns and constraints.
 //!
 //! The catalog keeps expressions and views as text, which must go on meaning the same. Tables'
-//! expressions are rewritten, and what a view uses cannot be renamed.
+//! expressions are rewritten, and the columns that a view uses cannot be renamed.
 
 use std::ops::ControlFlow;
 
@@ -26,19 +26,35 @@ impl Definer<'_> {
         found.map_or(Ok(()), |found| Err(view::in_the_way(found)))
     }
 
+    /// Makes a change of names or schemas, and has SQLite's tables and the stored definitions follow it.
+    pub(super) fn renaming(&mut self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let before = self.catalog.clone();
+        change(self)?;
+        for (old, new) in before.tables.iter().zip(&self.catalog.tables) {
+            let (old, new) = (layout::table(old), layout::table(new));
+            if old != new {
+                self.sqlite(&format!("ALTER TABLE {old} RENAME TO {OLD_TABLE}"))?;
+                self.sqlite(&format!("ALTER TABLE {OLD_TABLE} RENAME TO {new}"))?;
+            }
+        }
+        self.follow_renames(&before)
+    }
+
     pub(super) fn rename(&mut self, id: Id, to: &str) -> Result<()> {
-        let name = self.free(to.into())?;
-        match self.catalog.find_id(id) {
-            Some(Relation::Index(table, index)) if index.is_constraint() => check_constraint_name(table, to)?,
-            _ => self.refuse_if_viewed(Part { relation: id, column: None })?,
+        let relation = self.catalog.find_id(id).expect("it was just looked up");
+        let name = self.free(relation.schema(), to.into())?;
+        match relation {
+            Relation::Index(table, index) if index.is_constraint() => check_constraint_name(table, to)?,
+            Relation::Table(_) => self.respell(id, None)?,
+            _ => {}
         }
-        self.follow_rename(id, &name)?;
-        if let Some(Relation::Table(table)) = self.catalog.find_id(id) {
-            let renamed = Table { name: name.clone(), ..table.clone() };
-            self.sqlite(&format!("ALTER TABLE {} RENAME TO {OLD_TABLE}", layout::table(table)))?;
-            self.sqlite(&format!("ALTER TABLE {OLD_TABLE} RENAME TO {}", layout::table(&renamed)))?;
-            self.respell(id, None)?;
-        }
+        self.renaming(|definer| {
+            definer.set_name(id, &name);
+            Ok(())
+        })
+    }
+
+    fn set_name(&mut self, id: Id, name: &str) {
         let (tables, views, sequences) =
             (&mut self.catalog.tables, &mut self.catalog.views, &mut self.catalog.sequences);
         let mut names: Vec<_> = views.iter_mut().map(|view| (view.id, &mut view.name)).collect();
@@ -47,8 +63,7 @@ impl Definer<'_> {
             names.push((table.id, &mut table.name));
             names.extend(table.indexes.iter_mut().map(|index| (index.id, &mut index.name)));
         }
-        names.into_iter().filter(|(own, _)| *own == id).for_each(|(_, own)| own.clone_from(&name));
-        Ok(())
+        names.into_iter().filter(|(own, _)| *own == id).for_each(|(_, own)| *own = name.into());
     }
 
     pub(super) fn rename_constraint(&mut self, id: Id, old: &str, new: &str) -> Result<()> {

@@ -98,7 +98,7 @@ impl Definer<'_> {
     /// the constants had taken that type. So the casts are written out. Returns the column's fill.
     fn pin_types(&mut self, id: Id, position: usize, new: Type) -> Result<Fill> {
         let (old, env) = (self.catalog.table(id), Env::default());
-        let (mut table, style) = (old.clone(), Style { pretty: false, env: &env });
+        let (mut table, style) = (old.clone(), Style { pretty: false, env: &env, names: None });
         let meaning = |text: &str| {
             let expression = Expression { text: text.into(), columns: Vec::new() };
             self.binder().stored(&expression, old, STORED).map(|value| value.sql).ok()

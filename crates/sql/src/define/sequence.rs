@@ -4,7 +4,7 @@ use values::{Result, Type, fail};
 
 use super::{Definer, tree::SequenceOptions};
 use crate::{
-    catalog::{Id, Part, Relation, Sequence},
+    catalog::{Id, Name, Part, Relation, Sequence},
     sequence::Counters,
     sqlite::layout,
     syntax::refuse,
@@ -34,7 +34,7 @@ fn retype(sequence: &mut Sequence, ty: Type) -> Result<()> {
 impl Definer<'_> {
     pub(super) fn create_sequence(
         &mut self,
-        name: String,
+        (schema, name): (Id, String),
         ty: Type,
         options: &SequenceOptions,
         owner: Option<Part>,
@@ -42,6 +42,7 @@ impl Definer<'_> {
         let id = self.catalog.new_id();
         let mut sequence = Sequence {
             id,
+            schema,
             name,
             ty: Type::Int8,
             start: 1,
@@ -92,22 +93,28 @@ impl Definer<'_> {
         Ok(())
     }
 
-    fn owner(&self, sequence: &Sequence, column: Option<&(String, String)>) -> Result<Option<Part>> {
+    fn owner(&self, sequence: &Sequence, column: Option<&(Name, String)>) -> Result<Option<Part>> {
         if self.catalog.is_identity(sequence) {
             return refuse("changing the owner of an identity column's sequence");
         }
         let Some((table, column)) = column else { return Ok(None) };
-        if let Relation::View(_) = self.catalog.relation(table)? {
+        if let Relation::View(_) = self.relation(table)? {
             return refuse("a sequence that a view owns");
         }
-        let table = self.catalog.table_named(table)?;
+        let table = self.table_named(table)?;
+        if table.schema != sequence.schema {
+            fail!(WRONG_OBJECT_STATE, "sequence must be in same schema as table it is linked to");
+        }
         Ok(Some(Part { relation: table.id, column: Some(table.position(column)?) }))
     }
 
     /// A `new` sequence takes defaults for what the options leave out. RESTART is the caller's to do.
     fn configure(&self, sequence: &mut Sequence, options: &SequenceOptions, new: bool) -> Result<()> {
-        let SequenceOptions { data_type, increment, min, max, start, restart: _, cache, cycle, owner } =
+        let SequenceOptions { data_type, increment, min, max, start, restart: _, cache, cycle, owner, name } =
             options;
+        if name.is_some() && !(new && sequence.owner.is_some()) {
+            fail!(SYNTAX_ERROR, "invalid sequence option SEQUENCE NAME");
+        }
         if let Some(data_type) = data_type {
             retype(sequence, self.data_type(data_type)?.0)?;
         }

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Answer, Command,
     bind::check_collation,
-    catalog::{Column, Fill, Id, MAX_COLUMNS, Part, Relation, SYSTEM_COLUMNS, Table},
+    catalog::{Column, Fill, Id, MAX_COLUMNS, Part, Relation, STORED_PATH, SYSTEM_COLUMNS, Table},
     sqlite::layout,
     syntax::{self, refuse, refuse_any},
 };
@@ -43,9 +43,17 @@ impl Definer<'_> {
     /// Adds a table without columns to the catalog. `None` if its name is taken and that was expected.
     fn declare_table(&mut self, table: &NewTable) -> Result<Option<Id>> {
         let NewTable { name, if_not_exists, unlogged, parameters } = table;
-        let Some(name) = self.claim(name, *if_not_exists)? else { return Ok(None) };
+        let schema = self.home(name)?;
+        let Some(name) = self.claim(schema, &name.name, *if_not_exists)? else { return Ok(None) };
         let (id, parameters) = (self.catalog.new_id(), parameters::checked(Holder::Table, parameters)?);
-        self.catalog.tables.push(Table { id, name, unlogged: *unlogged, parameters, ..Table::default() });
+        self.catalog.tables.push(Table {
+            id,
+            schema,
+            name,
+            unlogged: *unlogged,
+            parameters,
+            ..Table::default()
+        });
         Ok(Some(id))
     }
 
@@ -84,7 +92,7 @@ impl Definer<'_> {
         query: &Query,
         with_data: bool,
     ) -> Result<Option<Answer>> {
-        let query = self.binder().subquery(query)?;
+        let query = self.binder().subquery(&*self.qualified(query)?)?;
         let Some(id) = self.declare_table(table)? else { return Ok(None) };
         if names.len() > query.outputs.len() {
             fail!(SYNTAX_ERROR, "too many column names were specified");
@@ -128,7 +136,9 @@ impl Definer<'_> {
     pub(super) fn data_type(&self, written: &DataType) -> Result<(Type, Typmod)> {
         match (
             syntax::data_type(written),
-            self.catalog.find(syntax::type_name(written).0.trim_end_matches("[]")),
+            syntax::name_in(syntax::type_name(written).0.trim_end_matches("[]"))
+                .ok()
+                .and_then(|name| self.find(&name)),
         ) {
             (Err(_), Some(Relation::Table(_) | Relation::View(_))) => refuse("a row as a value"),
             (found, _) => found,
@@ -187,9 +197,15 @@ impl Definer<'_> {
     fn own_sequence(&mut self, table: Id, position: usize, options: &SequenceOptions) -> Result<Id> {
         let owner = self.catalog.table(table);
         let column = &owner.columns[position];
-        let name = invent(&owner.name, &[&column.name], "seq", |name| self.catalog.find(name).is_some());
+        let (schema, is_taken) =
+            (owner.schema, |name: &str| self.catalog.find_in(owner.schema, name).is_some());
+        let name = match &options.name {
+            None => invent(&owner.name, &[&column.name], "seq", is_taken),
+            Some(name) if name.schema.is_none() || self.home(name)? == schema => name.name.clone(),
+            Some(_) => return refuse("an identity column's sequence in another schema"),
+        };
         let owner = Part { relation: table, column: Some(position) };
-        self.create_sequence(self.free(name)?, column.ty, options, Some(owner))
+        self.create_sequence((schema, self.free(schema, name)?), column.ty, options, Some(owner))
     }
 
     pub(super) fn identity(&mut self, table: Id, position: usize, identity: &Identity) -> Result<Fill> {
@@ -199,16 +215,13 @@ impl Definer<'_> {
 
     pub(super) fn default(&self, expr: &Expr, column: &Column) -> Result<Fill> {
         refuse_subquery(expr, "a DEFAULT expression")?;
-        let text = syntax::stored(expr, syntax::expression)?;
+        let text = syntax::stored(&*self.qualified(expr)?, syntax::expression)?;
         // The commonest default is held by oid, so that no insert has to look its name up.
         let named = text
             .strip_prefix("nextval('")
             .and_then(|rest| rest.strip_suffix("')").or(rest.strip_suffix("'::REGCLASS)")));
-        match named
-            .filter(|name| syntax::is_plain(name))
-            .map(|name| self.catalog.relation(name))
-            .transpose()?
-        {
+        let named = named.filter(|name| !name.contains('\'')).and_then(|name| syntax::name_in(name).ok());
+        match named.and_then(|name| self.catalog.find(&name, STORED_PATH)) {
             Some(Relation::Sequence(sequence)) => Ok(Fill::Serial(sequence.id)),
             // PostgreSQL forgets this default, unless it has wrapped it in a cast to the column's length.
             _ if text == "NULL" && column.typmod == Typmod::NONE => Ok(Fill::Null),

@@ -7,19 +7,57 @@ use sqlparser::ast::{DataType, Expr, ObjectName, Query};
 
 use crate::{
     Command, Object,
-    catalog::{Action, IndexKind},
+    catalog::{Action, IndexKind, Name},
 };
 
 pub enum Definition {
     CreateTable(NewTable, Vec<ColumnDefinition>, Vec<Constraint>),
-    CreateTableAs { table: NewTable, columns: Vec<String>, query: Box<Query>, with_data: bool },
+    CreateTableAs {
+        table: NewTable,
+        columns: Vec<String>,
+        query: Box<Query>,
+        with_data: bool,
+    },
     CreateIndex(NewIndex),
     CreateView(NewView),
-    CreateSequence { name: String, if_not_exists: bool, options: SequenceOptions },
-    Alter { kind: Object, name: String, if_exists: bool, alteration: Alteration },
-    Drop { kind: Object, names: Vec<String>, if_exists: bool, cascade: bool },
-    Truncate { names: Vec<String>, restart_identity: bool, cascade: bool },
-    Comment { on: Commented, text: Option<String> },
+    /// Without a name, it is called after the session's role.
+    CreateSchema {
+        name: Option<String>,
+        if_not_exists: bool,
+    },
+    DropSchemas {
+        names: Vec<String>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    /// With its new name, or none for a change of owner.
+    AlterSchema(String, Option<String>),
+    CreateSequence {
+        name: Name,
+        if_not_exists: bool,
+        options: SequenceOptions,
+    },
+    Alter {
+        kind: Object,
+        name: Name,
+        if_exists: bool,
+        alteration: Alteration,
+    },
+    Drop {
+        kind: Object,
+        names: Vec<Name>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    Truncate {
+        names: Vec<Name>,
+        restart_identity: bool,
+        cascade: bool,
+    },
+    Comment {
+        on: Commented,
+        text: Option<String>,
+    },
 }
 
 impl Definition {
@@ -30,6 +68,9 @@ impl Definition {
             Self::CreateTableAs { .. } => Command::CreateTableAs,
             Self::CreateIndex(_) => Command::Create(Object::Index),
             Self::CreateView(_) => Command::Create(Object::View),
+            Self::CreateSchema { .. } => Command::Create(Object::Schema),
+            Self::DropSchemas { .. } => Command::Drop(Object::Schema),
+            Self::AlterSchema(..) => Command::Alter(Object::Schema),
             Self::CreateSequence { .. } => Command::Create(Object::Sequence),
             Self::Alter { kind, name: _, if_exists: _, alteration: _ } => Command::Alter(*kind),
             Self::Drop { kind, names: _, if_exists: _, cascade: _ } => Command::Drop(*kind),
@@ -51,14 +92,14 @@ pub struct Managed {
 pub struct Upkeep {
     pub command: Command,
     /// Each relation, with the columns listed after it.
-    pub targets: Vec<(String, Vec<String>)>,
+    pub targets: Vec<(Name, Vec<String>)>,
 }
 
 /// A storage parameter's name and value, as in `WITH (fillfactor = 70)`.
 pub type Parameter = (String, Option<String>);
 
 pub struct NewTable {
-    pub name: String,
+    pub name: Name,
     pub if_not_exists: bool,
     pub unlogged: bool,
     pub parameters: Vec<Parameter>,
@@ -107,7 +148,7 @@ pub struct UniqueKey {
 
 pub struct Reference {
     pub columns: Vec<String>,
-    pub parent: String,
+    pub parent: Name,
     /// Empty for the primary key.
     pub parent_columns: Vec<String>,
     pub match_full: bool,
@@ -120,7 +161,7 @@ pub struct Reference {
 pub struct NewIndex {
     pub name: Option<String>,
     pub if_not_exists: bool,
-    pub table: String,
+    pub table: Name,
     pub unique: bool,
     pub hashed: bool,
     pub keys: Vec<IndexKey>,
@@ -138,7 +179,7 @@ pub struct IndexKey {
 }
 
 pub struct NewView {
-    pub name: String,
+    pub name: Name,
     pub or_replace: bool,
     pub columns: Vec<String>,
     pub parameters: Vec<Parameter>,
@@ -157,11 +198,16 @@ pub struct SequenceOptions {
     pub cache: Option<i64>,
     pub cycle: Option<bool>,
     /// A table and its column.
-    pub owner: Option<Option<(String, String)>>,
+    pub owner: Option<Option<(Name, String)>>,
+    /// For an identity column's.
+    pub name: Option<Name>,
 }
 
 pub enum Alteration {
     Rename(String),
+    SetSchema(String),
+    /// Rights are granted on whole databases, so there are no owners to change.
+    Owner,
     RenameColumn(String, String),
     RenameConstraint(String, String),
     Sequence(Box<SequenceOptions>),
@@ -188,6 +234,8 @@ pub enum ColumnChange {
 }
 
 pub enum Commented {
-    Relation(Object, String),
-    Column(String, String),
+    Schema(String),
+    Relation(Object, Name),
+    Column(Name, String),
+    Constraint(Name, String),
 }

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     bind::Field,
-    catalog::{Column, Id, Part, Relation, View},
+    catalog::{Column, Id, Part, Relation, View, ViewSource},
     syntax::{self, refuse},
 };
 
@@ -24,22 +24,26 @@ pub fn position(view: &View, name: &str) -> Result<usize> {
 /// A view is kept as text, which would no longer mean the same.
 pub fn in_the_way(view: &View) -> SqlError {
     SqlError::unsupported(
-        format_args!("renaming, moving or retyping what view \"{}\" uses", view.name),
+        format_args!("renaming or retyping a column that view \"{}\" uses", view.name),
         "Drop the view first, and create it again afterwards.",
     )
 }
 
 impl Definer<'_> {
-    /// A view's outputs, and all that it uses.
-    fn bind_view(&self, query: &str, widths: &[(Id, usize)]) -> Result<(Vec<Field>, Vec<Part>)> {
+    /// A view's outputs, all that it uses, and what its names stand for unless they are among `sources`.
+    fn bind_view(
+        &self,
+        query: &str,
+        sources: &[ViewSource],
+    ) -> Result<(Vec<Field>, Vec<Part>, Vec<ViewSource>)> {
         let (mut binder, query) = (self.binder(), syntax::query(query)?);
-        binder.widths = widths;
+        binder.view_sources = sources;
         let outputs = binder.subquery(&query)?.outputs;
         let mut uses = binder.used;
         uses.extend(self.relations_named(query)?.into_iter().map(|relation| Part { relation, column: None }));
         uses.sort_by_key(|part| (part.relation, part.column));
         uses.dedup();
-        Ok((outputs, uses))
+        Ok((outputs, uses, binder.named))
     }
 
     /// After a change to a column that no view uses. It may still have captured a name in one, or
@@ -47,7 +51,7 @@ impl Definer<'_> {
     pub(super) fn check_views_over(&self, relation: Id) -> Result<()> {
         let reads_it = |view: &&View| view.uses.contains(&Part { relation, column: None });
         let has_changed = |view: &&View| {
-            !self.bind_view(&view.query, &view.widths).is_ok_and(|(_, uses)| uses == view.uses)
+            !self.bind_view(&view.query, &view.sources).is_ok_and(|(_, uses, _)| uses == view.uses)
         };
         self.catalog
             .views
@@ -59,10 +63,11 @@ impl Definer<'_> {
 
     pub(super) fn create_view(&mut self, written: &NewView) -> Result<()> {
         let NewView { name, or_replace, columns: names, parameters, query } = written;
+        let query = &*self.qualified(query)?;
         // This comes first because it limits the depth, which printing the query does not.
         self.binder().subquery(query)?;
         let query = syntax::stored(query, syntax::query)?;
-        let (outputs, uses) = self.bind_view(&query, &[])?;
+        let (outputs, uses, sources) = self.bind_view(&query, &[])?;
         if names.len() > outputs.len() {
             fail!(SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
         }
@@ -74,14 +79,9 @@ impl Definer<'_> {
             }
             check_column_type(columns.push_mut(Column::new(name, field.value.ty, field.value.typmod)))?;
         }
-        let relations = uses
-            .iter()
-            .filter(|part| part.column.is_none())
-            .filter_map(|part| self.catalog.find_id(part.relation));
-        let widths = relations.map(|relation| (relation.id(), relation.columns().len())).collect();
-
-        let (name, parameters) = (name.clone(), parameters::checked(Holder::View, parameters)?);
-        let id = match self.catalog.find(&name).filter(|_| *or_replace) {
+        let schema = self.home(name)?;
+        let (name, parameters) = (name.name.clone(), parameters::checked(Holder::View, parameters)?);
+        let id = match self.catalog.find_in(schema, &name).filter(|_| *or_replace) {
             Some(Relation::View(old)) => {
                 let kept = |(old, new): (&Column, &Column)| {
                     (&old.name, old.ty, old.typmod) == (&new.name, new.ty, new.typmod)
@@ -95,17 +95,17 @@ impl Definer<'_> {
                 if self.views_over(old.id).iter().any(|id| uses.iter().any(|part| part.relation == *id)) {
                     return refuse("a view that reads itself");
                 }
-                let (before, _) = self.bind_view(&old.query, &old.widths)?;
+                let (before, ..) = self.bind_view(&old.query, &old.sources)?;
                 if before.iter().zip(&outputs).any(|(old, new)| !old.value.is_collated_like(&new.value)) {
                     return refuse("changing how a view's column gets its collation");
                 }
                 old.id
             }
             Some(_) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view"),
-            None => self.free(name.clone()).map(|_| self.catalog.new_id())?,
+            None => self.free(schema, name.clone()).map(|_| self.catalog.new_id())?,
         };
         self.catalog.views.retain(|view| view.id != id);
-        self.catalog.views.push(View { id, name, query, columns, uses, widths, parameters });
+        self.catalog.views.push(View { id, schema, name, query, columns, uses, sources, parameters });
         Ok(())
     }
 

@@ -259,15 +259,15 @@ fn set(cursor: &mut Cursor) -> Result<Control> {
 }
 
 /// The calls of a SELECT that has nothing else in it, if they all ask about the session.
-pub fn session_calls(mut cursor: Cursor) -> Option<Vec<Call>> {
+pub fn session_calls(mut cursor: Cursor, sees_schemas: bool) -> Option<Vec<Call>> {
     cursor.eat("select");
     let mut calls = Vec::new();
     loop {
         calls.push(call(&mut cursor)?);
         if !cursor.eat_kind(Kind::Comma) {
             // Only the database knows whether it exists, and so whether it is the current schema.
-            let needs_session =
-                calls.iter().any(|call: &Call| call.function != SessionFunction::CurrentSchema);
+            let is_schema = |call: &Call| call.function == SessionFunction::CurrentSchema;
+            let needs_session = !(calls.iter().all(is_schema) || sees_schemas && calls.iter().any(is_schema));
             return (needs_session && cursor.rest.is_empty() && calls.len() <= MAX_CALLS).then_some(calls);
         }
     }

@@ -99,6 +99,12 @@ const STEPS_TO_BLAME_A_TOKEN: usize = 20;
 const KEPT_TOKENS: usize = 256;
 
 impl Scanner {
+    /// Reads names as a client of `postgres` means them, or else as one who `sees_schemas` does.
+    pub fn seeing_schemas(&mut self, sees_schemas: bool) -> &mut Self {
+        self.walk.sees_schemas = sees_schemas;
+        self
+    }
+
     /// Appends the statements of `text`, or why each is refused. Empty ones are left out. The client
     /// has declared `declared` parameters, whether it uses them or not.
     ///
@@ -119,7 +125,8 @@ impl Scanner {
             }
         };
         if self.tokens.capacity() > KEPT_TOKENS || self.template.capacity() > 16 * KEPT_TOKENS {
-            *self = Self::default();
+            let sees_schemas = std::mem::take(self).walk.sees_schemas;
+            self.seeing_schemas(sees_schemas);
         }
         outcome
     }
@@ -138,14 +145,14 @@ impl Scanner {
     }
 
     fn statement(&mut self, text: &str, declared: usize) -> Result<Scanned> {
-        let mut cursor = Cursor::new(text, &self.tokens);
+        let (mut cursor, sees_schemas) = (Cursor::new(text, &self.tokens), self.walk.sees_schemas);
         let mut query =
             |tokens: &[Token]| template::query(text, tokens, declared, &mut self.walk, &mut self.template);
         match self.tokens[0].kind {
             Kind::Word(Keyword::Insert | Keyword::Update | Keyword::Delete) => {}
             Kind::Word(Keyword::Copy) => return Ok(Scanned::Copy(Box::new(copy::parse(cursor, query)?))),
             Kind::Word(Keyword::Select) => {
-                if let Some(calls) = control::session_calls(cursor) {
+                if let Some(calls) = control::session_calls(cursor, sees_schemas) {
                     return Ok(Scanned::Control(Control::Select(calls)));
                 }
             }

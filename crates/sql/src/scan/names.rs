@@ -1,7 +1,8 @@
 //! Which database a statement names.
 //!
-//! `a.b` is a table of database `a` where the grammar wants a table, and a column of `a` anywhere
-//! else. So the walk follows just enough grammar to know where tables stand: after FROM, JOIN, INTO
+//! On a connection to `postgres`, `a.b` is a table of database `a` where the grammar wants a table, and a
+//! column of `a` anywhere else. On any other, `a` is a schema there, and only `a.b.c` names a database.
+//! So the walk follows just enough grammar to know where tables stand: after FROM, JOIN, INTO
 //! and their like, and after the commas of such a list, at each depth of parentheses.
 
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use super::{
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Names {
     pub qualifier: Option<Arc<str>>,
-    /// It names something in `public`: the database that the client connected to.
+    /// It names something in the database that the client connected to: by its schema, or as `public`.
     pub public: bool,
     /// It names a table without a qualifier, so the search path decides.
     pub unqualified: bool,
@@ -64,8 +65,39 @@ impl Names {
         }
     }
 
-    /// Notes a qualifier, and says whether to remove it from the template.
-    pub(super) fn note(&mut self, qualifier: &str) -> Result<bool> {
+    /// Notes what qualifies a name, and says how many of those parts to remove from the template.
+    pub(super) fn note_all(
+        &mut self,
+        first: &str,
+        second: Option<&str>,
+        sees_schemas: bool,
+    ) -> Result<usize> {
+        let is_systems =
+            |schema| matches!(schema, "pg_catalog" | "information_schema" | "pg_temp" | "pg_toast");
+        match second {
+            // No schema may be called `pg_cluster` or the like, so those are databases on any connection.
+            None if sees_schemas && !is_systems(first) && !first.starts_with("pg_") => {
+                self.public = true;
+                Ok(0)
+            }
+            None => self.note(first).map(usize::from),
+            Some(schema) => {
+                if first == "public" && sees_schemas || !self.note(first)? {
+                    return Err(SqlError::unsupported(
+                        format_args!("a database called {first}"),
+                        "Leave that part out.",
+                    ));
+                } else if is_systems(schema) {
+                    self.note(schema)?;
+                }
+                // From `postgres`, it is where an unqualified name is looked for.
+                Ok(if schema == "public" && !sees_schemas { 2 } else { 1 })
+            }
+        }
+    }
+
+    /// Notes a database or one of the system's schemas, and says whether it is a database.
+    fn note(&mut self, qualifier: &str) -> Result<bool> {
         match (qualifier, &self.qualifier) {
             ("pg_catalog" | "information_schema", _) => {
                 self.catalog = true;
@@ -127,6 +159,8 @@ enum Wanted {
 
 #[derive(Default)]
 pub struct Walk {
+    /// The client connected to a database other than `postgres`.
+    pub sees_schemas: bool,
     frame: Frame,
     outer: Vec<Frame>,
     /// The tokens that name the common tables in scope.
@@ -150,7 +184,7 @@ impl Walk {
             (std::mem::take(&mut self.outer), std::mem::take(&mut self.common_tables));
         outer.clear();
         common_tables.clear();
-        *self = Self { outer, common_tables, ..Self::default() };
+        *self = Self { sees_schemas: self.sees_schemas, outer, common_tables, ..Self::default() };
     }
 
     pub fn allows_values(&self) -> bool {
@@ -213,7 +247,14 @@ impl Walk {
         }
         let part = |number: usize| cursor::name(text, &tokens[index + 2 * number]);
         let is_call = kind_at(tokens, Some(index + length)) == Some(Kind::Open);
-        let wanted = std::mem::take(&mut self.wanted);
+        let mut wanted = std::mem::take(&mut self.wanted);
+        if length > 1
+            && index > 1
+            && tokens[index - 2].kind == Kind::Word(Keyword::Relation)
+            && cursor::Cursor::new(text, &tokens[index - 2..]).eat("sequence name")
+        {
+            wanted = Wanted::Table;
+        }
         let parts = length.div_ceil(2);
         let qualifiers = match wanted {
             Wanted::Nothing => {
@@ -253,14 +294,12 @@ impl Walk {
                 parts - 1
             }
         };
-        let mut removed = 0;
-        for number in 0..qualifiers {
-            // In `m1.public.t`, the first part says whose `public` it is.
-            if number > 0 && part(number) == "public" || self.names.note(&part(number))? {
-                removed = 2 * (number + 1);
-            }
-        }
-        Ok((length, removed))
+        let removed = match qualifiers {
+            0 => 0,
+            1 => self.names.note_all(&part(0), None, self.sees_schemas)?,
+            _ => self.names.note_all(&part(0), Some(&part(1)), self.sees_schemas)?,
+        };
+        Ok((length, 2 * removed))
     }
 
     fn table(&mut self, table: &str, qualified: bool, shadowed: bool) -> Result<()> {
@@ -272,7 +311,7 @@ impl Walk {
             (false, false) if table.starts_with("pg_") => self.names.catalog = true,
             (false, false) => self.names.unqualified = true,
             // Without its qualifier, the name would mean the common table.
-            (true, true) => {
+            (true, true) if !self.sees_schemas => {
                 return Err(SqlError::unsupported(
                     format_args!("a qualified table with the same name as the common table \"{table}\""),
                     "Give the common table another name.",
@@ -327,8 +366,11 @@ impl Walk {
                 self.wanted = if self.creating_index { Wanted::Nothing } else { Wanted::Table };
             }
             Keyword::Database if index == 1 && leads_definition => {
-                if let Kind::Word(Keyword::Create | Keyword::Drop) = tokens[0].kind {
-                    self.names.says_schema = tokens[index].text(text).eq_ignore_ascii_case("schema");
+                let says_schema = tokens[index].text(text).eq_ignore_ascii_case("schema");
+                if says_schema && self.sees_schemas {
+                    self.names.public = true;
+                } else if let Kind::Word(Keyword::Create | Keyword::Drop) = tokens[0].kind {
+                    self.names.says_schema = says_schema;
                     self.wanted = Wanted::Database;
                 }
             }
@@ -359,6 +401,10 @@ impl Walk {
             }
             Keyword::Join => self.wanted = Wanted::Source,
             Keyword::On if self.creating_index => (self.creating_index, self.wanted) = (false, Wanted::Table),
+            // As in COMMENT ON CONSTRAINT name ON table.
+            Keyword::On if index == 4 && tokens[0].text(text).eq_ignore_ascii_case("comment") => {
+                self.wanted = Wanted::Table
+            }
             Keyword::References => self.wanted = Wanted::Table,
             Keyword::Like if before == Some(Kind::Open) => self.wanted = Wanted::Table,
             Keyword::Copy if index == 0 => self.wanted = Wanted::Table,

@@ -75,7 +75,7 @@ pub fn query(
             Kind::Comma => walk.comma(),
             Kind::String if names_relation(tokens, index) => {
                 let inner = &text[token.start + 1..token.end - 1];
-                let qualifier = note_relation(inner, &mut walk.names)?;
+                let qualifier = note_relation(inner, &mut walk.names, walk.sees_schemas)?;
                 writer.template.push_str(&text[writer.copied_to..token.start + 1]);
                 writer.copied_to = token.start + 1 + qualifier;
             }
@@ -222,14 +222,19 @@ fn names_relation(tokens: &[Token], index: usize) -> bool {
 }
 
 /// Notes the database of a relation's name, and returns how many bytes to remove from its start.
-fn note_relation(name: &str, names: &mut Names) -> Result<usize> {
+fn note_relation(name: &str, names: &mut Names, sees_schemas: bool) -> Result<usize> {
     let mut tokens = Vec::new();
     Lexer::new(name).next_statement(&mut tokens).ok();
     match &tokens[..] {
-        [database, dot, relation] if database.is_name() && dot.kind == Kind::Dot => {
+        [first, dot, .., relation]
+            if first.is_name() && dot.kind == Kind::Dot && matches!(tokens.len(), 3 | 5) =>
+        {
+            let second = (tokens.len() == 5).then(|| cursor::name(name, &tokens[2]));
+            let removed = names.note_all(&cursor::name(name, first), second.as_deref(), sees_schemas)?;
             // Without its qualifier, such a name would mean a system table.
-            let is_systems = cursor::name(name, relation).starts_with("pg_");
-            Ok(if names.note(&cursor::name(name, database))? && !is_systems { relation.start } else { 0 })
+            let is_systems =
+                2 * removed + 1 == tokens.len() && cursor::name(name, relation).starts_with("pg_");
+            Ok(if is_systems || removed == 0 { 0 } else { tokens[2 * removed].start })
         }
         [relation] if relation.is_name() && !cursor::name(name, relation).starts_with("pg_") => {
             names.unqualified = true;

@@ -1,13 +1,18 @@
 //! What a running statement shares with the functions that SQLite calls.
 
-use std::{fmt::Write, ops::Range, sync::Arc};
+use std::{borrow::Cow, fmt::Write, ops::Range, sync::Arc};
 
 use account::Metered;
 use host::Map;
 use rusqlite::types::Value as Held;
-use values::{Cell, Env, Result, SqlError, Type, Value};
+use values::{Cell, Env, Result, SqlError, Type, Value, quote_identifier as quote};
 
-use crate::{Naming, PUBLIC, Reached, Settings, Stop, catalog::Catalog, sequence::Counters};
+use crate::{
+    Naming, PUBLIC, Reached, Settings, Stop,
+    catalog::{Catalog, Id, Name, Relation},
+    namespace::{PG_CATALOG_ID, Path, SYSTEM_SCHEMAS},
+    sequence::Counters,
+};
 
 /// Handling a row ourselves takes about as long as this many of SQLite's steps.
 pub const STEPS_PER_ROW: usize = 10;
@@ -19,6 +24,7 @@ pub struct Context {
     /// Whether there is no such database, and the statement runs on an empty stand-in.
     pub is_missing: bool,
     pub naming: Naming,
+    pub path: Path,
     pub settings: Option<Arc<Settings>>,
     pub databases: Option<Arc<[(String, i32)]>>,
     pub roles: Option<Arc<[(String, bool, i32)]>>,
@@ -32,42 +38,92 @@ pub struct Context {
 }
 
 impl Context {
-    /// What the client calls this database, as a schema.
-    pub fn schema(&self) -> &str {
-        if self.naming.reached == Reached::ByConnection { PUBLIC } else { &self.database }
-    }
-
     /// The database that the client connected to.
     pub fn connected_to(&self) -> &str {
         self.naming.session.as_ref().map_or(&self.database, |session| &session.database)
     }
 
-    /// Whether a schema of this name is this database.
-    pub fn is_own_schema(&self, name: &str) -> bool {
-        !self.is_missing
+    /// What a client of `postgres` calls this database, and so its schema `public`.
+    fn as_schema(&self) -> &str {
+        if self.naming.reached == Reached::ByConnection { PUBLIC } else { &self.database }
+    }
+
+    /// Whether a client of `postgres` means this database by a schema of this name.
+    fn is_called(&self, name: &str) -> bool {
+        !self.naming.sees_schemas
+            && !self.is_missing
             && (name == self.database || (name == PUBLIC && self.connected_to() == self.database))
     }
 
-    /// The schemas of the search path, without this one if it is missing.
-    pub fn search_path(&self) -> Vec<&str> {
-        let Some(session) = &self.naming.session else { return vec![self.schema()] };
-        session
-            .path
-            .iter()
-            .map(String::as_str)
-            .filter(|name| !self.is_missing || *name != self.database)
-            .collect()
+    /// The parts of what the client calls a schema. A client of `postgres` knows `m1.public` as `m1`.
+    fn schema_parts(&self, id: Id) -> (Option<&str>, &str) {
+        match self.catalog.schema_name(id).unwrap_or_default() {
+            name if self.naming.sees_schemas || SYSTEM_SCHEMAS.contains(&(id, name)) => (None, name),
+            PUBLIC => (None, self.as_schema()),
+            name => (Some(&self.database), name),
+        }
     }
 
-    /// Whether its relations can be named without a qualifier.
-    pub fn is_on_path(&self) -> bool {
-        self.search_path().into_iter().any(|name| name == self.schema() || self.is_own_schema(name))
+    pub fn schema(&self, id: Id) -> Cow<'_, str> {
+        match self.schema_parts(id) {
+            (None, name) => name.into(),
+            (Some(database), name) => format!("{database}.{name}").into(),
+        }
+    }
+
+    /// The schema that the client knows by this name.
+    pub fn find_schema(&self, name: &str) -> Option<Id> {
+        self.catalog.find_schema(if self.is_called(name) { PUBLIC } else { name })
+    }
+
+    /// A name that reached us in a value, where the scanner could not take the database's own name from it.
+    pub fn localized(&self, name: Name) -> Name {
+        Name { schema: name.schema.filter(|schema| !self.is_called(schema)), ..name }
+    }
+
+    /// The entries of the search path that exist.
+    pub fn search_path(&self) -> Vec<&str> {
+        match &self.naming.session {
+            _ if self.naming.sees_schemas => self.path.iter().map(|&id| self.schema_parts(id).1).collect(),
+            None => vec![self.as_schema()],
+            Some(session) => (session.path.iter().map(String::as_str))
+                .filter(|name| !self.is_missing || *name != self.database)
+                .collect(),
+        }
+    }
+
+    /// The schemas whose objects the client can name without a qualifier, in order.
+    pub fn visible_schemas(&self) -> &[Id] {
+        let leads_here = |name| name == self.as_schema() || self.is_called(name);
+        if self.naming.sees_schemas || self.search_path().into_iter().any(leads_here) {
+            &self.path
+        } else {
+            &[]
+        }
+    }
+
+    pub fn is_on_path(&self, schema: Id) -> bool {
+        schema == PG_CATALOG_ID || self.visible_schemas().contains(&schema)
+    }
+
+    /// Whether its bare name finds it, and not another relation first.
+    pub fn is_visible(&self, relation: Relation) -> bool {
+        let mut earlier = self.visible_schemas().iter().take_while(|&&schema| schema != relation.schema());
+        self.is_on_path(relation.schema())
+            && earlier.all(|&schema| self.catalog.find_in(schema, relation.name()).is_none())
+    }
+
+    pub fn qualified_name(&self, schema: Id, name: &str) -> String {
+        let (database, schema) = self.schema_parts(schema);
+        Vec::from_iter(database.into_iter().chain([schema, name]).map(quote)).join(".")
     }
 
     /// A relation's name as the client would have to write it.
-    pub fn visible_name(&self, name: &str) -> String {
-        let name = values::quote_identifier(name);
-        if self.is_on_path() { name } else { format!("{}.{name}", values::quote_identifier(self.schema())) }
+    pub fn visible_name(&self, relation: Relation) -> String {
+        match self.is_visible(relation) {
+            true => quote(relation.name()),
+            false => self.qualified_name(relation.schema(), relation.name()),
+        }
     }
 
     pub fn user(&self) -> &str {

@@ -6,7 +6,7 @@
 use values::{Cell, Type};
 
 use crate::{
-    catalog::{Id, Table},
+    catalog::{Id, PUBLIC_ID, Table},
     syntax,
 };
 
@@ -23,12 +23,20 @@ fn stored(name: &str, number: usize) -> String {
     if syntax::is_plain(name) && !taken {
         return format!("\"{name}\"");
     }
+    numbered(name, number)
+}
+
+fn numbered(name: &str, number: usize) -> String {
     let letters: String = name.chars().filter(char::is_ascii_alphanumeric).collect();
     format!("\"{letters} {number}\"")
 }
 
 pub fn table(table: &Table) -> String {
-    stored(&table.name, table.id as usize)
+    match table.schema {
+        PUBLIC_ID => stored(&table.name, table.id as usize),
+        // Another schema may have a table of the same name.
+        _ => numbered(&table.name, table.id as usize),
+    }
 }
 
 /// The position after the last column is the rowid's.

@@ -5,7 +5,9 @@ use values::quote_identifier as quote;
 
 use super::spell::{self, Style};
 use crate::{
-    catalog::{Action, Column, Expression, Fill, ForeignKey, Id, Index, IndexKind, Key, Table, Term},
+    catalog::{
+        Action, Column, Expression, Fill, ForeignKey, Id, Index, IndexKind, Key, Relation, Table, Term,
+    },
     sqlite::context::Context,
 };
 
@@ -47,7 +49,7 @@ impl<'a> Describer<'a> {
     }
 
     fn style(self) -> Style<'a> {
-        Style { pretty: self.pretty, env: &self.context.env }
+        Style { pretty: self.pretty, env: &self.context.env, names: Some(self.context) }
     }
 
     pub fn default(self, table: &Table, column: &Column) -> Option<String> {
@@ -57,7 +59,7 @@ impl<'a> Describer<'a> {
                 Some(spell::fill(self.style(), table, column, text).unwrap_or_else(|| text.clone()))
             }
             Fill::Serial(sequence) => {
-                let name = self.context.visible_name(self.context.catalog.find_id(*sequence)?.name());
+                let name = self.context.visible_name(self.context.catalog.find_id(*sequence)?);
                 Some(format!("nextval('{}'::regclass)", name.replace('\'', "''")))
             }
         }
@@ -102,8 +104,8 @@ impl<'a> Describer<'a> {
         let keys: Vec<_> =
             self.index_columns(table, index).into_iter().zip(&index.keys).map(with_options).collect();
         let on = match self.pretty {
-            true => self.context.visible_name(&table.name),
-            false => format!("{}.{}", quote(self.context.schema()), quote(&table.name)),
+            true => self.context.visible_name(Relation::Table(table)),
+            false => self.context.qualified_name(table.schema, &table.name),
         };
         let (unique, method) =
             (if index.is_unique() { "UNIQUE " } else { "" }, if index.hashed { "hash" } else { "btree" });
@@ -131,8 +133,10 @@ impl<'a> Describer<'a> {
     fn foreign_key(self, table: &Table, key: &ForeignKey) -> String {
         let parent = self.context.catalog.table(key.parent);
         let (own, theirs) = (list(table, &key.columns), list(parent, &key.parent_columns));
-        let mut text =
-            format!("FOREIGN KEY ({own}) REFERENCES {}({theirs})", self.context.visible_name(&parent.name));
+        let mut text = format!(
+            "FOREIGN KEY ({own}) REFERENCES {}({theirs})",
+            self.context.visible_name(Relation::Table(parent))
+        );
         text += if key.match_full { " MATCH FULL" } else { "" };
         for (event, does) in [("UPDATE", key.on_update), ("DELETE", key.on_delete)] {
             if does != Action::Nothing {

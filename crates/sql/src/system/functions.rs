@@ -7,12 +7,12 @@ use values::{
 };
 
 use super::{
-    ADMINISTRATOR, Datum, OWN_NAMESPACE, SYSTEM_NAMESPACE, Signal, activity, bounds,
+    ADMINISTRATOR, Datum, Signal, activity, bounds,
     describe::{self, Describer},
     pg_catalog, spell,
 };
 use crate::{
-    catalog::{Catalog, Id, Part, Relation, no_relation},
+    catalog::{self, Catalog, Id, Part, Relation, no_relation},
     sequence,
     sqlite::context::Context,
     syntax,
@@ -224,17 +224,24 @@ static BUILTINS: &[Builtin] = &[
         Ok(if code[0].int() == 6 { "UTF8" } else { "" }.into())
     }),
     define("regclassin", &[Text], Oid, |context, name| {
-        read(name, |name| class(&context.catalog, &context.database, name).ok_or_else(|| no_relation(name)))
+        read(name, |text| {
+            let name = context.localized(syntax::name_in(text).map_err(|_| no_relation(text))?);
+            if let Some(schema) = name.schema.as_ref().filter(|_| context.naming.sees_schemas) {
+                context.catalog.schema(schema)?;
+            }
+            class(&context.catalog, &name, &context.path).ok_or_else(|| no_relation(text))
+        })
     })
     .gives(Alias::Class),
     define("to_regclass", &[Text], Oid, |context, name| {
-        let found = class(&context.catalog, &context.database, name[0].text());
+        let name = syntax::name_in(name[0].text()).ok().map(|name| context.localized(name));
+        let found = name.and_then(|name| class(&context.catalog, &name, &context.path));
         found.map_or_else(|| context.naming.check_absent().map(|()| Value::Null), |id| Ok(id.datum()))
     })
     .gives(Alias::Class),
     define("regclassout", &[Oid], Text, |context, oid| {
         let system = || pg_catalog::CLASSES.iter().find(|(_, own)| *own == id(oid)).map(|(name, _)| *name);
-        let own = context.catalog.find_id(id(oid)).map(|relation| context.visible_name(relation.name()));
+        let own = context.catalog.find_id(id(oid)).map(|relation| context.visible_name(relation));
         Ok(written(oid, own.or_else(|| system().map(quote))))
     }),
     define("regtypein", &[Text], Oid, |_, name| read(name, |name| Ok(type_named(name)?.oid())))
@@ -248,16 +255,14 @@ static BUILTINS: &[Builtin] = &[
         Ok(written(oid, Type::from_oid(id(oid)).map(|ty| ty.to_string()).or(alias)))
     }),
     define("regnamespacein", &[Text], Oid, |context, name| {
-        read(name, |name| match name.trim_matches('"') {
-            "pg_catalog" => Ok(SYSTEM_NAMESPACE),
-            own if own == "public" || context.is_own_schema(own) => Ok(OWN_NAMESPACE),
-            _ => fail!(UNKNOWN_SCHEMA, "schema \"{name}\" does not exist"),
+        read(name, |name| {
+            let name = syntax::name_in(name)?.to_string();
+            context.find_schema(&name).map_or_else(|| crate::naming::no_schema(&name), Ok)
         })
     })
     .gives(Alias::Namespace),
     define("regnamespaceout", &[Oid], Text, |context, oid| {
-        let names = [(SYSTEM_NAMESPACE, "pg_catalog"), (OWN_NAMESPACE, context.schema())];
-        Ok(written(oid, names.into_iter().find(|(own, _)| *own == id(oid)).map(|(_, name)| quote(name))))
+        Ok(written(oid, context.catalog.schema_name(id(oid)).map(|_| quote(&context.schema(id(oid))))))
     }),
     define("int2vectorout", &[Type::Array(&Type::Int2)], Text, |_, vector| {
         let numbers = vector[0].array().iter().map(|number| Type::Int2.to_text(number, &Default::default()));
@@ -275,7 +280,7 @@ static BUILTINS: &[Builtin] = &[
     })
     .takes_nulls(),
     define("pg_table_is_visible", &[Oid], Bool, |context, oid| {
-        Ok(context.catalog.find_id(id(oid)).map(|_| context.is_on_path()).into())
+        Ok(context.catalog.find_id(id(oid)).map(|relation| context.is_visible(relation)).into())
     }),
     define("pg_type_is_visible", &[Oid], Bool, |_, oid| Ok(Type::from_oid(id(oid)).map(|_| true).into())),
     define("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
@@ -321,7 +326,7 @@ static BUILTINS: &[Builtin] = &[
         };
         let owner = Some(Part { relation: table.id, column: Some(table.position(arguments[1].text())?) });
         let sequence = context.catalog.sequences.iter().find(|sequence| sequence.owner == owner);
-        Ok(sequence.map(|sequence| format!("{}.{}", quote(context.schema()), quote(&sequence.name))).into())
+        Ok(sequence.map(|sequence| context.qualified_name(sequence.schema, &sequence.name)).into())
     })
     .of_relation(),
     define("obj_description", &[Oid, Name], Text, |context, arguments| {
@@ -366,20 +371,10 @@ fn written(oid: &[Value], name: Option<String>) -> Value {
 }
 
 /// The relation that a `regclass` of this name stands for.
-pub fn class(catalog: &Catalog, database: &str, text: &str) -> Option<Id> {
-    let (schema, name) = match syntax::is_plain(text) {
-        true => (None, text.into()),
-        false => {
-            syntax::qualified(&syntax::parse(text, |parser| parser.parse_object_name(false)).ok()?).ok()?
-        }
-    };
-    let system = || pg_catalog::CLASSES.iter().find(|(own, _)| *own == name).map(|(_, id)| *id);
-    let own = || catalog.find(&name).map(Relation::id);
-    match schema.as_deref() {
-        None => system().or_else(own),
-        Some("pg_catalog") => system(),
-        Some(schema) => own().filter(|_| schema == "public" || schema == database),
-    }
+pub fn class(catalog: &Catalog, name: &catalog::Name, path: &[Id]) -> Option<Id> {
+    let system = pg_catalog::CLASSES.iter().find(|(own, _)| *own == name.name).map(|(_, id)| *id);
+    let system = system.filter(|_| matches!(name.schema.as_deref(), None | Some("pg_catalog")));
+    system.or_else(|| catalog.find(name, path).map(Relation::id))
 }
 
 fn type_named(text: &str) -> Result<Type> {

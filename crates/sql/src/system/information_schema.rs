@@ -23,7 +23,7 @@ pub const TABLES: &[Table] = &[
         rows: |context| {
             let of = |relation: Relation| {
                 let kind = if let Relation::Table(_) = relation { "BASE TABLE" } else { "VIEW" };
-                of_table(context, relation.name(), row![table_type: kind, is_insertable_into: yes(is_writable(context, relation))])
+                of_table(context, relation, row![table_type: kind, is_insertable_into: yes(is_writable(context, relation))])
             };
             context.catalog.relations().filter(|it| matches!(it, Relation::Table(_) | Relation::View(_))).map(of).collect()
         },
@@ -36,7 +36,7 @@ pub const TABLES: &[Table] = &[
         rows: |context| {
             let of = |view: &catalog::View| {
                 let writable = yes(is_writable(context, Relation::View(view)));
-                of_table(context, &view.name, row![view_definition: view.id.to_string(), is_updatable: writable, is_insertable_into: writable])
+                of_table(context, Relation::View(view), row![view_definition: view.id.to_string(), is_updatable: writable, is_insertable_into: writable])
             };
             context.catalog.views.iter().map(of).collect()
         },
@@ -60,7 +60,7 @@ pub const TABLES: &[Table] = &[
                 let of_column = |(at, own): (usize, &Column)| {
                     [column(context, relation, at, own), row![is_updatable: yes(updatable.contains(&&*own.name))]].concat()
                 };
-                live.map(|column| of_table(context, relation.name(), of_column(column))).collect::<Vec<_>>()
+                live.map(|column| of_table(context, relation, of_column(column))).collect::<Vec<_>>()
             };
             context.catalog.relations().flat_map(of).collect()
         },
@@ -72,7 +72,7 @@ pub const TABLES: &[Table] = &[
             minimum_value:varchar maximum_value:varchar increment:varchar cycle_option:yesno",
         rows: |context| {
             let of = |own: &catalog::Sequence| {
-                row![sequence_catalog: context.connected_to(), sequence_schema: context.schema(), sequence_name: &own.name,
+                row![sequence_catalog: context.connected_to(), sequence_schema: context.schema(own.schema), sequence_name: &own.name,
                      data_type: own.ty.to_string(), numeric_precision: 8 * i32::from(own.ty.length()), start_value: own.start.to_string(), minimum_value: own.min.to_string(),
                      maximum_value: own.max.to_string(), increment: own.increment.to_string(), cycle_option: yes(own.cycle)]
             };
@@ -94,7 +94,7 @@ pub const TABLES: &[Table] = &[
             // The standard has a check for each NOT NULL.
             for table in &context.catalog.tables {
                 for (at, _) in table.live_columns().filter(|(_, column)| column.not_null) {
-                    let name = &format!("{}_{}_{}_not_null", super::OWN_NAMESPACE, table.id, at + 1);
+                    let name = &format!("{}_{}_{}_not_null", table.schema, table.id, at + 1);
                     rows.push(of(Constraint { table, name, kind: "CHECK", columns: Vec::new(), foreign: None }));
                 }
             }
@@ -135,11 +135,11 @@ pub const TABLES: &[Table] = &[
         columns: "constraint_catalog:name constraint_schema:name constraint_name:name unique_constraint_catalog:name unique_constraint_schema:name
             unique_constraint_name:name match_option:varchar update_rule:varchar delete_rule:varchar",
         rows: |context| {
-            let of = |(_, key): (_, &catalog::ForeignKey)| {
+            let of = |(table, key): (&catalog::Table, &catalog::ForeignKey)| {
                 let parent = context.catalog.table(key.parent);
                 let unique = parent.indexes.iter().find(|index| index.id == key.parent_index && index.is_constraint());
-                row![constraint_catalog: context.connected_to(), constraint_schema: context.schema(), constraint_name: &key.name,
-                     unique_constraint_catalog: unique.map(|_| context.connected_to()), unique_constraint_schema: unique.map(|_| context.schema()),
+                row![constraint_catalog: context.connected_to(), constraint_schema: context.schema(table.schema), constraint_name: &key.name,
+                     unique_constraint_catalog: unique.map(|_| context.connected_to()), unique_constraint_schema: unique.map(|_| context.schema(parent.schema)),
                      unique_constraint_name: unique.map(|index| &index.name), match_option: if key.match_full { "FULL" } else { "NONE" },
                      update_rule: key.on_update.words(), delete_rule: key.on_delete.words()]
             };
@@ -156,8 +156,8 @@ fn is_writable(context: &Context, relation: Relation) -> bool {
     matches!(relation, Relation::Table(_)) || !updatable::columns(&context.catalog, relation).is_empty()
 }
 
-fn of_table(context: &Context, name: &str, rest: Row) -> Row {
-    [row![table_catalog: context.connected_to(), table_schema: context.schema(), table_name: name], rest]
+fn of_table(context: &Context, relation: Relation, rest: Row) -> Row {
+    [row![table_catalog: context.connected_to(), table_schema: context.schema(relation.schema()), table_name: relation.name()], rest]
         .concat()
 }
 
@@ -207,8 +207,8 @@ struct Constraint<'a> {
 
 impl Constraint<'_> {
     fn row(&self, context: &Context, table: &catalog::Table, rest: Row) -> Row {
-        let own = row![constraint_catalog: context.connected_to(), constraint_schema: context.schema(), constraint_name: self.name];
-        of_table(context, &table.name, [own, rest].concat())
+        let own = row![constraint_catalog: context.connected_to(), constraint_schema: context.schema(self.table.schema), constraint_name: self.name];
+        of_table(context, Relation::Table(table), [own, rest].concat())
     }
 }
 

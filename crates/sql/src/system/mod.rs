@@ -1,6 +1,6 @@
 //! What PostgreSQL's clients ask about a database: `pg_catalog`, `information_schema`, and the
 //! functions that go with them. All of it is made from the catalog when it is read, and shows that
-//! one database only, as a schema: `public` if the client connected to it, and otherwise by its own name.
+//! one database only. A client of `postgres` sees its schema `public` under the database's name.
 
 mod activity;
 mod bounds;
@@ -11,7 +11,7 @@ mod pg_catalog;
 pub mod spell;
 mod updatable;
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
 use values::{Result, Type, Typmod, Value};
 
@@ -19,11 +19,13 @@ pub use activity::{Activity, SessionState, Sessions, Signal};
 pub use describe::index_column_names;
 pub use functions::{Alias, Builtin, builtin, class};
 
-use crate::sqlite::context::Context;
+use crate::{
+    catalog::{Id, Name},
+    namespace::{INFORMATION_SCHEMA_ID, SYSTEM_SCHEMAS},
+    sqlite::context::Context,
+};
 
-/// The oids that PostgreSQL gives these.
-const SYSTEM_NAMESPACE: u32 = 11;
-const OWN_NAMESPACE: u32 = 2200;
+/// The oid that PostgreSQL gives it.
 const ADMINISTRATOR: u32 = 10;
 
 const STEPS_PER_ROW: usize = 50;
@@ -67,6 +69,7 @@ data! {
     &str: |own| own;
     &String: |own| own.as_str();
     String: |own| own;
+    Cow<'_, str>: |own| own.into_owned();
 }
 
 impl<T: Datum> Datum for Option<T> {
@@ -125,19 +128,23 @@ impl Table {
 }
 
 /// Each schema's oid and name.
-fn namespaces(context: &Context) -> impl Iterator<Item = (u32, &str)> {
-    let own = (!context.is_missing).then(|| (OWN_NAMESPACE, context.schema()));
-    [(SYSTEM_NAMESPACE, "pg_catalog")].into_iter().chain(own)
+fn namespaces(context: &Context) -> impl Iterator<Item = (Id, Cow<'_, str>)> {
+    let schemas =
+        context.catalog.all_schemas().filter(|own| !context.is_missing || SYSTEM_SCHEMAS.contains(own));
+    schemas.map(|(id, _)| (id, context.schema(id)))
 }
 
 /// As in PostgreSQL, `pg_catalog` is searched before the database's own tables.
-pub fn table(schema: Option<&str>, name: &str) -> Option<&'static Table> {
-    let tables = match schema {
-        None | Some("pg_catalog") => pg_catalog::TABLES,
-        Some("information_schema") => information_schema::TABLES,
-        Some(_) => &[],
-    };
-    tables.iter().find(|table| table.name == name)
+pub fn table(Name { schema, name }: &Name, path: &[Id]) -> Option<&'static Table> {
+    let among = |tables: &'static [Table]| tables.iter().find(|table| table.name == name);
+    match schema.as_deref() {
+        None if path.first() == Some(&INFORMATION_SCHEMA_ID) => {
+            among(pg_catalog::TABLES).or(among(information_schema::TABLES))
+        }
+        None | Some("pg_catalog") => among(pg_catalog::TABLES),
+        Some("information_schema") => among(information_schema::TABLES),
+        Some(_) => None,
+    }
 }
 
 /// Puts a table's rows on the shelf, unless the statement has already.
@@ -154,9 +161,8 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
             "Name it in the query itself.",
         ));
     }
-    let table = table(None, name)
-        .or(table(Some("information_schema"), name))
-        .expect("plans name only tables that exist");
+    let table =
+        table(&Name::plain(name), &[INFORMATION_SCHEMA_ID]).expect("plans name only tables that exist");
     if table.name == activity::TABLE.name {
         activity::sessions(context)?;
     }

@@ -53,7 +53,7 @@ const fn empty(name: &'static str, columns: &'static str) -> Table {
 pub const TABLES: &[Table] = &[
     Table {
         name: "pg_class",
-        columns: "oid:oid relname:name relnamespace:oid=2200 reltype:oid=0 reloftype:oid=0 relowner:oid=10 relam:oid
+        columns: "oid:oid relname:name relnamespace:oid reltype:oid=0 reloftype:oid=0 relowner:oid=10 relam:oid
             relfilenode:oid reltablespace:oid=0 relpages:int4=0 reltuples:float4=-1 relallvisible:int4=0
             reltoastrelid:oid=0 relhasindex:bool=f relisshared:bool=f relpersistence:byte=p relkind:byte relnatts:int2
             relchecks:int2=0 relhasrules:bool=f relhastriggers:bool=f relhassubclass:bool=f relrowsecurity:bool=f
@@ -102,7 +102,7 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "pg_constraint",
-        columns: "oid:oid conname:name connamespace:oid=2200 contype:byte condeferrable:bool=f condeferred:bool=f
+        columns: "oid:oid conname:name connamespace:oid contype:byte condeferrable:bool=f condeferred:bool=f
             convalidated:bool=t conrelid:oid contypid:oid=0 conindid:oid=0 conparentid:oid=0 confrelid:oid=0
             confupdtype:byte confdeltype:byte confmatchtype:byte conislocal:bool=t coninhcount:int4=0
             connoinherit:bool=f conkey:int2[] confkey:int2[] conbin:text",
@@ -183,7 +183,7 @@ pub const TABLES: &[Table] = &[
         columns: "schemaname:name tablename:name tableowner:name=postgres tablespace:name hasindexes:bool hasrules:bool=f
             hastriggers:bool rowsecurity:bool=f",
         rows: |context| {
-            let of = |table: &catalog::Table| row![schemaname: context.schema(), tablename: &table.name, hasindexes: !table.indexes.is_empty(),
+            let of = |table: &catalog::Table| row![schemaname: context.schema(table.schema), tablename: &table.name, hasindexes: !table.indexes.is_empty(),
                 hastriggers: is_linked(context, table)];
             context.catalog.tables.iter().map(of).collect()
         },
@@ -193,7 +193,7 @@ pub const TABLES: &[Table] = &[
         columns: "schemaname:name tablename:name indexname:name tablespace:name indexdef:text",
         rows: |context| {
             let of = |(table, index): (&catalog::Table, &catalog::Index)| {
-                row![schemaname: context.schema(), tablename: &table.name, indexname: &index.name,
+                row![schemaname: context.schema(table.schema), tablename: &table.name, indexname: &index.name,
                      indexdef: Describer::plain(context).index(table, index)]
             };
             indexes(context).map(of).collect()
@@ -203,7 +203,7 @@ pub const TABLES: &[Table] = &[
         name: "pg_views",
         columns: "schemaname:name viewname:name viewowner:name=postgres definition:viewtext",
         rows: |context| {
-            let of = |view: &catalog::View| row![schemaname: context.schema(), viewname: &view.name, definition: view.id.to_string()];
+            let of = |view: &catalog::View| row![schemaname: context.schema(view.schema), viewname: &view.name, definition: view.id.to_string()];
             context.catalog.views.iter().map(of).collect()
         },
     },
@@ -254,7 +254,7 @@ fn class(context: &Context, relation: Relation) -> Row {
             (sequence.unlogged, &[][..], row![relkind: "S", relam: 0, relnatts: 3])
         }
     };
-    let common = row![oid: relation.id(), relname: relation.name(), relfilenode: relation.id(),
+    let common = row![oid: relation.id(), relname: relation.name(), relnamespace: relation.schema(), relfilenode: relation.id(),
         relpersistence: if unlogged { "u" } else { "p" },
         reloptions: (!parameters.is_empty()).then(|| parameters.to_vec())];
     [common, own].concat()
@@ -375,5 +375,9 @@ fn constraints(context: &Context, table: &catalog::Table) -> Vec<Row> {
              conkey: numbers(&key.columns), confkey: numbers(&key.parent_columns)]
     });
     let blanks = |own| [row![confupdtype: " ", confdeltype: " ", confmatchtype: " "], own].concat();
-    keys.chain(checks).map(blanks).chain(foreign).collect()
+    keys.chain(checks)
+        .map(blanks)
+        .chain(foreign)
+        .map(|own| [row![connamespace: table.schema], own].concat())
+        .collect()
 }

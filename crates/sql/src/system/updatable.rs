@@ -51,9 +51,10 @@ fn outputs(catalog: &Catalog, view: &View, views: usize) -> Option<Vec<bool>> {
     {
         return None;
     }
-    let base = catalog.find(&syntax::local(name).ok()?)?;
-    let (updatable, width) =
-        (columns_within(catalog, base, views), view.widths.iter().find(|(id, _)| *id == base.id())?.1);
+    let name = syntax::object_name(name).ok()?;
+    let source = view.sources.iter().find(|source| source.written == name)?;
+    let base = catalog.find_id(source.relation)?;
+    let (updatable, width) = (columns_within(catalog, base, views), source.width);
     let mut aliases = alias.iter().flat_map(|alias| &alias.columns).map(|column| syntax::name(&column.name));
     let visible = base.columns().iter().take(width).filter(|column| !column.dropped);
     let visible: Vec<_> = visible

@@ -12,7 +12,7 @@ use crate::{
 /// What else PostgreSQL can do to a relation.
 const OTHER_OPERATIONS: &str = "alter constraint, attach partition, cluster on, depends on, detach partition, \
     disable, enable, force row level security, inherit, no depends on, no force row level security, no inherit, \
-    not of, of, options, owner to, replica identity, set access method, set schema, set tablespace, \
+    not of, of, options, replica identity, set access method, set tablespace, \
     set without cluster, set without oids";
 /// And to a column.
 const OTHER_CHANGES: &str = "drop expression, drop identity, options, reset, restart, set cache, set compression, \
@@ -27,7 +27,11 @@ impl Reader<'_, '_> {
         let if_exists = self.eat("if exists");
         let name = if kind == Object::Table { self.relation_and_heirs()? } else { self.relation()? };
         self.refuse_any(&verb, OTHER_OPERATIONS)?;
-        let alteration = if self.eat("rename to") {
+        let alteration = if self.eat("owner to") {
+            self.role().map(|_| Alteration::Owner)?
+        } else if self.eat("set schema") {
+            Alteration::SetSchema(self.name()?)
+        } else if self.eat("rename to") {
             Alteration::Rename(self.name()?)
         } else if kind == Object::Table && self.eat("rename constraint") {
             self.old_and_new(Alteration::RenameConstraint)?

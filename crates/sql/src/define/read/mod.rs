@@ -8,6 +8,7 @@
 mod alter;
 mod create;
 mod database;
+mod schema;
 mod table;
 
 use sqlparser::{
@@ -22,6 +23,7 @@ pub use database::database;
 use super::tree::{Commented, Definition, Parameter, SequenceOptions, Upkeep};
 use crate::{
     Command, Object,
+    catalog::Name,
     syntax::{self, Tree, refuse, syntax_error},
 };
 
@@ -33,7 +35,7 @@ const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constrai
     database, default conversion, default privileges, domain, event trigger, extension, foreign data wrapper, \
     foreign table, function, group, language, large object, materialized view, operator class, \
     operator family, operator, owned, policy, procedural language, procedure, publication, recursive view, \
-    routine, rule, schema, server, statistics, subscription, system, tablespace, text search, transform, \
+    routine, rule, server, statistics, subscription, system, tablespace, text search, transform, \
     trigger, trusted, type, user mapping";
 /// Those that the library reads, apart from the ones in brackets.
 const DATA_VERBS: [&str; 8] = ["select", "values", "table", "with", "insert", "update", "delete", "copy"];
@@ -41,7 +43,9 @@ const DATA_VERBS: [&str; 8] = ["select", "values", "table", "with", "insert", "u
 /// `None` for a query or a write, which is left unread.
 pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
     let mut reader = Reader(parser);
-    let definition = if reader.eat("create") {
+    let definition = if let Some(definition) = reader.about_schema()? {
+        definition
+    } else if reader.eat("create") {
         reader.create()?
     } else if reader.eat("alter") {
         reader.alter()?
@@ -131,12 +135,16 @@ impl Reader<'_, '_> {
         self.0.parse_object_name(false).map_err(syntax_error)
     }
 
-    fn relation(&mut self) -> Result<String> {
-        syntax::local(&self.dotted_name()?)
+    fn relation(&mut self) -> Result<Name> {
+        let name = syntax::object_name(&self.dotted_name()?)?;
+        if matches!(name.schema.as_deref(), Some("pg_catalog" | "information_schema")) {
+            fail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{name}\" is in a system catalog");
+        }
+        Ok(name)
     }
 
     /// No table has heirs here, so ONLY and `*` mean the same.
-    fn relation_and_heirs(&mut self) -> Result<String> {
+    fn relation_and_heirs(&mut self) -> Result<Name> {
         let bracketed = self.eat("only (");
         let only = bracketed || self.eat("only");
         let name = self.relation()?;
@@ -149,11 +157,13 @@ impl Reader<'_, '_> {
     }
 
     /// `table.column`
-    fn column_of_table(&mut self) -> Result<(String, String)> {
-        match syntax::qualified(&self.dotted_name()?)? {
-            (Some(table), column) => Ok((table, column)),
-            (None, _) => fail!(SYNTAX_ERROR, "column name must be qualified"),
+    fn column_of_table(&mut self) -> Result<(Name, String)> {
+        let mut table = self.dotted_name()?;
+        let column = ObjectName(Vec::from_iter(table.0.pop()));
+        if table.0.is_empty() {
+            fail!(SYNTAX_ERROR, "column name must be qualified");
         }
+        Ok((syntax::object_name(&table)?, syntax::local(&column)?))
     }
 
     fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
@@ -270,7 +280,8 @@ impl Reader<'_, '_> {
 
     fn sequence_options(&mut self) -> Result<SequenceOptions> {
         const WORDS: &str = "as, increment by, increment, minvalue, maxvalue, no minvalue, no maxvalue, \
-            start with, start, restart with, restart, cache, cycle, no cycle, owned by none, owned by";
+            start with, start, restart with, restart, cache, cycle, no cycle, owned by none, owned by, \
+            sequence name";
         let mut options = SequenceOptions::default();
         while let Some(word) = self.eat_any(WORDS) {
             let repeated = match word {
@@ -287,6 +298,7 @@ impl Reader<'_, '_> {
                     .is_some(),
                 "cache" => options.cache.replace(self.integer()?).is_some(),
                 "cycle" | "no cycle" => options.cycle.replace(word == "cycle").is_some(),
+                "sequence name" => options.name.replace(self.relation()?).is_some(),
                 "owned by none" => options.owner.replace(None).is_some(),
                 _ => options.owner.replace(Some(self.column_of_table()?)).is_some(),
             };
@@ -294,7 +306,7 @@ impl Reader<'_, '_> {
                 fail!(SYNTAX_ERROR, "conflicting or redundant options");
             }
         }
-        self.refuse_any("the sequence option", "sequence name, logged, unlogged")?;
+        self.refuse_any("the sequence option", "logged, unlogged")?;
         Ok(options)
     }
 }
@@ -321,10 +333,17 @@ impl Reader<'_, '_> {
     }
 
     fn comment(&mut self) -> Result<Definition> {
-        self.refuse_any("COMMENT ON", "constraint, role")?;
-        let on = match self.after("column", Self::column_of_table)? {
-            Some((table, column)) => Commented::Column(table, column),
-            None => Commented::Relation(self.kind("COMMENT ON")?, self.relation()?),
+        self.refuse_any("COMMENT ON", "role")?;
+        let on = if let Some((table, column)) = self.after("column", Self::column_of_table)? {
+            Commented::Column(table, column)
+        } else if let Some(schema) = self.after("schema", Self::name)? {
+            Commented::Schema(schema)
+        } else if let Some(constraint) = self.after("constraint", Self::name)? {
+            self.refuse_any("COMMENT ON CONSTRAINT ...", "on domain")?;
+            self.expect("on")?;
+            Commented::Constraint(self.relation()?, constraint)
+        } else {
+            Commented::Relation(self.kind("COMMENT ON")?, self.relation()?)
         };
         self.expect("is")?;
         let text =

@@ -8,6 +8,7 @@ use values::{Type, Typmod, quote_identifier as quote};
 use super::{Shape, Speller, Spelt, list, type_name};
 use crate::{
     bind::{plain_arguments, special_name},
+    catalog::STORED_PATH,
     syntax,
 };
 
@@ -172,7 +173,12 @@ impl Speller<'_> {
                     Expr::Cast { expr, data_type: DataType::Regclass, .. } => expr,
                     other => *other,
                 };
-                let sequence = self.expression(sequence).filter(|name| name.ty == Type::Unknown)?;
+                let mut sequence = self.expression(sequence).filter(|name| name.ty == Type::Unknown)?;
+                if let Some(context) = self.style.names {
+                    let name = syntax::name_in(sequence.constant?.text()).ok()?;
+                    let name = context.visible_name(context.catalog.find(&name, STORED_PATH)?);
+                    sequence = self.constant(name.into(), Type::Unknown);
+                }
                 return Some(Spelt::new(
                     format!("nextval({}::regclass)", sequence.text),
                     Type::Int8,

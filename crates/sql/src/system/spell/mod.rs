@@ -16,6 +16,7 @@ pub use view::view;
 use crate::{
     bind::is_one_family,
     catalog::{Column, Table},
+    sqlite::context::Context,
     syntax,
 };
 
@@ -28,6 +29,8 @@ pub struct Style<'a> {
     /// Whether to leave out the brackets that are not needed.
     pub pretty: bool,
     pub env: &'a Env,
+    /// Whose search path names are written for. Without one they stay as they are stored.
+    pub names: Option<&'a Context>,
 }
 
 /// What stands at the top of an expression, which decides where the pretty form needs brackets.

@@ -8,7 +8,7 @@ use values::{Type, quote_identifier as quote};
 
 use super::{Shape, Speller, Spelt, Style};
 use crate::{
-    catalog::{Column, Relation, View},
+    catalog::{Column, View, ViewSource},
     sqlite::context::Context,
     syntax,
 };
@@ -28,12 +28,14 @@ impl Source<'_> {
 
 fn source<'a>(context: &'a Context, view: &View, factor: &TableFactor) -> Option<Source<'a>> {
     let TableFactor::Table { name, alias, args: None, inheritance, .. } = factor else { return None };
-    let name = syntax::local(name).ok()?;
-    let relation: Relation = context.catalog.find(&name)?;
-    let width = view.widths.iter().find(|(id, _)| *id == relation.id())?.1;
+    let name = syntax::object_name(name).ok()?;
+    let &ViewSource { relation, width, .. } = view.sources.iter().find(|source| source.written == name)?;
+    let relation = context.catalog.find_id(relation)?;
+    // The query's columns may be qualified by a name that it no longer has.
+    let name = Some(name.name).filter(|name| alias.is_some() || name == relation.name())?;
     let columns = relation.columns().iter().take(width).filter(|column| !column.dropped).collect();
     let only = if matches!(inheritance, Some(ast::TableInheritance::Only { .. })) { "ONLY " } else { "" };
-    let text = format!("{only}{}", context.visible_name(&name));
+    let text = format!("{only}{}", context.visible_name(relation));
     match alias.as_ref().map(|alias| (syntax::name(&alias.name), &alias.columns[..])) {
         None => Some(Source { alias: name, text, columns }),
         Some((alias, [])) => Some(Source { text: format!("{text} {}", quote(&alias)), alias, columns }),
@@ -56,6 +58,10 @@ pub fn view(context: &Context, pretty: bool, view: &View) -> Option<String> {
         .iter()
         .flat_map(|entry| [&entry.relation].into_iter().chain(entry.joins.iter().map(|join| &join.relation)));
     let sources = factors.map(|factor| source(context, view, factor)).collect::<Option<Vec<_>>>()?;
+    // Relations of the same name in different schemas would need aliases made up for them.
+    if (1..sources.len()).any(|at| sources[..at].iter().any(|earlier| earlier.alias == sources[at].alias)) {
+        return None;
+    }
     let columns = |parts: &[Ident]| {
         let (name, qualifier) = parts.split_last()?;
         let mut sources = sources
@@ -65,7 +71,11 @@ pub fn view(context: &Context, pretty: bool, view: &View) -> Option<String> {
             Some(source.spell(source.columns.iter().find(|column| column.name == syntax::name(name))?))
         })
     };
-    let mut speller = Speller { style: Style { pretty, env: &context.env }, columns: &columns, depth: 0 };
+    let mut speller = Speller {
+        style: Style { pretty, env: &context.env, names: Some(context) },
+        columns: &columns,
+        depth: 0,
+    };
     let outputs = speller.outputs(&select.projection, &sources)?;
 
     let named = |((value, own_name), column): (&(Spelt, bool), &Column)| {
