@@ -29,11 +29,13 @@ async fn a_role_made_on_one_node_holds_on_another_until_it_is_revoked() {
     let mill = [("PGUSER", "mill"), ("PGPASSWORD", "flour"), ("PGDATABASE", "payee")];
     let listed = run(platform.psql(1, "SELECT datname FROM pg_database ORDER BY 1").envs(mill)).await;
     assert_eq!(listed, "payee");
-    for denied in ["SELECT * FROM payer.balances", "UPDATE balances SET cents = 1"] {
+    for denied in ["SELECT * FROM payer.public.balances", "UPDATE balances SET cents = 1"] {
         let told = attempt(platform.psql(1, denied).envs(mill)).await.unwrap_err();
         assert!(told.contains("permission denied"), "{told}");
     }
-    let tables_of = async |pattern: &str| run(platform.psql(1, &format!(r"\dt {pattern}")).envs(mill)).await;
+    let tables_of = async |pattern: &str| {
+        run(platform.psql(1, &format!(r"\dt {pattern}")).envs(mill).env("PGDATABASE", "postgres")).await
+    };
     assert!(tables_of("payee.*").await.contains("balances"));
     assert_eq!([tables_of("payer.*").await, tables_of("absent.*").await], ["", ""]);
 

@@ -103,7 +103,7 @@ async fn a_node_resolves_a_grant_once() {
         server.databases.take_calls();
         let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
         assert!(!server.databases.take_calls().contains("whole(mine)"));
-        assert_eq!(ask(&merchant, "SELECT 1 FROM theirs.t WHERE false").await, "");
+        assert_eq!(ask(&merchant, "SELECT 1 FROM theirs.public.t WHERE false").await, "");
         assert_eq!(server.databases.take_calls(), calls);
     }
 }

@@ -88,7 +88,13 @@ async fn no_route_leads_to_another_database() {
     ];
     let (server, _administrator) = platform().await;
     let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
-    for route in ROUTES {
+    let pooled = log_in(&server, "merchant", "first", "postgres").await.unwrap();
+    // From its own database another is named in three parts, and no search path leads there.
+    let in_full = ROUTES
+        .iter()
+        .filter(|route| !route.contains("search_path"))
+        .map(|route| (&merchant, route.replace("DB.", "DB.public.").replace("mine.", "mine.public.")));
+    for (merchant, route) in ROUTES.iter().map(|route| (&pooled, route.to_string())).chain(in_full) {
         let mut told = Vec::new();
         for database in ["theirs", "absent", "pg_access"] {
             let query = route.replace("DB", database);
@@ -113,6 +119,29 @@ async fn no_route_leads_to_another_database() {
 }
 
 #[tokio::test]
+async fn a_schema_is_never_another_database() {
+    let (server, administrator) = platform().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let powerful = log_in(&server, "postgres", "secret", "mine").await.unwrap();
+    for client in [&merchant, &powerful] {
+        for (statement, expected) in [
+            ("TABLE theirs.t", "42P01"),
+            ("DROP TABLE theirs.t", "3F000"),
+            ("DROP SCHEMA theirs CASCADE", "3F000"),
+            ("SET search_path = theirs; DELETE FROM t", "42P01"),
+            ("SELECT tablename FROM pg_tables WHERE schemaname = 'theirs'", ""),
+            ("CREATE SCHEMA theirs; CREATE TABLE theirs.t AS SELECT 8 AS a; TABLE theirs.t", "8"),
+        ] {
+            assert_eq!(ask(client, statement).await, expected, "{statement}");
+        }
+        assert_eq!(ask(&administrator, "TABLE mine.theirs.t; TABLE theirs.t; TABLE mine.t").await, "8,7");
+        assert_eq!(ask(client, "DROP SCHEMA theirs CASCADE").await, "");
+    }
+    assert_eq!(ask(&powerful, "TABLE theirs.public.t").await, "7");
+    assert_eq!(ask(&administrator, "ALTER SCHEMA theirs RENAME TO other").await, "0A000");
+}
+
+#[tokio::test]
 async fn changes_reach_open_sessions_within_seconds() {
     let (server, administrator) = platform().await;
     let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
@@ -121,7 +150,7 @@ async fn changes_reach_open_sessions_within_seconds() {
         tokio::time::sleep(Duration::from_millis(2100)).await;
     };
     change("REVOKE ALL ON DATABASE mine FROM merchant; GRANT SELECT ON ALL DATABASES TO merchant").await;
-    assert_eq!(ask(&merchant, "SELECT a FROM theirs.t").await, "7");
+    assert_eq!(ask(&merchant, "SELECT a FROM theirs.public.t").await, "7");
     for write in
         ["DELETE FROM t", "SET transaction_read_only = off; TRUNCATE t", "SELECT 1 INTO u", "DROP TABLE t"]
     {
@@ -133,7 +162,7 @@ async fn changes_reach_open_sessions_within_seconds() {
         "DROP ROLE merchant; CREATE USER merchant PASSWORD 'other'; GRANT ALL ON DATABASE theirs TO merchant",
     )
     .await;
-    assert!(["57P01", "closed"].contains(&&*ask(&merchant, "SELECT a FROM theirs.t").await));
+    assert!(["57P01", "closed"].contains(&&*ask(&merchant, "SELECT a FROM theirs.public.t").await));
 }
 
 #[tokio::test]
@@ -234,7 +263,7 @@ async fn no_catalog_lists_a_database_only_because_it_is_on_the_search_path() {
 #[tokio::test]
 async fn the_rest_of_the_search_path_counts_only_where_it_exists_and_may_be_read() {
     let (server, administrator) = platform().await;
-    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let merchant = log_in(&server, "merchant", "first", "postgres").await.unwrap();
     let schemas = "SET search_path = mine, never, theirs, public; SELECT current_schemas(false)";
     assert_eq!(ask(&administrator, schemas).await, "{mine,theirs,public}");
     assert_eq!(ask(&merchant, schemas).await, "{mine,public}");
