@@ -34,7 +34,7 @@ UPDATE m00042.balances SET cents = cents + 1999 WHERE account = 1;
 COMMIT;
 ";
 
-const BOOKS: &str = "SELECT * FROM payments; SELECT * FROM invoices; SELECT * FROM m00042.balances;";
+const BOOKS: &str = "SELECT * FROM payments; SELECT * FROM invoices; SELECT * FROM m00042.public.balances;";
 
 fn dev(dir: &Path, nodes: u16, port: u16) -> Command {
     let mut command = Command::new(BINARY);
@@ -139,11 +139,11 @@ async fn psql_pays_between_databases_on_different_nodes() -> Result<()> {
 
     let neither = (0..3).find(|node| !owners.contains(node)).unwrap();
     assert_eq!(
-        psql(&cluster, neither, "m00017", PAYMENT).await?,
+        psql(&cluster, neither, "postgres?options=-csearch_path%3Dm00017", PAYMENT).await?,
         "BEGIN\nINSERT 0 1\nUPDATE 1\nUPDATE 1\nCOMMIT\n"
     );
     assert_eq!(
-        psql(&cluster, owners[1], "m00017", PAYMENT).await?,
+        psql(&cluster, owners[1], "postgres?options=-csearch_path%3Dm00017", PAYMENT).await?,
         "BEGIN\nROLLBACK\nERROR:  23505\nERROR:  25P02\nERROR:  25P02\n"
     );
     for node in 0..3 {

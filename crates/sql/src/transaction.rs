@@ -123,7 +123,8 @@ impl<'a> Transaction<'a> {
         if *statement.template == *advisory::TEMPLATE {
             return self.change_locks(statement);
         }
-        let plan = &self.plan(statement)?.plan;
+        let cached = self.plan(statement)?;
+        let plan = &cached.plan;
         check(plan, statement)?;
         let arguments = self.begin(&cached, statement)?;
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };

@@ -33,9 +33,9 @@ async fn a_role_made_on_one_node_holds_on_another_until_it_is_revoked() {
         let told = attempt(platform.psql(1, denied).envs(mill)).await.unwrap_err();
         assert!(told.contains("permission denied"), "{told}");
     }
-    let tables_of = async |pattern: &str| {
-        run(platform.psql(1, &format!(r"\dt {pattern}")).envs(mill).env("PGDATABASE", "postgres")).await
-    };
+    let pooled = [("PGDATABASE", "postgres"), ("PGOPTIONS", "-c search_path=payee")];
+    let tables_of =
+        async |pattern: &str| run(platform.psql(1, &format!(r"\dt {pattern}")).envs(mill).envs(pooled)).await;
     assert!(tables_of("payee.*").await.contains("balances"));
     assert_eq!([tables_of("payer.*").await, tables_of("absent.*").await], ["", ""]);
 

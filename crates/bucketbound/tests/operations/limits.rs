@@ -76,7 +76,7 @@ async fn memory_scratch_and_size_are_held_to_what_is_stored() -> Result<()> {
         ("bucketbound.max_size", insert("DB.t", 12_000), "53100"),
     ];
     for (limit, statement, code) in cases {
-        let (in_m1, in_m2) = (statement.replace("DB", "m1"), statement.replace("DB", "m2"));
+        let (in_m1, in_m2) = (statement.replace("DB", "m1.public"), statement.replace("DB", "m2.public"));
         let set = format!("ALTER DATABASE m1 RESET ALL; ALTER DATABASE m1 SET {limit} = '8MB'");
         insist(&mut administrator, &set).await?;
         for (node, user, database) in [(0, "m1", "m1"), (1, "m1", "postgres"), (1, "postgres", "m2")] {

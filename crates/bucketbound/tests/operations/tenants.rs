@@ -173,7 +173,7 @@ async fn a_role_that_may_only_read_a_database_cannot_keep_its_writers_waiting() 
     }
     let grants = "GRANT SELECT ON DATABASE m TO reader; GRANT ALL ON DATABASE own TO reader";
     insist(&mut merchant, &format!("CREATE USER reader PASSWORD 'p'; {grants}")).await?;
-    let login = Login { user: "reader".into(), password: Some("p".into()), database: "own".into() };
+    let login = Login { user: "reader".into(), password: Some("p".into()), ..Login::default() };
     let mut reader = Connection::connect(&cluster.node(1).sql.to_string(), &login).await?;
 
     // While nobody else wants the lock, such a transaction commits however slow its parts are.
