@@ -7,6 +7,8 @@ use account::{Metered, Reservation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use values::SqlError;
+
 use crate::{Format, Formats};
 
 /// A statement's result: its command tag, columns and rows.
@@ -24,6 +26,8 @@ pub struct Answer {
     /// interactive transaction's snapshot, or from an owner that nothing has confirmed.
     #[serde(skip)]
     pub may_be_outdated: bool,
+    /// For the client to hear before the answer.
+    pub notice: Option<Box<SqlError>>,
     /// Each row is its length as a big-endian u32, then its fields.
     pub(crate) rows: Bytes,
 }
@@ -87,6 +91,7 @@ pub enum Command {
     Show,
     Fetch,
     Move,
+    Explain,
     /// One that has no count of rows to report.
     CreateTableAs,
     Create(Object),
@@ -135,6 +140,7 @@ impl Command {
             Self::SetConstraints => f.write_str("SET CONSTRAINTS"),
             Self::Comment => f.write_str("COMMENT"),
             Self::Show => f.write_str("SHOW"),
+            Self::Explain => f.write_str("EXPLAIN"),
             Self::CreateTableAs => f.write_str("CREATE TABLE AS"),
             Self::Create(object) => write!(f, "CREATE {}", object.keyword()),
             Self::Alter(object) => write!(f, "ALTER {}", object.keyword()),
@@ -173,6 +179,7 @@ impl Answer {
             columns: None,
             parameters: Box::default(),
             may_be_outdated: false,
+            notice: None,
             rows: Bytes::new(),
         }
     }
@@ -191,6 +198,7 @@ impl Answer {
             columns: Some(columns),
             parameters: Box::default(),
             may_be_outdated: false,
+            notice: None,
             rows,
         }
     }
@@ -238,6 +246,12 @@ impl Answer {
             buffer.extend(Self::one_row(self.command, Arc::default(), &fields).rows);
         }
         Ok(Self { rows: buffer.into(), ..self.clone() })
+    }
+
+    /// Adds a row to an answer that has one column, of text.
+    pub fn push_line(&mut self, line: String) {
+        let row = Self::one_row(self.command, Arc::default(), &[Some(line.into())]).rows;
+        (self.rows, self.count) = ([&self.rows[..], &row].concat().into(), self.count + 1);
     }
 
     /// What is left in a portal when all of it has been read.

@@ -78,7 +78,22 @@ pub enum Work {
     Define(Arc<Tree>),
     /// These foreign keys, and whether they are now deferred.
     SetConstraints(Vec<Id>, bool),
+    Explain(Box<Explained>),
     Nothing,
+}
+
+pub struct Explained {
+    pub plan: Plan,
+    /// For EXPLAIN ANALYZE.
+    pub runs: bool,
+    pub entries: Vec<Labelled>,
+}
+
+/// An entry of a FROM, under SQLite's name for it and the client's.
+pub struct Labelled {
+    pub alias: String,
+    pub label: String,
+    pub table: Option<Id>,
 }
 
 pub struct Member {
@@ -150,6 +165,8 @@ pub struct Write {
     pub returning: Option<Vec<Scalar>>,
     /// Whether each row may be written as soon as it is known, because nothing here reads the table.
     pub streams: bool,
+    /// A DELETE that SQLite can do by itself, because nothing has to see its rows.
+    pub at_once: Option<Sql>,
 }
 
 pub enum WriteKind {

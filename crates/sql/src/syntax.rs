@@ -1,5 +1,7 @@
 //! From text to a syntax tree, and the names and types written in one.
 
+use std::sync::Arc;
+
 use sqlparser::{
     ast::{self, ArrayElemTypeDef, DataType, Expr, Ident, ObjectName, ObjectNamePart},
     dialect::PostgreSqlDialect,
@@ -43,9 +45,22 @@ pub enum Tree {
     /// The names, or none for ALL, and whether they are to be deferred.
     SetConstraints(Vec<Name>, bool),
     Upkeep(Upkeep),
+    /// With whether the statement is also run.
+    Explain(Arc<Tree>, bool),
 }
 
 pub fn statement(text: &str) -> Result<Tree> {
+    if let Some(explained) = text.strip_prefix(scan::EXPLAIN) {
+        let analyzed = text.strip_prefix(scan::EXPLAIN_ANALYZE);
+        return match unexplained(analyzed.unwrap_or(explained))? {
+            tree @ Tree::Parsed(_) => Ok(Tree::Explain(Arc::new(tree), analyzed.is_some())),
+            _ => refuse("EXPLAIN of this statement"),
+        };
+    }
+    unexplained(text)
+}
+
+fn unexplained(text: &str) -> Result<Tree> {
     grammar::check(text)?;
     let tree = read(text, |parser| {
         if let Some(tree) = define::read::statement(parser)? {

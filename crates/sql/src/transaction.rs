@@ -133,7 +133,8 @@ impl<'a> Transaction<'a> {
             Work::Define(definition) => {
                 self.begin_defining()?;
                 let mut definer = Definer::new(runner, (*self.schema.catalog).clone());
-                let answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));
+                let mut answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));
+                answer.notice = definer.notice.take().map(Box::new);
                 estimates::revise(self.connection, &self.schema.catalog, &definer.catalog)?;
                 let encoded = definer.catalog.encode();
                 if encoded.len() > MAX_CATALOG_BYTES {
@@ -155,6 +156,7 @@ impl<'a> Transaction<'a> {
                     .try_for_each(|&key| run::set_deferred(self.connection, &self.schema, key, *deferred))?;
                 Answer::counted(plan.command, 0)
             }
+            Work::Explain(explained) => run::explain(runner, &self.schema, plan, explained, statement)?,
             Work::Nothing => Answer::counted(plan.command, 0),
         };
         if plan.copied.is_none() && statement.leaves_types_to_infer() {

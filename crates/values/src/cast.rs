@@ -6,6 +6,7 @@ use crate::{
     Category, Env, Function, Native, Result, SqlError, Type, Typmod, Value, Volatility, fail,
     functions::{float, integer},
     json,
+    network::Network,
     routine::Call,
     time::{self, DAY},
 };
@@ -50,7 +51,9 @@ fn least_context(from: Type, to: Type) -> Option<Coercion> {
         (Timestamp | Timestamptz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
         (Json, Jsonb) | (Jsonb, Json) => Assignment,
         (Jsonb, Bool | Int2 | Int4 | Int8 | Numeric | Float4 | Float8) => Explicit,
-        (Array(from), Array(to)) => return least_context(*from, *to),
+        (Cidr, Inet) | (Citext, Text | Varchar) => Implicit,
+        (Inet, Cidr) => Assignment,
+        _ if let (Some(from), Some(to)) = (from.element(), to.element()) => return least_context(from, to),
         _ if to.category() == Category::String => Assignment,
         _ if from.category() == Category::String => Explicit,
         _ => return None,
@@ -65,7 +68,8 @@ pub fn cast(from: Type, to: Type, typmod: Typmod, context: Coercion) -> Result<F
     }
     let same_cell = from == to
         || matches!((from, to), (Int2, Int4 | Int8) | (Int4 | Oid, Int8) | (Float4, Float8))
-        || matches!((from, to), (Unknown | Text | Varchar | Name | Char, Text | Varchar | Bpchar));
+        || matches!((from, to), (Unknown | Text | Varchar | Name | Char, Text | Varchar | Bpchar))
+        || matches!((from, to), (Text | Varchar, Citext) | (Enum(_), Text | Varchar));
     // Text for dates and times depends on settings, and 'today' on the clock.
     let stable = match (from.element().unwrap_or(from), to.element().unwrap_or(to)) {
         (from, to) if from == to => false,
@@ -135,7 +139,9 @@ pub(crate) fn convert(value: &Value, from: Type, to: Type, env: &Env) -> Result<
         }
         (Int4, Bool) => (value.int() != 0).into(),
         (Bool, Int4) => i64::from(value.bool()).into(),
-        (Bool, Text | Varchar | Bpchar) => value.bool().to_string().into(),
+        (Bool, Text | Varchar | Bpchar | Citext) => value.bool().to_string().into(),
+        (Inet | Cidr, Inet | Cidr) => Network::held(value).into_value(to),
+        (Inet, Text | Varchar | Bpchar | Citext) => Network::held(value).with_prefix().into(),
         (Char, Bpchar) if value.text().is_empty() => {
             return Err(SqlError::unsupported("a zero byte in type character", "Cast it to text."));
         }
@@ -144,7 +150,7 @@ pub(crate) fn convert(value: &Value, from: Type, to: Type, env: &Env) -> Result<
             Ok(byte) => to.parse_text(String::from(char::from(byte as u8)).trim_matches('\0'), env)?,
             Err(_) => fail!(OUT_OF_RANGE, "\"char\" out of range"),
         },
-        (Bpchar, Text | Varchar | Name) => to.parse_text(value.text().trim_end_matches(' '), env)?,
+        (Bpchar, Text | Varchar | Name | Citext) => to.parse_text(value.text().trim_end_matches(' '), env)?,
 
         (Date, Timestamp | Timestamptz) => {
             time::zone_of(to, env).to_instant(time::date_and_time(value.int(), 0)?)?.into()
@@ -169,8 +175,8 @@ pub(crate) fn convert(value: &Value, from: Type, to: Type, env: &Env) -> Result<
                 _ => fail!(INVALID_PARAMETER, "cannot cast this kind of jsonb to type {to}"),
             }
         }
-        (Array(from), Array(to)) => {
-            Value::gather(value.array().iter().map(|item| convert(item, *from, *to, env)))?
+        _ if let (Some(from), Some(to)) = (from.element(), to.element()) => {
+            Value::gather(value.array().iter().map(|item| convert(item, from, to, env)))?
         }
         _ => to.parse_text(&from.to_text(value, env), env)?,
     })

@@ -33,8 +33,17 @@ impl Type {
 
     /// What SQLite must be told wherever it compares, sorts, groups or indexes this type.
     pub fn collation(self) -> Option<Collation> {
-        let needed =
-            matches!(self, Self::Numeric | Self::Bpchar | Self::Interval | Self::Jsonb | Self::Array(_));
+        let needed = matches!(
+            self,
+            Self::Numeric
+                | Self::Bpchar
+                | Self::Interval
+                | Self::Jsonb
+                | Self::Inet
+                | Self::Cidr
+                | Self::Citext
+                | Self::Array(_)
+        );
         (needed && self.is_ordered()).then_some(Collation(self))
     }
 
@@ -62,9 +71,10 @@ impl Type {
             (Self::Float4 | Self::Float8, Cell::Integer(value)) => Value::Float(value as f64),
             (Self::Bytea, Cell::Blob(bytes)) => Value::Bytes(bytes.into()),
             (Self::Uuid, Cell::Blob(bytes)) if bytes.len() == 16 => Value::Bytes(bytes.into()),
-            (Self::Text | Self::Varchar | Self::Json | Self::Jsonb, Cell::Text(text)) => {
-                Value::Text(text.into())
-            }
+            (
+                Self::Text | Self::Varchar | Self::Json | Self::Jsonb | Self::Inet | Self::Cidr,
+                Cell::Text(text),
+            ) => Value::Text(text.into()),
             (_, Cell::Text(text)) => self.parse_text(&text, &Env::default())?,
             (_, cell) => fail!(INTERNAL, "{cell:?} does not hold a value of type {self}"),
         })
@@ -77,7 +87,7 @@ pub struct Collation(Type);
 
 impl Collation {
     pub fn all() -> impl Iterator<Item = Self> {
-        Type::all().filter_map(Type::collation)
+        Type::all().chain([Type::Citext, Type::Array(&Type::Citext)]).filter_map(Type::collation)
     }
 
     /// A plain identifier. The `sqlite3` shell knows `decimal`, so it can query exported databases.

@@ -17,6 +17,7 @@ mod env;
 mod error;
 mod functions;
 mod json;
+mod network;
 mod numeric;
 mod resolve;
 mod routine;
@@ -29,7 +30,9 @@ pub use cast::{Coercion, can_cast, cast, common_type};
 pub use cell::{Cell, Collation};
 pub use env::Env;
 pub use error::{Details, Result, SqlError, SqlState};
-pub use functions::{function, is_set_function, operator, overloads, quote_identifier, set_function};
+pub use functions::{
+    EXTENSIONS, Extension, function, is_set_function, operator, overloads, quote_identifier, set_function,
+};
 pub use numeric::{Decimal, Numeric};
 pub use resolve::is_builtin;
 pub use routine::{Function, Native, Routine, Rows, SetFunction, Volatility};

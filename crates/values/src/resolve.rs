@@ -30,9 +30,10 @@ enum Slot {
     Is(Type),
     /// Takes any type as it comes.
     Any,
-    /// `Element`, `NonArray` and `Array` slots must all agree on one element type.
+    /// `Element`, `NonArray`, `Enum` and `Array` slots must all agree on one element type.
     Element,
     NonArray,
+    Enum,
     Array,
     /// These need only have a common element type.
     Compatible,
@@ -48,6 +49,7 @@ impl Slot {
             "any" => Self::Any,
             "anyelement" => Self::Element,
             "anynonarray" => Self::NonArray,
+            "anyenum" => Self::Enum,
             "anyarray" => Self::Array,
             "anycompatible" => Self::Compatible,
             "anycompatiblearray" => Self::CompatibleArray,
@@ -126,7 +128,8 @@ impl<Body> Overload<Body> {
                 Slot::Is(_) | Slot::Foreign => return None,
                 Slot::Any => {}
                 Slot::NonArray if arg.is_array() => return None,
-                Slot::Element | Slot::NonArray | Slot::Compatible => elements.push(arg),
+                Slot::Enum if arg.category() != Category::Enum => return None,
+                Slot::Element | Slot::NonArray | Slot::Enum | Slot::Compatible => elements.push(arg),
                 Slot::Array | Slot::CompatibleArray => elements.push(arg.element()?),
             }
         }
@@ -186,6 +189,7 @@ impl<Body: Copy> Table<Body> {
     pub fn overloads(&'static self, element: Type) -> impl Iterator<Item = (&'static str, Vec<Type>)> {
         let concrete = move |slot: &Slot| match *slot {
             Slot::Is(ty) => Some(ty),
+            Slot::Enum => None,
             Slot::Array | Slot::CompatibleArray => element.array(),
             _ => Some(element),
         };
@@ -202,11 +206,15 @@ impl<Body: Copy> Table<Body> {
     }
 
     pub fn resolve(&'static self, name: &str, args: &[Type]) -> Result<Routine<Body>> {
-        if args.len() > MAX_ARGUMENTS && !matches!(name, "array" | "greatest" | "least") {
+        if args.len() > MAX_ARGUMENTS && !matches!(name, "array" | "greatest" | "least" | "json_row") {
             fail!(TOO_MANY_ARGUMENTS, "cannot pass more than {MAX_ARGUMENTS} arguments to a function");
         }
         let Some((name, indexes)) = self.names.get_key_value(name) else {
-            return Err(if is_builtin(name) { refusal(name, args) } else { missing(name, args) });
+            return Err(if is_builtin(name) || crate::Extension::of_function(name).is_some() {
+                refusal(name, args)
+            } else {
+                missing(name, args)
+            });
         };
         let overloads: Vec<_> = indexes.iter().map(|&at| &self.overloads[at]).collect();
         account::spend(overloads.len() * (1 + args.len()))?;
@@ -223,7 +231,7 @@ impl<Body: Copy> Table<Body> {
                     "could not determine polymorphic type because input has type unknown"
                 )
             }
-            Slot::Element | Slot::NonArray | Slot::Compatible => Ok(element),
+            Slot::Element | Slot::NonArray | Slot::Enum | Slot::Compatible => Ok(element),
             Slot::Array | Slot::CompatibleArray => element.array().ok_or_else(|| refusal(name, args)),
         };
         Ok(Routine {

@@ -88,6 +88,7 @@ impl<Body> Routine<Body> {
     pub fn symbol(&self) -> String {
         let spell = |ty: &Type| match ty {
             Type::Char | Type::Array(Type::Char) => ty.to_string().replace('"', "'"),
+            Type::Enum(_) | Type::EnumArray(_) => format!("#{}", ty.oid()),
             _ => format!("{}{}", ty.name(), if ty.is_array() { "[]" } else { "" }),
         };
         let mut parts: Vec<_> = self.args.iter().map(spell).collect();
@@ -118,7 +119,11 @@ pub(crate) fn parse_symbol(symbol: &str) -> Option<(&str, Vec<Type>, Option<Typm
     let mut parts: Vec<_> = list.split_terminator(',').collect();
     let typmod = parts.last().and_then(|last| last.parse().ok()).map(Typmod);
     parts.truncate(parts.len() - usize::from(typmod.is_some()));
-    let types = parts.iter().map(|part| Type::from_name(&part.replace('\'', "\""))).collect::<Option<_>>()?;
+    let read = |part: &&str| match part.strip_prefix('#') {
+        Some(oid) => Type::from_oid(oid.parse().ok()?),
+        None => Type::from_name(&part.replace('\'', "\"")),
+    };
+    let types = parts.iter().map(read).collect::<Option<_>>()?;
     Some((name, types, typmod))
 }
 

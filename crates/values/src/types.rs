@@ -39,8 +39,17 @@ pub enum Type {
     Interval,
     Json,
     Jsonb,
+    Inet,
+    Cidr,
+    /// Text that compares as its lower case does. Only a database with the extension may name it.
+    Citext,
+    /// The oid of one database's enum. Its values are their labels, and only that database's catalog knows which
+    /// there are and in what order.
+    Enum(u32),
     /// One dimension, counted from 1. Make one with [`Type::array`].
     Array(&'static Type),
+    /// The same, with its element's oid.
+    EnumArray(u32),
 }
 
 /// The groups within which PostgreSQL looks for a common type. The discriminant is `typcategory`.
@@ -50,6 +59,8 @@ pub enum Category {
     Array = b'A',
     Boolean = b'B',
     DateTime = b'D',
+    Enum = b'E',
+    Network = b'I',
     Number = b'N',
     Pseudo = b'P',
     String = b'S',
@@ -70,6 +81,18 @@ struct Facts {
     sql_name: &'static str,
 }
 
+/// From here on, each even oid is an enum's and the next is that of its arrays.
+const FIRST_ENUM: u32 = 1 << 30;
+const ENUM: Facts = Facts {
+    ty: Type::Enum(0),
+    oid: 0,
+    array_oid: 0,
+    length: 4,
+    category: Category::Enum,
+    name: "enum",
+    sql_name: "enum",
+};
+
 macro_rules! facts {
     ($($ty:ident $oid:literal $array_oid:literal $length:literal $category:ident $name:literal $sql_name:literal;)+) => {
         static SCALARS: &[&Facts] = &[$(Type::$ty.facts()),+];
@@ -88,6 +111,7 @@ macro_rules! facts {
                         sql_name: $sql_name,
                     },)+
                     Self::Array(element) => element.facts(),
+                    Self::Enum(_) | Self::EnumArray(_) => &ENUM,
                 }
             }
         }
@@ -119,23 +143,44 @@ facts! {
     Name         19 1003 64 String   "name"        "name";
     Char         18 1002  1 Internal "char"        "\"char\"";
     Void       2278    0  4 Pseudo   "void"        "void";
+    Inet        869 1041 -1 Network  "inet"        "inet";
+    Cidr        650  651 -1 Network  "cidr"        "cidr";
+    Citext    16300 16301 -1 String  "citext"      "citext";
 }
 
 impl Type {
-    /// Every type but the arrays.
+    /// Every type that all databases have, but the arrays.
     pub fn scalars() -> impl Iterator<Item = Self> {
-        SCALARS.iter().map(|facts| facts.ty)
+        SCALARS.iter().map(|facts| facts.ty).filter(|&ty| ty != Self::Citext)
     }
 
     pub fn all() -> impl Iterator<Item = Self> {
         Self::scalars().chain(Self::scalars().filter_map(Self::array))
     }
 
+    /// The enum that has this number in its database.
+    pub fn nth_enum(number: u32) -> Self {
+        Self::Enum(FIRST_ENUM + 2 * number)
+    }
+
+    /// For an enum, or an array of one.
+    pub const fn enum_oid(self) -> Option<u32> {
+        if let Self::Enum(oid) | Self::EnumArray(oid) = self { Some(oid) } else { None }
+    }
+
     pub const fn oid(self) -> u32 {
-        if self.is_array() { self.facts().array_oid } else { self.facts().oid }
+        match self {
+            Self::Enum(oid) => oid,
+            Self::EnumArray(element) => element + 1,
+            Self::Array(_) => self.facts().array_oid,
+            _ => self.facts().oid,
+        }
     }
 
     pub fn from_oid(oid: u32) -> Option<Self> {
+        if oid >= FIRST_ENUM {
+            return Some(if oid.is_multiple_of(2) { Self::Enum(oid) } else { Self::EnumArray(oid - 1) });
+        }
         let facts = SCALARS.iter().find(|facts| facts.oid == oid || facts.array_oid == oid)?;
         if facts.oid == oid { Some(facts.ty) } else { facts.ty.array() }
     }
@@ -175,22 +220,35 @@ impl Type {
     pub fn is_preferred(self) -> bool {
         matches!(
             self,
-            Self::Bool | Self::Float8 | Self::Oid | Self::Text | Self::Timestamptz | Self::Interval
+            Self::Bool
+                | Self::Float8
+                | Self::Oid
+                | Self::Text
+                | Self::Timestamptz
+                | Self::Interval
+                | Self::Inet
         )
     }
 
     /// The type of arrays of this one. None for arrays, `Unknown` and `Void`.
     pub fn array(self) -> Option<Self> {
+        if let Self::Enum(oid) = self {
+            return Some(Self::EnumArray(oid));
+        }
         let facts = self.facts();
         (!self.is_array() && facts.array_oid != 0).then_some(Self::Array(&facts.ty))
     }
 
     pub fn element(self) -> Option<Self> {
-        if let Self::Array(element) = self { Some(*element) } else { None }
+        match self {
+            Self::Array(element) => Some(*element),
+            Self::EnumArray(element) => Some(Self::Enum(element)),
+            _ => None,
+        }
     }
 
     pub const fn is_array(self) -> bool {
-        matches!(self, Self::Array(_))
+        matches!(self, Self::Array(_) | Self::EnumArray(_))
     }
 
     pub fn is_integer(self) -> bool {
@@ -235,7 +293,10 @@ impl Type {
 
 impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}{}", self.facts().sql_name, if self.is_array() { "[]" } else { "" })
+        f.write_str(self.facts().sql_name)?;
+        // Whoever has the catalog puts the name in place of this.
+        self.enum_oid().iter().try_for_each(|oid| write!(f, "#{oid}"))?;
+        f.write_str(if self.is_array() { "[]" } else { "" })
     }
 }
 

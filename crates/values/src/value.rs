@@ -5,7 +5,9 @@ use std::cmp::Ordering;
 use account::Metered;
 use serde::{Deserialize, Serialize};
 
-use crate::{Interval, Numeric, Result, Type, error::check_size, json::Json};
+use crate::{
+    Interval, Numeric, Result, Type, error::check_size, functions::text::lower, json::Json, network::Network,
+};
 
 /// `==` asks whether two values are written the same. SQL's equality is [`Type::compare`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -132,12 +134,14 @@ impl Type {
             }
             (Value::Numeric(left), _) => left.compare(right.numeric()),
             (Value::Interval(left), _) => left.span().cmp(&right.interval().span()),
-            (Value::Text(left), _) => match self {
+            (whole @ Value::Text(left), _) => match self {
                 Self::Jsonb => {
                     let [left, right] =
                         [left, right.text()].map(|text| Json::parse(text).unwrap_or(Json::Null));
                     left.compare(&right)
                 }
+                Self::Inet | Self::Cidr => Network::held(whole).compare(Network::held(right)),
+                Self::Citext => left.chars().metered().map(lower).cmp(right.text().chars().map(lower)),
                 Self::Bpchar => left.trim_end_matches(' ').cmp(right.text().trim_end_matches(' ')),
                 _ => left.as_str().cmp(right.text()),
             },

@@ -10,6 +10,7 @@ mod generator;
 mod names;
 mod pair;
 mod psql;
+mod reports;
 mod scripts;
 mod sequences;
 mod volatile;

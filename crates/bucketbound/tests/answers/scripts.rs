@@ -87,7 +87,9 @@ async fn compare(pair: &mut Pair, request: &Request) -> Result<(Outcome, String)
     } else {
         let is_trial = !ours.state.is_empty() && !in_block && !is_control && verb != "LOCK" && verb != "lock";
         let real = if is_trial { try_out(pair, request).await? } else { pair.real.send(request).await? };
-        (judge(&ours, &real), report(request, &ours, &real))
+        // A plan is each server's own affair.
+        let is_plan = verb.eq_ignore_ascii_case("explain") && ours.state == real.state;
+        (if is_plan { Outcome::Same } else { judge(&ours, &real) }, report(request, &ours, &real))
     };
 
     if saved {

@@ -448,6 +448,9 @@ impl<'a, B: Backend> Session<'a, B> {
         self.check_placement(query.placement)?;
         if let Some(declaration) = &query.cursor {
             reply = self.declare(declaration, &mut statement, reply).boxed().await?;
+        } else if query.is_explain_analyze() {
+            Box::pin(self.run_pending_in_passing()).await?;
+            self.block.analyzing_since = Some(self.front.host.now());
         }
         match database {
             Some(mut database) => {
@@ -473,7 +476,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             None => Box::pin(self.run_locally(statement, reply)).await,
         }?;
-        if query.cursor.is_some() {
+        if query.cursor.is_some() || self.block.analyzing_since.is_some() {
             Box::pin(self.run_pending_in_passing()).await?;
         }
         if let Placement::Alone(_) = query.placement {

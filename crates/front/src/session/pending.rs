@@ -247,6 +247,17 @@ impl<B: Backend> Session<'_, B> {
             }
             Reply::Silent | Reply::Role(_) => return,
         };
+        if let Some(notice) = answer.notice.take() {
+            self.replies.error(crate::wire::Severity::Notice, &notice);
+        }
+        if answer.command == sql::Command::Explain
+            && let Some(sent) = self.block.analyzing_since.take()
+        {
+            answer.push_line(format!(
+                "Execution Time: {:.3} ms",
+                (self.front.host.now() - sent).as_secs_f64() * 1000.0
+            ));
+        }
         if let Some(Fetch { untyped: Some(prepared), .. }) = &fetch {
             prepared.fix_types(
                 std::mem::take(&mut answer.parameters),

@@ -122,6 +122,7 @@ impl<B: Backend> Session<'_, B> {
         (self.settings, self.block.modes) = (savepoint.settings.clone(), savepoint.modes);
         self.portals.close_newer_than(savepoint.newest_portal);
         self.release_transaction_locks(savepoint.locks);
+        self.block.analyzing_since = None;
     }
 
     pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<()> {

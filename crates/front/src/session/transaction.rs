@@ -57,6 +57,8 @@ pub struct Block<T> {
     /// How many it has begun.
     pub statements: usize,
     pub has_written: bool,
+    /// When the EXPLAIN ANALYZE that is running began. The time is no part of its answer, which a replay must repeat.
+    pub analyzing_since: Option<host::Instant>,
     /// There once a statement has had to run before the end was in sight.
     pub interactive: Option<T>,
     /// It has written to the roles, and may have made the first, which nobody else can see yet.
@@ -89,6 +91,7 @@ impl<T> Default for Block<T> {
             is_implicit: false,
             statements: 0,
             has_written: false,
+            analyzing_since: None,
             interactive: None,
             changes_roles: false,
             changes: Vec::new(),

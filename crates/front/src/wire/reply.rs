@@ -14,6 +14,7 @@ const USUAL_BYTES: usize = 512;
 
 #[derive(Clone, Copy)]
 pub enum Severity {
+    Notice,
     Warning,
     Error,
     /// The connection closes next.
@@ -241,6 +242,7 @@ impl Replies {
 
     pub fn error(&mut self, severity: Severity, error: &SqlError) {
         let (tag, severity) = match severity {
+            Severity::Notice => (b'N', "NOTICE"),
             Severity::Warning => (b'N', "WARNING"),
             Severity::Error => (b'E', "ERROR"),
             Severity::Fatal => (b'E', "FATAL"),

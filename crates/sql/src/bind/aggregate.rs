@@ -106,8 +106,9 @@ impl Binder<'_> {
     }
 
     fn aggregate(&mut self, call: &Call, window: Option<&Window>) -> Result<Typed> {
-        let name = &*call.name;
-        let mut written = self.expressions(arguments(call)?)?;
+        let (mut written, is_of_rows) = self.arguments_or_rows(&call.name, arguments(call)?)?;
+        syntax::refuse_any(&[(is_of_rows && call.distinct, "DISTINCT on whole rows")])?;
+        let name = if is_of_rows && call.name == "json_agg" { "json_rows" } else { &*call.name };
         let mut order = self.sort_keys(call.order)?;
         if call.distinct && !order.iter().all(|key| written.iter().any(|value| value.sql == key.value.sql)) {
             fail!(

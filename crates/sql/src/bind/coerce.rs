@@ -347,7 +347,12 @@ impl Binder<'_> {
         self.note(function.volatility);
         let sql = match function.native {
             Some(Native::Comparison) => {
-                format!("({} {} {})", arguments[0].collated(), function.name, arguments[1].collated())
+                let sql =
+                    format!("({} {} {})", arguments[0].collated(), function.name, arguments[1].collated());
+                if function.name == "=" {
+                    self.joins.equality = Some((sql.clone(), [arguments[0].clone(), arguments[1].clone()]));
+                }
+                sql
             }
             _ if function.volatility == Volatility::Volatile => {
                 call(names::CALL_VOLATILE, &function.symbol(), &arguments)

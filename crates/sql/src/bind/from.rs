@@ -11,6 +11,7 @@ use super::{
     coerce::call_arguments,
     expression::connect,
     join,
+    joins::{self, Stands},
     query::{Query, seen_as},
     scope::{Clause, Kind, Namespace, Scope, only, table_fields},
     string,
@@ -41,6 +42,8 @@ struct Joining {
     /// Set once an entry is both lateral and volatile. It must run once for each row on its left, so from
     /// there on SQLite has to join the entries in the order in which they are written.
     keeps_order: bool,
+    /// Set once an entry reads another.
+    is_lateral: bool,
 }
 
 impl Binder<'_> {
@@ -53,7 +56,11 @@ impl Binder<'_> {
         mut names: Namespace,
     ) -> Result<(Vec<String>, Namespace)> {
         let (mut entries, mut lateral) = (Vec::<String>::new(), names.clone().barred(true));
-        let mut joining = Joining { is_join: list.len() + names.relations.len() > 1, keeps_order: false };
+        let mut joining = Joining {
+            is_join: list.len() + names.relations.len() > 1,
+            keeps_order: false,
+            is_lateral: false,
+        };
         for entry in list {
             let (sql, added) = self.joins(entry, &lateral, &mut joining)?;
             // SQLite's comma is just another join, so it must not come under an outer join's left side.
@@ -85,16 +92,41 @@ impl Binder<'_> {
     ) -> Result<(String, Namespace)> {
         let TableWithJoins { relation, joins } = entry;
         joining.is_join |= !joins.is_empty();
+        let first_entry = self.joins.entries.len();
         let (mut sql, mut left) = self.factor(relation, before, joining)?;
-        for join in joins {
+        for (at, join) in joins.iter().enumerate() {
             let ast::Join { relation, global: false, join_operator } = join else { return foreign() };
             let (kind, constraint) = join_kind(join_operator)?;
             let mut lateral = before.clone();
             lateral.overlay(left.clone().barred(kind.keeps_right));
+            let first_on_right = self.joins.entries.len();
             let (right_sql, right) = self.factor(relation, &lateral, joining)?;
             let on;
+            let first_condition = self.joins.conditions.len();
             (on, left) = self.join(left, kind, right, constraint)?;
-            sql += &format!(" {} {right_sql} ON {on}", kind.sql(joining.keeps_order));
+            for (index, entry) in self.joins.entries.iter_mut().enumerate().skip(first_entry) {
+                entry.is_nullable |= if index < first_on_right { kind.keeps_right } else { kind.keeps_left };
+            }
+            // In brackets, a lateral entry could no longer see what it reads.
+            let can_move = !joining.keeps_order && !joining.is_lateral;
+            let operand = || if at > 0 { format!("({sql})") } else { sql.clone() };
+            let (joined, stands) = match (kind.keeps_left, kind.keeps_right) {
+                (false, false) => (None, Stands::InnerJoin),
+                (true, false) => (None, Stands::LeftJoin(joins::alias(&right_sql).into())),
+                (false, true) if can_move => (
+                    Some(format!("{right_sql} LEFT JOIN {} ON {on}", operand())),
+                    Stands::LeftJoin(joins::alias(&operand()).into()),
+                ),
+                (true, true) if can_move => {
+                    (self.full_join(&operand(), &right_sql, first_condition), Stands::FullJoin)
+                }
+                (_, true) => (None, Stands::FullJoin),
+            };
+            self.joins.conditions[first_condition..]
+                .iter_mut()
+                .for_each(|condition| condition.stands = stands.clone());
+            sql = joined
+                .unwrap_or_else(|| format!("{sql} {} {right_sql} ON {on}", kind.sql(joining.keeps_order)));
         }
         Ok((sql, left))
     }
@@ -141,7 +173,8 @@ impl Binder<'_> {
             // It is an output of the join, which GROUP BY must tell from the columns that it is cast from.
             let both = vec![field.value.clone(), other.value.clone()];
             let mut pair = self.in_clause(Clause::Outputs, |binder| binder.unify("JOIN/USING", both))?;
-            conditions.push(self.operator(field.value.clone(), "=", other.value.clone())?);
+            let equality = self.operator(field.value.clone(), "=", other.value.clone())?;
+            self.note_condition(conditions.push_mut(equality));
             let is_uncast = |own: &Typed| (own.ty, own.typmod) == (pair[0].ty, pair[0].typmod);
             // Equal values may be spelt differently. An inner join shows the one that needs no cast.
             let prefers_right = !is_uncast(&field.value) && is_uncast(&other.value);
@@ -217,6 +250,7 @@ impl Binder<'_> {
                 Named { name, alias, arguments: None, with_ordinality: _ } => {
                     let name = syntax::object_name(name)?;
                     let (source, home) = self.named(&name, joining)?;
+self.note_source(&source, &name.name, alias);
                     let mut names = Namespace::aliased(&name.name, source.kind, source.fields, alias)?;
                     names.relations[0].schema = home.filter(|_| alias.is_none());
                     return Ok((source.sql, names));
@@ -233,10 +267,19 @@ impl Binder<'_> {
                 }
             },
         };
+        self.note_source(&source, &name, alias);
         Ok((source.sql, Namespace::aliased(&name, source.kind, source.fields, alias)?))
     }
 
-    /// What a name in FROM stands for, and the name of its schema if it has one.
+    fn note_source(&mut self, source: &Source, name: &str, alias: Option<&TableAlias>) {
+    if !source.sql.ends_with(')') && source.kind != Kind::Recursion {
+        let table = source.fields.first().and_then(|field| self.catalog.find_id(field.origin?.relation));
+        let table = table.filter(|relation| matches!(relation, Relation::Table(_))).map(Relation::id);
+        self.note_entry(&source.sql, table, [name, &alias.map(|alias| syntax::name(&alias.name)).unwrap_or_default()]);
+    }
+}
+
+/// What a name in FROM stands for, and the name of its schema if it has one.
     fn named(&mut self, written: &Name, joining: &mut Joining) -> Result<(Source, Option<String>)> {
         let Name { schema, name } = written;
         if schema.is_none()
@@ -347,6 +390,7 @@ impl Binder<'_> {
         if scope.references > 0 {
             // SQLite has no LATERAL, but the argument of a table function may look to its left.
             joining.keeps_order |= query.volatility.is_volatile();
+            joining.is_lateral = true;
             return Ok(Source { kind, ..self.shelved(&collected(&query), query.outputs, true) });
         }
         if query.volatility.is_volatile() {
@@ -407,6 +451,7 @@ impl Binder<'_> {
         let (is_lateral, is_volatile) = (scope.references > 0, most_volatile(&arguments).is_volatile());
         let mut source = self.function_rows(name, arguments, with_ordinality, alias, is_lateral)?;
         joining.keeps_order |= is_volatile && is_lateral;
+        joining.is_lateral |= is_lateral;
         if is_volatile && !is_lateral {
             self.note_kept_rows(self.references() > references);
             let query = self.materialized(Query::new(source.fields, format!(" FROM {}", source.sql)));
@@ -426,7 +471,15 @@ impl Binder<'_> {
         alias: Option<&TableAlias>,
         is_lateral: bool,
     ) -> Result<Source> {
-        if !values::is_set_function(name) {
+        if let ("json_each" | "json_each_text" | "jsonb_each" | "jsonb_each_text", [object]) =
+            (name, &arguments[..])
+            && !object.volatility.is_volatile()
+        {
+            let calls =
+                ["key", "value"].map(|part| self.generator(&format!("{name}_{part}"), arguments.clone()));
+            let calls = calls.into_iter().collect::<Result<Vec<_>>>()?;
+            return Ok(self.side_by_side(&calls, &["key", "value"], with_ordinality, is_lateral));
+        } else if !values::is_set_function(name) || !values::is_builtin(name) {
             return refuse(format_args!("{name}() in FROM"));
         }
         let calls = match name {
@@ -456,10 +509,21 @@ impl Binder<'_> {
                 fields: vec![field],
             });
         }
-        let results = calls.iter().map(|(function, arguments)| {
+        Ok(self.side_by_side(&calls, &vec![&*column; calls.len()], with_ordinality, is_lateral))
+    }
+
+    /// The rows of set-returning functions, each of which gives one column.
+    fn side_by_side(
+        &mut self,
+        calls: &[(values::SetFunction, Vec<Typed>)],
+        columns: &[&str],
+        with_ordinality: bool,
+        is_lateral: bool,
+    ) -> Source {
+        let results = calls.iter().zip(columns).map(|((function, arguments), &column)| {
             let alias =
                 arguments.first().and_then(|first| first.alias).filter(|_| function.result == Type::Oid);
-            Field::new(&column, Typed { alias, ..Typed::new(String::new(), function.result) })
+            Field::new(column, Typed { alias, ..Typed::new(String::new(), function.result) })
         });
         let ordinality =
             with_ordinality.then(|| Field::new("ordinality", Typed::new(ORDINALITY.into(), Type::Int8)));
@@ -468,7 +532,7 @@ impl Binder<'_> {
             calls.iter().map(|(function, arguments)| call_arguments(&function.symbol(), arguments)),
             ", ",
         );
-        Ok(self.shelved(&format!("{}({calls})", names::GENERATE), fields, is_lateral))
+        self.shelved(&format!("{}({calls})", names::GENERATE), fields, is_lateral)
     }
 }
 
@@ -480,6 +544,10 @@ fn collected(query: &Query) -> String {
 
 /// Notes that an outer join makes up rows of NULLs for this side.
 fn make_nullable(side: &mut Namespace) -> Result<()> {
+    for entry in &mut side.relations {
+        let not_null = entry.fields.iter().find(|field| !field.value.nullable);
+        entry.witness.get_or_insert(not_null.map(|field| field.value.sql.clone()));
+    }
     side.fields_mut().for_each(|field| field.value.nullable = true);
     for entry in &mut side.relations {
         match entry.kind {

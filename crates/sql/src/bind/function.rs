@@ -44,14 +44,21 @@ impl Binder<'_> {
         let arguments = match call.form {
             Form::Bare => return self.keyword_function(name),
             Form::Subquery(query) if call.is_keyword("array") => return self.array_of(query),
-            _ if values::is_aggregate(name) || (call.over.is_some() && is_window_function(name)) => {
+            _ if (values::is_aggregate(name) && values::is_builtin(name))
+                || (call.over.is_some() && is_window_function(name)) =>
+            {
                 return self.aggregate_or_window(call);
             }
             _ if is_window_function(name) => {
                 fail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause")
             }
             Form::List(list) if name == "make_interval" => self.interval_parts(list)?,
-            _ => self.expressions(call.arguments()?)?,
+            _ => match self.arguments_or_rows(name, call.arguments()?)? {
+                (mut row, true) if name == "row_to_json" && row.len() == 1 && !is_special => {
+                    return Ok(row.remove(0));
+                }
+                (arguments, _) => arguments,
+            },
         };
         let value = match call.may_be_keyword && KEYWORDS.contains(&name) {
             true => self.keyword_call(name, arguments)?,

@@ -17,9 +17,11 @@ mod expression;
 mod from;
 mod function;
 mod insert;
+mod joins;
 mod order;
 mod pin;
 mod query;
+mod record;
 mod scope;
 mod select;
 mod volatile;
@@ -46,7 +48,7 @@ use crate::{
     Argument, Column, Command, Source,
     catalog::{Catalog, Id, Name, Part, Relation, STORED_PATH, ViewSource},
     define::tree::Upkeep,
-    plan::{Direct, Pin, Plan, Scalar, Slot, Sql, Work},
+    plan::{Direct, Explained, Labelled, Pin, Plan, Scalar, Slot, Sql, Work},
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, Tree, refuse},
@@ -202,6 +204,10 @@ pub struct Binder<'a> {
     pub view_sources: &'a [ViewSource],
     /// What those of the statement itself have stood for.
     pub named: Vec<ViewSource>,
+    /// Of the innermost FROM.
+    joins: joins::Joins,
+    /// Every entry of any FROM, if the statement is being explained.
+    labelled: Option<Vec<Labelled>>,
     depth: usize,
     sources: usize,
     /// How much SQLite will copy, of WITH members and subqueries' outputs. That can grow exponentially.
@@ -259,6 +265,8 @@ impl<'a> Binder<'a> {
             undefined: Vec::new(),
             view_sources: &[],
             named: Vec::new(),
+            joins: Default::default(),
+            labelled: None,
             depth: 0,
             sources: 0,
             copied_bytes: 0,
@@ -297,6 +305,18 @@ impl<'a> Binder<'a> {
         format!("s{}", self.sources)
     }
 
+    /// Notes an entry of a FROM, with its name and the client's alias for it.
+    fn note_entry(&mut self, sql: &str, table: Option<Id>, names: [&str; 2]) {
+        if let Some(labelled) = &mut self.labelled {
+            let mut names = Vec::from_iter(
+                names.into_iter().filter(|name| !name.is_empty()).map(values::quote_identifier),
+            );
+            names.dedup();
+            labelled.push(Labelled { alias: joins::alias(sql).into(), label: names.join(" "), table });
+        }
+        self.joins.entries.push(joins::Entry { sql: sql.into(), table, is_nullable: false });
+    }
+
     /// Runs `bind` with lifted literals taken as constants, if `inline`.
     fn inlining<T>(&mut self, inline: bool, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let before = self.inline_literals;
@@ -320,7 +340,31 @@ impl<'a> Binder<'a> {
 
 pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argument]) -> Result<Plan> {
     let mut binder = Binder::new(&schema.catalog, path, arguments)?;
+    let &Tree::Explain(ref explained, runs) = &**tree else { return Ok(plan_with(binder, schema, tree)?.0) };
+    binder.labelled = Some(Vec::new());
+    let (mut plan, entries) = plan_with(binder, schema, explained)?;
+    let columns = [Column { name: "QUERY PLAN".into(), oid: Type::Text.oid(), modifier: -1 }];
+    Ok(Plan {
+        parameters: plan.parameters.clone(),
+        pinned: std::mem::take(&mut plan.pinned),
+        constants: Vec::new(),
+        command: if runs && plan.writes { plan.command } else { Command::Explain },
+        fingerprint: Column::fingerprint(&columns),
+        columns: Some(columns.into()),
+        types: vec![Type::Text],
+        copied: None,
+        writes: runs && plan.writes,
+        locks_rows: runs && plan.locks_rows,
+        reads_in_zone: plan.reads_in_zone,
+        sets_sequence: runs && plan.sets_sequence,
+        work: Work::Explain(Box::new(Explained { plan, runs, entries })),
+    })
+}
+
+fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(Plan, Vec<Labelled>)> {
+    let (arguments, path) = (binder.arguments, binder.path);
     let (command, work, fields) = match &**tree {
+        Tree::Explain(..) => unreachable!("only a query or a write is explained"),
         Tree::Upkeep(upkeep) => (check_upkeep(&schema.catalog, path, upkeep)?, Work::Nothing, None),
         Tree::SetConstraints(names, deferred) => (
             Command::SetConstraints,
@@ -348,7 +392,7 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         modifier: field.value.typmod.0,
     };
     let columns: Option<Arc<[_]>> = fields.as_ref().map(|fields| fields.iter().map(column).collect());
-    Ok(Plan {
+    let plan = Plan {
         parameters,
         pinned,
         constants: constants.found,
@@ -362,7 +406,8 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
         writes: writes || matches!(work, Work::Define(_)),
         work,
-    })
+    };
+    Ok((plan, binder.labelled.unwrap_or_default()))
 }
 
 /// The deferrable keys among those that SET CONSTRAINTS names.

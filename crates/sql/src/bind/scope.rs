@@ -109,6 +109,8 @@ pub struct Entry {
     pub schema: Option<String>,
     pub kind: Kind,
     pub fields: Vec<Field>,
+    /// Set if an outer join makes up rows for it, to a column that is NULL only in those, if it has one.
+    pub witness: Option<Option<String>>,
 }
 
 /// What a FROM clause, or a part of one, offers.
@@ -122,7 +124,7 @@ pub struct Namespace {
 
 impl Namespace {
     pub fn of(name: String, kind: Kind, fields: Vec<Field>) -> Self {
-        Self { visible: fields.clone(), relations: vec![Entry { name, schema: None, kind, fields }] }
+        Self { visible: fields.clone(), relations: vec![Entry { name, schema: None, kind, fields, witness: None }] }
     }
 
     pub fn of_table(name: String, table: &Table, place: Place) -> Self {

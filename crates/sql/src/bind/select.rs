@@ -84,11 +84,12 @@ impl Binder<'_> {
         locks: &[Option<&ObjectName>],
     ) -> Result<Query> {
         let select = Select::of(select)?;
-        let earlier_reads = self.reads.len();
+        let (earlier_reads, outer_joins) = (self.reads.len(), std::mem::take(&mut self.joins));
         let (from, names) = self.sources(select.from, None, Namespace::default())?;
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
         let scope = Scope::new(names, Clause::WHERE);
         let (query, mut scope) = self.within(scope, |binder| binder.select_from(from, &select, order))?;
+        self.joins = outer_joins;
         for entry in scope.names.relations.iter_mut().filter(|entry| entry.kind == Kind::Outer) {
             let is_inner = select.filter.is_some_and(|filter| rejects_nulls(filter, &entry.name));
             entry.kind = if is_inner { Kind::Stored } else { Kind::Merged };
@@ -135,6 +136,7 @@ impl Binder<'_> {
         self.scope().aggregated |= windows_aggregate;
         // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
         let (mut filter, mut grouping) = (self.where_clause(filter)?, group);
+        self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
         let has_keys = !grouping.is_empty();
         let (order, distinct_on) = self.inlining(matched, |binder| {
             if let Some(having) = having {
@@ -291,7 +293,15 @@ impl Binder<'_> {
             if value.volatility.is_volatile() {
                 return Err(unrepeatable("in GROUP BY"));
             }
-            written.push(comparable_key(&value)?);
+            // With a fixed scale, equal numbers are spelt alike, and SQLite compares spellings far faster.
+            let is_spelt_alike = value.ty == values::Type::Numeric
+                && value.typmod != values::Typmod::NONE
+                && value.direct.is_none();
+            written.push(if is_spelt_alike {
+                format!("{} COLLATE BINARY", value.sql)
+            } else {
+                comparable_key(&value)?
+            });
             self.scope().keys.push(value.sql.clone());
             if let Some(at) = named {
                 items[at].1 = Item::Key(value);

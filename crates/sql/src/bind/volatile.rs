@@ -22,6 +22,7 @@ use super::{
     Binder, Typed,
     expression::{boolean, connect},
     join,
+    joins::keys_in_every_arm,
     query::{Query, seen_as},
     string,
 };
@@ -151,12 +152,15 @@ impl Binder<'_> {
     /// The condition of a WHERE or an ON. Its volatile conjuncts go last, as they are costly for PostgreSQL.
     pub(super) fn filter(&mut self, expr: &Expr, place: &str) -> Result<Typed> {
         let (mut steady, mut volatile) = (Vec::new(), Vec::new());
-        let conjuncts = self.conjuncts(expr);
+        let mut conjuncts = self.conjuncts(expr);
         let place = if conjuncts.len() > 1 { "AND" } else { place };
+        let implied = Vec::from_iter(conjuncts.iter().flat_map(|(conjunct, _)| keys_in_every_arm(conjunct)));
+        conjuncts.extend(implied.into_iter().map(|key| (key, false)));
         for (conjunct, is_alive) in conjuncts {
             let references = self.scope().references;
-            let condition = self.alive_if(is_alive, |binder| binder.condition(conjunct, place))?;
+            let mut condition = self.alive_if(is_alive, |binder| binder.condition(conjunct, place))?;
             if !condition.volatility.is_volatile() {
+                self.note_condition(&mut condition);
                 steady.push(condition);
                 continue;
             }

@@ -122,6 +122,7 @@ impl<'a> Binder<'a> {
 
     fn write(&mut self, schema: &Schema, statement: &Statement) -> Result<Bound> {
         self.writes = true;
+        let mut at_once = None;
         let (command, table, kind, mut fields) = match statement {
             Statement::Insert(insert) => {
                 let insert = Insert::of(insert)?;
@@ -136,6 +137,8 @@ impl<'a> Binder<'a> {
             }
             Statement::Delete(delete) => {
                 let rows = self.matching(Change::of_delete(delete)?)?;
+                let is_unseen = rows.returning.is_none() && schema.writer(rows.table.id)?.children.is_empty();
+                at_once = rows.alone.filter(|_| is_unseen).map(|rows| finish(&format!("DELETE FROM {rows}")));
                 (Command::Delete, rows.table, WriteKind::Delete(rows.sql, rows.types), rows.returning)
             }
             _ if let Some((table_name, columns, false)) = as_copy(statement) => {
@@ -151,7 +154,13 @@ impl<'a> Binder<'a> {
         let streams = matches!(kind, WriteKind::Insert(_, _)) && !self.reads.contains(&table.id);
         Ok((
             command,
-            Step::Write(Box::new(Write { table: schema.writer(table.id)?, kind, returning, streams })),
+            Step::Write(Box::new(Write {
+                table: schema.writer(table.id)?,
+                kind,
+                returning,
+                streams,
+                at_once,
+            })),
             fields,
         ))
     }
@@ -266,13 +275,16 @@ impl<'a> Binder<'a> {
         let source = self.new_source();
         let place = Place::Source(&source);
         let target = format!("{} {source}", layout::table(table));
-        let (from, mut names) =
+        self.joins = Default::default();
+        self.note_entry(&target, Some(table.id), [&table.name, &name]);
+        let (mut from, mut names) =
             self.sources(others, Some(target), Namespace::of_table(name, table, place))?;
 
         let scope = Scope::new(names.clone(), Clause::UPDATE);
-        let ((filter, (assigned, values)), _) = self.within(scope, |binder| {
+        let ((mut filter, (assigned, values)), _) = self.within(scope, |binder| {
             Ok((binder.where_clause(filter)?, binder.assignments(table, assignments)?))
         })?;
+        self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
         let mut inputs: Vec<_> =
             (0..layout::row_types(table).len()).map(|at| place.value(table, at)).collect();
         let width = inputs.len();
@@ -294,8 +306,10 @@ impl<'a> Binder<'a> {
                 join(layout::locator(table).iter().map(|&at| inputs[at].collated()), ", ")
             );
         }
+        let is_plain = others.is_empty() && !filter.contains("SELECT ") && !self.volatility.is_volatile();
         let types = inputs.iter().map(|input| input.ty).collect();
         Ok(Matching {
+            alone: is_plain.then(|| format!("{} AS {source}{filter}", layout::table(table))),
             table,
             sql: finish(&sql),
             types,
@@ -309,6 +323,8 @@ struct Matching<'a> {
     table: &'a Table,
     sql: Sql,
     types: Vec<Type>,
+    /// The table and the WHERE, if that reads nothing but the row at hand.
+    alone: Option<String>,
     assigned: Vec<usize>,
     returning: Option<Vec<Field>>,
 }

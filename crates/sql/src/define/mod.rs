@@ -44,12 +44,13 @@ pub struct Definer<'a> {
     runner: Runner<'a>,
     pub catalog: Catalog,
     path: Path,
+    pub notice: Option<SqlError>,
 }
 
 impl<'a> Definer<'a> {
     pub fn new(runner: Runner<'a>, catalog: Catalog) -> Self {
         let path = runner.connection.context().path.clone();
-        Self { runner, catalog, path }
+        Self { runner, catalog, path, notice: None }
     }
 
     /// Returns an answer only if it is not the usual one.

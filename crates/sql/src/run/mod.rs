@@ -3,6 +3,7 @@
 //! `write` works out which rows change, `table` changes each one under its constraints, and `foreign`
 //! settles foreign keys at the end. An error ends the whole transaction, so nothing here tidies up after one.
 
+mod explain;
 mod foreign;
 mod table;
 mod write;
@@ -13,6 +14,7 @@ use account::Metered;
 use pages::heap::may_refuse;
 use values::{Result, Type, Value};
 
+pub use explain::explain;
 pub use foreign::{
     check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan, set_deferred,
 };

@@ -48,6 +48,10 @@ impl Changer<'_> {
                 count += 1;
                 output.push(connection, row).map(ControlFlow::Continue)
             })?,
+            Step::Write(write) if let (Some(sql), None) = (&write.at_once, &later) => {
+                self.runner.first(sql, Inputs::default(), &[])?;
+                count = connection.sqlite().changes();
+            }
             Step::Write(write) => {
                 // What ON CONFLICT does to a row depends on the rows before it, so it is tried and undone.
                 let rehearses = later.is_some() && write.on_conflict().is_some();

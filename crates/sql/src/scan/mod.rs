@@ -11,6 +11,7 @@ mod control;
 mod copy;
 mod cursor;
 mod declare;
+mod explain;
 mod keyword;
 mod lexer;
 mod names;
@@ -27,6 +28,7 @@ pub use control::{Call, Control, Modes, Operand, SessionFunction, no_two_phase_c
 pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
 pub use cursor::identifier_list;
 pub use declare::{Declaration, Motion};
+pub(crate) use explain::{EXPLAIN, EXPLAIN_ANALYZE};
 pub use names::Names;
 pub(crate) use outline::Outline;
 pub use placement::Placement;
@@ -159,10 +161,12 @@ impl Scanner {
             _ => {
                 if let Some(control) = control::parse(&mut cursor)? {
                     return Ok(Scanned::Control(control));
-                } else if let mut cursor = Cursor::new(text, &self.tokens)
-                    && cursor.eat("declare")
-                {
+                }
+                cursor.rest = &self.tokens;
+                if cursor.eat("declare") {
                     return declare::declare(cursor, query).map(Scanned::Query);
+                } else if cursor.eat("explain") {
+                    return explain::explain(cursor, query).map(Scanned::Query);
                 }
             }
         }

@@ -15,7 +15,7 @@ pub fn add(table: &mut Aggregates) {
         table.add(&format!("min({ty}) -> {ty}"), || reduce(least)).native(Native::Aggregate);
         table.add(&format!("max({ty}) -> {ty}"), || reduce(greatest)).native(Native::Aggregate);
     }
-    for ty in "numeric float4 float8 interval bpchar anyarray".split(' ') {
+    for ty in "numeric float4 float8 interval bpchar inet citext anyarray".split(' ') {
         table.add(&format!("min({ty}) -> {ty}"), || reduce(least));
         table.add(&format!("max({ty}) -> {ty}"), || reduce(greatest));
     }
@@ -34,6 +34,10 @@ pub fn add(table: &mut Aggregates) {
     table.refuse("string_agg(bytea, bytea) -> bytea");
     table.add("array_agg(anynonarray) -> anyarray", start::<Gathered>).takes_nulls();
     table.refuse("array_agg(anyarray) -> anyarray");
+    // `json_agg` of rows, which come as objects. PostgreSQL puts each on a line of its own.
+    table
+        .add("json_rows(json) -> json", || Box::new(Document { text: String::new(), is_of_rows: true }))
+        .takes_nulls();
     for ty in ["json", "jsonb"] {
         table.add(&format!("{ty}_agg(anyelement) -> {ty}"), start::<Document>).takes_nulls().stable();
         table.add(&format!("{ty}_object_agg(any, any) -> {ty}"), start::<Document>).takes_nulls().stable();
@@ -84,6 +88,7 @@ fn greatest(best: Value, row: &Call) -> Result<Value> {
 
 /// Of equal values PostgreSQL keeps the last, except for `char(n)`.
 fn extreme(best: Value, row: &Call, wanted: Ordering) -> Result<Value> {
+    crate::functions::compare::check_order_is_known(row.result)?;
     let order = ordered(row.result)?.compare(&best, &row[0]);
     Ok(if order == wanted || order.is_eq() && row.result == Type::Bpchar { best } else { row[0].clone() })
 }
@@ -129,29 +134,33 @@ impl Fold for Gathered {
 
 /// A JSON array or object, as yet without its closing bracket. The spacing is PostgreSQL's.
 #[derive(Default)]
-struct Document(String);
+struct Document {
+    text: String,
+    is_of_rows: bool,
+}
 
 impl Fold for Document {
     fn step(&mut self, row: &Call) -> Result<()> {
         let last = row.len() - 1;
-        self.0 += match (self.0.is_empty(), &row[..]) {
+        self.text += match (self.text.is_empty(), &row[..]) {
             (true, [_]) => "[",
             (true, _) => "{ ",
             (false, [Value::Array(_)]) => ", \n ",
+            (false, [Value::Text(_)]) if self.is_of_rows => ", \n ",
             (false, _) => ", ",
         };
         if last == 1 {
-            self.0 += &(json::encode_key(row.types[0], &row[0], row.env)? + " : ");
+            self.text += &(json::encode_key(row.types[0], &row[0], row.env)? + " : ");
         }
-        self.0 += &json::encode(row.types[last], &row[last], row.env);
-        check_size(self.0.len())
+        self.text += &json::encode(row.types[last], &row[last], row.env);
+        check_size(self.text.len())
     }
 
     fn value(&self, result: Type) -> Result<Value> {
-        match self.0.as_bytes().first() {
+        match self.text.as_bytes().first() {
             None => Ok(Value::Null),
-            Some(b'[') => json::document(result, format!("{}]", self.0)),
-            Some(_) => json::document(result, format!("{} }}", self.0)),
+            Some(b'[') => json::document(result, format!("{}]", self.text)),
+            Some(_) => json::document(result, format!("{} }}", self.text)),
         }
     }
 }

@@ -4,7 +4,7 @@ use account::Metered;
 use bytes::BufMut;
 
 use super::array::unsupported_shape;
-use crate::{Env, Interval, Numeric, Result, Type, Value, fail, time};
+use crate::{Env, Interval, Numeric, Result, Type, Value, fail, network::Network, time};
 
 const JSONB_VERSION: u8 = 1;
 
@@ -75,8 +75,12 @@ impl Type {
                 [version] => fail!(INTERNAL, "unsupported jsonb version number {version}"),
             },
             Self::Array(element) => read_array(*element, &mut reader, env)?,
+            Self::EnumArray(element) => read_array(Self::Enum(element), &mut reader, env)?,
+            Self::Inet | Self::Cidr => Network::read(self, reader.rest())?.into_value(self),
             Self::Unknown
             | Self::Void
+            | Self::Citext
+            | Self::Enum(_)
             | Self::Text
             | Self::Varchar
             | Self::Bpchar
@@ -107,6 +111,7 @@ impl Type {
                 out.put_i32(interval.months);
             }
             (Self::Char, Value::Text(text)) => out.put_u8(text.bytes().next().unwrap_or(0)),
+            (Self::Inet | Self::Cidr, _) => out.put_slice(&Network::held(value).bytes(self)),
             (Self::Jsonb, Value::Text(text)) => {
                 out.put_u8(JSONB_VERSION);
                 out.put_slice(text.as_bytes());

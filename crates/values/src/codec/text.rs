@@ -7,14 +7,17 @@ use bytes::BufMut;
 use super::{array, chunks, float, invalid_text, to_hex, trim, utf8};
 use crate::{
     Env, Interval, MAX_NAME_BYTES, Numeric, Result, SqlError, Type, Value, fail, functions::integer, json,
-    time,
+    network::Network, time,
 };
 
 impl Type {
     /// The type's input function.
     pub fn parse_text(self, text: &str, env: &Env) -> Result<Value> {
         Ok(match self {
-            Self::Unknown | Self::Text | Self::Varchar | Self::Bpchar => text.into(),
+            Self::Unknown | Self::Text | Self::Varchar | Self::Bpchar | Self::Citext | Self::Enum(_) => {
+                text.into()
+            }
+            Self::Inet | Self::Cidr => Network::parse(self, text)?.into_value(self),
             Self::Void => "".into(),
             Self::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
             Self::Char => match text.chars().next() {
@@ -38,6 +41,7 @@ impl Type {
                 json::Json::parse(text).map_err(|error| json::first_mistake(text, error))?.into_value()?
             }
             Self::Array(element) => array::parse(*element, text, env)?,
+            Self::EnumArray(element) => array::parse(Self::Enum(element), text, env)?,
         })
     }
 

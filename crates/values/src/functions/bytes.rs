@@ -54,16 +54,22 @@ pub fn add(table: &mut Scalars) {
     table.add("md5(text) -> text", |call| Ok(md5(call[0].text().as_bytes())));
     table.add("md5(bytea) -> text", |call| Ok(md5(call[0].bytes())));
     table.add("sha256(bytea) -> bytea", |call| Ok(digest::<Sha256>(call[0].bytes())));
+    table.add("sha224(bytea) -> bytea", |call| Ok(digest::<sha2::Sha224>(call[0].bytes())));
+    table.add("sha384(bytea) -> bytea", |call| Ok(digest::<sha2::Sha384>(call[0].bytes())));
     table.add("sha512(bytea) -> bytea", |call| Ok(digest::<Sha512>(call[0].bytes())));
-    table
-        .add("gen_random_uuid() -> uuid", |call| {
-            let mut bytes = call.env.draw().to_be_bytes();
-            // Version 4, variant 1.
-            bytes[6] = bytes[6] & 0x0f | 0x40;
-            bytes[8] = bytes[8] & 0x3f | 0x80;
-            Ok(bytes.to_vec().into())
-        })
-        .volatile();
+    table.add("gen_random_uuid() -> uuid", random_uuid).volatile();
+}
+
+pub fn random_uuid(call: &Call) -> Result<Value> {
+    Ok(uuid(&call.env.draw().to_be_bytes(), 4))
+}
+
+/// The first 16 of these bytes, marked with a version and with variant 1.
+pub fn uuid(bytes: &[u8], version: u8) -> Value {
+    let mut bytes = bytes[..16].to_vec();
+    bytes[6] = bytes[6] & 0x0f | version << 4;
+    bytes[8] = bytes[8] & 0x3f | 0x80;
+    bytes.into()
 }
 
 /// PostgreSQL's variant of Jenkins's lookup3. Applications make the keys of advisory locks with it.
@@ -101,12 +107,10 @@ fn hash(bytes: &[u8], seed: u64) -> u64 {
 }
 
 fn md5(bytes: &[u8]) -> Value {
-    let mut context = md5::Context::new();
-    chunks(bytes).for_each(|chunk| context.consume(chunk));
-    hex::encode(*context.finalize()).into()
+    hex::encode(digest::<md_5::Md5>(bytes).bytes()).into()
 }
 
-fn digest<Hash: Digest>(bytes: &[u8]) -> Value {
+pub fn digest<Hash: Digest>(bytes: &[u8]) -> Value {
     chunks(bytes).fold(Hash::new(), Hash::chain_update).finalize().to_vec().into()
 }
 

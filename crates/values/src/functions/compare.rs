@@ -19,8 +19,7 @@ pub fn add(table: &mut Scalars) {
     ];
     // Within each of these groups, the cells of different types compare as they are.
     let groups: [&[&str]; 3] = [&["int2", "int4", "int8"], &["float4", "float8"], &["name", "text"]];
-    let singles =
-        "bool oid numeric bpchar \"char\" bytea uuid date time timestamp timestamptz interval jsonb anyarray";
+    let singles = "bool oid numeric bpchar \"char\" bytea uuid date time timestamp timestamptz interval jsonb inet citext anyenum anyarray";
     let mixed =
         groups.iter().flat_map(|group| group.iter().flat_map(|&a| group.iter().map(move |&b| (a, b))));
     for (left, right) in mixed.chain(singles.split(' ').map(|ty| (ty, ty))) {
@@ -38,7 +37,21 @@ pub fn add(table: &mut Scalars) {
 }
 
 fn test(call: &Call, holds: fn(Ordering) -> bool) -> Result<Value> {
+    if holds(Ordering::Less) != holds(Ordering::Greater) {
+        check_order_is_known(call.types[0])?;
+    }
     Ok(holds(ordered(call.types[0])?.compare(&call[0], &call[1])).into())
+}
+
+/// An enum's order is in its database's catalog, so the caller sorts enums by their ranks.
+pub fn check_order_is_known(ty: Type) -> Result<()> {
+    if ty.enum_oid().is_some() {
+        return Err(SqlError::unsupported(
+            "ordering enums in an array",
+            "Compare their elements one by one.",
+        ));
+    }
+    Ok(())
 }
 
 pub fn ordered(ty: Type) -> Result<Type> {
@@ -53,6 +66,7 @@ pub fn ordered(ty: Type) -> Result<Type> {
 
 /// Of equal values, the first wins.
 fn extreme(call: &Call, wanted: Ordering) -> Result<Value> {
+    check_order_is_known(call.result)?;
     let ty = ordered(call.result)?;
     let values = call.iter().filter(|value| !value.is_null());
     Ok(values.reduce(|best, next| if ty.compare(next, best) == wanted { next } else { best }).cloned().into())

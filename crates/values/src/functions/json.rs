@@ -48,6 +48,18 @@ pub fn add(table: &mut Scalars) {
         .add("array_to_json(anyarray) -> json", |call| json::document(call.result, encode(call, 0)))
         .stable();
     table.refuse("array_to_json(anyarray, bool) -> json");
+    // A row as an object, from each column's name and value.
+    table
+        .add("json_row([any...]) -> json", |call| {
+            let encode = |at: usize| json::encode(call.types[at], &call[at], call.env);
+            let members = super::text::join(
+                (0..call.len()).step_by(2).map(|at| encode(at) + ":" + &encode(at + 1)),
+                ",",
+            )?;
+            Ok(format!("{{{}}}", members.text()).into())
+        })
+        .takes_nulls()
+        .stable();
 
     table.add("@>(jsonb, jsonb) -> bool", |call| contains(&call[0], &call[1]));
     table.add("<@(jsonb, jsonb) -> bool", |call| contains(&call[1], &call[0]));
@@ -96,10 +108,27 @@ pub fn add_generators(table: &mut Generators) {
                 ))
             });
         }
-        table.add(&format!("{ty}_object_keys({ty}) -> text"), |call| match Level::of(call[0].text())? {
-            Level::Object(members) => Ok(rows(members.into_iter().map(|(key, _)| key).collect::<Vec<_>>())),
-            _ => fail!(INVALID_PARAMETER, "only an object has keys"),
+        // The two columns of `json_each` and its kin.
+        for (suffix, result) in [("", ty), ("_text", "text")] {
+            table.add(&format!("{ty}_each{suffix}_key({ty}) -> text"), |call| {
+                Ok(rows(members(call)?.into_iter().map(|(key, _)| key).collect::<Vec<_>>()))
+            });
+            table.add(&format!("{ty}_each{suffix}_value({ty}) -> {result}"), |call| {
+                let values =
+                    members(call)?.into_iter().metered().map(|(_, value)| output(call.result, Some(value)));
+                Ok(rows(values.collect::<Result<Vec<_>>>()?))
+            });
+        }
+        table.add(&format!("{ty}_object_keys({ty}) -> text"), |call| {
+            Ok(rows(members(call)?.into_iter().map(|(key, _)| key).collect::<Vec<_>>()))
         });
+    }
+}
+
+fn members<'a>(call: &'a Call) -> Result<Vec<(String, &'a str)>> {
+    match Level::of(call[0].text())? {
+        Level::Object(members) => Ok(members),
+        _ => fail!(INVALID_PARAMETER, "only an object has keys"),
     }
 }
 

@@ -20,20 +20,23 @@ mod array;
 mod automaton;
 mod bytes;
 pub(crate) mod compare;
+mod extension;
 pub(crate) mod float;
 pub(crate) mod integer;
 mod json;
+mod network;
 mod number_template;
 mod numeric;
 mod pattern;
 mod quoting;
 mod regex;
 mod series;
-mod text;
+pub(crate) mod text;
 mod time;
 
 use std::sync::LazyLock;
 
+pub use extension::{EXTENSIONS, Extension};
 pub use quoting::quote_identifier;
 
 use crate::{
@@ -51,9 +54,11 @@ pub(crate) static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
         array::add,
         bytes::add,
         compare::add,
+        extension::add,
         float::add,
         integer::add,
         json::add,
+        network::add,
         number_template::add,
         numeric::add,
         pattern::add,

@@ -26,6 +26,12 @@ pub fn add(table: &mut Scalars) {
             table.add(&format!("{name}({ty}, text) -> bool"), body);
         }
     }
+    for (at, (name, _)) in operators.iter().enumerate() {
+        // Each is the one two places on, with a `*`, unless it has one.
+        let (_, ignoring_case) = operators[at | 2];
+        table.add(&format!("{name}(citext, text) -> bool"), ignoring_case);
+        table.add(&format!("{name}(citext, citext) -> bool"), ignoring_case);
+    }
     table.add("like_escape(text, text) -> text", like_escape);
     table.add("similar_to_escape(text[, text]) -> text", similar_to_regex);
 

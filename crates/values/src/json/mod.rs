@@ -135,14 +135,14 @@ pub fn encode(ty: Type, value: &Value, env: &Env) -> String {
         (_, Value::Null) => "null".into(),
         (_, Value::Bool(value)) => value.to_string(),
         (Type::Json | Type::Jsonb, _) => value.text().into(),
-        (Type::Array(element), _) => {
+        _ if let Some(element) = ty.element() => {
             format!(
                 "[{}]",
                 value
                     .array()
                     .iter()
                     .metered()
-                    .map(|item| encode(*element, item, env))
+                    .map(|item| encode(element, item, env))
                     .collect::<Vec<_>>()
                     .join(",")
             )
@@ -161,7 +161,7 @@ pub fn encode_key(ty: Type, key: &Value, env: &Env) -> Result<String> {
     if key.is_null() {
         fail!(INVALID_PARAMETER, "key must not be null");
     }
-    if matches!(ty, Type::Array(_) | Type::Json | Type::Jsonb) {
+    if ty.is_array() || matches!(ty, Type::Json | Type::Jsonb) {
         fail!(INVALID_PARAMETER, "key value must be scalar, not array, composite, or json");
     }
     let text = encode(ty, key, env);

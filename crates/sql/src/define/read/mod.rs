@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// PostgreSQL's statements that we lack.
-const OTHER_VERBS: &str = "call, cluster, do, explain, import foreign schema, listen, load, \
+const OTHER_VERBS: &str = "call, cluster, do, import foreign schema, listen, load, \
     merge, notify, reassign owned, refresh materialized view, reindex, security label";
 /// The kinds of object that we lack.
 const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constraint trigger, conversion, \

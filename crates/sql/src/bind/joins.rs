@@ -1,0 +1,284 @@
+//! What SQLite needs to be told so that a join does not compare every row with every other.
+//!
+//! Where PostgreSQL hashes one side of a join, SQLite builds a temporary index. But it does that only on a plain
+//! column, never for the right side of a RIGHT or FULL JOIN, and inside a correlated subquery only on another
+//! subquery. So such joins are put in a form that it does index. None of this changes which rows match.
+
+use std::collections::BTreeSet;
+
+use sqlparser::ast::{BinaryOperator, Expr};
+use values::Result;
+
+use super::{Binder, Place, SQL_BYTES_PER_STEP, Typed, join, volatile::FENCE};
+use crate::{
+    catalog::{Id, Table},
+    sqlite::layout,
+    syntax::unparenthesized,
+};
+
+/// The entries of one FROM, and the conditions on them.
+#[derive(Default)]
+pub struct Joins {
+    pub entries: Vec<Entry>,
+    pub conditions: Vec<Condition>,
+    /// The latest `=` that is SQLite's own, with its operands.
+    pub equality: Option<(String, [Typed; 2])>,
+}
+
+pub struct Entry {
+    /// It ends with its alias.
+    pub sql: String,
+    pub table: Option<Id>,
+    /// An outer join may make up NULLs for it.
+    pub is_nullable: bool,
+}
+
+/// One operand of the ANDs of a WHERE or an ON. None is volatile.
+pub struct Condition {
+    sql: String,
+    sides: Option<[Typed; 2]>,
+    pub stands: Stands,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum Stands {
+    Where,
+    InnerJoin,
+    /// With the alias of its right side.
+    LeftJoin(String),
+    FullJoin,
+}
+
+pub fn alias(entry: &str) -> &str {
+    entry.rsplit(' ').next().unwrap_or_default()
+}
+
+/// The aliases whose columns it reads. A string constant can only add to them.
+fn aliases(sql: &str) -> BTreeSet<&str> {
+    let words = sql.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '.');
+    let is_alias = |word: &&str| word.strip_prefix('s').is_some_and(|number| number.parse::<u32>().is_ok());
+    words.filter_map(|word| Some(word.split_once('.')?.0)).filter(is_alias).collect()
+}
+
+fn is_of(value: &str, alias: &str) -> bool {
+    aliases(value).into_iter().eq([alias])
+}
+
+fn is_column(value: &Typed) -> bool {
+    value.direct.is_none() && !value.sql.contains('(')
+}
+
+/// The operands of a chain of ANDs, or of ORs.
+fn operands<'e>(expr: &'e Expr, operator: &BinaryOperator) -> Vec<&'e Expr> {
+    let (mut found, mut pending) = (Vec::new(), vec![expr]);
+    while let Some(expr) = pending.pop() {
+        match unparenthesized(expr) {
+            Expr::BinaryOp { left, op, right } if op == operator => pending.extend([&**right, left]),
+            other => found.push(other),
+        }
+    }
+    found
+}
+
+/// The equalities of two columns that every arm of an OR has. They hold wherever it does.
+pub fn keys_in_every_arm(expr: &Expr) -> Vec<&Expr> {
+    let is_name = |expr: &Expr| matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+    fn sides(expr: &Expr) -> Option<[&Expr; 2]> {
+        if let Expr::BinaryOp { left, op: BinaryOperator::Eq, right } = expr {
+            Some([left, right])
+        } else {
+            None
+        }
+    }
+    let [first, others @ ..] = &operands(expr, &BinaryOperator::Or)[..] else { return Vec::new() };
+    let mut keys = operands(first, &BinaryOperator::And);
+    keys.retain(|key| !others.is_empty() && sides(key).is_some_and(|sides| sides.into_iter().all(is_name)));
+    keys.truncate(8);
+    for arm in others.iter().map(|arm| operands(arm, &BinaryOperator::And)) {
+        let is_same =
+            |[a, b]: [&Expr; 2], own: Option<[&Expr; 2]>| own == Some([a, b]) || own == Some([b, a]);
+        keys.retain(|key| {
+            arm.iter().filter_map(|other| sides(other)).any(|other| is_same(other, sides(key)))
+        });
+    }
+    keys
+}
+
+impl Binder<'_> {
+    /// Takes note of a condition. One that may be replaced later gets a comment by which to find it.
+    pub(super) fn note_condition(&mut self, condition: &mut Typed) {
+        let equality =
+            self.joins.equality.take().filter(|(sql, _)| *sql == condition.sql && !sql.contains("(SELECT "));
+        if equality.is_some() && aliases(&condition.sql).len() > 1 {
+            condition.sql += &format!("/*{}*/", self.new_source());
+        }
+        let sides = equality.map(|(_, sides)| sides);
+        self.joins.conditions.push(Condition { sql: condition.sql.clone(), sides, stands: Stands::Where });
+    }
+
+    /// Whether an index of the entry's table begins with this value.
+    fn is_indexed(&self, entry: &Entry, value: &Typed) -> bool {
+        let Some(table) = entry.table.map(|id| self.catalog.table(id)) else { return false };
+        let (mut binder, place) =
+            (Binder::for_definition(self.catalog, true), Place::Source(alias(&entry.sql)));
+        let mut keys = table.indexes.iter().filter_map(|index| binder.index_keys(table, index, place).ok());
+        keys.any(|keys| keys[0].sql == value.sql)
+    }
+
+    /// The equalities between a value of this entry and one of others, if they apply to its rows before any join.
+    fn keys_of<'j>(&self, entry: &Entry, joins: &'j Joins) -> Vec<(&'j Condition, &'j Typed, &'j Typed)> {
+        let own = alias(&entry.sql);
+        let key = |condition: &'j Condition| {
+            let [left, right] = condition.sides.as_ref()?;
+            let is_key =
+                |(key, other): &(&Typed, &Typed)| is_of(&key.sql, own) && !aliases(&other.sql).contains(own);
+            [(left, right), (right, left)]
+                .into_iter()
+                .find(is_key)
+                .map(|(key, other)| (condition, key, other))
+        };
+        joins.conditions.iter().filter(|condition| condition.filters(entry)).filter_map(key).collect()
+    }
+
+    /// `texts` are the SQL of the FROM and the WHERE that have just been bound.
+    pub(super) fn speed_up_joins(&mut self, mut texts: Vec<&mut String>) -> Result<()> {
+        let joins = std::mem::take(&mut self.joins);
+        if !joins.conditions.iter().any(|condition| condition.sql.ends_with("*/")) {
+            return Ok(());
+        }
+        let bytes: usize = texts.iter().map(|text| text.len()).sum();
+        let mut replace =
+            |old: &str, new: &str| texts.iter_mut().for_each(|text| **text = replace_whole(text, old, new));
+        let is_local = |name: &&str| joins.entries.iter().any(|entry| alias(&entry.sql) == *name);
+        let mut keyed = Vec::new();
+        for entry in joins.entries.iter().rev().filter(|entry| entry.sql.starts_with(['"', '('])) {
+            let (own, keys) = (alias(&entry.sql), self.keys_of(entry, &joins));
+            account::spend((1 + keys.len()) * bytes / SQL_BYTES_PER_STEP)?;
+            for (condition, key, other) in keys.iter().filter(|_| entry.table.is_none()) {
+                if let (Stands::LeftJoin(_), Some(value)) = (&condition.stands, joins.value_of(other))
+                    && is_column(key)
+                    && key.ty.collation() == other.ty.collation()
+                {
+                    // SQLite takes this into the subquery, but would not infer it across an outer join.
+                    replace(
+                        &condition.sql,
+                        &format!("({} AND {} = {})", condition.sql, key.collated(), value.sql),
+                    );
+                }
+            }
+            let is_served = |&(condition, key, other): &(&Condition, &Typed, &Typed)| {
+                let sources = aliases(&other.sql);
+                let is_join = !sources.is_empty() && sources.iter().all(is_local);
+                // In an inner join, SQLite may look up the other side instead.
+                let is_reversible = || {
+                    let mut others = joins
+                        .entries
+                        .iter()
+                        .filter(|it| is_of(&other.sql, alias(&it.sql)) && condition.filters(it));
+                    others
+                        .any(|it| is_column(other) || self.is_indexed(it, other) || keyed.contains(&&it.sql))
+                };
+                self.is_indexed(entry, key) || (is_join && (is_column(key) || is_reversible()))
+            };
+            let joining = Vec::from_iter(keys.iter().filter(|(condition, ..)| condition.sql.ends_with("*/")));
+            if joining.is_empty() || keys.iter().any(is_served) {
+                continue;
+            }
+            let mut columns = String::from("*");
+            if entry.table.is_some_and(|id| has_rowid(self.catalog.table(id))) {
+                columns += ", rowid AS rowid";
+            }
+            let filters = joins.conditions.iter().filter(|it| it.filters(entry) && is_of(&it.sql, own));
+            let filters = join(filters.map(|it| &*it.sql).chain(["1"]), " AND ");
+            for (at, (condition, key, other)) in joining.into_iter().enumerate() {
+                columns += &format!(", {} AS \"key {at}\"", key.sql);
+                // Without the `+`, a column would lend the comparison an affinity that the index lacks.
+                let key = layout::collate(&format!("{own}.\"key {at}\""), key.ty);
+                replace(&condition.sql, &format!("({key} = +{})", other.collated()));
+            }
+            replace(
+                &entry.sql,
+                &format!("(SELECT {columns} FROM {} WHERE {filters}{FENCE}) {own}", entry.sql),
+            );
+            keyed.push(&entry.sql);
+        }
+        Ok(())
+    }
+
+    /// A FULL JOIN on plain columns, as two left joins to the keys that either side has. A key with a NULL in it
+    /// matches nothing, so it is listed for its own side alone. `conditions` is where those of its ON begin.
+    pub(super) fn full_join(&mut self, left: &str, right: &str, conditions: usize) -> Option<String> {
+        let entry = self.joins.entries.last().filter(|entry| entry.sql == right)?;
+        let pair = |condition: &Condition| {
+            let mut sides = condition.sides.clone().filter(|sides| sides.iter().all(is_column))?;
+            sides.sort_by_key(|side| is_of(&side.sql, alias(right)));
+            let is_left = |name: &&str| {
+                self.joins.entries.iter().any(|it| alias(&it.sql) == *name && left.contains(&it.sql))
+            };
+            (aliases(&sides[0].sql).iter().all(is_left) && is_of(&sides[1].sql, alias(right)))
+                .then_some(sides)
+        };
+        let pairs = self.joins.conditions[conditions..].iter().map(pair).collect::<Option<Vec<_>>>()?;
+        if pairs.is_empty()
+            || self.volatility.is_volatile()
+            || pairs.iter().any(|[_, key]| self.is_indexed(entry, key))
+        {
+            return None;
+        }
+        let keys = self.new_source();
+        let [(list_left, join_left), (list_right, join_right)] =
+            [(0, left), (1, right)].map(|(side, sql)| {
+                let columns = || pairs.iter().map(|pair| pair[side].collated()).enumerate();
+                let listed = join(columns().map(|(at, column)| format!("{column} AS k{at}")), ", ");
+                let has_null = join(columns().map(|(_, column)| format!("{column} IS NULL")), " OR ");
+                let matches =
+                    join(columns().map(|(at, column)| format!("{column} IS +{keys}.k{at}")), " AND ");
+                (
+                    format!("SELECT {listed}, iif({has_null}, {side}, NULL) AS side FROM {sql}"),
+                    format!("LEFT JOIN {sql} ON {matches} AND {keys}.side IS NOT {}", 1 - side),
+                )
+            });
+        self.copied_bytes += left.len() + right.len();
+        Some(format!("({list_left} UNION {list_right}) {keys} {join_left} {join_right}"))
+    }
+}
+
+impl Joins {
+    /// What WHERE says that a column equals, if that reads no row.
+    fn value_of(&self, column: &Typed) -> Option<&Typed> {
+        let sides =
+            self.conditions.iter().filter(|it| it.stands == Stands::Where).filter_map(|it| it.sides.as_ref());
+        let mut pairs = sides.flat_map(|[left, right]| [(left, right), (right, left)]);
+        pairs
+            .find(|(own, value)| own.sql == column.sql && own.ty == column.ty && value.direct.is_some())
+            .map(|(_, value)| value)
+    }
+}
+
+impl Condition {
+    /// Whether a row of the entry that fails it can be left out before any join.
+    fn filters(&self, entry: &Entry) -> bool {
+        match &self.stands {
+            Stands::Where | Stands::InnerJoin => !entry.is_nullable,
+            Stands::LeftJoin(right) => right == alias(&entry.sql),
+            Stands::FullJoin => false,
+        }
+    }
+}
+
+fn has_rowid(table: &Table) -> bool {
+    table.primary_key().is_none()
+}
+
+/// Replaces `old` outside string constants, and not where it is the start of a longer alias.
+fn replace_whole(text: &str, old: &str, new: &str) -> String {
+    let (mut replaced, mut copied, mut seen, mut quotes) = (String::new(), 0, 0, 0);
+    for (at, _) in text.match_indices(old) {
+        quotes += text[std::mem::replace(&mut seen, at)..at].matches('\'').count();
+        if quotes % 2 == 0 && !text[at + old.len()..].starts_with(|next: char| next.is_ascii_digit()) {
+            replaced.extend([&text[copied..at], new]);
+            copied = at + old.len();
+        }
+    }
+    replaced + &text[copied..]
+}

@@ -1,0 +1,191 @@
+//! EXPLAIN: SQLite's account of how it will run each query of a plan, in the client's names and PostgreSQL's words.
+//! There are no costs in it, since there are no statistics.
+
+use values::{Result, Type, Value};
+
+use super::{Output, Runner};
+use crate::{
+    Answer, Command, Statement,
+    catalog::{Catalog, Relation, Table},
+    plan::{Explained, NewRows, Plan, Sql, Step, Work, WriteKind},
+    schema::Schema,
+    sqlite::{failure, layout},
+};
+
+pub fn explain(
+    runner: Runner,
+    schema: &Schema,
+    plan: &Plan,
+    explained: &Explained,
+    statement: &Statement,
+) -> Result<Answer> {
+    let Work::Steps(members, last) = &explained.plan.work else {
+        unreachable!("only queries and writes are explained")
+    };
+    let mut explainer = Explainer { runner, catalog: &schema.catalog, explained, lines: Vec::new() };
+    explainer.step(last, 0)?;
+    for member in members {
+        explainer.line(1, "CTE, run beforehand");
+        explainer.step(&member.step, 2)?;
+    }
+    let mut lines = explainer.lines;
+    if explained.runs {
+        // The client's formats are for the lines.
+        let statement =
+            Statement { result_formats: crate::Formats::All(crate::Format::Text), ..statement.clone() };
+        lines[0] += &format!(
+            " (actual rows={})",
+            super::steps(runner, schema, &explained.plan, members, last, &statement)?.count
+        );
+    }
+    let mut rows = Vec::new();
+    for line in &lines {
+        Output::Client(&[Type::Text], &statement.result_formats, &mut rows)
+            .push(runner.connection, &[Value::from(&**line)])?;
+    }
+    Ok(Answer {
+        columns: plan.columns.clone(),
+        rows: rows.into(),
+        ..Answer::counted(Command::Explain, lines.len() as u64)
+    })
+}
+
+struct Explainer<'a> {
+    runner: Runner<'a>,
+    catalog: &'a Catalog,
+    explained: &'a Explained,
+    lines: Vec<String>,
+}
+
+/// How SQLite's lines begin, other than those about a scan, and what we say instead.
+const WORDS: [(&str, &str); 14] = [
+    ("USE TEMP B-TREE FOR GROUP BY", "Sort, to group"),
+    ("USE TEMP B-TREE FOR DISTINCT", "Unique"),
+    ("USE TEMP B-TREE", "Sort"),
+    ("CORRELATED", "SubPlan, run for each row"),
+    ("SCALAR SUBQUERY", "InitPlan"),
+    ("LIST SUBQUERY", "InitPlan"),
+    ("MATERIALIZE", "Materialize"),
+    ("CO-ROUTINE", "Subquery"),
+    ("COMPOUND", "Append"),
+    ("LEFT-MOST", "Subquery"),
+    ("MULTI-INDEX OR", "BitmapOr"),
+    ("SCAN CONSTANT ROW", "Result"),
+    ("SETUP", "Non-recursive term"),
+    ("RECURSIVE STEP", "Recursive term"),
+];
+
+impl Explainer<'_> {
+    fn line(&mut self, depth: usize, text: &str) {
+        let arrow = if depth > 0 { format!("{}->  ", " ".repeat(6 * depth - 4)) } else { String::new() };
+        self.lines.push(arrow + text);
+    }
+
+    fn step(&mut self, step: &Step, depth: usize) -> Result<()> {
+        let (title, query) = match step {
+            Step::Query(sql) => ("Select".into(), Some(sql)),
+            Step::Write(write) => {
+                let (verb, query) = match &write.kind {
+                    WriteKind::Insert(NewRows::Query(sql, ..), _) => ("Insert", Some(sql)),
+                    WriteKind::Insert(..) => ("Insert", None),
+                    WriteKind::Update(sql, ..) => ("Update", Some(sql)),
+                    WriteKind::Delete(sql, ..) => ("Delete", Some(sql)),
+                };
+                (
+                    format!(
+                        "{verb} on {}",
+                        values::quote_identifier(&self.catalog.table(write.table.id).name)
+                    ),
+                    query,
+                )
+            }
+        };
+        self.line(depth, &title);
+        query.map_or(Ok(()), |query| self.query(query, depth + 1))
+    }
+
+    fn query(&mut self, sql: &Sql, depth: usize) -> Result<()> {
+        let explain = || self.runner.connection.sqlite().prepare(&format!("EXPLAIN QUERY PLAN {}", sql.text));
+        let mut statement = pages::heap::may_refuse(true, explain).map_err(failure)?;
+        for (at, &slot) in sql.slots.iter().enumerate() {
+            statement
+                .raw_bind_parameter(at + 1, self.runner.slot(slot, Default::default()))
+                .map_err(failure)?;
+        }
+        let (mut rows, mut ancestors) = (statement.raw_query(), Vec::<i64>::new());
+        while let Some(row) = rows.next().map_err(failure)? {
+            let (id, parent, detail): (i64, i64, String) =
+                (row.get_unwrap(0), row.get_unwrap(1), row.get_unwrap(3));
+            account::spend(100 + self.explained.entries.len())?;
+            ancestors.truncate(ancestors.iter().position(|own| *own == parent).map_or(0, |at| at + 1));
+            if let Some(text) = self.translate(&detail) {
+                self.line(depth + ancestors.len(), &text);
+                ancestors.push(id);
+            }
+        }
+        Ok(())
+    }
+
+    fn translate(&self, detail: &str) -> Option<String> {
+        if let Some((_, ours)) = WORDS.iter().find(|(start, _)| detail.starts_with(start)) {
+            return Some((*ours).into());
+        }
+        let Some(scan) = detail.strip_prefix("SCAN ").or(detail.strip_prefix("SEARCH ")) else {
+            let first = detail.split(' ').next()?;
+            return ["UNION", "INTERSECT", "EXCEPT", "MERGE", "LEFT", "RIGHT", "INDEX"]
+                .contains(&first)
+                .then(|| match first {
+                    "LEFT" | "RIGHT" | "INDEX" => "Subquery".into(),
+                    _ => first[..1].to_owned() + &first[1..].to_lowercase(),
+                });
+        };
+        let (alias, how) = scan.split_once(' ').unwrap_or((scan, ""));
+        let entry = self.explained.entries.iter().find(|entry| entry.alias == alias);
+        let (label, table) =
+            (entry.map_or("a subquery", |entry| &entry.label), entry.and_then(|entry| entry.table));
+        let table = table.map(|id| self.catalog.table(id));
+        let index = match how.split_once("INDEX index ") {
+            Some((_, rest)) => rest
+                .split(' ')
+                .next()?
+                .parse()
+                .ok()
+                .and_then(|id| self.catalog.find_id(id))
+                .map(Relation::name),
+            None => table
+                .filter(|_| how.contains("PRIMARY KEY"))
+                .and_then(Table::primary_key)
+                .map(|key| &*key.name),
+        };
+        let only = if how.contains("COVERING") { "Only " } else { "" };
+        let mut text = match index.map(values::quote_identifier) {
+            Some(index) => format!("Index {only}Scan using {index} on {label}"),
+            None if how.contains("AUTOMATIC") => format!("Temporary Index Scan on {label}"),
+            None if how.contains("VIRTUAL") => format!("Function Scan on {label}"),
+            None if table.is_some() => format!("Seq Scan on {label}"),
+            None => format!("Subquery Scan on {label}"),
+        };
+        if let (Some((_, keys)), Some(table), Some(_)) = (how.split_once(" ("), table, index) {
+            text += &format!(" ({}", conditions(table, keys.trim_end_matches(" LEFT-JOIN")));
+        }
+        Some(text + if how.ends_with("LEFT-JOIN") { ", left joined" } else { "" })
+    }
+}
+
+/// SQLite writes `rowid=? AND "Name 2">?`, without the quotes.
+fn conditions(table: &Table, keys: &str) -> String {
+    let name = |stored: &str| {
+        let position = match stored {
+            "rowid" => Some(layout::locator(table)[0]),
+            _ => (0..table.columns.len()).find(|&at| layout::column(table, at).trim_matches('"') == stored),
+        };
+        position
+            .and_then(|at| table.columns.get(at))
+            .map_or("an expression".into(), |column| values::quote_identifier(&column.name))
+    };
+    let condition = |text: &str| match text.rfind(['=', '<', '>']).map(|at| text.split_at(at)) {
+        Some((stored, rest)) => format!("{} {}", name(stored), rest.replacen('?', " ?", 1)),
+        None => text.into(),
+    };
+    Vec::from_iter(keys.split(" AND ").map(condition)).join(" AND ")
+}
