@@ -3,6 +3,7 @@
 mod cancels;
 mod databases;
 mod door;
+mod explain;
 mod faults;
 mod fuzz;
 mod greed;

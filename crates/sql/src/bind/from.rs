@@ -250,7 +250,7 @@ impl Binder<'_> {
                 Named { name, alias, arguments: None, with_ordinality: _ } => {
                     let name = syntax::object_name(name)?;
                     let (source, home) = self.named(&name, joining)?;
-self.note_source(&source, &name.name, alias);
+                    self.note_source(&source, &name.name, alias);
                     let mut names = Namespace::aliased(&name.name, source.kind, source.fields, alias)?;
                     names.relations[0].schema = home.filter(|_| alias.is_none());
                     return Ok((source.sql, names));
@@ -272,14 +272,18 @@ self.note_source(&source, &name.name, alias);
     }
 
     fn note_source(&mut self, source: &Source, name: &str, alias: Option<&TableAlias>) {
-    if !source.sql.ends_with(')') && source.kind != Kind::Recursion {
-        let table = source.fields.first().and_then(|field| self.catalog.find_id(field.origin?.relation));
-        let table = table.filter(|relation| matches!(relation, Relation::Table(_))).map(Relation::id);
-        self.note_entry(&source.sql, table, [name, &alias.map(|alias| syntax::name(&alias.name)).unwrap_or_default()]);
+        if !source.sql.ends_with(')') && source.kind != Kind::Recursion {
+            let table = source.fields.first().and_then(|field| self.catalog.find_id(field.origin?.relation));
+            let table = table.filter(|relation| matches!(relation, Relation::Table(_))).map(Relation::id);
+            self.note_entry(
+                &source.sql,
+                table,
+                [name, &alias.map(|alias| syntax::name(&alias.name)).unwrap_or_default()],
+            );
+        }
     }
-}
 
-/// What a name in FROM stands for, and the name of its schema if it has one.
+    /// What a name in FROM stands for, and the name of its schema if it has one.
     fn named(&mut self, written: &Name, joining: &mut Joining) -> Result<(Source, Option<String>)> {
         let Name { schema, name } = written;
         if schema.is_none()

@@ -7,9 +7,12 @@ use values::{Result, Type};
 use super::{
     Binder, Typed,
     clauses::Call,
-    scope::{Field, only},
+    scope::{Field, Kind, only},
 };
-use crate::syntax::{self, refuse};
+use crate::{
+    catalog::Part,
+    syntax::{self, refuse},
+};
 
 const TAKE_ROWS: [&str; 11] = [
     "row_to_json",
@@ -59,6 +62,18 @@ impl Binder<'_> {
                     return Ok(None);
                 };
                 let entry = entry.clone();
+                // A table's row has its own names for its columns, and in a view it gains those that are added later.
+                let is_renamed = |field: &Field| {
+                    let column =
+                        |part: Part| self.catalog.find_id(part.relation)?.columns().get(part.column?);
+                    field
+                        .origin
+                        .and_then(column)
+                        .is_some_and(|own| own.name != field.name || self.stored.is_some())
+                };
+                if entry.kind == Kind::System || entry.fields.iter().any(is_renamed) {
+                    return refuse(format_args!("this use of the whole row \"{name}\""));
+                }
                 witness = match entry.witness {
                     _ if entry.fields.iter().any(|field| field.whole) => return Ok(None),
                     Some(None) => {

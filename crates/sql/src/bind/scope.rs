@@ -124,7 +124,10 @@ pub struct Namespace {
 
 impl Namespace {
     pub fn of(name: String, kind: Kind, fields: Vec<Field>) -> Self {
-        Self { visible: fields.clone(), relations: vec![Entry { name, schema: None, kind, fields, witness: None }] }
+        Self {
+            visible: fields.clone(),
+            relations: vec![Entry { name, schema: None, kind, fields, witness: None }],
+        }
     }
 
     pub fn of_table(name: String, table: &Table, place: Place) -> Self {

@@ -1,0 +1,51 @@
+## joins that are put in another form
+CREATE TABLE a (id int PRIMARY KEY, k int, n numeric, t text)
+CREATE TABLE b (k int, n numeric, t text)
+INSERT INTO a VALUES (1, 1, 1.0, '1'), (2, 1, 2, 'x'), (3, NULL, NULL, NULL), (4, 4, 4.50, '4'), (5, NULL, 5, 's1.k')
+INSERT INTO b VALUES (1, 1.00, '1'), (1, 3, '2'), (NULL, NULL, NULL), (NULL, 5.0, 'x'), (7, 4.5, '7')
+SELECT * FROM a FULL JOIN b ON a.k = b.k
+SELECT * FROM a FULL JOIN b ON a.k = b.k AND b.n = a.n
+SELECT * FROM a FULL JOIN b USING (n) FULL JOIN b c ON c.k = a.k WHERE c.t IS DISTINCT FROM '1'
+SELECT * FROM b x, a FULL JOIN b USING (k) WHERE x.k = 7
+SELECT * FROM a FULL JOIN b ON a.k = b.k AND b.t <> '1'
+SELECT * FROM a JOIN b ON a.k = b.k RIGHT JOIN b c ON c.n + 1 = a.n + 1 AND a.id < 2
+SELECT * FROM a RIGHT JOIN b ON coalesce(a.k, 7) = coalesce(b.k, 7) LEFT JOIN a c ON c.k * 2 = b.k * 2
+SELECT * FROM a LEFT JOIN b ON coalesce(b.k, 0) = coalesce(a.k, 0) WHERE coalesce(b.k, 0) = coalesce(a.k, 0)
+SELECT * FROM a LEFT JOIN b ON b.k = a.k WHERE coalesce(b.k, 4) = a.k + 0
+SELECT * FROM a JOIN b ON b.t::int = a.k + 0 WHERE b.t <> 'x'
+SELECT * FROM a JOIN b ON b.n * 2 = a.n * 2 AND a.t <> 's1.k'
+SELECT id FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.n = a.n AND b.t <> '7')
+SELECT id, (SELECT count(*) FROM b WHERE b.k = a.k AND b.n > a.n) FROM a
+SELECT * FROM a, b WHERE (a.k = b.k AND b.n > 2) OR (b.k = a.k AND a.t = 'x')
+SELECT * FROM a LEFT JOIN (SELECT k, sum(n) FROM b GROUP BY k) g ON g.k = a.k WHERE a.k = 1
+UPDATE b SET t = 'met' FROM a WHERE a.n + 1 = b.n + 1 RETURNING b.*, a.id
+DELETE FROM b USING a WHERE a.k + 0 = b.k * 1 RETURNING b.*
+DELETE FROM a WHERE 10 / (id - 4) < 0
+DELETE FROM a WHERE k IS NULL
+DELETE FROM a
+
+## rows as JSON
+CREATE TABLE c (id int PRIMARY KEY, "Name" text, tags text[], since date)
+CREATE TABLE i (id int PRIMARY KEY, c int, amount numeric(8, 2), more jsonb)
+INSERT INTO c VALUES (1, 'A "b"', '{x}', '2027-01-31'), (2, NULL, NULL, NULL)
+INSERT INTO i VALUES (1, 1, 5, '{"a": [1], "bb": "c", "d": null}'), (2, 1, 7.5, '{}')
+SELECT row_to_json(c), to_json(c), to_jsonb(c), json_build_object('c', c), jsonb_build_array(c, 1) FROM c
+SELECT json_agg(c ORDER BY id), jsonb_agg(c ORDER BY id), json_object_agg(id, c ORDER BY id) FROM c
+SELECT c.id, json_agg(i ORDER BY i.id), count(*) FROM c LEFT JOIN i ON i.c = c.id GROUP BY c.id
+SELECT (SELECT coalesce(json_agg(row_to_json(t)), '[]') FROM (SELECT id, amount FROM i WHERE i.c = c.id ORDER BY 1) t) FROM c
+SELECT row_to_json(ROW(1, 'a', NULL)), to_jsonb((id, since)) FROM c
+SELECT to_json(c) FROM i
+SELECT row_to_json(c) FROM c GROUP BY since
+? SELECT to_json(t) FROM c LEFT JOIN (SELECT amount FROM i) t ON false
+SELECT id, e.* FROM i, jsonb_each(more) e
+SELECT * FROM json_each_text('{"a": [1,  2], "a": "x", "b": null}') WITH ORDINALITY
+SELECT k FROM jsonb_each_text('[1]') e (k, v)
+
+## addresses
+CREATE TABLE logins (address inet PRIMARY KEY, network cidr, earlier inet[])
+INSERT INTO logins VALUES ('10.0.0.2', '10.0.0.0/8', '{::1}'), ('9.1.1.1/16', NULL, NULL), ('10.0.0.10', '::/0', '{}'), ('2001:DB8::1', NULL, NULL)
+INSERT INTO logins VALUES ('10.0.0.2/32')
+INSERT INTO logins VALUES ('10.0.0.3', '10.0.0.1/8')
+SELECT *, address::text, host(address), address << network FROM logins ORDER BY address
+SELECT address, network FROM logins WHERE address <<= $1 \bind 10.0.0.0/24
+SELECT min(address), max(network) FROM logins
