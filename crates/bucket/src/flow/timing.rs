@@ -29,6 +29,8 @@ const KEYS_PER_ROUND_TRIP: u32 = 2000;
 pub struct Timing {
     latencies: VecDeque<Duration>,
     samples: u64,
+    /// The round trip that the last estimate gave.
+    estimate: Duration,
     /// After how long a small request is overdue.
     pub round_trip: Duration,
     /// The mean of the last eight or so small requests, by path.
@@ -43,9 +45,8 @@ pub struct Timing {
 impl Default for Timing {
     fn default() -> Self {
         let (latencies, samples, baseline, sampled_at) = Default::default();
-        let (round_trip, means, paces) =
-            (USUAL_ROUND_TRIP, [USUAL_ROUND_TRIP / 2; 2], [1.0 / CROWDED_RATE; 2]);
-        Self { latencies, samples, round_trip, means, baseline, sampled_at, paces }
+        let (estimate, means, paces) = (USUAL_ROUND_TRIP, [USUAL_ROUND_TRIP / 2; 2], [1.0 / CROWDED_RATE; 2]);
+        Self { latencies, samples, estimate, round_trip: estimate, means, baseline, sampled_at, paces }
     }
 }
 
@@ -69,12 +70,12 @@ impl Timing {
             let mut latencies = Vec::from(self.latencies.clone());
             let usual = *latencies.select_nth_unstable(self.latencies.len() * 9 / 10).1;
             // Below 20 ms, lateness says more about our own threads than about the bucket.
-            self.round_trip = usual.mul_f64(1.18).clamp(USUAL_ROUND_TRIP / 5, SLOWEST);
+            self.estimate = usual.mul_f64(1.18).clamp(USUAL_ROUND_TRIP / 5, SLOWEST);
         }
         // When every request takes seconds, samples are few, and the percentile would be ten seconds late.
-        if self.latencies.iter().rev().take(4).filter(|&&took| took > SLOWEST).count() == 4 {
-            self.round_trip = SLOWEST;
-        }
+        // A pause of our own looks the same, so this lasts only until the next prompt answer.
+        let is_slow = self.latencies.iter().rev().take(4).filter(|&&took| took > SLOWEST).count() == 4;
+        self.round_trip = if is_slow { SLOWEST } else { self.estimate };
     }
 
     pub fn latency(&self) -> Duration {
