@@ -143,7 +143,8 @@ impl PageStore {
         Arc::new(Self {
             full_capacity: memory.capacity(),
             memory,
-            read_ahead: Arc::new(Semaphore::new(read_ahead_pages)),
+            // With less than a neighbourhood no guess is worth its request, and a large write goes page by page.
+            read_ahead: Arc::new(Semaphore::new(read_ahead_pages.max(tuning.neighbourhood_pages as usize))),
             prefetcher: Prefetcher::new((config.memory_bytes / 4).min(MOST_DISK_BACKLOG / 2)),
             disk,
             disk_backlog: Arc::new(Semaphore::new(

@@ -14,7 +14,7 @@ use values::{SqlError, SqlState};
 
 use super::{
     pins::Pins,
-    state::{Shard, UnloggedUploads},
+    state::{Shard, Tenure, UnloggedUploads},
     turns::{Contest, Turns},
 };
 use crate::{
@@ -204,6 +204,10 @@ impl Runner {
         miss: Miss,
         effort: &mut Effort,
     ) -> Result<(), Refusal> {
+        // A cold write can fetch for seconds, and after a handover it could only be refused at the end of them.
+        if shard.state.lock().tenure == Tenure::Left {
+            return Err(Cause::Moving.into());
+        }
         effort.misses += 1;
         effort.long |= effort.misses > INLINE_MISSES || effort.held.is_full();
         match self.health.within_deadline(image.fetch(miss, &mut effort.held)).await? {
