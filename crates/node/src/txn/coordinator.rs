@@ -91,6 +91,9 @@ impl Coordinator {
         let outcome = ballot.outcome();
         let voted = self.gather_votes(&mut locks.held, &outcome, goal).await;
         locks.used = voted.is_ok();
+        if let Err(cause) = voted {
+            tracing::debug!(?cause, ?term, "a vote is missing");
+        }
         // If a vote is missing, the ballot is dropped here, which aborts the transaction.
         let proposed = voted
             .map(|depends_on| self.peers.tell(term.sequencer, Notice::Propose(ballot.propose(depends_on))));

@@ -20,6 +20,7 @@ use protocol::{
     DecisionQuery, DecisionReport, Decisions, IncarnationId, Log, Members, NoAnswer, Outcome, Sequencer,
     Sequencers, ShardId, Term,
 };
+use tokio::sync::Notify;
 
 use crate::{
     health::Health,
@@ -54,6 +55,7 @@ pub struct Sequencing {
     renewing: Arc<tokio::sync::Mutex<()>>,
     /// The last sequencer that we gave up waiting for, and until when we will not ask it again.
     unanswered: Mutex<Option<(IncarnationId, Instant)>>,
+    gave_up: Notify,
 }
 
 impl Sequencing {
@@ -71,6 +73,7 @@ impl Sequencing {
             highest: Mutex::default(),
             renewing: Arc::default(),
             unanswered: Mutex::default(),
+            gave_up: Notify::new(),
         })
     }
 
@@ -177,9 +180,6 @@ impl Sequencing {
         node: IncarnationId,
         request: impl Fn() -> Request,
     ) -> Result<Reply, NoAnswer> {
-        if self.unanswered.lock().is_some_and(|(silent, until)| silent == node && self.host.now() < until) {
-            return Err(NoAnswer::ItsFault);
-        }
         let (quarter, was_rejoining) = (self.patience_with_sequencer() / 4, self.peers.is_rejoining(node));
         let answer = async {
             loop {
@@ -204,6 +204,7 @@ impl Sequencing {
         };
         tokio::select! {
             biased;
+            () = self.given_up(node) => return Err(NoAnswer::ItsFault),
             answer = answer => return answer,
             reaches_others = out_of_patience => if !reaches_others {
                 return Err(NoAnswer::OurFault);
@@ -211,10 +212,23 @@ impl Sequencing {
         }
         let until = self.host.now() + self.decisions.vote_deadline() * 3 / 2;
         *self.unanswered.lock() = Some((node, until));
+        self.gave_up.notify_waiters();
         // If it comes back, it will use its old term until it finds the seals. That must not hold up the
         // transactions that are running again because of its silence.
         self.peers.rejoin_at(node, until);
         Err(NoAnswer::ItsFault)
+    }
+
+    /// Returns once another question to `node` has gone unanswered, so that all who wait for it give up together.
+    async fn given_up(&self, node: IncarnationId) {
+        loop {
+            let news = self.gave_up.notified();
+            if self.unanswered.lock().is_some_and(|(silent, until)| silent == node && self.host.now() < until)
+            {
+                return;
+            }
+            news.await;
+        }
     }
 
     /// Whether some peer other than `suspect` answers us, if there is one.

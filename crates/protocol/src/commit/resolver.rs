@@ -130,6 +130,7 @@ impl Resolver {
         let start = || {
             let (resolver, sealing) = (self.clone(), Sealing::default());
             let result = sealing.clone();
+            tracing::debug!(?term, cause, "sealing a term");
             self.host.duty(async move {
                 let sealed = log::seal(&resolver.bucket, term).await.map(Arc::new);
                 let _ = result.set(sealed.clone());
