@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use host::{Host, Instant};
+use host::{Host, WarningLimit};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,7 +26,6 @@ use crate::{
 const KEYS_PER_DELETE: usize = 100;
 /// What a range such as `0..u64::MAX` is taken to bring.
 const MOST_RANGE_BYTES: u64 = 64 << 20;
-const WARN_EVERY: Duration = Duration::from_secs(5);
 
 /// A handle on the bucket, for requests of one [`Class`]. Callers bound their wait by dropping the future.
 #[derive(Clone)]
@@ -43,8 +42,8 @@ pub struct Bucket {
 #[derive(Default)]
 struct Shared {
     tasks: AtomicU64,
-    /// The last fault, and when the next may be logged.
-    faults: Mutex<(Option<Fault>, Instant)>,
+    last_fault: Mutex<Option<Fault>>,
+    warnings: WarningLimit,
 }
 
 impl Bucket {
@@ -201,15 +200,13 @@ impl Bucket {
 
     /// For telling a person why there is no answer.
     pub fn last_fault(&self) -> Option<Fault> {
-        self.shared.faults.lock().0.clone()
+        self.shared.last_fault.lock().clone()
     }
 
     pub(crate) fn note_fault(&self, key: &str, fault: Fault) {
-        let (now, (last, next_warning)) = (self.host.now(), &mut *self.shared.faults.lock());
-        if now >= *next_warning {
-            *next_warning = now + WARN_EVERY;
+        if self.shared.warnings.allows(self.host.now()) {
             tracing::warn!(key, %fault, "a bucket request failed, and will be repeated");
         }
-        *last = Some(fault);
+        *self.shared.last_fault.lock() = Some(fault);
     }
 }

@@ -17,7 +17,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use client::Bucket;
-pub use flow::{Allowance, Class, ClassReport, Limit, Report};
+pub use flow::{Allowance, Class, ClassReport, LONGEST_WAIT, Limit, Report};
 pub use format::FORMAT_KEY;
 use futures::future::BoxFuture;
 pub use stall::{Likeness, NARROWEST_LINK, Unanswered};

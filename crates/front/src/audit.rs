@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
-use host::Host;
+use host::{Host, LOG_EVERY};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use values::SqlError;
@@ -17,8 +17,6 @@ use crate::{
     quota::Quota,
     registry::Line,
 };
-
-const COUNT_FOR: Duration = Duration::from_secs(5);
 
 /// Something that a transaction will have changed, if it commits.
 pub struct Change {
@@ -76,7 +74,7 @@ impl Audit {
     pub async fn count_overflow(&self) {
         loop {
             self.overflowed.notified().await;
-            self.host.sleep(COUNT_FOR).await;
+            self.host.sleep(LOG_EVERY).await;
             let left_out = std::mem::take(&mut self.quotas.lock().left_out);
             for ((of, user), (count, address)) in left_out {
                 let (user, address) = (user.as_deref(), text(address));

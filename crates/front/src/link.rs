@@ -5,6 +5,7 @@
 use bytes::{Buf, BufMut, BytesMut};
 use futures::FutureExt;
 use host::Stream;
+use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use values::{SqlError, SqlState};
 
@@ -15,6 +16,8 @@ use crate::{
     wire::{Frame, Replies, Severity},
 };
 
+/// For a client to take its last message.
+pub const PARTING: Duration = Duration::from_secs(1);
 /// Holds a usual transaction. Buffers grow by what a header claims only once its tenant has been given the room.
 const USUAL_BYTES: usize = 4 << 10;
 /// A buffer that grew beyond this is given back once it is empty.

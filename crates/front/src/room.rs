@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use host::Host;
+use host::{Host, POLL_EVERY};
 use sql::{Answer, Pool, Reservation};
 use values::{Result, SqlError, SqlState};
 
@@ -15,7 +15,6 @@ use crate::Interrupt;
 /// So much is not counted, which keeps ordinary transactions away from the pool. More is counted in these units.
 pub const UNCOUNTED_BYTES: usize = 64 << 10;
 const PATIENCE: Duration = Duration::from_secs(3);
-const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Room {
     host: Host,
@@ -63,7 +62,7 @@ impl Room {
     async fn wait_for(&mut self, bytes: usize, cancel: Option<&Interrupt>) -> Result<()> {
         let deadline = self.host.now() + PATIENCE;
         while self.pool.could_hold(bytes) && self.host.now() < deadline {
-            self.host.sleep(LOOK_EVERY).await;
+            self.host.sleep(POLL_EVERY).await;
             cancel.and_then(|cancel| cancel.get()).cloned().map_or(Ok(()), Err)?;
             if self.try_resize(bytes) {
                 return Ok(());

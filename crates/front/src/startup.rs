@@ -9,7 +9,7 @@ use values::{MAX_NAME_BYTES, SqlError, SqlState};
 
 use crate::{
     Arrival, Backend, Front, Inquiry, Reads,
-    link::{Closed, Link},
+    link::{Closed, Link, PARTING},
     registry::Seat,
     roles::{ADMINISTRATOR, Access},
     scram::Verifier,
@@ -21,8 +21,6 @@ const VERSION_3: u32 = 3 << 16;
 const CANCEL_REQUEST: u32 = 80_877_102;
 const TLS_REQUEST: u32 = 80_877_103;
 const GSS_REQUEST: u32 = 80_877_104;
-/// For a client to take its refusal.
-const PARTING: Duration = Duration::from_secs(1);
 
 pub struct Client<'a> {
     pub seat: Seat<'a>,

@@ -19,7 +19,7 @@ pub use fair::{Debts, TenantThreads, Thread};
 use futures::future::BoxFuture;
 pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind};
 pub use real::{RealMachine, start_runtime};
-pub use time::Instant;
+pub use time::{Instant, LOG_EVERY, POLL_EVERY, REST_AFTER_FAILURE, TICK, WarningLimit};
 use tokio::sync::{SetOnce, oneshot};
 pub use usage::Usage;
 

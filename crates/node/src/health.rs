@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use bucket::NARROWEST_LINK;
+use bucket::{LONGEST_WAIT, NARROWEST_LINK};
 use front::Cancel;
 use host::Host;
 use protocol::{Log, Members};
@@ -21,8 +21,8 @@ use crate::{
     shared::Context,
 };
 
-/// How long an answer waits for the bucket or a decision. A payment is two writes in a row, and each may take half.
-const ANSWER_DEADLINE: Duration = Duration::from_secs(10);
+/// How long an answer waits for the bucket or a decision. A payment is two writes in a row.
+pub const ANSWER_DEADLINE: Duration = LONGEST_WAIT.saturating_mul(2);
 
 /// Judges whether the incarnation can work, and bounds every wait for the bucket.
 pub struct Health {
@@ -48,7 +48,7 @@ impl Health {
     pub fn check(&self) -> Result<(), Cause> {
         if self.host.is_stopped() || !self.members.lease_is_running() {
             Err(Cause::Fenced)
-        } else if self.log.lag() > ANSWER_DEADLINE / 2 {
+        } else if self.log.lag() > LONGEST_WAIT {
             Err(Cause::BucketSlow)
         } else {
             Ok(())

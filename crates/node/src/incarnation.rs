@@ -3,13 +3,10 @@
 //! This file only builds the parts and starts their background tasks. Each part owns its state and is
 //! handed the parts that it uses, so none of them knows the whole.
 
-use std::{
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::sync::{Arc, Weak};
 
 use bucket::Bucket;
-use host::Host;
+use host::{Host, POLL_EVERY, TICK};
 use parking_lot::RwLock;
 use protocol::{Compactor, Decisions, IncarnationId, Log, LogRecovery, Members, Resolver, Sequencer, TxnId};
 use sql::Pool;
@@ -97,7 +94,7 @@ impl Incarnation {
         let decisions = Decisions::new(&host, &bucket);
         let cx = Context { shared: shared.clone(), host, bucket, me, log, members, decisions };
         let incarnation = Arc::new_cyclic(|this| Self::assemble(&cx, this));
-        incarnation.start_tasks(&cx, handicap);
+        incarnation.start_tasks(cx, handicap);
         incarnation.peers.greet_peers().await;
         tracing::info!(incarnation = %me, address = shared.config.advertise, "joined the cluster");
         incarnation
@@ -188,17 +185,15 @@ impl Incarnation {
         }
     }
 
-    fn start_tasks(self: &Arc<Self>, cx: &Context, handicap: Handicap) {
+    fn start_tasks(self: &Arc<Self>, cx: Context, handicap: Handicap) {
         let host = &self.host;
         host.duty(self.resolver.clone().resolve_late(PeerSequencers(self.sequencing.clone())));
-        host.duty(Server::new(cx, &self.peers, self.clone()).accept_peers());
-        host.duty(self.peers.clone().check_links());
+        host.duty(Server::new(&cx, &self.peers, self.clone()).accept_peers());
         host.duty(self.clone().follow_roster());
-        host.duty(Isolation::new(cx, &self.peers).watch_isolation(handicap.is_cut_off));
         host.duty(self.watchdog.clone().run(handicap.stall));
         host.duty(self.snapshotter.clone().keep_snapshots());
         host.duty(self.backpressure.clone().serve_writers());
-        host.duty(self.clone().sweep());
+        host.duty(self.clone().tick(cx, handicap.is_cut_off));
         host.duty(self.snapshotter.clone().lend_cache());
         host.duty(self.placement.clone().balance());
         host.duty(self.admission.clone().serve_queues(host.clone()));
@@ -219,16 +214,22 @@ impl Incarnation {
         }
     }
 
-    /// Releases the locks and pins of those who have gone quiet, and logs what has happened.
-    async fn sweep(self: Arc<Self>) {
-        for round in 0u64.. {
-            self.host.sleep(Duration::from_millis(100)).await;
-            self.participant.holds.lapse(self.host.now(), &self.peers);
+    /// The one periodic check. It finds the peers that have gone quiet, and releases what we keep for them.
+    async fn tick(self: Arc<Self>, cx: Context, is_cut_off: bool) {
+        let mut isolation = Isolation::new(&cx, &self.peers, is_cut_off);
+        for round in 1.. {
+            let due = self.host.now() + TICK;
+            self.host.sleep_until(due).await;
+            let now = self.host.now();
+            self.peers.check_links(round, now, now - due);
+            self.participant.holds.lapse(now, &self.peers);
+            self.turns.lapse(now);
+            // These are in no hurry, and take longer.
+            if round % 5 == 0 {
+                isolation.check(now);
+            }
             if round % 10 == 0 {
                 self.shared.metrics.log_events(&self.resolver);
-            }
-            self.turns.lapse(self.host.now());
-            if round % 20 == 0 {
                 self.pins.lapse_pins();
             }
         }
@@ -237,7 +238,7 @@ impl Incarnation {
     /// Lets the transactions that we take part in finish, and announces that we are gone.
     pub async fn take_leave(&self) {
         while !self.decisions.in_doubt().is_empty() || self.sequencing.sequencer.is_in_use() {
-            self.host.sleep(Duration::from_millis(20)).await;
+            self.host.sleep(POLL_EVERY).await;
         }
         self.log.confirm().wait().await;
         self.log.end("we are shutting down");

@@ -14,7 +14,7 @@ use super::{
 const USUAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// No bucket that we can work well with takes longer over a small request, unless it is queueing it.
 pub const SLOWEST: Duration = Duration::from_secs(1);
-/// No measurement makes a request wait longer than this for its first repeat.
+/// The longest that one request to the bucket is expected to take. No measurement lengthens a wait past this.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 /// How many recent latencies are kept, and how many arrive between two estimates.

@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-use host::{Host, Instant, Map};
+use host::{Host, Instant, Map, TICK};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{Notify, SetOnce};
 use values::{Result, fail};
@@ -31,15 +31,10 @@ use super::{ROLES_DATABASE, Role, Stored, grant::Resolved, store};
 use crate::{Backend, quota::Quota, registry::Registry};
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
-/// After this long, a role's request asks for a real read and goes on.
-const REFRESH_AFTER: Duration = Duration::from_secs(2);
-/// After this long, it waits for one.
+/// A role's request waits for a real read once the copy is this old. At half this age it asks for one, and goes on.
 const STALE_AFTER: Duration = Duration::from_secs(4);
 /// How long the copy may outlast the last round that succeeded, while the roles' database is out.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(25);
-/// A hint that is not watched could change and change back, as when an owner comes and goes.
-const HINT_LASTS: Duration = Duration::from_secs(5);
 /// Nothing vouches for a hint, so there is a real read this often whatever it says.
 const READ_EVERY: Duration = Duration::from_secs(300);
 /// Longer than the backend takes to refuse a read.
@@ -152,7 +147,7 @@ impl Roles {
 
     pub(super) fn is_stale(&self) -> bool {
         let age = self.age();
-        if age >= REFRESH_AFTER && !self.wants_read.load(SeqCst) {
+        if age >= STALE_AFTER / 2 && !self.wants_read.load(SeqCst) {
             self.wants_read.store(true, SeqCst);
         }
         age >= STALE_AFTER
@@ -247,7 +242,7 @@ impl Roles {
             if !succeeded {
                 // Only a real read ends an outage, since a deposed owner may still give hints.
                 self.wants_read.store(true, SeqCst);
-                self.host.sleep(PAUSE_AFTER_FAILURE).await;
+                self.host.sleep(TICK).await;
             }
         }
     }
@@ -263,7 +258,8 @@ impl Roles {
         let began = self.host.now();
         // Asked first, so that a change which the read misses makes the next hint differ.
         let hint = backend.revision(ROLES_DATABASE).await?;
-        let is_same = progress.hint.is_some_and(|(last, at)| Some(last) == hint && began - at < HINT_LASTS);
+        // A hint that was not watched could have changed and changed back, as when an owner comes and goes.
+        let is_same = progress.hint.is_some_and(|(last, at)| Some(last) == hint && began - at < STALE_AFTER);
         if must_read || !is_same || !wanted.is_empty() || self.age() >= READ_EVERY {
             progress.exists = progress.exists || backend.exists(ROLES_DATABASE).await?;
             if progress.exists {

@@ -53,7 +53,7 @@ use self::{
 use crate::{
     Backend, Cancel, Front,
     limits::Limit,
-    link::{Closed, Link},
+    link::{Closed, Link, PARTING},
     registry::Seat,
     roles::Access,
     room::Room,
@@ -64,8 +64,6 @@ use crate::{
 };
 
 const TEXT: Formats = Formats::All(Format::Text);
-/// For a client to take its last message.
-const PARTING: Duration = Duration::from_secs(1);
 /// Replies beyond this are sent even in the middle of a pipeline.
 const SEND_BYTES: usize = 1 << 20;
 

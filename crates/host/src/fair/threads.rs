@@ -18,12 +18,10 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{Host, Instant};
+use crate::{Host, Instant, POLL_EVERY};
 
 /// Most long work is over by then, and stopping it would waste more than waiting does.
 const SHORTEST_TURN: Duration = Duration::from_millis(100);
-/// How often work that waits looks for a thread that it may take away.
-const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// Work that has found no thread for this long is refused.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -90,11 +88,11 @@ impl TenantThreads {
         let (stop, (grant, mut granted)) = (StopOnDrop::default(), oneshot::channel());
         let claim = self.claim(tenant, Some(grant), stop.0.clone());
         let deadline = self.host.now() + PATIENCE;
-        while self.host.timeout(LOOK_EVERY, &mut granted).await.is_none() {
+        while self.host.timeout(POLL_EVERY, &mut granted).await.is_none() {
             let (now, state) = (self.host.now(), &mut *self.state.lock());
             if now >= deadline {
                 return None;
-            } else if now - state.looked_at >= LOOK_EVERY / 2 {
+            } else if now - state.looked_at >= POLL_EVERY / 2 {
                 self.share_out(state);
             }
         }
@@ -145,7 +143,7 @@ impl Thread {
     /// Returns once another tenant is to have the thread. Its holder should then drop it.
     pub async fn taken_away(&self) {
         while !self.stop.0.load(Relaxed) {
-            self.claim.threads.host.sleep(LOOK_EVERY).await;
+            self.claim.threads.host.sleep(POLL_EVERY).await;
         }
     }
 

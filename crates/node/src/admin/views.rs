@@ -4,10 +4,9 @@
 //! does the joins and sorting. The front lets only the administrator read a `pg_` database, and
 //! nobody write one. These answers are observations, not part of any order of transactions.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::future::join_all;
-use host::Host;
 use pages::Image;
 use protocol::Members;
 use sql::{Arguments, Effect, Engine, Format, Run, RunOptions, Statement, Stop};
@@ -36,7 +35,6 @@ const SCHEMA: [&str; 5] = [
          waited_ms BIGINT)",
     "CREATE TABLE bucket_requests (node TEXT, kind TEXT, requests BIGINT, dollars NUMERIC)",
 ];
-const PATIENCE: Duration = Duration::from_secs(2);
 /// About twenty milliseconds.
 const DESCRIBING_STEPS: u64 = 1_000_000;
 
@@ -59,19 +57,13 @@ pub fn is_for_views(shard: &protocol::ShardId, task: &Task) -> bool {
 /// Answers queries of `pg_cluster`.
 pub struct Views {
     shared: Arc<Shared>,
-    host: Host,
     members: Arc<Members>,
     peers: Arc<Peers>,
 }
 
 impl Views {
     pub fn new(cx: &Context, peers: &Arc<Peers>) -> Arc<Self> {
-        Arc::new(Self {
-            shared: cx.shared.clone(),
-            host: cx.host.clone(),
-            members: cx.members.clone(),
-            peers: peers.clone(),
-        })
+        Arc::new(Self { shared: cx.shared.clone(), members: cx.members.clone(), peers: peers.clone() })
     }
 
     pub async fn consult(self: &Arc<Self>, task: Task) -> Result<Reply, Refusal> {
@@ -119,8 +111,8 @@ impl Views {
     async fn gather(self: &Arc<Self>, shards: usize) -> Statuses {
         let roster = self.members.roster();
         let asking = roster.live.iter().map(|(&node, member)| async move {
-            match self.host.timeout(PATIENCE, self.peers.call(node, Request::Status { shards })).await {
-                Some(Ok(Response { result: Ok(Reply::Status(status)), .. })) => {
+            match self.peers.call(node, Request::Status { shards }).await {
+                Ok(Response { result: Ok(Reply::Status(status)), .. }) => {
                     (member.address.clone(), Some(*status))
                 }
                 _ => (member.address.clone(), None),

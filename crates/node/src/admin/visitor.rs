@@ -4,26 +4,24 @@ use std::{io, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::future::join_all;
-use host::{Host, Network};
+use host::{Host, Network, TICK};
 use protocol::{IncarnationId, Members, ShardId};
 use values::SqlError;
 
-use crate::rpc::{
-    channel::{Frame, Inbox, Outbox},
-    message::{Footing, Notice, Reply, Request, Reveal, Task},
-    plan::{Part, Token},
-    refusal::{Cause, Refusal},
-    status::NodeStatus,
+use crate::{
+    rpc::{
+        channel::{Frame, Inbox, Outbox},
+        link::HANG_UP_AFTER,
+        message::{Footing, Notice, Reply, Request, Reveal, Task},
+        plan::{Part, Token},
+        refusal::{Cause, Refusal},
+        status::NodeStatus,
+    },
+    shard::pins::PIN_TERM,
 };
 
-const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 /// A snapshot may have much to upload.
 const TASK_PATIENCE: Duration = Duration::from_secs(20);
-/// Twice as long as a shard may be between owners.
-const RETRY_FOR: Duration = Duration::from_secs(60);
-const RETRY_EVERY: Duration = Duration::from_millis(250);
-/// Far within a pin's term.
-const RENEW_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Visitor {
     host: Host,
@@ -54,7 +52,7 @@ impl Visitor {
     }
 
     async fn status(&self, node: &Node, shards: usize) -> Option<NodeStatus> {
-        match self.host.timeout(STATUS_PATIENCE, self.call(node, None, Request::Status { shards })).await? {
+        match self.host.timeout(HANG_UP_AFTER, self.call(node, None, Request::Status { shards })).await? {
             Ok(Reply::Status(status)) => Some(*status),
             _ => None,
         }
@@ -74,8 +72,9 @@ impl Visitor {
             }
             match self.borrow_from(&running, shard).await {
                 Ok(loan) => return Ok(Some(loan)),
-                Err(Refusal::Retry(_)) if self.host.now() - began < RETRY_FOR => {
-                    self.host.sleep(RETRY_EVERY).await
+                // One try may be lost on an owner that has failed, and the next on the takeover.
+                Err(Refusal::Retry(_)) if self.host.now() - began < 3 * TASK_PATIENCE => {
+                    self.host.sleep(TICK).await
                 }
                 Err(refusal) => return Err(refusal.into_error()),
             }
@@ -108,7 +107,7 @@ impl Visitor {
         let mut work = std::pin::pin!(work);
         let renew = async {
             loop {
-                self.host.sleep(RENEW_EVERY).await;
+                self.host.sleep(PIN_TERM / 10).await;
                 let _ = self.pin(&loan, Footing::Pinned).await;
             }
         };
@@ -120,7 +119,7 @@ impl Visitor {
         // A notice has no reply, so a call follows it.
         let unpin =
             self.call(&loan.owner, Some(Notice::Unpin(loan.pin, None)), Request::Status { shards: 0 });
-        self.host.timeout(STATUS_PATIENCE, unpin).await;
+        self.host.timeout(HANG_UP_AFTER, unpin).await;
         done
     }
 

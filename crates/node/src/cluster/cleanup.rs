@@ -1,10 +1,10 @@
 //! Cleaning up after a dead node: recovering its log, and deleting that once its shards have snapshots.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use front::Cancel;
 use futures::{StreamExt, stream};
-use host::{Host, Set};
+use host::{Host, REST_AFTER_FAILURE, Set};
 use parking_lot::Mutex;
 use protocol::{Epoch, IncarnationId, Members, Roster, ShardId};
 
@@ -53,8 +53,8 @@ impl Cleanup {
                     if let Err(error) = this.clean_up(dead).await {
                         tracing::error!(%dead, %error, "cannot clean up after a dead node");
                     }
-                    // This is long enough for a listing to show that the node has been removed.
-                    this.host.sleep(Duration::from_secs(10)).await;
+                    // After a success, this is long enough for a listing to show that the node has been removed.
+                    this.host.sleep(REST_AFTER_FAILURE).await;
                     this.in_progress.lock().remove(&dead);
                 });
             }

@@ -2,13 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use host::{Host, Instant};
-use protocol::{IncarnationId, Log, Members, Roster};
+use host::Instant;
+use protocol::{IncarnationId, Roster};
 
-use crate::{
-    rpc::peers::Peers,
-    shared::{Context, Shared},
-};
+use crate::{rpc::peers::Peers, shared::Context};
 
 pub const CUT_OFF: &str = "we reach the bucket but not our peers";
 
@@ -20,67 +17,48 @@ const STILL_BEATING: Duration = Duration::from_secs(2);
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(40);
 
 /// Watches whether we are on the smaller side of a partition.
-pub struct Isolation {
-    shared: Arc<Shared>,
-    host: Host,
-    me: IncarnationId,
-    log: Arc<Log>,
-    members: Arc<Members>,
-    peers: Arc<Peers>,
+pub struct Isolation<'a> {
+    cx: &'a Context,
+    peers: &'a Arc<Peers>,
+    is_cut_off: bool,
+    in_majority_at: Instant,
 }
 
-impl Isolation {
-    pub fn new(cx: &Context, peers: &Arc<Peers>) -> Arc<Self> {
-        Arc::new(Self {
-            shared: cx.shared.clone(),
-            host: cx.host.clone(),
-            me: cx.me,
-            log: cx.log.clone(),
-            members: cx.members.clone(),
-            peers: peers.clone(),
-        })
+impl<'a> Isolation<'a> {
+    pub fn new(cx: &'a Context, peers: &'a Arc<Peers>, is_cut_off: bool) -> Self {
+        Self { cx, peers, is_cut_off, in_majority_at: cx.host.now() }
     }
 
     /// A node on the smaller side of a partition gives its shards up, by ending its own log. It
     /// comes back cordoned, and takes no clients until it reaches most of its peers again.
-    pub async fn watch_isolation(self: Arc<Self>, mut cut_off: bool) {
-        let mut in_majority_at = self.host.now();
-        loop {
-            self.host.sleep(Duration::from_millis(500)).await;
-            let (now, roster) = (self.host.now(), self.members.roster());
-            let (with_us, beyond) = self.sides(&roster, now, cut_off);
-            // Equal sides are told apart by who has the highest id.
-            let outnumbered = (beyond.len(), beyond.iter().max()) > (with_us.len(), with_us.iter().max());
-            if !outnumbered {
-                in_majority_at = now;
-            }
-            let patience = PATIENCE_PER_NODE * roster.live.len().min(200) as u32;
-            if cut_off && with_us.len() > beyond.len() {
-                cut_off = false;
-                self.shared.front.reopen();
-                self.peers.uncordon().await;
-            } else if !cut_off && now - in_majority_at > patience {
-                return self.log.end(CUT_OFF);
-            }
+    pub fn check(&mut self, now: Instant) {
+        let roster = self.cx.members.roster();
+        let (with_us, beyond) = self.sides(&roster, now);
+        // Equal sides are told apart by who has the highest id.
+        if (beyond.len(), beyond.iter().max()) <= (with_us.len(), with_us.iter().max()) {
+            self.in_majority_at = now;
+        }
+        let patience = PATIENCE_PER_NODE * roster.live.len().min(200) as u32;
+        if self.is_cut_off && with_us.len() > beyond.len() {
+            self.is_cut_off = false;
+            self.cx.shared.front.reopen();
+            self.peers.uncordon();
+        } else if !self.is_cut_off && now - self.in_majority_at > patience {
+            self.cx.log.end(CUT_OFF);
         }
     }
 
     /// The nodes that we reach, ourselves included, and those that live beyond our reach. One that is
-    /// silent in the bucket too may simply be dead, so it counts against us only once we are `cut_off`.
-    fn sides(
-        &self,
-        roster: &Roster,
-        now: Instant,
-        cut_off: bool,
-    ) -> (Vec<IncarnationId>, Vec<IncarnationId>) {
-        let (mut with_us, mut beyond) = (vec![self.me], Vec::new());
+    /// silent in the bucket too may simply be dead, so it counts against us only once we are cut off.
+    fn sides(&self, roster: &Roster, now: Instant) -> (Vec<IncarnationId>, Vec<IncarnationId>) {
+        let (mut with_us, mut beyond) = (vec![self.cx.me], Vec::new());
         for (&node, member) in
-            roster.live.iter().filter(|(node, member)| **node != self.me && !member.cordoned)
+            roster.live.iter().filter(|(node, member)| **node != self.cx.me && !member.cordoned)
         {
             let silent_for = self.peers.silent_for(node, now);
             if silent_for < STILL_BEATING && self.peers.is_connected(node) {
                 with_us.push(node);
-            } else if cut_off || silent_for > (now - member.beat_at) + STILL_BEATING {
+            } else if self.is_cut_off || silent_for > (now - member.beat_at) + STILL_BEATING {
                 beyond.push(node);
             }
         }

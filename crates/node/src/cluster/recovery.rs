@@ -4,10 +4,11 @@
 //! to start, so when a node must be passed over, all pass to the same next one. Whoever is asked does the
 //! work itself, so waits never form a circle.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
+use bucket::LONGEST_WAIT;
 use futures::future::join_all;
-use host::{Host, Map, Set};
+use host::{Host, Map, Set, TICK};
 use parking_lot::Mutex;
 use protocol::{Decisions, IncarnationId, LogRecovery, Members, RecoveryPeers, Rights, TxnId};
 use tokio::sync::oneshot;
@@ -21,11 +22,6 @@ use crate::{
     },
     shared::Context,
 };
-
-const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// How long the first in line has to itself. It goes on after that, and the second races it. There is no
-/// third, so a weak bucket never has a log read many times over. If both are stuck, their peers replace them.
-const HEAD_START: Duration = Duration::from_secs(5);
 
 /// Gets a dead node's log recovered, by us or by the node that it hashes to.
 pub struct Recovery {
@@ -78,11 +74,14 @@ impl Recovery {
     }
 
     /// Returns once `node` has had its head start, has gone silent, or the work has been left to us.
+    ///
+    /// The first in line goes on after its head start, and the second races it. There is no third, so a weak
+    /// bucket never has a log read many times over. If both are stuck, their peers replace them.
     async fn lose_patience(&self, dead: IncarnationId, node: IncarnationId, is_first: bool) {
-        let end = self.host.now() + HEAD_START;
+        let end = self.host.now() + LONGEST_WAIT;
         while (!is_first || self.host.now() < end) && !self.peers.is_silent(node) && !self.is_requested(dead)
         {
-            self.host.sleep(CHECK_EVERY).await;
+            self.host.sleep(TICK).await;
         }
     }
 }

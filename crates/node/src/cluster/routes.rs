@@ -3,7 +3,7 @@
 //! Most shards are at the node that they hash to, so routing needs no table and no bucket request.
 //! We remember only the exceptions, and which shards are busy. A wrong guess costs a redirect.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use front::{Cancel, no_room};
 use host::{Host, Map};
@@ -12,6 +12,7 @@ use protocol::{IncarnationId, Members, ShardId};
 
 use crate::{
     rpc::{
+        link::HANG_UP_AFTER,
         message::{Reply, Request, Task},
         peers::{CallError, Peers},
         plan::Heat,
@@ -20,9 +21,6 @@ use crate::{
     shared::{Context, Shared},
 };
 
-/// A route to a node that has been silent this long is forgotten. Another node then looks in the bucket for
-/// who holds the shard, and claims it if it is an orphan.
-const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// The home, the holder, and the holder's successor.
 const REDIRECTS: usize = 4;
 
@@ -88,10 +86,11 @@ impl Router {
         self.hint(shard).heat
     }
 
-    /// Our best guess at who owns a shard, or should.
+    /// Our best guess at who owns a shard, or should. A route to a node that is out of reach is forgotten. Another
+    /// node then looks in the bucket for who holds the shard, and claims it if it is an orphan.
     pub fn route(&self, shard: &ShardId) -> Route {
         let roster = self.members.roster();
-        let answers = |node| node == self.me || self.peers.silent_for(node, self.host.now()) < FORGET_AFTER;
+        let answers = |node| node == self.me || self.peers.silent_for(node, self.host.now()) < HANG_UP_AFTER;
         if let Some(node) = self.hint(shard).holder.filter(|&it| roster.live.contains_key(&it) && answers(it))
         {
             return Route { node, resolve: node == self.me };

@@ -32,11 +32,10 @@ use crate::{
 /// A request that takes longer is slow. At about this latency, a node's votes begin to miss their deadline.
 const SLOW: Duration = Duration::from_millis(400);
 /// Slowness without a break for this long is a stall. A node that was replaced must be prompt for as long.
+/// A node first reports after half of this, and a peer that does better looks again after the other half.
 const STALL: Duration = Duration::from_secs(8);
 /// The trials in such a time. They are one [`SLOW`] apart.
 const TRIALS: usize = (STALL.as_millis() / SLOW.as_millis()) as usize;
-/// A trial is given up after this long. It is also when a node first reports, and how long a peer waits to look again.
-const HALF_STALL: Duration = STALL.checked_div(2).unwrap();
 /// A peer must be this many times faster, this many times running, to replace a node.
 const MARGIN: u32 = 4;
 /// More than one peer is asked, because it may be stalled itself.
@@ -78,7 +77,7 @@ impl Watchdog {
         if let Some(stall) = inherited {
             self.get_over(&stall).await;
             tracing::info!(trial = %stall.trial, "we are prompt again");
-            self.peers.uncordon().await;
+            self.peers.uncordon();
         }
         tokio::join!(biased; self.watch_bucket(), self.watch_links());
     }
@@ -115,10 +114,10 @@ impl Watchdog {
     async fn follow(&self, trial: Trial, suspect: Option<&Unanswered>) {
         let time = async |turn: usize| {
             self.host.sleep(SLOW * turn as u32).await;
-            self.time(&trial, HALF_STALL).await.unwrap_or(HALF_STALL)
+            self.time(&trial, STALL / 2).await.unwrap_or(STALL / 2)
         };
         let mut times = pin!(stream::iter(0..2 * TRIALS).map(time).buffer_unordered(2 * TRIALS));
-        let (mut report_at, judges) = (self.host.now() + HALF_STALL, self.host.random() as usize);
+        let (mut report_at, judges) = (self.host.now() + STALL / 2, self.host.random() as usize);
         while let Some(took) = times.next().await {
             let (trial, delay) = match suspect.map(|it| (it, self.bucket.stalled_for(it))) {
                 _ if took > SLOW => (trial.clone(), took),
@@ -155,7 +154,7 @@ impl Watchdog {
         // When the bucket recovers for everyone, a slow trial from before would lose to ours from after.
         // So we act only on a report whose trial began after we had first done better.
         let outdone_at = self.outdone_at.lock().get(&node).copied();
-        if outdone_at.is_some_and(|at| now - at < HALF_STALL) {
+        if outdone_at.is_some_and(|at| now - at < STALL / 2) {
             return;
         }
         for _ in 0..MARGIN {

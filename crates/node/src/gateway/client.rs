@@ -14,6 +14,7 @@ use super::interactive::Interactive;
 use crate::{
     admin::views::is_for_views,
     admission::Stage,
+    health::ANSWER_DEADLINE,
     incarnation::Incarnations,
     proof::Proven,
     rpc::{
@@ -27,10 +28,6 @@ use crate::{
 
 /// We retry for this long before we leave it to the client. It outlasts a handover.
 const RETRY_FOR: Duration = Duration::from_millis(1000);
-/// Every wait on a request's path has a bound of a few seconds. This is the net under them: a request that has
-/// not replied this long after it was told to stop is given up.
-const OVERDUE_AFTER: Duration = Duration::from_secs(30);
-const PEER_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Client {
@@ -93,8 +90,9 @@ impl Client {
             if has_deadline {
                 cancel.wait().await;
             }
-            // A commit may be waiting for its upload, which takes minutes on a narrow link.
-            self.node.shared.host.sleep(OVERDUE_AFTER * if may_commit { 20 } else { 1 }).await;
+            // Every wait on a request's path has a bound, and this is the net under them. Work that has been told
+            // to stop has at most three of them left, unless it is a commit whose upload is crossing a narrow link.
+            self.node.shared.host.sleep(ANSWER_DEADLINE * if may_commit { 60 } else { 3 }).await;
         };
         tokio::select! {
             biased;
@@ -345,14 +343,13 @@ impl Backend for Client {
     async fn ask_peers(&mut self, inquiry: &Inquiry) -> Vec<Option<Report>> {
         let incarnation = &self.node.current();
         let roster = incarnation.members.roster();
-        let ask = async |&node| {
-            let call = incarnation.peers.call(node, Request::Sessions(inquiry.clone()));
-            // A login may be waiting, so there is no waiting for a node that is known to be silent.
-            let patience = if incarnation.peers.is_silent(node) { Duration::ZERO } else { PEER_PATIENCE };
-            match incarnation.host.timeout(patience, call).await?.ok()?.result {
-                Ok(Reply::Sessions(report)) => Some(report),
-                _ => None,
-            }
+        let ask = async |&node| match incarnation
+            .peers
+            .ask_promptly(node, Request::Sessions(inquiry.clone()))
+            .await?
+        {
+            Reply::Sessions(report) => Some(report),
+            _ => None,
         };
         futures::future::join_all(roster.live.keys().filter(|&&node| node != incarnation.me).map(ask)).await
     }

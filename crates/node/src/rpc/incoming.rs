@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use front::Cancel;
-use host::{Instant, Map};
+use host::{Instant, Map, TICK};
 use parking_lot::Mutex;
 
-use super::link::{CHECK_EVERY, HANG_UP_AFTER};
+use super::link::HANG_UP_AFTER;
 
 #[derive(Default)]
 pub struct Incoming(Mutex<State>);
@@ -50,9 +50,8 @@ impl Incoming {
     /// can tell its client why the statement stopped.
     pub fn check(&self, now: Instant) {
         let State { calls, silent_for } = &mut *self.0.lock();
-        *silent_for += CHECK_EVERY;
-        let has_expired =
-            |cancel: &Cancel| cancel.deadline().is_some_and(|deadline| now - deadline > CHECK_EVERY);
+        *silent_for += TICK;
+        let has_expired = |cancel: &Cancel| cancel.deadline().is_some_and(|deadline| now - deadline > TICK);
         let unwanted = calls.values().filter(|cancel| *silent_for > HANG_UP_AFTER || has_expired(cancel));
         unwanted.for_each(|cancel| cancel.abandon());
     }

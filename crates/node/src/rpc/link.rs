@@ -23,9 +23,9 @@ use super::{
     peers::{CallError, Peers},
 };
 
-/// How often [`Peers::check_links`] looks at every link. No call sets a timer of its own.
-pub const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// Two ticks, so that a peer is never blamed for one check that came late.
 pub const LEAST_PATIENCE: Duration = Duration::from_millis(200);
+/// A peer that has been silent this long is out of reach: its calls fail, and we look for other ways to its shards.
 pub const HANG_UP_AFTER: Duration = Duration::from_millis(2500);
 /// A peer counts as silent after this many times our patience with it, and always by the time that we hang up.
 pub const SILENT_AFTER_PATIENCES: f64 = 2.5;

@@ -7,20 +7,20 @@ use std::{
 };
 
 use front::Cancel;
-use host::{Host, Instant};
+use host::{Host, Instant, POLL_EVERY};
 use parking_lot::{Mutex, RwLock};
 use protocol::{Decision, Decisions, IncarnationId, Log, Members};
 
 use super::{
     channel::{Card, Frame, Haste},
     incoming::Incoming,
-    link::{CHECK_EVERY, HANG_UP_AFTER, LEAST_PATIENCE, Link, Ping},
-    message::{Handler, Notice, Request, Response},
+    link::{HANG_UP_AFTER, LEAST_PATIENCE, Link, Ping, SILENT_AFTER_PATIENCES},
+    message::{Handler, Notice, Reply, Request, Response},
 };
 use crate::shared::{Context, Shared};
 
-/// Every so many checks, we ping the peers that we are waiting for however much they say, and one other in turn.
-const CHECKS_PER_PING: usize = 4;
+/// Every so many ticks, we ping the peers that we are waiting for however much they say, and one other in turn.
+const TICKS_PER_PING: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallError {
@@ -83,6 +83,11 @@ impl Peers {
         self.link(node).ok_or(CallError::NotSent)?.call(self, request, cancel).await
     }
 
+    /// For a question that a peer answers from memory. It is given up once the peer would count as silent.
+    pub async fn ask_promptly(self: &Arc<Self>, node: IncarnationId, request: Request) -> Option<Reply> {
+        self.host.timeout(self.silent_after(node), self.call(node, request)).await?.ok()?.result.ok()
+    }
+
     pub fn tell(&self, node: IncarnationId, notice: Notice) {
         if node == self.me {
             if let Some(handler) = self.handler.upgrade() {
@@ -133,6 +138,11 @@ impl Peers {
     /// How long a peer is given to answer from memory.
     pub fn patience(&self, node: IncarnationId) -> Duration {
         self.links.read().get(&node).map_or(LEAST_PATIENCE, |link| link.patience())
+    }
+
+    /// How long a peer may say nothing before it counts as silent.
+    pub fn silent_after(&self, node: IncarnationId) -> Duration {
+        self.patience(node).mul_f64(SILENT_AFTER_PATIENCES)
     }
 
     /// Our patience with most of the cluster, which a few slow peers cannot lengthen.
@@ -188,7 +198,7 @@ impl Peers {
         let settled = |node: &IncarnationId| *node == self.me || self.is_connected(*node);
         let deadline = self.host.now() + Duration::from_secs(1);
         while self.host.now() < deadline && !self.members.roster().live.keys().all(settled) {
-            self.host.sleep(Duration::from_millis(10)).await;
+            self.host.sleep(POLL_EVERY).await;
         }
     }
 
@@ -206,9 +216,10 @@ impl Peers {
         self.announce().await;
     }
 
-    pub async fn uncordon(&self) {
+    pub fn uncordon(self: &Arc<Self>) {
         self.members.uncordon();
-        self.announce().await;
+        let this = self.clone();
+        self.host.duty(async move { this.announce().await });
     }
 
     /// Sends our heartbeat to each peer, which is sooner than the bucket would show it, and then stores it.
@@ -218,37 +229,31 @@ impl Peers {
     }
 
     /// The one liveness check, of our links to peers and of theirs to us. It also enforces their calls' deadlines.
-    pub async fn check_links(self: Arc<Self>) {
-        for round in 0usize.. {
-            let due = self.host.now() + CHECK_EVERY;
-            self.host.sleep_until(due).await;
-            let now = self.host.now();
-            self.callers
-                .lock()
-                .retain(|caller| caller.upgrade().inspect(|caller| caller.check(now)).is_some());
+    /// `lost_time` is how late this tick is.
+    pub fn check_links(&self, round: usize, now: Instant, lost_time: Duration) {
+        self.callers.lock().retain(|caller| caller.upgrade().inspect(|caller| caller.check(now)).is_some());
 
-            let (roster, links) = (self.members.roster(), self.links.read());
-            // If one peer is silent, we need to know whether the trouble is ours.
-            let (silent, answering): (Vec<_>, Vec<_>) = links.values().partition(|link| link.is_silent(now));
-            let is_worried = !silent.is_empty();
-            for (index, (peer, link)) in links.iter().enumerate() {
-                // One that has been given up may still answer pings, and never its calls.
-                if !roster.live.contains_key(peer) {
-                    link.hang_up();
-                }
-                let ping = match round % CHECKS_PER_PING {
-                    0 if is_worried || round / CHECKS_PER_PING % links.len() == index => Ping::Always,
-                    0 => Ping::IfAwaited,
-                    _ => Ping::IfQuiet,
-                };
-                link.check(now, now - due, ping);
+        let (roster, links) = (self.members.roster(), self.links.read());
+        // If one peer is silent, we need to know whether the trouble is ours.
+        let (silent, answering): (Vec<_>, Vec<_>) = links.values().partition(|link| link.is_silent(now));
+        let is_worried = !silent.is_empty();
+        for (index, (peer, link)) in links.iter().enumerate() {
+            // One that has been given up may still answer pings, and never its calls.
+            if !roster.live.contains_key(peer) {
+                link.hang_up();
             }
-            if silent.len() > answering.len() + 1 {
-                // We are the one cut off, and our links will come back one by one, as each is dialed again.
-                silent.iter().for_each(|link| link.rejoin_at(now + HANG_UP_AFTER));
-            }
-            self.decisions
-                .allow_for_peers(answering.iter().map(|link| link.patience()).max().unwrap_or_default());
+            let ping = match round % TICKS_PER_PING {
+                0 if is_worried || round / TICKS_PER_PING % links.len() == index => Ping::Always,
+                0 => Ping::IfAwaited,
+                _ => Ping::IfQuiet,
+            };
+            link.check(now, lost_time, ping);
         }
+        if silent.len() > answering.len() + 1 {
+            // We are the one cut off, and our links will come back one by one, as each is dialed again.
+            silent.iter().for_each(|link| link.rejoin_at(now + HANG_UP_AFTER));
+        }
+        self.decisions
+            .allow_for_peers(answering.iter().map(|link| link.patience()).max().unwrap_or_default());
     }
 }

@@ -12,7 +12,7 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use futures::future::BoxFuture;
-use host::{ConnectError, Host, Instant, Network, Stream};
+use host::{ConnectError, Host, Network, Stream, WarningLimit};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio_rustls::{
@@ -41,7 +41,6 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 /// one, so they can neither use up our sockets nor keep a peer waiting.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const HANDSHAKES_AT_ONCE: usize = 2048;
-const WARN_EVERY: Duration = Duration::from_secs(5);
 
 /// The cluster's one secret. It has no `Debug`, so that it cannot reach a log.
 pub struct ClusterKey([u8; 32]);
@@ -112,7 +111,7 @@ pub struct SecureNetwork<N> {
     handshakes: Mutex<VecDeque<oneshot::Sender<()>>>,
     admit: mpsc::Sender<io::Result<Box<dyn Stream>>>,
     admitted: tokio::sync::Mutex<mpsc::Receiver<io::Result<Box<dyn Stream>>>>,
-    next_warning: Mutex<Instant>,
+    warnings: WarningLimit,
 }
 
 impl<N: Network> SecureNetwork<N> {
@@ -121,7 +120,7 @@ impl<N: Network> SecureNetwork<N> {
         provider().secure_random.fill(&mut [0]).expect("the system has randomness");
         let (connector, acceptor) = key.configure().expect("any 32 bytes are a key");
         let (admit, admitted) = mpsc::channel(HANDSHAKES_AT_ONCE);
-        let (handshakes, next_warning) = Default::default();
+        let (handshakes, warnings) = Default::default();
         Self {
             host: host.clone(),
             plain,
@@ -130,7 +129,7 @@ impl<N: Network> SecureNetwork<N> {
             handshakes,
             admit,
             admitted: admitted.into(),
-            next_warning,
+            warnings,
         }
     }
 
@@ -157,9 +156,7 @@ impl<N: Network> SecureNetwork<N> {
 
     /// Says why a handshake failed, unless the connection merely broke.
     fn warn(&self, address: Option<&str>, error: &io::Error) {
-        let (now, mut next_warning) = (self.host.now(), self.next_warning.lock());
-        if error.kind() == io::ErrorKind::InvalidData && now >= *next_warning {
-            *next_warning = now + WARN_EVERY;
+        if error.kind() == io::ErrorKind::InvalidData && self.warnings.allows(self.host.now()) {
             tracing::warn!(address, %error, "refusing a peer: it did not prove that it holds this cluster's key");
         }
     }

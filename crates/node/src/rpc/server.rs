@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use front::{Cancel, no_room};
-use host::{Host, Stream};
+use host::{Host, Stream, TICK};
 use protocol::{IncarnationId, Members};
 use tokio::io::AsyncReadExt;
 
@@ -11,7 +11,6 @@ use super::{
     channel::{Frame, Haste, Inbox, Outbox},
     incoming::Incoming,
     large::{Assembly, Large},
-    link::CHECK_EVERY,
     message::{Handler, Request, Response},
     peers::Peers,
     refusal::{Cause, Refusal},
@@ -56,7 +55,7 @@ impl Server {
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept peers");
-                    self.host.sleep(CHECK_EVERY).await;
+                    self.host.sleep(TICK).await;
                 }
             }
         }

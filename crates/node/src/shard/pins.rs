@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A pin keeps old pages in memory and in the bucket, so a forgotten one must end.
-const PIN_TERM: Duration = Duration::from_secs(600);
+pub const PIN_TERM: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub struct Pin {

@@ -7,7 +7,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use front::count_answers;
-use host::{Debts, Host, Thread};
+use host::{Debts, Host, POLL_EVERY, Thread};
 use pages::{Held, Image, Miss, OnMiss, PageError};
 use sql::{Drawn, Engine, Progress, Run, RunOptions, Stop};
 use values::{SqlError, SqlState};
@@ -33,8 +33,6 @@ const BRIEF_STEPS: u64 = 10_000;
 const INLINE_MISSES: u32 = 24;
 /// Every database of a transaction across shards may stay locked while this much is uploaded.
 const LARGEST_PREPARE: usize = 64 << 20;
-/// How often a long run is looked at, and so by how much a statement may overrun its timeout.
-const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// What a part gave on one image.
 pub struct Ran {
@@ -372,9 +370,9 @@ async fn overrun(host: &Host, progress: &Progress) {
         if left.is_zero() {
             return;
         }
-        host.sleep(left.min(LOOK_EVERY)).await;
+        host.sleep(left.min(POLL_EVERY)).await;
         // If the clock jumped or the process was paused, the statement did not run for that long.
-        spent += (host.now() - began).min(10 * LOOK_EVERY);
+        spent += (host.now() - began).min(10 * POLL_EVERY);
     }
 }
 

@@ -8,7 +8,6 @@ use protocol::IncarnationId;
 
 use crate::{
     rpc::{
-        link::SILENT_AFTER_PATIENCES,
         message::Bid,
         peers::Peers,
         place::{LOCK_PATIENCE, Rank},
@@ -72,7 +71,7 @@ impl Holds {
 
     /// Drops what is kept for a coordinator that has been quiet for as long as makes a peer count as silent.
     pub fn lapse(&self, now: Instant, peers: &Peers) {
-        let is_quiet = |node, since| now - since >= peers.patience(node).mul_f64(SILENT_AFTER_PATIENCES);
+        let is_quiet = |node, since| now - since >= peers.silent_after(node);
         self.rehearsed.lock().retain(|_, (_, coordinator, renewed_at)| !is_quiet(*coordinator, *renewed_at));
         let mut lapsed_at = self.lapsed_at.lock();
         lapsed_at.retain(|_, at| now - *at < LOCK_PATIENCE);

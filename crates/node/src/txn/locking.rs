@@ -15,7 +15,7 @@ use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
 use futures::{StreamExt, stream::FuturesUnordered};
-use host::{Host, Instant};
+use host::{Host, Instant, TICK};
 use protocol::{IncarnationId, ShardId};
 
 use super::sequencing::Sequencing;
@@ -31,7 +31,6 @@ use crate::{
     shared::Context,
 };
 
-const RENEW_EVERY: Duration = Duration::from_millis(100);
 /// Each attempt may find another part unready, or another shard out of order.
 const ATTEMPTS: usize = 64;
 /// A brief part leads only after this many, because a busy shard that is locked first is held for round trips.
@@ -85,7 +84,7 @@ impl Locks<'_> {
     ) -> Result<T, Cause> {
         let (host, mut reply) = (&self.locking.host, pin!(reply));
         loop {
-            if let Some(reply) = host.timeout(self.renewed_at + RENEW_EVERY - host.now(), &mut reply).await {
+            if let Some(reply) = host.timeout(self.renewed_at + TICK - host.now(), &mut reply).await {
                 return Ok(reply);
             } else if is_hopeless() {
                 return Err(Cause::Unreachable);

@@ -14,7 +14,7 @@ use std::{sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::{StreamExt, stream::FuturesUnordered};
-use host::{Host, Instant, Set};
+use host::{Host, Instant, Set, TICK};
 use parking_lot::Mutex;
 use protocol::{
     DecisionQuery, DecisionReport, Decisions, IncarnationId, Log, Members, NoAnswer, Outcome, Sequencer,
@@ -32,8 +32,6 @@ use crate::{
     shared::Context,
 };
 
-/// While we coordinate, we ask for the term this often. That is how we hear of a new one, and of trouble.
-const ASK_EVERY: Duration = Duration::from_millis(100);
 /// How many nodes we ask to be sequencer before we give up. The last of them is ourselves.
 const CANDIDATES: usize = 4;
 /// How many other peers we call to find out whether a silent sequencer is to blame, or our own network.
@@ -90,9 +88,10 @@ impl Sequencing {
     }
 
     /// Returns once a sequencer has lately offered our term. A transaction waits for that before it takes locks.
+    /// While we coordinate, we ask again in each tick. That is how we hear of a new term, and of trouble.
     pub async fn await_term(self: &Arc<Self>) -> Result<(), Cause> {
-        if self.has_term_within(2 * ASK_EVERY) {
-            if !self.has_term_within(ASK_EVERY)
+        if self.has_term_within(2 * TICK) {
+            if !self.has_term_within(TICK)
                 && let Ok(renewing) = self.renewing.clone().try_lock_owned()
             {
                 let this = self.clone();
@@ -102,7 +101,7 @@ impl Sequencing {
         }
         let asked_at = self.host.now();
         let _renewing = self.renewing.lock().await;
-        if self.has_term_within(2 * ASK_EVERY) {
+        if self.has_term_within(2 * TICK) {
             Ok(())
         } else if self.host.now() - asked_at > self.decisions.vote_deadline() {
             // Those before us have failed, and those behind us must not each try in turn.
@@ -152,7 +151,7 @@ impl Sequencing {
                 Err(NoAnswer::OurFault) => return Err(Cause::Unreachable),
                 _ => drop(passed_over.insert(node)),
             }
-            if self.has_term_within(ASK_EVERY) {
+            if self.has_term_within(TICK) {
                 return Ok(());
             }
         }

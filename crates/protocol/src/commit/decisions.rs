@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use bucket::Bucket;
+use bucket::{Bucket, LONGEST_WAIT};
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
@@ -13,9 +13,7 @@ use super::{
 };
 use crate::names::{Decision, IncarnationId, Term, TxnId};
 
-/// A decision stays in memory for between one and two of these periods. After that, it can still be read
-/// from the bucket.
-const REMEMBER: Duration = Duration::from_secs(10);
+/// A node gives its votes up at two thirds of the deadline, so this lets a log that takes 4 s still pay.
 pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
 
 /// The vote deadline while peers are prompt: time for the gap before a batch, and for a few retried PUTs.
@@ -237,7 +235,8 @@ impl Decisions {
         is_unresponsive: impl Fn(IncarnationId) -> bool,
     ) -> Vec<DecisionQuery> {
         let (now, deadline, mut state) = (self.host.now(), self.vote_deadline(), self.state.lock());
-        if now - state.aged_at > REMEMBER {
+        // An answer waits for two writes at most. Whoever asks later than that must go to the bucket.
+        if now - state.aged_at > 2 * LONGEST_WAIT {
             (state.known[1], state.aged_at) = (mem::take(&mut state.known[0]), now);
         }
         let mut queries = BTreeMap::new();

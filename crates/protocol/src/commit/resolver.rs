@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, envelope::Corrupt};
-use host::{Host, Map, Set};
+use host::{Host, Map, REST_AFTER_FAILURE, Set, TICK};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
@@ -18,10 +18,6 @@ use super::{
     set::TxnSet,
 };
 use crate::names::{Decision, IncarnationId, Term, TxnId};
-
-const CHECK_EVERY: Duration = Duration::from_millis(50);
-/// A corrupt term is read again this often, in case an operator has restored it.
-const REREAD_EVERY: Duration = Duration::from_secs(10);
 
 /// How the resolver reaches sequencers on other nodes. An answer only saves us from sealing a term.
 pub trait Sequencers: Clone + Send + Sync + 'static {
@@ -90,7 +86,7 @@ impl Resolver {
     pub async fn resolve_late(self: Arc<Self>, sequencers: impl Sequencers) {
         loop {
             self.decisions.some_in_doubt().await;
-            self.host.sleep(CHECK_EVERY).await;
+            self.host.sleep(TICK / 2).await;
             for query in self
                 .decisions
                 .queries(|node| sequencers.is_gone(node), |node| sequencers.is_unresponsive(node))
@@ -148,7 +144,8 @@ impl Resolver {
                     }
                     Err(error) => {
                         tracing::error!(%error, "transactions stay in doubt");
-                        resolver.host.sleep(REREAD_EVERY).await;
+                        // The term is then read again, in case an operator has restored it.
+                        resolver.host.sleep(REST_AFTER_FAILURE).await;
                     }
                 }
                 resolver.state.lock().sealing.remove(&term);

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, Listed, envelope};
-use host::{Host, Instant};
+use host::{Host, Instant, TICK};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -242,7 +242,7 @@ impl Members {
             let stillest =
                 self.state.lock().watched.values().filter(|it| !it.gone).map(|it| it.still_for).max();
             let until_expiry = LEASE_TERM.saturating_sub(stillest.unwrap_or_default());
-            self.host.sleep(until_expiry.clamp(Duration::from_millis(100), WATCH_EVERY)).await;
+            self.host.sleep(until_expiry.clamp(TICK, WATCH_EVERY)).await;
             self.refresh().await;
             // Announcing a dead node is its recovery owner's job, but that node may not share our view. If
             // only we had given up on a node, it would keep its shards, and our clients could never reach
