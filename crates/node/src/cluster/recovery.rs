@@ -1,12 +1,11 @@
 //! Choosing who recovers a dead node's log. Many nodes need the result, and one does the work for all.
 //!
 //! Anyone may do it, and those who race agree. But the time when it is slow is the worst time for everyone
-//! to start, so when a node must be passed over, all pass to the same next one. Whoever is asked does the
-//! work itself, so waits never form a circle.
+//! to start, so we wait for that one node for as long as it answers. If it is stuck, its peers replace it like any
+//! other node, and all pass to the same next one. Whoever is asked does the work itself, so waits never form a circle.
 
 use std::sync::Arc;
 
-use bucket::LONGEST_WAIT;
 use futures::future::join_all;
 use host::{Host, Map, Set, TICK};
 use parking_lot::Mutex;
@@ -73,14 +72,9 @@ impl Recovery {
         self.requested.lock().contains_key(&dead)
     }
 
-    /// Returns once `node` has had its head start, has gone silent, or the work has been left to us.
-    ///
-    /// The first in line goes on after its head start, and the second races it. There is no third, so a weak
-    /// bucket never has a log read many times over. If both are stuck, their peers replace them.
-    async fn lose_patience(&self, dead: IncarnationId, node: IncarnationId, is_first: bool) {
-        let end = self.host.now() + LONGEST_WAIT;
-        while (!is_first || self.host.now() < end) && !self.peers.is_silent(node) && !self.is_requested(dead)
-        {
+    /// Returns once `node` has gone silent, or the work has been left to us.
+    async fn lose_patience(&self, dead: IncarnationId, node: IncarnationId) {
+        while !self.peers.is_silent(node) && !self.is_requested(dead) {
             self.host.sleep(TICK).await;
         }
     }
@@ -102,7 +96,7 @@ impl RecoveryPeers for Recovery {
                     Ok(Ok(_)) => return None,
                     _ => {}
                 },
-                () = self.lose_patience(dead, node, passed_over.is_empty()) => {}
+                () = self.lose_patience(dead, node) => {}
             }
             passed_over.insert(node);
         }

@@ -34,8 +34,6 @@ use crate::{
 
 /// A sealed log's index is dropped from memory when it has not been used for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
-/// While we recover a log, we check this often whether another node has finished first.
-const LOOK_UP_EVERY: Duration = Duration::from_secs(3);
 
 /// The help that other nodes can give in recovering a log. It only saves time, so an implementation may do
 /// nothing.
@@ -130,23 +128,8 @@ impl LogRecovery {
             if let Some((key, _)) = missing.filter(|(_, named_by)| *named_by == point.number) {
                 return Err(Corrupt::new(&key, "it is missing"));
             }
-            missing = tokio::select! {
-                biased;
-                closed = self.close(writer, &point, peers) => closed?.map(|key| (key, point.number)),
-                overtaken = self.overtaken(writer) => overtaken.map(|()| None)?,
-            };
+            missing = self.close(writer, &point, peers).await?.map(|key| (key, point.number));
             point = truncation::newest(&self.bucket, writer).await?;
-        }
-    }
-
-    /// Returns once another node has published a final truncation point, as one will if we are slow or
-    /// stuck.
-    async fn overtaken(&self, writer: IncarnationId) -> Result<(), Corrupt> {
-        loop {
-            self.host.sleep(LOOK_UP_EVERY).await;
-            if truncation::newest(&self.bucket, writer).await?.sealed_index.is_some() {
-                return Ok(());
-            }
         }
     }
 
