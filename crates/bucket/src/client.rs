@@ -123,6 +123,12 @@ impl Bucket {
         Created::Ours
     }
 
+    /// Tries to create `key`, for a caller that will list it anyway. It saves reading what is there instead.
+    pub async fn create_unchecked(&self, key: &str, body: Bytes) {
+        let request = self.request(Verb::Create, key, body.len(), 0);
+        self.with_retries(key, request, || self.store.create(key, body.clone())).await;
+    }
+
     /// Deletes in no particular order within a hundred keys, and one hundred after another.
     pub async fn delete(&self, keys: Vec<String>) {
         for batch in keys.chunks(KEYS_PER_DELETE) {

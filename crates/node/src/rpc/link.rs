@@ -6,7 +6,7 @@
 //! cannot be dialed, we try to reach it by a [relay](super::relay).
 //!
 //! Patience starts short, because others wait while we do. It follows how long pings take, so that a slow
-//! network only makes things slow. One late answer can at most double it, and it has a fixed bound.
+//! network only makes things slow. One late answer, as after a pause, teaches nothing, and it has a fixed bound.
 
 use std::{io, mem, sync::Arc, time::Duration};
 
@@ -349,12 +349,12 @@ impl Link {
         (state.was_heard, state.awaited_since) = (true, state.pinged_at.map(|_| now));
     }
 
-    /// Patience becomes twice what the ping took, but it grows by at most double and shrinks by at most a quarter.
+    /// Patience becomes twice what the quicker of the last two pings took, but it shrinks by at most a quarter.
     fn ping_answered(&self, now: Instant, load: u32) {
         let state = &mut *self.state.lock();
         let Some(pinged_at) = state.pinged_at.take() else { return };
-        state.round_trip = now - pinged_at;
-        let patience = (state.round_trip * 2).clamp(state.patience * 3 / 4, state.patience * 2);
+        let earlier = mem::replace(&mut state.round_trip, now - pinged_at);
+        let patience = (state.round_trip.min(earlier) * 2).max(state.patience * 3 / 4);
         state.patience = patience.clamp(LEAST_PATIENCE, HANG_UP_AFTER.div_f64(SILENT_AFTER_PATIENCES));
         (state.awaited_since, state.load) = (None, load);
     }

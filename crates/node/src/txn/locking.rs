@@ -247,7 +247,12 @@ impl Locking {
             let place = Place { rank, leads, last: last.filter(|_| !leads) };
             let task = Task::Lock(self.bid(plan, index, locks, wait), place);
             let asking = self.router.ask_owner(&part.shard, task, part.creates, cancel);
-            let (node, reply) = locks.renew_until(asking, || self.is_unreachable(&part.shard)).await??;
+            let asked = locks.renew_until(asking, || self.is_unreachable(&part.shard)).await;
+            // The lock may have been granted, and its reply held up with all else from that node.
+            let release = |_: &_| {
+                self.peers.tell(self.router.route(&part.shard).node, Notice::Release(locks.token(index)))
+            };
+            let (node, reply) = asked.inspect_err(release)??;
             let Reply::Locked(results, term) = reply else { return Err(Refusal::unexpected(reply)) };
             term.inspect(|&term| self.sequencing.hear_of(term, self.host.now()));
             locks.held.push(Locked {

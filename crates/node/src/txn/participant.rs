@@ -4,7 +4,7 @@
 //! once and settle only after it does. Holding the lock until the decision would allow a shard
 //! about seven payments a second.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use bytes::Bytes;
@@ -147,7 +147,7 @@ impl Participant {
 
     fn would_spread_trouble(&self, shard: &Shard) -> bool {
         // Our vote would come too late, and the abort would rewind healthy shards.
-        let is_late = self.log.lag() > self.decisions.vote_deadline() * 2 / 3;
+        let is_late = self.time_to_vote().is_zero();
         let held_up_by = shard.state.lock().history.held_up_by();
         // Each payment that joined the chain would stall another shard.
         let is_stalled = |outcome| self.decisions.is_stalled(&outcome) || !self.bucket.is_answering();
@@ -218,17 +218,21 @@ impl Participant {
         Ok(Reply::Vote(Vote { depends_on: dependency.map_err(|_| Cause::Rewound)?, rerun }))
     }
 
-    /// The vote deadline runs from when our log began to lag. Otherwise a prepare that we took just before
-    /// we began to refuse them would stall its other shards for a whole deadline more.
+    /// How much longer our log may lag before we neither take locks nor vote. It runs from when the lag began, or
+    /// a prepare that we took at the last moment would stall its other shards for a whole deadline more.
+    fn time_to_vote(&self) -> Duration {
+        (self.decisions.vote_deadline() * 2 / 3).saturating_sub(self.log.lag())
+    }
+
     async fn await_durable(&self, gate: &Gate) -> Result<(), Cause> {
-        let (lag, deadline) = (self.log.lag(), self.decisions.vote_deadline());
-        if lag > deadline / 6
-            && self.host.timeout(deadline.saturating_sub(lag), gate.wait()).await.is_none()
-            && self.log.lag() >= deadline
-        {
-            return Err(Cause::BucketSlow);
+        loop {
+            match self.host.timeout(self.time_to_vote(), gate.wait()).await {
+                Some(Durability::Durable) => return Ok(()),
+                Some(_) => return Err(Cause::Fenced),
+                None if self.time_to_vote().is_zero() => return Err(Cause::BucketSlow),
+                None => {}
+            }
         }
-        if gate.wait().await == Durability::Durable { Ok(()) } else { Err(Cause::Fenced) }
     }
 
     async fn await_decision(self: Arc<Self>, shard: Arc<Shard>, outcome: Outcome, pin: Option<Token>) {

@@ -86,8 +86,9 @@ pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt>
         tries = FURTHEST_REACH.min(tries + 1);
 
         let seals = free(if has_ended { 0 } else { WINDOW * tries });
-        let seals =
-            seals.map(async |position| bucket.create(&keys::decision(term, position), encode_seal()).await);
+        let seals = seals.map(async |position| {
+            bucket.create_unchecked(&keys::decision(term, position), encode_seal()).await
+        });
         // We read the last object while sealing, because it will probably still be the last afterwards.
         let unread = last_object.filter(|&last| read.as_ref().is_none_or(|(position, _)| *position != last));
         let reading = async { Some((unread?, bucket.get(&keys::decision(term, unread?)).await?)) };
