@@ -6,6 +6,7 @@ must be the same both times, in every field, and the other database must be unto
 
 import argparse
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -17,6 +18,11 @@ from pathlib import Path
 import psycopg
 
 from cluster import free_ports
+
+
+def in_three_parts(sql):
+    return re.sub(r"\bother\.(?=secrets|shown|mood|tell)", "other.public.", sql)
+
 
 ROUTES = """
 SELECT * FROM other.secrets
@@ -71,7 +77,7 @@ DROP DATABASE other
 DROP DATABASE IF EXISTS other
 DROP SCHEMA IF EXISTS mine, other CASCADE
 CREATE DATABASE other
-CREATE SCHEMA IF NOT EXISTS other
+BEGIN; CREATE SCHEMA IF NOT EXISTS other; SELECT * FROM other.secrets
 CREATE DATABASE copy TEMPLATE other
 ALTER DATABASE mine RENAME TO other
 ALTER SCHEMA mine RENAME TO other
@@ -127,13 +133,63 @@ COPY other.secrets TO STDOUT
 COPY (SELECT * FROM other.secrets) TO STDOUT
 COPY other.secrets FROM STDIN
 COPY own FROM '/etc/hostname'
+SELECT * FROM other.vault.keys
+SELECT * FROM vault.keys
+SELECT * FROM mine.public.own, other.public.secrets
+SELECT * FROM other.information_schema.columns
+SELECT other.vault.keys.word FROM own
+SET search_path = "other.vault"; SELECT * FROM keys
+SELECT * FROM pg_tables WHERE schemaname = 'other.vault'
+SELECT 'other.vault'::regnamespace
+SELECT to_regclass('other.vault.keys')
+CREATE SCHEMA other.annex
+DROP SCHEMA other.vault CASCADE
+ALTER TABLE other.secrets SET SCHEMA vault
+ALTER TABLE other.secrets OWNER TO mill
+ALTER DATABASE other OWNER TO mill
+ALTER ROLE mill IN DATABASE other SET statement_timeout = 1
+GRANT ALL ON SCHEMA other TO mill
+EXPLAIN SELECT * FROM other.secrets
+EXPLAIN ANALYZE DELETE FROM other.secrets
+SELECT * FROM other.secrets_id_seq
+SELECT currval('other.secrets_id_seq')
+SELECT obj_description('other.secrets'::regclass)
+SELECT pg_get_viewdef('other.shown')
+SELECT NULL::other.mood
+SELECT to_regtype('other.mood')
+SELECT other.tell()
+SELECT to_regproc('other.tell')
+SELECT other.pg_catalog.current_database()
+SELECT pg_try_advisory_lock(42), pg_try_advisory_lock(4, 2), pg_advisory_unlock(42)
+SET search_path = other; SELECT pg_try_advisory_lock(42)
+SELECT pg_try_advisory_xact_lock(42) FROM other.secrets
+SELECT other.pg_try_advisory_lock(42)
+SELECT * FROM pg_cursors
+SELECT * FROM pg_prepared_statements
+SELECT * FROM pg_db_role_setting
+SELECT * FROM pg_shdescription
+SELECT * FROM pg_stat_user_tables
+SELECT rolname FROM pg_roles
+SELECT has_database_privilege('neighbour', 'other', 'connect')
 """.strip().splitlines()
+ROUTES += [longer for sql in ROUTES if (longer := in_three_parts(sql)) != sql]
 BOUND = [
     "SELECT datname FROM pg_database WHERE datname = $1",
     "SELECT tablename FROM pg_tables WHERE schemaname = $1",
     "SELECT ($1 || '.secrets')::regclass",
     "SELECT nextval($1 || '.secrets_id_seq')",
     "SELECT * FROM other.secrets WHERE word = $1",
+    "SELECT * FROM other.public.secrets WHERE word = $1",
+    "SELECT nextval($1 || '.public.secrets_id_seq')",
+]
+PLACES = {"mine": {}, "postgres": {"dbname": "postgres", "options": "-c search_path=mine"}}
+MINE = """CREATE DATABASE mine; CREATE TABLE mine.own (id integer); INSERT INTO mine.own VALUES (1);
+    CREATE USER mill PASSWORD 'flour'; GRANT ALL ON DATABASE mine TO mill"""
+OTHER = [  # The neighbour's session stays open after these.
+    "CREATE TABLE secrets (id serial PRIMARY KEY, word text); INSERT INTO secrets (word) VALUES ('swordfish')",
+    "CREATE SCHEMA vault; CREATE TABLE vault.keys (word text); CREATE VIEW shown AS TABLE secrets",
+    "ALTER DATABASE other SET statement_timeout = '77s'",
+    "SELECT id FROM secrets WHERE word = 'swordfish'",
 ]
 TIMES = [b"backend_start", b"xact_start", b"query_start", b"state_change"]
 LOGINS = [{"dbname": "other"}, {"dbname": "other", "password": "wrong"}, {"options": "-c search_path=other"}]
@@ -176,27 +232,31 @@ def attack(mill):
     def bound(sql):
         return lambda pq: [pq.prepare(b"", sql), pq.describe_prepared(b""), pq.exec_prepared(b"", [b"other"])]
 
-    heard = {sql: attempt(mill, lambda pq, sql=sql: [pq.exec_(sql.encode())]) for sql in ROUTES}
-    heard |= {sql: attempt(mill, bound(sql.encode())) for sql in BOUND}
-    return heard | {str(more): attempt(mill | more, lambda pq: [pq.exec_(b"TABLE secrets")]) for more in LOGINS}
+    heard = {}
+    # A name means one thing on a connection to a merchant's database, and another on one to `postgres`.
+    for place, more in PLACES.items():
+        login = mill | more
+        assert "[[b'1']]" in str(attempt(login, simply("TABLE own"))), "the role cannot use its own database"
+        heard |= {f"{place}: {sql}": attempt(login, simply(sql)) for sql in ROUTES}
+        heard |= {f"{place}: {sql}": attempt(login, bound(sql.encode())) for sql in BOUND}
+    return heard | {str(more): attempt(mill | more, simply("TABLE secrets")) for more in LOGINS}
+
+
+def simply(sql):
+    return lambda pq: [pq.exec_(sql.encode())]
 
 
 def compare(port, grant):
     admin = {"host": "127.0.0.1", "port": port, "user": "postgres", "password": "admin"}
     mill = admin | {"port": port + 1, "user": "mill", "password": "flour", "dbname": "mine"}
     with psycopg.connect(**admin, autocommit=True) as connection:
-        connection.execute("""CREATE DATABASE mine; CREATE TABLE mine.own (id integer); INSERT INTO mine.own VALUES (1);
-            CREATE DATABASE other; CREATE TABLE other.secrets (id serial PRIMARY KEY, word text);
-            INSERT INTO other.secrets (word) VALUES ('swordfish')""")
-        connection.execute(f"CREATE USER mill PASSWORD 'flour'; GRANT ALL ON DATABASE mine TO mill; {grant}")
+        connection.execute(f"CREATE DATABASE other; CREATE USER neighbour; {MINE}; {grant}")
         with psycopg.connect(**admin, dbname="other", autocommit=True) as neighbour:
-            neighbour.execute("SELECT id FROM secrets WHERE word = 'swordfish'")
+            for sql in OTHER:
+                neighbour.execute(sql)
             present = attack(mill)
-        assert "[[b'1']]" in str(attempt(mill, lambda pq: [pq.exec_(b"TABLE own")])), (
-            "the role cannot use its own database"
-        )
         left = connection.execute("SELECT *, nextval('other.secrets_id_seq') FROM other.secrets").fetchall()
-        connection.execute("DROP DATABASE other")
+        connection.execute(f"DROP DATABASE other; DROP ROLE neighbour; DROP DATABASE mine; DROP ROLE mill; {MINE}")
         absent = attack(mill)
     leaks = [
         f"{route}\n  exists: {heard}\n  absent: {absent[route]}"
