@@ -103,7 +103,8 @@ async def own_lag(lags, stop):
 
 def noise(megabytes):
     """A query of rows that compress by no more than half."""
-    return f"SELECT string_agg(md5(random()::text), '') FROM generate_series(1, {int(megabytes * 31_250)}) i GROUP BY i / 1000"
+    digests = int(megabytes * 1e6 / 32)
+    return f"SELECT string_agg(md5(random()::text), '') FROM generate_series(1, {digests}) i GROUP BY i / 1000"
 
 
 class GrayFailures(Watch):

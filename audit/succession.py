@@ -1,8 +1,8 @@
 """Attacks the promise that a database's name can go to another merchant at once.
 
-The administrator hands a few names from one merchant to the next, while nodes are killed, paused and cut off. No merchant
-ever stops trying, with long requests and open transactions too. Every table, row and sequence value names its merchant,
-so whatever one is told of another, or leaves in another's database, gives it away.
+The administrator hands a few names from one merchant to the next, while nodes are killed, paused and cut off.
+Each merchant goes on trying, with long requests and open transactions too. Every table, row and sequence value names
+its merchant, so whatever one is told of another, or leaves in another's database, gives it away.
 """
 
 import argparse

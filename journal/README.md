@@ -129,6 +129,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [Tests that passed by luck](tests-that-passed-by-luck.md)
 - [Fuzzing peers and objects through real nodes](fuzzing-peers-and-objects.md)
 - [A check of every promise, written from the documents alone](independent-check.md)
+- [The promises checked again, and service timed while a fault lasts](the-audit-after-the-new-protocol.md)
 
 ## Measuring
 

@@ -1,0 +1,75 @@
+# The audit, after the protocol changed
+
+Since [its last run](independent-check.md), the log acknowledges out of order, one sequencer decides payments, reads across databases take no locks,
+reads can be leased, a takeover trusts an index, and peers judge a slow node. Someone who wrote none of that listed the promises again. Rows 1 to 38 still agree
+with the documents. Every figure here is measured, on release builds without LTO, on eight cores of a shared machine of 32. Its load average stands beside each.
+
+## The new promises
+
+| # | Promise | Check |
+|---|---|---|
+| 39 | While clocks run, a leased read keeps promises 2 to 4, on an owner that is paused, cut off or wrongly taken for dead | `stale`, `order` |
+| 40 | An interactive transaction's reads of several databases are of one moment, even if it never commits | `order`, `answer` |
+| 41 | Nodes that all restart on old disks, or on copies of one disk and so with one id, answer nothing stale | `stale`, `recovery` |
+| 42 | While a gray failure lasts, no database is out for over 20 s | `outage`, with `--gray` |
+| 43 | When the sequencer or the roles' owner fails, a merchant's transaction that touches none of its databases stalls for at most 1 s | `stall`, with `--bystanders` |
+| 44 | A database's name, or a role's, can go to another merchant at once | `succession.py` |
+| 45 | No name of two or three parts reaches another merchant, from either kind of connection | `isolation.py` |
+
+For 42 and 43, about 60 *watchers* on the healthy nodes each send one small read, write or payment after another, beside the usual clients. None is `postgres`, and all
+log in before the fault. A wait runs from a watcher's first try until one commits. Each fault must be seen to strike, and all the other checks apply too.
+
+No check was loosened. One was too kind: a single fault could fall on a node that had just been replaced and owned nothing, so that "a pause past the lease" took
+0.2 s and tested nothing. The victim must now own a database.
+
+Not checked: a clock that stops under a leased read, the 4 s and 30 s bounds on a revoke, new logins while the roles are out (they are refused), limits, and month-end's load.
+
+## What it found
+
+| Build | Run | Committed | Load | Failed |
+|---|---|---:|---:|---|
+| 5f7d509 | `--seed 103` | 73,672 | 50 | `session` 9 times, `conflict` 1, `overload` 7 |
+| 5f7d509 | `--bystanders --seed 101` | 26,874 | 23 | Only by a mistake in the new mode |
+| 5f7d509 | `--gray --seed 102 -- --threads 2` | 46,700 | 42 | `session` 4, and three mistakes in the new mode |
+| 4378676 | `--gray --seed 105 -- --threads 2` | 47,850 | 111 | None |
+| 4378676 | `--mass-death --seed 106 -- --threads 2` | 24,666 | 111 | `conflict` 15 |
+| 4378676 | `--seed 107`, at 20 MB/s, 2,000 requests a second and 500 connections, `-- --collect-eagerly` | 65,391 | 67 | `overload` 5 |
+
+Nothing was lost, doubled, torn or stale. The new mode's mistakes were a read that was marked as having no rows, a table that the last read did not expect,
+and watchers that were stopped before they had tried once during a short fault.
+
+1. **`session`, and the one `conflict`,** were [cancellations](bugs-found.md#cancellations-again).
+2. **`overload`:** about one refusal in a hundred took 6 to 12 s, against our limit of 5. A slow write that had lost its race waited for a second thread, and was then refused.
+3. **`conflict` with mass deaths came before any fault.** 300 clients paid among 12 equally busy databases, and commits swung between 790 and 10 a second. Counting the
+   ends of attempts showed 45 to 60 deadlocks a second. When shards straddle a class of heat, queued payments carry different orders, and each deadlock idled every lock
+   for its 30 ms of grace. Our first guess, that those who gave up went on to lock out of order, was wrong: hardly any did.
+
+## Attacks on the last fixes of wrong answers
+
+Each was tried by hand on real processes, beside PostgreSQL 15 where it has an answer.
+
+| Fix | Tried | Result |
+|---|---|---|
+| Volatile calls | 92 further shapes that store rows | One stored wrong rows, in a recursive term, and is now refused. In one, [PostgreSQL takes two calls for one](volatile-calls.md#what-still-differs). Three leave other gaps in the sequence |
+| A grant is for one database | `succession.py`: 60 handovers under faults, 141 requests overtaken by one | Nothing crossed. Nor did any of 28 statements let a reader write |
+| `pg_database`, `USING`, repeated options of COPY | 25 statements | As PostgreSQL, or refused |
+| Cancellations | 900 random conversations with a slow statement | Only the documented differences. By hand, a late BEGIN was lost if its COMMIT came with it, which is fixed |
+| `verify` after an unfinished upload | A new, recreated, replaced or existing database, two at once, and the name then used | Accepted in all 8 |
+
+`finish` still searches our own SQL for a callback's name, to set `Sql::draws`. That is sound: SQLite cannot make the call unless the text names it, and a false match only loads the counters.
+
+## Changed tests, read again
+
+| Change | As strict, and can it fail? |
+|---|---|
+| The four tightenings of 6840b59 | Yes. Each excuses less than before. `isolation.py` fails on a fifth of its routes with one grant too many |
+| `a_write_behind_a_cancelled_begin_does_not_commit_alone` | Yes. It fails when the two rules that it is about are taken out |
+| The grammar of volatile calls, less three forms | Yes: PostgreSQL has no one answer to those. But the test let one statement in 8 be refused, where one in 125 is. **It now allows one in 50** |
+| Deliberate mistakes in a subprocess, and `damage.rs` | Yes. A panic still does not count, the seed must pass without the mistake, and each of the three tests must fail by its own assertion. The 15 names that went were renamed, or went with their rule |
+| `mutated_objects` | Yes. It only learnt to read a new kind of key |
+| `a_node_resolves_a_grant_once` | Yes. It still counts every call, now for two grants |
+| `the_owner_dies_during_an_upload` | Yes. It keeps its read, and adds a transaction that runs on the tip |
+| 16 positions in flight, not 64 | Yes. The log's window allows no more |
+| b5a35a5, `memory.rs` | Yes. It forces the replay that the test is about |
+| 70b283e, `observing.rs` | Yes. It demands one exact cause, as before. No test now reads the words of the old cause, but paused owners are still replaced by it |
+| bbe2bc5, `a_successor_collects_what_it_replayed` | Yes. It sets the size that used to be the default, and no assertion changed |
