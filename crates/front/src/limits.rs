@@ -43,6 +43,11 @@ impl Limit {
         NAMES.iter().find(|(_, own)| *own == name).map(|(limit, _)| *limit)
     }
 
+    /// The names of those that SET takes.
+    pub fn settings<'a>() -> impl Iterator<Item = &'a str> {
+        NAMES.iter().filter(|(limit, _)| *limit != Self::Connections).map(|(_, name)| *name)
+    }
+
     pub fn name(self) -> &'static str {
         NAMES[self as usize].1
     }

@@ -43,7 +43,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("default_transaction_read_only", "off", Kind::Special),
     ("in_hot_standby", "off", Kind::Fixed),
     ("integer_datetimes", "on", Kind::Fixed),
-    ("IntervalStyle", "postgres", Kind::Only(&["postgres"])),
+    ("IntervalStyle", "postgres", Kind::Special),
     ("is_superuser", "off", Kind::Fixed),
     ("server_encoding", "UTF8", Kind::Fixed),
     ("server_version", "15.0 (Bucketbound)", Kind::Fixed),
@@ -52,11 +52,16 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("TimeZone", "UTC", Kind::Special),
     ("array_nulls", "on", Kind::Only(ON)),
     (READS, "confirmed", Kind::Special),
+    ("backslash_quote", "safe_encoding", Kind::Only(&["safe_encoding"])),
+    ("block_size", "4096", Kind::Fixed),
     ("bytea_output", "hex", Kind::Only(&["hex"])),
     ("check_function_bodies", "on", Kind::Free),
     ("client_min_messages", "notice", Kind::Free),
+    ("default_statistics_target", "100", Kind::Free),
     ("default_table_access_method", "heap", Kind::Only(&["heap"])),
     ("default_tablespace", "", Kind::Only(&["", "pg_default"])),
+    ("default_text_search_config", "pg_catalog.english", Kind::Free),
+    ("default_toast_compression", "pglz", Kind::Free),
     ("default_with_oids", "off", Kind::Only(OFF)),
     ("default_transaction_deferrable", "off", Kind::Special),
     ("default_transaction_isolation", "serializable", Kind::Special),
@@ -67,16 +72,26 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("lc_collate", "C", Kind::Fixed),
     ("lc_ctype", "C.UTF-8", Kind::Fixed),
     ("lc_messages", "C", Kind::Free),
+    ("lc_monetary", "C", Kind::Only(&["c"])),
+    ("lc_numeric", "C", Kind::Only(&["c"])),
+    ("lc_time", "C", Kind::Only(&["c"])),
     ("lock_timeout", "0", Kind::Free),
     ("maintenance_work_mem", "64MB", Kind::Free),
+    ("max_function_args", "100", Kind::Fixed),
     ("max_identifier_length", "63", Kind::Fixed),
     ("max_index_keys", "32", Kind::Fixed),
+    ("max_prepared_transactions", "0", Kind::Fixed),
+    ("password_encryption", "scram-sha-256", Kind::Only(&["scram-sha-256"])),
     ("plan_cache_mode", "auto", Kind::Free),
-    ("role", "none", Kind::Only(&["none"])),
+    ("quote_all_identifiers", "off", Kind::Only(OFF)),
+    ("role", "none", Kind::Special),
     ("row_security", "on", Kind::Free),
     ("search_path", "\"$user\", public", Kind::Special),
     ("server_version_num", "150000", Kind::Fixed),
+    ("session_replication_role", "origin", Kind::Only(&["origin"])),
+    ("synchronize_seqscans", "on", Kind::Free),
     ("synchronous_commit", "on", Kind::Free),
+    ("transform_null_equals", "off", Kind::Only(OFF)),
     ("work_mem", "4MB", Kind::Free),
     ("xmloption", "content", Kind::Free),
 ];
@@ -180,6 +195,12 @@ impl Settings {
         self.schemas().filter(|name| *name != "pg_catalog")
     }
 
+    /// Those that have a value, as PostgreSQL spells them.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        let others = self.values.by_name.keys().map(String::as_str).filter(|name| known(name).is_none());
+        KNOWN.iter().map(|(name, ..)| *name).chain(others)
+    }
+
     pub fn get(&self, name: &str) -> Result<String> {
         if let Some(path) = self.search_path.as_ref().filter(|_| name == "search_path") {
             return Ok(path.names.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", "));
@@ -273,6 +294,18 @@ impl Settings {
                 let settings = sql::Settings { time_zone: time_zone.clone(), ..settings };
                 self.for_statements = (settings != sql::Settings::default()).then(|| Arc::new(settings));
                 time_zone
+            }
+            "intervalstyle" if is_one_of(value, &["postgres", "iso_8601"]) => {
+                let is_iso = value.eq_ignore_ascii_case("iso_8601");
+                if is_iso || self.for_statements.is_some() {
+                    Arc::make_mut(self.for_statements.get_or_insert_default()).iso_intervals = is_iso;
+                }
+                value.to_ascii_lowercase()
+            }
+            "role" if value == "none" || value == self.get("session_authorization")? => value.into(),
+            "intervalstyle" | "role" => {
+                let hint = format!("It stays at \"{}\".", self.get(name)?);
+                return Err(SqlError::unsupported(format_args!("{} = {value}", spelling(name)), hint));
             }
             "default_transaction_read_only" => {
                 self.read_only = boolean(name, value)?;

@@ -365,7 +365,7 @@ impl Catalog {
 }
 
 pub fn no_relation(name: &str) -> SqlError {
-    if name.starts_with("pg_") {
+    if crate::system::table(&Name::plain(name), &[]).is_some() {
         let hint = "The catalogs can only be read, and docs/sql.md says which there are.";
         return SqlError::unsupported(format_args!("this use of the system table {name}"), hint);
     }

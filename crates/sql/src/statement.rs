@@ -99,6 +99,8 @@ pub struct Settings {
     pub all_deferred: Option<bool>,
     /// The schemas that unqualified names are looked for in, unless they are the default ones.
     pub search_path: Option<Vec<String>>,
+    /// `IntervalStyle` is `iso_8601`.
+    pub iso_intervals: bool,
 }
 
 impl Default for Settings {
@@ -109,6 +111,7 @@ impl Default for Settings {
             prepared_in: None,
             all_deferred: None,
             search_path: None,
+            iso_intervals: false,
         }
     }
 }
@@ -166,6 +169,8 @@ impl Statement {
         let path = self.naming.session.iter().flat_map(|session| &session.path);
         let path =
             path.chain(self.settings.iter().flat_map(|settings| settings.search_path.iter().flatten()));
+        let settings = self.naming.session.iter().flat_map(|session| &session.settings);
+        let path = path.chain(settings.flat_map(|(name, value)| [name, value]));
         let databases = self.databases.iter().flat_map(|all| all.iter().map(|(name, _)| name));
         let names: usize = path.chain(databases).map(|name| size_of::<String>() + name.len()).sum();
         self.template.len() + self.arguments.size_in_bytes() + names

@@ -179,6 +179,8 @@ impl<'a> Transaction<'a> {
         let seed = u128::from(statement.seed) << 64 | u128::from(statement.now as u64);
         context.env = Env::new(statement.now, zone, seed);
         context.env.elapsed = statement.elapsed;
+        context.env.iso_intervals =
+            statement.settings.as_ref().is_some_and(|settings| settings.iso_intervals);
         context.settings.clone_from(&statement.settings);
         context.naming.clone_from(&statement.naming);
         context.path.clone_from(path);

@@ -13,6 +13,8 @@ pub struct Env {
     /// Microseconds from then until `statement_timestamp()`.
     pub elapsed: i64,
     pub zone: Zone,
+    /// `IntervalStyle` is `iso_8601`.
+    pub iso_intervals: bool,
     seed: u128,
     draws: AtomicU64,
 }
@@ -21,7 +23,7 @@ impl Env {
     /// All 128 bits of the seed should be random: two statements with the same seed get the same
     /// uuids, and with 64 bits that happens within a day at 100,000 statements a second.
     pub fn new(transaction_time: i64, zone: Zone, seed: u128) -> Self {
-        Self { transaction_time, elapsed: 0, zone, seed, draws: AtomicU64::new(0) }
+        Self { transaction_time, elapsed: 0, zone, iso_intervals: false, seed, draws: AtomicU64::new(0) }
     }
 
     /// The next 128 random bits.

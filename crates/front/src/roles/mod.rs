@@ -125,7 +125,7 @@ impl<'a> Access<'a> {
         is_new
     }
 
-    fn right(&self, database: &str) -> Option<Right> {
+    pub fn right(&self, database: &str) -> Option<Right> {
         let granted = |database| self.role.grants.get(database).map(|grant| grant.right);
         match (self.is_administrator(), database.starts_with("pg_")) {
             (true, false) => Some(Right::Write),

@@ -47,6 +47,7 @@ impl<B: Backend> Session<'_, B> {
             return Ok(current);
         }
         (statement.naming.reached, statement.naming.path_continues) = (reached, false);
+        statement.naming.session.iter_mut().for_each(|session| session.may_write = self.may_write(&database));
         Ok(database)
     }
 

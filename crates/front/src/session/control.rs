@@ -162,6 +162,13 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
+    pub(super) fn all_settings(&self) -> Vec<(String, String)> {
+        let names =
+            self.settings.current.names().chain([ISOLATION, READ_ONLY, DEFERRABLE]).chain(Limit::settings());
+        let shown = |name: &str| Some((name.to_owned(), self.show(&name.to_ascii_lowercase()).ok()?));
+        names.filter_map(shown).collect()
+    }
+
     fn reset(&mut self, name: &str, local: bool) -> Result<()> {
         self.settings.change(local, |settings| settings.reset(name, &self.initial))
     }

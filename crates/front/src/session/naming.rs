@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use sql::{Naming, PUBLIC, Reached, SessionNames, scan::Query};
+use sql::{
+    Naming, PUBLIC, Reached, SessionNames,
+    scan::{Query, Right},
+};
 use values::{Result, SqlError, fail};
 
 use super::Session;
@@ -44,6 +47,10 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
+    pub(super) fn may_write(&self, database: &str) -> bool {
+        self.access.right(database) == Some(Right::Write)
+    }
+
     pub(super) fn naming(&self, query: &Query) -> Naming {
         let (settings, names) = (&self.settings.current, &query.names);
         let reached = match &names.qualifier {
@@ -57,12 +64,18 @@ impl<B: Backend> Session<'_, B> {
         let session = || SessionNames {
             database: self.own.clone(),
             path: settings.schemas().filter(|_| !settings.sees_schemas).map(String::from).collect(),
+            may_write: self.may_write(names.qualifier.as_ref().unwrap_or(if names.public {
+                &self.own
+            } else {
+                first
+            })),
+            settings: if names.reads_settings { self.all_settings() } else { Vec::new() },
         };
         Naming {
             reached,
             sees_schemas: settings.sees_schemas,
             path_continues: searches && !settings.sees_schemas && settings.places().skip(1).any(is_elsewhere),
-            session: names.catalog.then(|| Box::new(session())),
+            session: (names.catalog || names.reads_settings).then(|| Box::new(session())),
         }
     }
 }

@@ -261,6 +261,7 @@ impl<'e> Call<'e> {
 
 pub fn function_name(name: &ast::ObjectName) -> Result<String> {
     match syntax::qualified(name)? {
+        (Some(schema), name) if schema == "information_schema" && name.starts_with("_pg_") => Ok(name),
         (Some(schema), _) if schema != "pg_catalog" => refuse(format_args!("the function {name}")),
         (_, name) => Ok(name),
     }

@@ -126,11 +126,12 @@ impl Binder<'_> {
         match value.alias {
             _ if value.ty == ty => Ok(value),
             _ if value.ty == Type::Unknown => self.decide(value, ty),
+            Some(Alias::Expanded { .. }) => refuse("a row as a value"),
             Some(alias) if alias != Alias::Vector && value.ty.is_array() => {
                 refuse("this use of an array of regclass or its kin")
             }
             Some(alias) if ty.category() == Category::String => {
-                let name = self.builtin(alias.output(), vec![value])?;
+                let name = self.builtin(alias.output(value.ty), vec![value])?;
                 self.coerce(name, ty, context)
             }
             _ => Ok(self.convert(values::cast(value.ty, ty, Typmod::NONE, context)?, value)),
@@ -343,7 +344,10 @@ impl Binder<'_> {
             return Typed { ty, typmod, alias: None, collation, ..value };
         }
         // An array of them is still written as names.
-        let alias = arguments.iter().find_map(|value| value.alias).filter(|_| ty == Type::Array(&Type::Oid));
+        let alias = arguments
+            .iter()
+            .find_map(|value| value.alias)
+            .filter(|it| ty == Type::Array(&Type::Oid) && it.oid().is_some());
         self.note(function.volatility);
         let sql = match function.native {
             Some(Native::Comparison) => {

@@ -252,6 +252,9 @@ impl Binder<'_> {
                 Expr::Identifier(table),
                 [AccessExpr::Dot(Expr::Identifier(column)), AccessExpr::Subscript(subscript)],
             ) => (self.column(&[table.clone(), column.clone()])?, subscript),
+            (Expr::Nested(row), [AccessExpr::Dot(Expr::Identifier(field))]) => {
+                return self.expression(row).and_then(|row| self.expanded_field(&row, &syntax::name(field)));
+            }
             _ => return refuse("selecting a field, or more than one subscript,"),
         };
         match array.ty {

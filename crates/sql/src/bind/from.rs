@@ -14,7 +14,7 @@ use super::{
     joins::{self, Stands},
     query::{Query, seen_as},
     scope::{Clause, Kind, Namespace, Scope, only, table_fields},
-    string,
+    system::{counter, fields, handles},
     volatile::{FENCE, most_volatile},
     with::{Rows, misplaced_recursion},
 };
@@ -249,10 +249,12 @@ impl Binder<'_> {
             other => match Named::of(other)? {
                 Named { name, alias, arguments: None, with_ordinality: _ } => {
                     let name = syntax::object_name(name)?;
-                    let (source, home) = self.named(&name, joining)?;
+                    let (mut source, home) = self.named(&name, joining)?;
+                    let hidden = source.fields.pop_if(|_| source.kind == Kind::System);
                     self.note_source(&source, &name.name, alias);
                     let mut names = Namespace::aliased(&name.name, source.kind, source.fields, alias)?;
                     names.relations[0].schema = home.filter(|_| alias.is_none());
+                    names.relations[0].hidden.extend(hidden);
                     return Ok((source.sql, names));
                 }
                 Named { name, alias, arguments: Some(arguments), with_ordinality } => {
@@ -312,33 +314,18 @@ impl Binder<'_> {
         }
         let known = self.view_sources.iter().find(|source| source.written == *written);
         if let Some(table) = system::table(written, self.path_of_text()).filter(|_| known.is_none()) {
-            let fields = table
-                .columns()
-                .map(|(name, ty, typmod, alias)| {
-                    Field::new(name, Typed { typmod, alias, ..Typed::new(String::new(), ty) })
-                })
-                .collect();
-            let mut source =
-                self.shelved(&format!("{}({})", names::SYSTEM, string(table.name)), fields, false);
-            if let Some(Field { value, .. }) = table.view_definition().map(|at| &mut source.fields[at]) {
-                *value = Typed { ty: value.ty, ..self.builtin("pg_get_viewdef", vec![value.clone()])? };
+            if !table.is_readable() {
+                return refuse(format_args!("the system table {name}"));
             }
+            let mut source = self.shelved(&handles(table), fields(&table.columns), false);
+            self.compute_columns(table, &mut source.fields)?;
             return Ok((Source { kind: Kind::System, ..source }, None));
         }
         let found = match known {
             Some(source) => self.catalog.find_id(source.relation),
             None => self.catalog.find(written, self.path),
         };
-        let relation = match (found, schema.as_deref()) {
-            (Some(relation), _) => relation,
-            (None, None) if name.starts_with("pg_") => {
-                return refuse(format_args!("the system table {name}"));
-            }
-            (None, Some("pg_catalog" | "information_schema")) => {
-                return refuse(format_args!("the system table {name}"));
-            }
-            (None, _) => return Err(no_relation(&written.to_string())),
-        };
+        let relation = found.ok_or_else(|| no_relation(&written.to_string()))?;
         let mut source = match relation {
             Relation::Table(table) => {
                 self.reads.push(table.id);
@@ -348,7 +335,21 @@ impl Binder<'_> {
                 Source { sql: format!("{} {source}", layout::table(table)), kind: Kind::Stored, fields }
             }
             Relation::View(view) => self.view(view.id, joining)?,
-            Relation::Sequence(_) => return refuse("reading a sequence as a table"),
+            Relation::Sequence(_) if self.stored.is_some() => {
+                return refuse("reading a sequence in a definition");
+            }
+            Relation::Sequence(sequence) => {
+                let (last, rest) = counter(&sequence.id.to_string());
+                let columns = [
+                    ("last_value", last, Type::Int8),
+                    ("log_cnt", "0".into(), Type::Int8),
+                    ("is_called", "own.called".into(), Type::Bool),
+                ];
+                self.derived(&Query::new(
+                    columns.map(|(name, sql, ty)| Field::new(name, Typed::new(sql, ty))).into(),
+                    rest,
+                ))
+            }
             Relation::Index(_, _) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
         };
         self.used.push(Part { relation: relation.id(), column: None });
@@ -483,8 +484,15 @@ impl Binder<'_> {
                 ["key", "value"].map(|part| self.generator(&format!("{name}_{part}"), arguments.clone()));
             let calls = calls.into_iter().collect::<Result<Vec<_>>>()?;
             return Ok(self.side_by_side(&calls, &["key", "value"], with_ordinality, is_lateral));
+        } else if let ("_pg_expandarray", [array]) = (name, &arguments[..]) {
+            let numbered = vec![array.clone(), Typed::constant(1.into(), Type::Int4)];
+            let calls = [
+                self.generator("unnest", vec![array.clone()])?,
+                self.generator("generate_subscripts", numbered)?,
+            ];
+            return Ok(self.side_by_side(&calls, &["x", "n"], with_ordinality, is_lateral));
         } else if !values::is_set_function(name) || !values::is_builtin(name) {
-            return refuse(format_args!("{name}() in FROM"));
+            return self.single_function(name, arguments, alias, with_ordinality, is_lateral);
         }
         let calls = match name {
             "unnest" => {
@@ -516,6 +524,31 @@ impl Binder<'_> {
         Ok(self.side_by_side(&calls, &vec![&*column; calls.len()], with_ordinality, is_lateral))
     }
 
+    /// A builtin that gives rows of several columns, or any function that gives one value.
+    fn single_function(
+        &mut self,
+        name: &str,
+        arguments: Vec<Typed>,
+        alias: Option<&TableAlias>,
+        with_ordinality: bool,
+        is_lateral: bool,
+    ) -> Result<Source> {
+        let (handles, mut fields) = match system::builtin(name).and_then(|builtin| builtin.columns) {
+            Some(columns) => (self.builtin(name, arguments)?.sql, fields(&system::columns(columns))),
+            None => {
+                let value = self.named_call(name, arguments)?;
+                if value.volatility.is_volatile() {
+                    return refuse(format_args!("{name}() in FROM"));
+                }
+                let column = alias.map_or(name.into(), |alias| syntax::name(&alias.name));
+                let query = Query::new(vec![Field::new(column, value)], String::new());
+                (collected(&query), query.outputs)
+            }
+        };
+        fields.extend(ordinality(with_ordinality));
+        Ok(self.shelved(&handles, fields, is_lateral))
+    }
+
     /// The rows of set-returning functions, each of which gives one column.
     fn side_by_side(
         &mut self,
@@ -525,13 +558,13 @@ impl Binder<'_> {
         is_lateral: bool,
     ) -> Source {
         let results = calls.iter().zip(columns).map(|((function, arguments), &column)| {
-            let alias =
-                arguments.first().and_then(|first| first.alias).filter(|_| function.result == Type::Oid);
+            let alias = arguments
+                .first()
+                .and_then(|first| first.alias)
+                .filter(|alias| function.result == Type::Oid && alias.oid().is_some());
             Field::new(column, Typed { alias, ..Typed::new(String::new(), function.result) })
         });
-        let ordinality =
-            with_ordinality.then(|| Field::new("ordinality", Typed::new(ORDINALITY.into(), Type::Int8)));
-        let fields = results.chain(ordinality).collect();
+        let fields = results.chain(ordinality(with_ordinality)).collect();
         let calls = join(
             calls.iter().map(|(function, arguments)| call_arguments(&function.symbol(), arguments)),
             ", ",
@@ -577,6 +610,10 @@ fn has_equality(condition: &Expr) -> bool {
 
 /// Stands for a shelved row's number until its source has a name.
 const ORDINALITY: &str = "ordinality";
+
+fn ordinality(is_wanted: bool) -> Option<Field> {
+    is_wanted.then(|| Field::new("ordinality", Typed::new(ORDINALITY.into(), Type::Int8)))
+}
 
 /// Which sides keep the rows that have no match.
 #[derive(Clone, Copy)]

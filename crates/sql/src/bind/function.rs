@@ -111,7 +111,10 @@ impl Binder<'_> {
         }
     }
 
-    fn named_call(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+    pub(super) fn named_call(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+        if let Some(value) = self.system_call(name, &arguments)? {
+            return Ok(value);
+        }
         match (name, &arguments[..]) {
             ("pg_typeof", [value]) => {
                 let oid = value.alias.and_then(Alias::oid).unwrap_or(value.ty.oid());
@@ -149,13 +152,16 @@ impl Binder<'_> {
             }
             // Operators, special syntax and our own helpers have names too, which are not a client's to call.
             _ if !(values::is_builtin(name) && syntax::is_plain(name)
-                || name.starts_with("bucketbound_")) =>
+                || name.starts_with("bucketbound_")
+                || name == "_pg_char_max_length") =>
             {
                 let given = join(arguments.iter().map(|value| value.ty.to_string()), ", ");
                 fail!(UNDEFINED_FUNCTION, "function {name}({given}) does not exist")
             }
             _ if values::is_set_function(name) => self.generator_in_outputs(name, arguments),
-            _ if system::builtin(name).is_some() => self.builtin(name, arguments),
+            _ if system::builtin(name).is_some_and(|builtin| builtin.columns.is_none()) => {
+                self.builtin(name, arguments)
+            }
             _ => self.function_or_cast(name, arguments),
         }
     }
@@ -281,7 +287,7 @@ impl Binder<'_> {
     }
 
     /// Those of one select list run side by side, as one more source in its FROM.
-    fn generator_in_outputs(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+    pub(super) fn generator_in_outputs(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
         if self.scope().clause != Clause::Outputs {
             return refuse("a set-returning function outside FROM and the select list");
         }
@@ -295,7 +301,10 @@ impl Binder<'_> {
         let is_volatile = most_volatile(&arguments).is_volatile();
         let at = calls.iter().position(|earlier| *earlier == call && !is_volatile).unwrap_or(calls.len());
         calls.extend((at == calls.len()).then_some(call));
-        let alias = arguments.first().and_then(|array| array.alias).filter(|_| function.result == Type::Oid);
+        let alias = arguments
+            .first()
+            .and_then(|array| array.alias)
+            .filter(|alias| function.result == Type::Oid && alias.oid().is_some());
         Ok(Typed { alias, ..Typed::new(format!("{}({source}.value, {at})", names::CELL), function.result) })
     }
 

@@ -24,6 +24,7 @@ mod query;
 mod record;
 mod scope;
 mod select;
+mod system;
 mod volatile;
 mod with;
 mod write;

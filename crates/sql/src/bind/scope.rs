@@ -90,7 +90,7 @@ impl Place<'_> {
 pub enum Kind {
     /// A table, or a query that only picks among the rows of tables.
     Stored,
-    /// A table of the catalogs, of which we lack some columns.
+    /// A table of the catalogs.
     System,
     /// Rows that are not one table's each: they are grouped, say.
     Merged,
@@ -111,6 +111,8 @@ pub struct Entry {
     pub fields: Vec<Field>,
     /// Set if an outer join makes up rows for it, to a column that is NULL only in those, if it has one.
     pub witness: Option<Option<String>>,
+    /// The system columns, which `*` leaves out.
+    pub hidden: Vec<Field>,
 }
 
 /// What a FROM clause, or a part of one, offers.
@@ -126,7 +128,7 @@ impl Namespace {
     pub fn of(name: String, kind: Kind, fields: Vec<Field>) -> Self {
         Self {
             visible: fields.clone(),
-            relations: vec![Entry { name, schema: None, kind, fields, witness: None }],
+            relations: vec![Entry { name, schema: None, kind, fields, witness: None, hidden: Vec::new() }],
         }
     }
 
@@ -171,7 +173,10 @@ impl Namespace {
     }
 
     pub fn fields_mut(&mut self) -> impl Iterator<Item = &mut Field> {
-        self.relations.iter_mut().flat_map(|entry| &mut entry.fields).chain(&mut self.visible)
+        self.relations
+            .iter_mut()
+            .flat_map(|entry| entry.fields.iter_mut().chain(&mut entry.hidden))
+            .chain(&mut self.visible)
     }
 
     pub fn has(&self, kind: Kind) -> bool {
@@ -232,10 +237,7 @@ pub fn only<'f>(fields: &'f [Field], name: &str) -> Result<Option<&'f Field>> {
     }
 }
 
-fn no_column(name: &str, written: &str, may_be_of_catalog: bool) -> SqlError {
-    if may_be_of_catalog {
-        return syntax::refusal(format_args!("the column {written} of the catalogs"));
-    }
+fn no_column(name: &str, written: &str) -> SqlError {
     if crate::catalog::SYSTEM_COLUMNS.contains(&name) {
         return SqlError::unsupported(format_args!("the system column {name}"), "Use the primary key.");
     }
@@ -359,23 +361,25 @@ impl Binder<'_> {
         if let Some(qualifier) = qualifier {
             let schema = if let [schema, _, _] = parts { Some(syntax::name(schema)) } else { None };
             let (level, entry) = self.relation_in(schema.as_deref(), &qualifier)?;
-            let Some(field) = only(&entry.fields, &name)?.cloned() else {
-                return Err(no_column(&name, &format!("{qualifier}.{name}"), entry.kind == Kind::System));
+            let Some(field) = only(&entry.fields, &name)?.or(only(&entry.hidden, &name)?).cloned() else {
+                return Err(no_column(&name, &format!("{qualifier}.{name}")));
             };
             return self.refer(level, field);
         }
         for level in (0..self.scopes.len()).rev() {
-            if let Some(field) = only(&self.scopes[level].names.visible, &name)?.cloned() {
+            let names = &self.scopes[level].names;
+            let hidden = || match &names.relations[..] {
+                [entry] => entry.hidden.iter().find(|field| field.name == name),
+                _ => None,
+            };
+            if let Some(field) = only(&names.visible, &name)?.or_else(hidden).cloned() {
                 return self.refer(level, field);
             }
         }
         match self.relation(&name).map(|(level, entry)| (level, &entry.fields[..])) {
             Ok((level, [field])) if field.whole => self.refer(level, field.clone()),
             Ok(_) => syntax::refuse(format_args!("using the whole row \"{name}\" as a value")),
-            Err(_) => {
-                let reads_catalog = self.scopes.iter().any(|scope| scope.names.has(Kind::System));
-                Err(no_column(&name, &format!("\"{name}\""), reads_catalog))
-            }
+            Err(_) => Err(no_column(&name, &format!("\"{name}\""))),
         }
     }
 

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use sqlparser::ast::{self, Expr};
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type, Volatility, Zone, fail};
 
+pub use self::regclass::{each_name, relations_in};
 use self::tree::{Commented, Definition};
 use crate::{
     Answer,

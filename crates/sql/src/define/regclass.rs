@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Hands `visit` each string that is read as a `regclass`. As in PostgreSQL, `'name'::text` is not one.
-fn each_name(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut ast::Value, &str)) {
+pub fn each_name(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut ast::Value, &str)) {
     let is_class = |data_type: &_| Alias::named(&syntax::type_name(data_type).0) == Some(Alias::Class);
     let _: ControlFlow<()> = ast::visit_expressions_mut(tree, |expr| {
         let literal = match expr {
@@ -61,6 +61,22 @@ fn texts(table: &mut Table) -> impl Iterator<Item = &mut String> {
         _ => None,
     });
     defaults.chain(table.checks.iter_mut().map(|check| &mut check.condition.text))
+}
+
+/// The relations that a stored expression names.
+pub fn relations_in(catalog: &Catalog, text: &str) -> Vec<Id> {
+    let mut relations = Vec::new();
+    // Most have no string, and need not be parsed.
+    if text.contains(['\'', '$'])
+        && let Ok(mut tree) = syntax::expression(text)
+    {
+        each_name(&mut tree, |_, name| relations.extend(class(catalog, name)));
+    }
+    relations
+}
+
+fn class(catalog: &Catalog, name: &str) -> Option<Id> {
+    name.parse().ok().or_else(|| system::class(catalog, &syntax::name_in(name).ok()?, STORED_PATH))
 }
 
 /// Rewrites the names that `old` finds by `path`, as the stored definitions of `new` spell them.
@@ -112,16 +128,12 @@ impl Definer<'_> {
         requalify(&mut tree, &self.catalog, &self.path, &self.catalog).map(|()| Cow::Owned(tree))
     }
 
-    fn class(&self, name: &str) -> Option<Id> {
-        name.parse().ok().or_else(|| system::class(&self.catalog, &syntax::name_in(name).ok()?, STORED_PATH))
-    }
-
     /// Those of this database, for a definition that is being made.
     pub(super) fn relations_named(&self, mut tree: impl VisitMut) -> Result<Vec<Id>> {
         let (mut names, mut relations) = (Vec::new(), Vec::new());
         each_name(&mut tree, |_, name| names.push(name.to_owned()));
         for name in names {
-            match self.catalog.find_id(self.class(&name).ok_or_else(|| no_relation(&name))?) {
+            match self.catalog.find_id(class(&self.catalog, &name).ok_or_else(|| no_relation(&name))?) {
                 // These go with other things in too many ways.
                 Some(Relation::Index(..) | Relation::View(_)) => {
                     return refuse("an index or a view as a regclass in a definition");
@@ -160,16 +172,7 @@ impl Definer<'_> {
             let owner = self.catalog.sequence(relation).ok().and_then(|sequence| sequence.owner);
             goes(&Part { relation, column: None }) || owner.as_ref().is_some_and(&goes)
         };
-        let names_one = |text: &str| {
-            let mut found = false;
-            // Most have no string, and need not be parsed.
-            if text.contains(['\'', '$'])
-                && let Ok(mut tree) = syntax::expression(text)
-            {
-                each_name(&mut tree, |_, name| found |= self.class(name).is_some_and(is_doomed));
-            }
-            found
-        };
+        let names_one = |text: &str| relations_in(&self.catalog, text).into_iter().any(is_doomed);
         let (mut defaults, mut checks) = (Vec::new(), Vec::new());
         for table in &self.catalog.tables {
             for (position, column) in table.live_columns() {

@@ -53,6 +53,7 @@ pub enum Keyword {
     OfDatabase,
     /// `current_schema` or `current_schemas`.
     CurrentSchema,
+    CurrentSetting,
     BackendPid,
     /// A function that cancels or ends a session.
     Signals,
@@ -62,7 +63,7 @@ pub enum Keyword {
 
 impl Keyword {
     pub fn of(word: &[u8]) -> Self {
-        let mut buffer = [0; 24];
+        let mut buffer = [0; 32];
         let Some(lower) = buffer.get_mut(..word.len()) else { return Self::of_long(word) };
         for (lower, byte) in lower.iter_mut().zip(word) {
             *lower = byte.to_ascii_lowercase();
@@ -111,10 +112,12 @@ impl Keyword {
             b"current_database" | b"current_catalog" | b"lastval" | b"format_type" | b"obj_description"
             | b"col_description" => Self::OfDatabase,
             b"current_schema" | b"current_schemas" => Self::CurrentSchema,
+            b"current_setting" => Self::CurrentSetting,
             b"pg_backend_pid" => Self::BackendPid,
             b"pg_cancel_backend" | b"pg_terminate_backend" => Self::Signals,
             [b'p', b'g', b'_', ..] if Self::of_long(word) == Self::Advisory => Self::Advisory,
-            [b'p', b'g', b'_', ..] => Self::OfDatabase,
+            [b'p', b'g', b'_', ..] | [b'h', b'a', b's', b'_', .., b'l', b'e', b'g', b'e'] => Self::OfDatabase,
+            b"regnamespace" | b"to_regnamespace" => Self::OfDatabase,
             _ => Self::None,
         }
     }

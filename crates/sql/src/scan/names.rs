@@ -32,6 +32,8 @@ pub struct Names {
     pub lists_databases: bool,
     /// It reads `pg_roles`.
     pub lists_roles: bool,
+    /// It reads `pg_settings`, or calls `current_setting`.
+    pub reads_settings: bool,
     /// It calls `current_schema` or `current_schemas`, which leave out what does not exist.
     pub lists_search_path: bool,
     /// It reads `pg_stat_activity`, or signals a session.
@@ -304,7 +306,8 @@ impl Walk {
 
     fn table(&mut self, table: &str, qualified: bool, shadowed: bool) -> Result<()> {
         self.names.lists_databases |= table == "pg_database";
-        self.names.lists_roles |= table == "pg_roles";
+        self.names.lists_roles |= table == "pg_roles" || table == "pg_user";
+        self.names.reads_settings |= table == "pg_settings";
         self.names.lists_sessions |= table == "pg_stat_activity";
         self.names.other_tables |= table != "pg_stat_activity" && !shadowed;
         match (qualified, shadowed) {
@@ -328,6 +331,7 @@ impl Walk {
         self.sets_sequence |= name == Keyword::Setval;
         self.names.lists_sessions |= name == Keyword::Signals;
         self.names.lists_search_path |= name == Keyword::CurrentSchema;
+        self.names.reads_settings |= name == Keyword::CurrentSetting;
         self.names.asks_own_process |= matches!(name, Keyword::BackendPid | Keyword::Advisory);
         self.names.catalog |= matches!(
             name,

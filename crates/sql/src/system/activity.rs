@@ -59,10 +59,7 @@ pub struct Sessions {
 
 pub const TABLE: Table = Table {
     name: "pg_stat_activity",
-    columns: "datname:name pid:int4 leader_pid:int4 usename:name application_name:text client_addr:text
-        client_hostname:text client_port:int4 backend_start:timestamptz xact_start:timestamptz
-        query_start:timestamptz state_change:timestamptz wait_event_type:text wait_event:text state:text
-        backend_xid:int8 backend_xmin:int8 query_id:int8 query:text backend_type:text node:text",
+    columns: "node:text",
     rows: |context| context.sessions.iter().flat_map(|sessions| &sessions.visible).map(describe).collect(),
 };
 

@@ -1,14 +1,18 @@
 //! Definitions written back as SQL, for `pg_get_indexdef` and its kin. An expression that `spell` cannot
 //! put in PostgreSQL's words comes back as the client wrote it.
 
-use values::quote_identifier as quote;
+use sqlparser::ast::{self, VisitMut};
+use values::{Result, quote_identifier as quote};
 
 use super::spell::{self, Style};
 use crate::{
     catalog::{
-        Action, Column, Expression, Fill, ForeignKey, Id, Index, IndexKind, Key, Relation, Table, Term,
+        Action, Column, Expression, Fill, ForeignKey, Id, Index, IndexKind, Key, Relation, STORED_PATH,
+        Table, Term, View,
     },
+    define,
     sqlite::context::Context,
+    syntax,
 };
 
 #[derive(Clone, Copy)]
@@ -52,11 +56,32 @@ impl<'a> Describer<'a> {
         Style { pretty: self.pretty, env: &self.context.env, names: Some(self.context) }
     }
 
+    /// Has the strings that name relations name them for the client's search path.
+    pub fn rename_for_client(self, tree: &mut impl VisitMut) {
+        define::each_name(tree, |literal, name| {
+            if let Some(relation) =
+                syntax::name_in(name).ok().and_then(|name| self.context.catalog.find(&name, STORED_PATH))
+            {
+                *literal = ast::Value::SingleQuotedString(self.context.visible_name(relation));
+            }
+        });
+    }
+
+    fn as_written(self, text: &str) -> String {
+        let Ok(mut tree) = syntax::expression(text) else { return text.into() };
+        self.rename_for_client(&mut tree);
+        format!("({})", syntax::unparenthesized(&tree))
+    }
+
+    pub fn view(self, view: &View) -> Result<String> {
+        spell::view(self.context, self.pretty, view).map_or_else(|| spell::view_as_written(self, view), Ok)
+    }
+
     pub fn default(self, table: &Table, column: &Column) -> Option<String> {
         match &column.fill {
             Fill::Null | Fill::Identity { .. } => None,
             Fill::Default(text) | Fill::Generated(Expression { text, .. }) => {
-                Some(spell::fill(self.style(), table, column, text).unwrap_or_else(|| text.clone()))
+                Some(spell::fill(self.style(), table, column, text).unwrap_or_else(|| self.as_written(text)))
             }
             Fill::Serial(sequence) => {
                 let name = self.context.visible_name(self.context.catalog.find_id(*sequence)?);
@@ -66,7 +91,8 @@ impl<'a> Describer<'a> {
     }
 
     pub fn condition(self, table: &Table, condition: &Expression) -> String {
-        spell::condition(self.style(), table, &condition.text).unwrap_or_else(|| condition.text.clone())
+        spell::condition(self.style(), table, &condition.text)
+            .unwrap_or_else(|| self.as_written(&condition.text))
     }
 
     /// A key's column or expression, and whether an index can list it without brackets.

@@ -2,68 +2,24 @@
 
 use values::{
     Result, SqlError,
-    Type::{self, Bool, Int4, Int8, Name, Oid, Text},
-    Typmod, Value, fail, quote_identifier as quote,
+    Type::{self, Bool, Char, Int4, Int8, Name, Oid, Text},
+    Typmod, Value, fail,
 };
 
 use super::{
-    ADMINISTRATOR, Datum, Signal, activity, bounds,
+    ADMINISTRATOR, Alias, Datum, Row, alias, bounds,
     describe::{self, Describer},
-    pg_catalog, spell,
+    pg_catalog, postgres, row, session, spell, table,
 };
 use crate::{
-    catalog::{self, Catalog, Id, Part, Relation, no_relation},
+    catalog::{Id, Part, Relation},
     sequence,
-    sqlite::context::Context,
+    sqlite::{
+        context::{self, Context},
+        layout,
+    },
     syntax,
 };
-
-/// A type of the catalogs that is held as another, and written in a way of its own.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Alias {
-    Class,
-    Type,
-    Namespace,
-    /// An `int2vector`: an array that counts from 0.
-    Vector,
-}
-
-impl Alias {
-    pub fn named(type_name: &str) -> Option<Self> {
-        [Self::Class, Self::Type, Self::Namespace]
-            .into_iter()
-            .find(|alias| alias.input().strip_suffix("in") == Some(type_name))
-    }
-
-    /// The type that a client is told of, if not text.
-    pub fn oid(self) -> Option<u32> {
-        match self {
-            Self::Class => Some(2205),
-            Self::Type => Some(2206),
-            Self::Namespace => Some(4089),
-            Self::Vector => None,
-        }
-    }
-
-    /// The builtin that reads one.
-    pub fn input(self) -> &'static str {
-        match self {
-            Self::Class => "regclassin",
-            Self::Type => "regtypein",
-            Self::Namespace => "regnamespacein",
-            Self::Vector => unreachable!("nothing can be cast to it"),
-        }
-    }
-
-    pub fn output(self) -> &'static str {
-        match self {
-            Self::Class => "regclassout",
-            Self::Type => "regtypeout",
-            Self::Namespace => "regnamespaceout",
-            Self::Vector => "int2vectorout",
-        }
-    }
-}
 
 type Body = fn(&mut Context, &[Value]) -> Result<Value>;
 
@@ -80,6 +36,8 @@ pub struct Builtin {
     pub draws: bool,
     /// Whether it must be called once for each row that PostgreSQL would call it for, and for no other.
     pub has_effects: bool,
+    /// For one that stands in FROM and gives the handles of its rows: their columns, each as `name:type`.
+    pub columns: Option<&'static str>,
     strict: bool,
     body: Body,
 }
@@ -87,7 +45,7 @@ pub struct Builtin {
 const STEPS_PER_CALL: usize = 10;
 
 impl Builtin {
-    const fn optional(self, optional: usize) -> Self {
+    pub(super) const fn optional(self, optional: usize) -> Self {
         Self { optional, ..self }
     }
 
@@ -95,7 +53,7 @@ impl Builtin {
         Self { strict: false, ..self }
     }
 
-    const fn gives(self, alias: Alias) -> Self {
+    pub(super) const fn gives(self, alias: Alias) -> Self {
         Self { gives: Some(alias), ..self }
     }
 
@@ -107,8 +65,12 @@ impl Builtin {
         Self { draws: true, ..self.of_relation().has_effects() }
     }
 
-    const fn has_effects(self) -> Self {
+    pub(super) const fn has_effects(self) -> Self {
         Self { has_effects: true, ..self }
+    }
+
+    const fn with_columns(self, columns: &'static str) -> Self {
+        Self { columns: Some(columns), ..self }
     }
 
     pub fn call(&self, context: &mut Context, arguments: &[Value]) -> Result<Value> {
@@ -122,10 +84,10 @@ impl Builtin {
 }
 
 pub fn builtin(name: &str) -> Option<&'static Builtin> {
-    BUILTINS.iter().find(|builtin| builtin.name == name)
+    [BUILTINS, alias::BUILTINS, session::BUILTINS].into_iter().flatten().find(|builtin| builtin.name == name)
 }
 
-const fn define(name: &'static str, args: &'static [Type], result: Type, body: Body) -> Builtin {
+pub(super) const fn define(name: &'static str, args: &'static [Type], result: Type, body: Body) -> Builtin {
     Builtin {
         name,
         args,
@@ -135,6 +97,7 @@ const fn define(name: &'static str, args: &'static [Type], result: Type, body: B
         gives: None,
         draws: false,
         has_effects: false,
+        columns: None,
         strict: true,
         body,
     }
@@ -149,7 +112,7 @@ macro_rules! advisory {
     };
 }
 
-static BUILTINS: &[Builtin] = &[
+const BUILTINS: &[Builtin] = &[
     define("pg_limit", &[Int8], Int8, |_, count| match count[0] {
         Value::Int(..0) => fail!(INVALID_LIMIT, "LIMIT must not be negative"),
         Value::Null => Ok((-1).into()),
@@ -177,18 +140,6 @@ static BUILTINS: &[Builtin] = &[
     define("bucketbound_reserve", &[Oid, Int8, Int8], Text, sequence::reserve).draws(),
     Builtin { takes: None, ..define("bucketbound_set", &[Int8, Int8, Int8], Bool, sequence::set).draws() },
     define("bucketbound_covers", &[Oid, Int8, Int8], Bool, sequence::covers).draws(),
-    define("version", &[], Text, |_, _| {
-        Ok(concat!("PostgreSQL 15.0 (Bucketbound ", env!("CARGO_PKG_VERSION"), ")").into())
-    }),
-    define("pg_backend_pid", &[], Int4, |context, _| Ok(activity::sessions(context)?.process.datum())),
-    define("pg_cancel_backend", &[Int4], Bool, |context, it| {
-        activity::signal(context, &it[0], Signal::Cancel)
-    })
-    .has_effects(),
-    define("pg_terminate_backend", &[Int4], Bool, |context, it| {
-        activity::signal(context, &it[0], Signal::Terminate)
-    })
-    .has_effects(),
     advisory!("pg_advisory_lock", Void),
     advisory!("pg_advisory_lock_shared", Void),
     advisory!("pg_advisory_xact_lock", Void),
@@ -203,76 +154,11 @@ static BUILTINS: &[Builtin] = &[
         crate::advisory::call("pg_advisory_unlock_all", context, &[])
     })
     .has_effects(),
-    define("current_database", &[], Name, |context, _| Ok(of_session(context)?.connected_to().into())),
-    define("current_schema", &[], Name, |context, _| {
-        Ok(of_session(context)?.search_path().first().copied().datum())
-    }),
-    define("current_schemas", &[Bool], Type::Array(&Name), |context, implicit| {
-        let path = of_session(context)?.search_path();
-        let system = (implicit[0].bool() && !path.contains(&"pg_catalog")).then_some("pg_catalog");
-        Ok(system.into_iter().chain(path).collect::<Vec<_>>().datum())
-    }),
-    define("current_user", &[], Name, |context, _| Ok(context.user().into())),
-    define("pg_get_userbyid", &[Oid], Name, |_, role| {
-        Ok(if id(role) == ADMINISTRATOR {
-            "postgres".into()
-        } else {
-            format!("unknown (OID={})", id(role)).into()
-        })
-    }),
-    define("pg_encoding_to_char", &[Int4], Name, |_, code| {
-        Ok(if code[0].int() == 6 { "UTF8" } else { "" }.into())
-    }),
-    define("regclassin", &[Text], Oid, |context, name| {
-        read(name, |text| {
-            let name = context.localized(syntax::name_in(text).map_err(|_| no_relation(text))?);
-            if let Some(schema) = name.schema.as_ref().filter(|_| context.naming.sees_schemas) {
-                context.catalog.schema(schema)?;
-            }
-            class(&context.catalog, &name, &context.path).ok_or_else(|| no_relation(text))
-        })
-    })
-    .gives(Alias::Class),
-    define("to_regclass", &[Text], Oid, |context, name| {
-        let name = syntax::name_in(name[0].text()).ok().map(|name| context.localized(name));
-        let found = name.and_then(|name| class(&context.catalog, &name, &context.path));
-        found.map_or_else(|| context.naming.check_absent().map(|()| Value::Null), |id| Ok(id.datum()))
-    })
-    .gives(Alias::Class),
-    define("regclassout", &[Oid], Text, |context, oid| {
-        let system = || pg_catalog::CLASSES.iter().find(|(_, own)| *own == id(oid)).map(|(name, _)| *name);
-        let own = context.catalog.find_id(id(oid)).map(|relation| context.visible_name(relation));
-        Ok(written(oid, own.or_else(|| system().map(quote))))
-    }),
-    define("regtypein", &[Text], Oid, |_, name| read(name, |name| Ok(type_named(name)?.oid())))
-        .gives(Alias::Type),
-    define("to_regtype", &[Text], Oid, |_, name| Ok(type_named(name[0].text()).ok().map(Type::oid).datum()))
-        .gives(Alias::Type),
-    define("regtypeout", &[Oid], Text, |_, oid| {
-        let alias =
-            [Alias::Class, Alias::Type, Alias::Namespace].into_iter().find(|it| it.oid() == Some(id(oid)));
-        let alias = alias.and_then(|alias| alias.input().strip_suffix("in")).map(String::from);
-        Ok(written(oid, Type::from_oid(id(oid)).map(|ty| ty.to_string()).or(alias)))
-    }),
-    define("regnamespacein", &[Text], Oid, |context, name| {
-        read(name, |name| {
-            let name = syntax::name_in(name)?.to_string();
-            context.find_schema(&name).map_or_else(|| crate::naming::no_schema(&name), Ok)
-        })
-    })
-    .gives(Alias::Namespace),
-    define("regnamespaceout", &[Oid], Text, |context, oid| {
-        Ok(written(oid, context.catalog.schema_name(id(oid)).map(|_| quote(&context.schema(id(oid))))))
-    }),
-    define("int2vectorout", &[Type::Array(&Type::Int2)], Text, |_, vector| {
-        let numbers = vector[0].array().iter().map(|number| Type::Int2.to_text(number, &Default::default()));
-        Ok(numbers.collect::<Vec<_>>().join(" ").into())
-    }),
     define("format_type", &[Oid, Int4], Text, |_, arguments| {
         let typmod =
             if let Value::Int(typmod @ 0..) = arguments[1] { Typmod(typmod as i32) } else { Typmod::NONE };
         let name = || {
-            Type::from_oid(id(arguments)).map_or("???".into(), |ty| {
+            Type::from_oid(id(arguments)).map_or_else(|| postgres::type_name(id(arguments)).unwrap_or(if id(arguments) == 0 { "-" } else { "???" }.into()), |ty| {
                 if arguments[1].is_null() { ty.format(typmod) } else { spell::type_name(ty, typmod) }
             })
         };
@@ -280,9 +166,10 @@ static BUILTINS: &[Builtin] = &[
     })
     .takes_nulls(),
     define("pg_table_is_visible", &[Oid], Bool, |context, oid| {
-        Ok(context.catalog.find_id(id(oid)).map(|relation| context.is_visible(relation)).into())
+        let system = || table::ALL.iter().find(|table| table.oid == id(oid)).map(|table| context.is_on_path(table.schema));
+        Ok(context.catalog.find_id(id(oid)).map(|relation| context.is_visible(relation)).or_else(system).into())
     }),
-    define("pg_type_is_visible", &[Oid], Bool, |_, oid| Ok(Type::from_oid(id(oid)).map(|_| true).into())),
+    define("pg_type_is_visible", &[Oid], Bool, |_, oid| Ok(postgres::type_name(id(oid)).map(|_| true).into())),
     define("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
     define("pg_get_expr", &[Text, Oid, Bool], Text, |_, arguments| {
         Ok(describe::read_tree(arguments[0].text(), is_pretty(arguments, 2)).datum())
@@ -312,11 +199,7 @@ static BUILTINS: &[Builtin] = &[
         let Some(Relation::View(view)) = context.catalog.find_id(id(arguments)) else {
             return Ok(Value::Null);
         };
-        spell::view(context, is_pretty(arguments, 1), view).map(Value::from).ok_or_else(|| {
-            let what = format_args!("spelling view \"{}\" as PostgreSQL does", view.name);
-            SqlError::unsupported(what, "The detail has its query as it was written.")
-                .with_detail(&view.query)
-        })
+        Describer { context, pretty: is_pretty(arguments, 1) }.view(view).map(Value::from)
     })
     .optional(1)
     .of_relation(),
@@ -330,63 +213,156 @@ static BUILTINS: &[Builtin] = &[
     })
     .of_relation(),
     define("obj_description", &[Oid, Name], Text, |context, arguments| {
-        let is_relation = arguments.get(1).is_none_or(|catalog| catalog.text() == "pg_class");
-        Ok(if is_relation { comment(context, id(arguments), None) } else { Value::Null })
+        Ok(comment(context, arguments.get(1).map(Value::text), id(arguments), 0))
     })
     .optional(1),
     define("col_description", &[Oid, Int4], Text, |context, arguments| {
-        Ok(comment(context, id(arguments), Some((arguments[1].int() - 1) as usize)))
+        Ok(comment(context, Some("pg_class"), id(arguments), arguments[1].int() as usize))
     }),
+    define("pg_index_column_has_property", &[Oid, Int4, Text], Bool, |context, arguments| {
+        let Some(Relation::Index(_, index)) = context.catalog.find_id(id(arguments)) else { return Ok(Value::Null) };
+        let Some(key) = index.keys.get((arguments[1].int() - 1) as usize) else { return Ok(Value::Null) };
+        let is_ordered = pg_catalog::access_method(index) == pg_catalog::BTREE;
+        Ok(match &*arguments[2].text().to_ascii_lowercase() {
+            "asc" => is_ordered && !key.descending,
+            "desc" => is_ordered && key.descending,
+            "nulls_first" => is_ordered && key.nulls_first,
+            "nulls_last" => is_ordered && !key.nulls_first,
+            "orderable" => is_ordered,
+            other => return syntax::refuse(format_args!("the index property {other}")),
+        }
+        .into())
+    })
+    .of_relation(),
+    define("_pg_char_max_length", &[Oid, Int4], Int4, |_, it| {
+        let has_length = matches!(Type::from_oid(id(it)), Some(Type::Varchar | Type::Bpchar)) && it[1].int() >= 0;
+        Ok(has_length.then(|| it[1].int() - 4).into())
+    }),
+    define("pg_size_pretty", &[Type::Numeric], Text, |context, bytes| {
+        let mut size = Int8.parse_text(&bytes[0].numeric().to_string(), &context.env).or_else(|_| syntax::refuse("such a size"))?.int();
+        if size.unsigned_abs() < 10 << 10 {
+            return Ok(format!("{size} bytes").into());
+        }
+        // From here on it counts halves, to round by.
+        size /= 1 << 9;
+        let mut units = &["kB", "MB", "GB", "TB", "PB"][..];
+        while size.abs() >= (20 << 10) - 1 && units.len() > 1 {
+            (size, units) = (size / (1 << 10), &units[1..]);
+        }
+        Ok(format!("{} {}", (size + size.signum()) / 2, units[0]).into())
+    }),
+    // The names of the b-trees that hold a relation's own rows, or its indexes', or both, as a JSON list.
+    define("pg_stored_as", &[Oid, Bool, Bool], Text, |context, it| {
+        let names = match context.catalog.find_id(id(it)) {
+            Some(Relation::Table(table)) => {
+                let indexes = table.indexes.iter().filter(|_| it[2].bool()).map(|index| layout::index(index.id));
+                it[1].bool().then(|| layout::table(table)).into_iter().chain(indexes).collect()
+            }
+            Some(Relation::Index(_, index)) if it[1].bool() => vec![layout::index(index.id)],
+            None if !table::ALL.iter().any(|table| table.oid == id(it)) => return Ok(Value::Null),
+            _ => Vec::new(),
+        };
+        Ok(format!("[{}]", names.join(",")).into())
+    })
+    .of_relation(),
+    // Takes a counter, its ceiling and the ceiling's era.
+    define("pg_last_value", &[Int8, Int8, Int8], Int8, |context, it| {
+        let may_have_been_granted = !it[1].is_null() && it[2].int() as u64 != context.counters.era;
+        Ok(if may_have_been_granted { it[0].int().max(it[1].int()) } else { it[0].int() }.into())
+    })
+    .takes_nulls(),
+    define("acldefault", &[Char, Oid], Type::Array(&Text), |context, it| {
+        let (everyone, owner) = match it[0].text() {
+            "r" => ("", "arwdDxt"),
+            "s" => ("", "rwU"),
+            "n" => ("", "UC"),
+            "d" => ("Tc", "CTc"),
+            "f" => ("X", "X"),
+            "T" | "l" => ("U", "U"),
+            "F" | "S" => ("", "U"),
+            "t" => ("", "C"),
+            "L" => ("", "rw"),
+            "c" => ("", ""),
+            other => return syntax::refuse(format_args!("the kind of object {other}")),
+        };
+        let role = session::role_name(context, id(&it[1..])).map_or(it[1].int().to_string(), String::from);
+        let items = [("", everyone), (&role, owner)].into_iter().filter(|(_, rights)| !rights.is_empty());
+        Ok(Vec::from_iter(items.map(|(grantee, rights)| format!("{grantee}={rights}/{role}"))).datum())
+    }),
+    define("aclexplode", &[Type::Array(&Text)], Text, |context, items| {
+        const RIGHTS: &str = "aINSERT rSELECT wUPDATE dDELETE DTRUNCATE xREFERENCES tTRIGGER XEXECUTE UUSAGE CCREATE \
+            TTEMPORARY cCONNECT";
+        let mut rows = Vec::new();
+        for item in items[0].array().iter().filter(|item| !item.is_null()) {
+            let parts = item.text().strip_suffix("/postgres").and_then(|rest| rest.split_once('='));
+            let Some((grantee @ ("" | "postgres"), held)) = parts else { return syntax::refuse("this aclitem") };
+            let grantee = if grantee.is_empty() { 0 } else { ADMINISTRATOR };
+            let rights = RIGHTS.split(' ').filter(|right| held.contains(&right[..1]));
+            rows.extend(rights.map(|right| row![grantor: ADMINISTRATOR, grantee: grantee, privilege_type: &right[1..], is_grantable: false]));
+        }
+        shelved(context, ACL_COLUMNS, rows)
+    })
+    .with_columns(ACL_COLUMNS),
+    define("pg_options_to_table", &[Type::Array(&Text)], Text, |context, options| {
+        let of = |option: &Value| {
+            let mut parts = option.text().splitn(2, '=');
+            row![option_name: parts.next(), option_value: parts.next()]
+        };
+        shelved(context, OPTION_COLUMNS, options[0].array().iter().filter(|it| !it.is_null()).map(of).collect())
+    })
+    .with_columns(OPTION_COLUMNS),
+    define("pg_get_keywords", &[], Text, |context, _| {
+        let mut words: Vec<_> = postgres::KEYWORDS.iter().flat_map(|it| it[2..].iter().map(|word| (*word, it[0], it[1]))).collect();
+        words.sort_unstable();
+        let of = |(word, category, is_bare)| {
+            let description = match category {
+                "U" => "unreserved",
+                "C" => "unreserved (cannot be function or type name)",
+                "T" => "reserved (can be function or type name)",
+                _ => "reserved",
+            };
+            row![word: word, catcode: category, barelabel: is_bare, catdesc: description,
+                 baredesc: if is_bare == "t" { "can be bare label" } else { "requires AS" }]
+        };
+        shelved(context, KEYWORD_COLUMNS, words.into_iter().map(of).collect())
+    })
+    .with_columns(KEYWORD_COLUMNS),
+    define("pg_tablespace_location", &[Oid], Text, |_, _| Ok("".into())),
+    define("pg_function_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_operator_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_opclass_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
     // What we have none of.
     define("shobj_description", &[Oid, Name], Text, |_, _| Ok(Value::Null)),
     define("pg_get_triggerdef", &[Oid, Bool], Text, |_, _| Ok(Value::Null)).optional(1),
+    define("pg_get_ruledef", &[Oid, Bool], Text, |_, _| syntax::refuse("a view as a rule")).optional(1),
+    define("pg_get_statisticsobjdef", &[Oid], Text, |_, _| Ok(Value::Null)),
+    define("pg_get_partition_constraintdef", &[Oid], Text, |_, _| Ok(Value::Null)),
+    define("pg_my_temp_schema", &[], Oid, |_, _| Ok(0.into())),
+    define("pg_is_other_temp_schema", &[Oid], Bool, |_, _| Ok(false.into())),
     define("pg_get_partkeydef", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_get_statisticsobjdef_columns", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_relation_is_publishable", &[Oid], Bool, |_, _| Ok(false.into())).of_relation(),
 ];
 
-/// The session's names travel only with a statement that shows that it wants them.
-fn of_session(context: &Context) -> Result<&Context> {
-    if context.naming.session.is_none() && context.naming.reached != crate::Reached::Directly {
-        return syntax::refuse("the session's database or schema in a default, a check or a view");
-    }
-    Ok(context)
+const ACL_COLUMNS: &str = "grantor:oid grantee:oid privilege_type:text is_grantable:bool";
+const OPTION_COLUMNS: &str = "option_name:text option_value:text";
+const KEYWORD_COLUMNS: &str = "word:text catcode:char barelabel:bool catdesc:text baredesc:text";
+
+fn shelved(context: &mut Context, columns: &'static str, rows: Vec<Row>) -> Result<Value> {
+    Ok(context::list(table::shelve_rows(&table::columns(columns), rows, context)?).into())
 }
 
 fn is_pretty(arguments: &[Value], at: usize) -> bool {
     arguments.get(at).is_some_and(Value::bool)
 }
 
-fn id(arguments: &[Value]) -> Id {
+pub(super) fn id(arguments: &[Value]) -> Id {
     arguments[0].int() as Id
 }
 
-/// An alias type's input is a name, or the oid itself.
-fn read(text: &[Value], find: impl FnOnce(&str) -> Result<Id>) -> Result<Value> {
-    text[0].text().parse().or_else(|_| find(text[0].text())).map(Datum::datum)
-}
-
-fn written(oid: &[Value], name: Option<String>) -> Value {
-    name.unwrap_or_else(|| if id(oid) == 0 { "-".into() } else { id(oid).to_string() }).into()
-}
-
-/// The relation that a `regclass` of this name stands for.
-pub fn class(catalog: &Catalog, name: &catalog::Name, path: &[Id]) -> Option<Id> {
-    let system = pg_catalog::CLASSES.iter().find(|(own, _)| *own == name.name).map(|(_, id)| *id);
-    let system = system.filter(|_| matches!(name.schema.as_deref(), None | Some("pg_catalog")));
-    system.or_else(|| catalog.find(name, path).map(Relation::id))
-}
-
-fn type_named(text: &str) -> Result<Type> {
-    Ok(syntax::data_type(&syntax::parse(text, |parser| parser.parse_data_type())?)?.0)
-}
-
-fn comment(context: &Context, relation: Id, column: Option<usize>) -> Value {
-    context
-        .catalog
-        .comments
-        .iter()
-        .find(|(part, _)| *part == Part { relation, column })
-        .map(|(_, text)| text)
-        .datum()
+fn comment(context: &Context, catalog: Option<&str>, object: Id, column: usize) -> Value {
+    let mut comments = pg_catalog::comments(&context.catalog);
+    let found =
+        comments.find(|it| (it.1, it.2) == (object, column) && catalog.is_none_or(|catalog| catalog == it.0));
+    found.map(|it| it.3).datum()
 }

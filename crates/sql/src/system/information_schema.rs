@@ -11,54 +11,61 @@ use crate::{
 pub const TABLES: &[Table] = &[
     Table {
         name: "schemata",
-        columns: "catalog_name:name schema_name:name schema_owner:name=postgres default_character_set_catalog:name
-            default_character_set_schema:name default_character_set_name:name sql_path:varchar",
-        rows: |context| super::namespaces(context).map(|(_, name)| row![catalog_name: context.connected_to(), schema_name: name]).collect(),
+        columns: "schema_owner=postgres",
+        rows: |context| {
+            super::namespaces(context)
+                .map(|(_, name)| row![catalog_name: context.connected_to(), schema_name: name])
+                .collect()
+        },
     },
     Table {
         name: "tables",
-        columns: "table_catalog:name table_schema:name table_name:name table_type:varchar self_referencing_column_name:name
-            reference_generation:varchar user_defined_type_catalog:name user_defined_type_schema:name user_defined_type_name:name
-            is_insertable_into:yesno is_typed:yesno=NO commit_action:varchar",
+        columns: "is_typed=NO",
         rows: |context| {
             let of = |relation: Relation| {
                 let kind = if let Relation::Table(_) = relation { "BASE TABLE" } else { "VIEW" };
-                of_table(context, relation, row![table_type: kind, is_insertable_into: yes(is_writable(context, relation))])
+                of_table(
+                    context,
+                    relation,
+                    row![table_type: kind, is_insertable_into: yes(is_writable(context, relation))],
+                )
             };
-            context.catalog.relations().filter(|it| matches!(it, Relation::Table(_) | Relation::View(_))).map(of).collect()
+            context
+                .catalog
+                .relations()
+                .filter(|it| matches!(it, Relation::Table(_) | Relation::View(_)))
+                .map(of)
+                .collect()
         },
     },
     Table {
         name: "views",
-        columns: "table_catalog:name table_schema:name table_name:name view_definition:viewvarchar check_option:varchar=NONE
-            is_updatable:yesno is_insertable_into:yesno is_trigger_updatable:yesno=NO is_trigger_deletable:yesno=NO
-            is_trigger_insertable_into:yesno=NO",
+        columns: "check_option=NONE is_trigger_updatable=NO is_trigger_deletable=NO is_trigger_insertable_into=NO",
         rows: |context| {
             let of = |view: &catalog::View| {
                 let writable = yes(is_writable(context, Relation::View(view)));
-                of_table(context, Relation::View(view), row![view_definition: view.id.to_string(), is_updatable: writable, is_insertable_into: writable])
+                of_table(
+                    context,
+                    Relation::View(view),
+                    row![view_definition: view.id.to_string(), is_updatable: writable, is_insertable_into: writable],
+                )
             };
             context.catalog.views.iter().map(of).collect()
         },
     },
     Table {
         name: "columns",
-        columns: "table_catalog:name table_schema:name table_name:name column_name:name ordinal_position:int4
-            column_default:varchar is_nullable:yesno data_type:varchar character_maximum_length:int4 character_octet_length:int4
-            numeric_precision:int4 numeric_precision_radix:int4 numeric_scale:int4 datetime_precision:int4 interval_type:varchar
-            interval_precision:int4 character_set_catalog:name character_set_schema:name character_set_name:name
-            collation_catalog:name collation_schema:name collation_name:name domain_catalog:name domain_schema:name
-            domain_name:name udt_catalog:name udt_schema:name=pg_catalog udt_name:name scope_catalog:name scope_schema:name
-            scope_name:name maximum_cardinality:int4 dtd_identifier:name is_self_referencing:yesno=NO is_identity:yesno=NO
-            identity_generation:varchar identity_start:varchar identity_increment:varchar identity_maximum:varchar
-            identity_minimum:varchar identity_cycle:yesno=NO is_generated:varchar=NEVER generation_expression:varchar
-            is_updatable:yesno",
+        columns: "udt_schema=pg_catalog is_self_referencing=NO is_identity=NO identity_cycle=NO is_generated=NEVER",
         rows: |context| {
             let of = |relation: Relation| {
                 let live = relation.columns().iter().enumerate().filter(|(_, own)| !own.dropped);
                 let updatable = updatable::columns(&context.catalog, relation);
                 let of_column = |(at, own): (usize, &Column)| {
-                    [column(context, relation, at, own), row![is_updatable: yes(updatable.contains(&&*own.name))]].concat()
+                    [
+                        column(context, relation, at, own),
+                        row![is_updatable: yes(updatable.contains(&&*own.name))],
+                    ]
+                    .concat()
                 };
                 live.map(|column| of_table(context, relation, of_column(column))).collect::<Vec<_>>()
             };
@@ -67,9 +74,7 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "sequences",
-        columns: "sequence_catalog:name sequence_schema:name sequence_name:name data_type:varchar numeric_precision:int4
-            numeric_precision_radix:int4=2 numeric_scale:int4=0 start_value:varchar
-            minimum_value:varchar maximum_value:varchar increment:varchar cycle_option:yesno",
+        columns: "numeric_precision_radix=2 numeric_scale=0",
         rows: |context| {
             let of = |own: &catalog::Sequence| {
                 row![sequence_catalog: context.connected_to(), sequence_schema: context.schema(own.schema), sequence_name: &own.name,
@@ -81,21 +86,25 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "table_constraints",
-        columns: "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name table_schema:name
-            table_name:name constraint_type:varchar is_deferrable:yesno initially_deferred:yesno enforced:yesno=YES
-            nulls_distinct:yesno",
+        columns: "enforced=YES",
         rows: |context| {
             let of = |own: Constraint| {
-                let (deferrable, deferred) = own.foreign.map_or((false, false), |key| (key.deferrable, key.deferred));
+                let (deferrable, deferred) =
+                    own.foreign.map_or((false, false), |key| (key.deferrable, key.deferred));
                 own.row(context, own.table, row![constraint_type: own.kind, is_deferrable: yes(deferrable), initially_deferred: yes(deferred),
                     nulls_distinct: (own.kind == "UNIQUE").then_some("YES")])
             };
             let mut rows: Vec<_> = constraints(context).map(of).collect();
-            // The standard has a check for each NOT NULL.
             for table in &context.catalog.tables {
                 for (at, _) in table.live_columns().filter(|(_, column)| column.not_null) {
-                    let name = &format!("{}_{}_{}_not_null", table.schema, table.id, at + 1);
-                    rows.push(of(Constraint { table, name, kind: "CHECK", columns: Vec::new(), foreign: None }));
+                    let name = &not_null_name(table, at);
+                    rows.push(of(Constraint {
+                        table,
+                        name,
+                        kind: "CHECK",
+                        columns: Vec::new(),
+                        foreign: None,
+                    }));
                 }
             }
             rows
@@ -103,14 +112,20 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "key_column_usage",
-        columns: "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name table_schema:name
-            table_name:name column_name:name ordinal_position:int4 position_in_unique_constraint:int4",
+        columns: "",
         rows: |context| {
             let of = |own: Constraint| {
                 let names = own.table.names(&own.columns).into_iter().enumerate();
                 let in_parent = |at: usize| {
-                    let Relation::Index(_, index) = context.catalog.find_id(own.foreign?.parent_index)? else { return None };
-                    Some(index.columns()?.iter().position(|column| Some(column) == own.foreign.map(|key| &key.parent_columns[at]))? + 1)
+                    let Relation::Index(_, index) = context.catalog.find_id(own.foreign?.parent_index)?
+                    else {
+                        return None;
+                    };
+                    Some(
+                        index.columns()?.iter().position(|column| {
+                            Some(column) == own.foreign.map(|key| &key.parent_columns[at])
+                        })? + 1,
+                    )
                 };
                 let of_column = |(at, name)| row![column_name: name, ordinal_position: at + 1, position_in_unique_constraint: in_parent(at)];
                 names.map(|column| own.row(context, own.table, of_column(column))).collect::<Vec<_>>()
@@ -120,24 +135,29 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "constraint_column_usage",
-        columns: "table_catalog:name table_schema:name table_name:name column_name:name constraint_catalog:name
-            constraint_schema:name constraint_name:name",
+        columns: "",
         rows: |context| {
             let of = |own: Constraint| {
-                let (table, columns) = own.foreign.map_or((own.table, &own.columns), |key| (context.catalog.table(key.parent), &key.parent_columns));
-                table.names(columns).into_iter().map(|name| own.row(context, table, row![column_name: name])).collect::<Vec<_>>()
+                let (table, columns) = own.foreign.map_or((own.table, &own.columns), |key| {
+                    (context.catalog.table(key.parent), &key.parent_columns)
+                });
+                table
+                    .names(columns)
+                    .into_iter()
+                    .map(|name| own.row(context, table, row![column_name: name]))
+                    .collect::<Vec<_>>()
             };
             constraints(context).flat_map(of).collect()
         },
     },
     Table {
         name: "referential_constraints",
-        columns: "constraint_catalog:name constraint_schema:name constraint_name:name unique_constraint_catalog:name unique_constraint_schema:name
-            unique_constraint_name:name match_option:varchar update_rule:varchar delete_rule:varchar",
+        columns: "",
         rows: |context| {
             let of = |(table, key): (&catalog::Table, &catalog::ForeignKey)| {
                 let parent = context.catalog.table(key.parent);
-                let unique = parent.indexes.iter().find(|index| index.id == key.parent_index && index.is_constraint());
+                let unique =
+                    parent.indexes.iter().find(|index| index.id == key.parent_index && index.is_constraint());
                 row![constraint_catalog: context.connected_to(), constraint_schema: context.schema(table.schema), constraint_name: &key.name,
                      unique_constraint_catalog: unique.map(|_| context.connected_to()), unique_constraint_schema: unique.map(|_| context.schema(parent.schema)),
                      unique_constraint_name: unique.map(|index| &index.name), match_option: if key.match_full { "FULL" } else { "NONE" },
@@ -146,7 +166,133 @@ pub const TABLES: &[Table] = &[
             context.catalog.foreign_keys().map(of).collect()
         },
     },
+    Table {
+        name: "check_constraints",
+        columns: "",
+        rows: |context| {
+            let mut rows = Vec::new();
+            for table in &context.catalog.tables {
+                let checks = table.checks.iter().map(|check| {
+                    (
+                        check.name.clone(),
+                        format!("({})", Describer::plain(context).condition(table, &check.condition)),
+                    )
+                });
+                let not_null = table.live_columns().filter(|(_, column)| column.not_null);
+                let not_null = not_null
+                    .map(|(at, column)| (not_null_name(table, at), format!("{} IS NOT NULL", column.name)));
+                rows.extend(checks.chain(not_null).map(|(name, clause)| {
+                    row![constraint_catalog: context.connected_to(), constraint_schema: context.schema(table.schema), constraint_name: name, check_clause: clause]
+                }));
+            }
+            rows
+        },
+    },
+    Table {
+        name: "constraint_table_usage",
+        columns: "",
+        rows: |context| {
+            let of = |own: Constraint| {
+                own.row(
+                    context,
+                    own.foreign.map_or(own.table, |key| context.catalog.table(key.parent)),
+                    Row::new(),
+                )
+            };
+            constraints(context).filter(|own| own.kind != "CHECK").map(of).collect()
+        },
+    },
+    Table { name: "view_table_usage", columns: "", rows: |context| view_usage(context, false) },
+    Table { name: "view_column_usage", columns: "", rows: |context| view_usage(context, true) },
+    Table {
+        name: "element_types",
+        columns: "object_type=TABLE udt_schema=pg_catalog",
+        rows: |context| {
+            let of = |relation: Relation| {
+                let live = relation.columns().iter().enumerate().filter(|(_, own)| !own.dropped);
+                let of_column = |(at, own): (usize, &Column)| {
+                    let element = own.ty.element()?;
+                    Some(
+                        row![object_catalog: context.connected_to(), object_schema: context.schema(relation.schema()), object_name: relation.name(),
+                        collection_type_identifier: (at + 1).to_string(), dtd_identifier: format!("a{}", at + 1), data_type: element.to_string(),
+                        udt_catalog: context.connected_to(), udt_name: element.name()],
+                    )
+                };
+                live.filter_map(of_column).collect::<Vec<_>>()
+            };
+            context.catalog.relations().flat_map(of).collect()
+        },
+    },
+    // Rights are granted on whole databases, so these list only the owner's.
+    Table {
+        name: "table_privileges role_table_grants",
+        columns: "grantor=postgres grantee=postgres is_grantable=YES",
+        rows: |context| {
+            let rights = ["INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER"];
+            let of = |relation| {
+                rights.map(|right| {
+                    of_table(
+                        context,
+                        relation,
+                        row![privilege_type: right, with_hierarchy: yes(right == "SELECT")],
+                    )
+                })
+            };
+            context
+                .catalog
+                .relations()
+                .filter(|it| matches!(it, Relation::Table(_) | Relation::View(_)))
+                .flat_map(of)
+                .collect()
+        },
+    },
+    Table {
+        name: "column_privileges role_column_grants",
+        columns: "grantor=postgres grantee=postgres is_grantable=YES",
+        rows: |context| {
+            let of = |relation: Relation| {
+                let rights = ["INSERT", "SELECT", "UPDATE", "REFERENCES"];
+                let of_column = |own: &Column| {
+                    rights.map(|right| {
+                        of_table(context, relation, row![column_name: &own.name, privilege_type: right])
+                    })
+                };
+                relation.columns().iter().filter(|own| !own.dropped).flat_map(of_column).collect::<Vec<_>>()
+            };
+            context.catalog.relations().flat_map(of).collect()
+        },
+    },
+    Table {
+        name: "information_schema_catalog_name",
+        columns: "",
+        rows: |context| vec![row![catalog_name: context.connected_to()]],
+    },
+    Table {
+        name: "character_sets",
+        columns: "character_set_name=UTF8 character_repertoire=UCS form_of_use=UTF8",
+        rows: |context| vec![row![default_collate_catalog: context.connected_to()]],
+    },
 ];
+
+/// The standard has a check for each NOT NULL.
+fn not_null_name(table: &catalog::Table, position: usize) -> String {
+    format!("{}_{}_{}_not_null", table.schema, table.id, position + 1)
+}
+
+fn view_usage(context: &Context, of_columns: bool) -> Vec<Row> {
+    let of = |view: &catalog::View, used: &catalog::Part| {
+        let relation = context.catalog.find_id(used.relation).filter(|it| !it.columns().is_empty())?;
+        let own = row![view_catalog: context.connected_to(), view_schema: context.schema(view.schema), view_name: &view.name,
+            column_name: used.column.map(|at| &relation.columns()[at].name)];
+        (used.column.is_some() == of_columns).then(|| of_table(context, relation, own))
+    };
+    context
+        .catalog
+        .views
+        .iter()
+        .flat_map(|view| view.uses.iter().filter_map(move |used| of(view, used)))
+        .collect()
+}
 
 fn yes(truth: bool) -> &'static str {
     if truth { "YES" } else { "NO" }

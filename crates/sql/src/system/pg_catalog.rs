@@ -1,116 +1,98 @@
-//! The tables of `pg_catalog` that clients are known to read. The system's own relations and
-//! functions are not listed in them, and those for features that we lack are empty.
-
-use std::collections::BTreeSet;
+//! The tables of `pg_catalog`. The system's own relations are listed without their columns, and of its functions
+//! only those that `pg_type` refers to.
 
 use values::{Category, Type};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    ADMINISTRATOR, Row, Table,
+    Datum, Row, Table, depend,
     describe::{self, Describer},
-    row,
+    postgres::{self, OPERATOR_CLASSES},
+    row, table,
 };
 use crate::{
     bind::{Binder, STORED},
-    catalog::{self, Action, Column, Fill, Id, IndexKind, Relation, Term},
+    catalog::{self, Action, Catalog, Column, Fill, Id, IndexKind, Relation, Term},
+    namespace::INFORMATION_SCHEMA_ID,
     sqlite::context::Context,
 };
 
-const PG_CLASS: Id = 1259;
-/// The system tables that clients name as a `regclass`.
-pub const CLASSES: &[(&str, Id)] = &[
-    ("pg_class", PG_CLASS),
-    ("pg_type", 1247),
-    ("pg_attribute", 1249),
-    ("pg_constraint", 2606),
-    ("pg_namespace", 2615),
-];
-/// Those below it are PostgreSQL's own.
-const FIRST_OID: Id = 16_384;
 const HEAP: Id = 2;
-const BTREE: Id = 403;
-const HASH: Id = 405;
+pub const BTREE: Id = 403;
+const ACCESS_METHODS: [(Id, &str); 7] = [
+    (HEAP, "heap"),
+    (BTREE, "btree"),
+    (405, "hash"),
+    (783, "gist"),
+    (2742, "gin"),
+    (4000, "spgist"),
+    (3580, "brin"),
+];
 const COLLATIONS: [(&str, Id); 4] = [("default", 100), ("C", 950), ("POSIX", 951), ("ucs_basic", 12_340)];
-
-/// Nothing numbers databases or roles, so their oids are hashes of their names, and do not depend on what
-/// else is listed. Where two in a list collide, the later takes the next that is free. All fit an `int4`.
-fn oids_of<'a>(names: impl Iterator<Item = &'a String>) -> impl Iterator<Item = Id> {
-    let mut taken = BTreeSet::new();
-    names.map(move |name| {
-        let mut oid = FIRST_OID + (xxh3_64(name.as_bytes()) % 2_000_000_000) as Id;
-        while !taken.insert(oid) {
-            oid += 1;
-        }
-        oid
-    })
-}
-
-const fn empty(name: &'static str, columns: &'static str) -> Table {
-    Table { name, columns, rows: |_| Vec::new() }
-}
 
 pub const TABLES: &[Table] = &[
     Table {
         name: "pg_class",
-        columns: "oid:oid relname:name relnamespace:oid reltype:oid=0 reloftype:oid=0 relowner:oid=10 relam:oid
-            relfilenode:oid reltablespace:oid=0 relpages:int4=0 reltuples:float4=-1 relallvisible:int4=0
-            reltoastrelid:oid=0 relhasindex:bool=f relisshared:bool=f relpersistence:byte=p relkind:byte relnatts:int2
-            relchecks:int2=0 relhasrules:bool=f relhastriggers:bool=f relhassubclass:bool=f relrowsecurity:bool=f
-            relforcerowsecurity:bool=f relispopulated:bool=t relreplident:byte=n relispartition:bool=f relacl:text[]
-            reloptions:text[] relpartbound:text",
-        rows: |context| context.catalog.relations().map(|relation| class(context, relation)).collect(),
+        columns: "relowner=10 reltuples=-1 relpersistence=p relispopulated=t relreplident=n",
+        rows: |context| {
+            let system = table::ALL.iter().map(|table| {
+                row![oid: table.oid, relname: table.name, relnamespace: table.schema, relkind: if table.is_view { "v" } else { "r" }]
+            });
+            system.chain(context.catalog.relations().map(|relation| class(context, relation))).collect()
+        },
     },
     Table {
         name: "pg_namespace",
-        columns: "oid:oid nspname:name nspowner:oid=10 nspacl:text[]",
-        rows: |context| super::namespaces(context).map(|(oid, name)| row![oid: oid, nspname: name]).collect(),
+        columns: "nspowner=10",
+        rows: |context| {
+            let rights =
+                |oid| (oid <= INFORMATION_SCHEMA_ID).then(|| vec!["postgres=UC/postgres", "=U/postgres"]);
+            super::namespaces(context)
+                .map(|(oid, name)| row![oid: oid, nspname: name, nspacl: rights(oid)])
+                .collect()
+        },
     },
     Table {
         name: "pg_attribute",
-        columns: "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2 attnum:int2 attndims:int4
-            atttypmod:int4 attstorage:byte attcompression:byte= attnotnull:bool atthasdef:bool atthasmissing:bool=f
-            attidentity:byte attgenerated:byte attisdropped:bool attislocal:bool=t attinhcount:int4=0 attcollation:oid
-            attacl:text[] attoptions:text[] attfdwoptions:text[]",
-        rows: |context| context.catalog.relations().flat_map(|relation| attributes(context, relation)).collect(),
+        columns: "attstattarget=-1 attcacheoff=-1 attislocal=t",
+        rows: |context| {
+            context.catalog.relations().flat_map(|relation| attributes(context, relation)).collect()
+        },
     },
     Table {
         name: "pg_attrdef",
-        columns: "oid:oid=0 adrelid:oid adnum:int2 adbin:text",
+        columns: "",
         rows: |context| {
             let of = |table: &catalog::Table, (at, column): (usize, &Column)| {
-                Some(row![adrelid: table.id, adnum: at + 1, adbin: describe::tree(context, |it| it.default(table, column))?])
+                Some(
+                    row![oid: depend::default_oid(table, at), adrelid: table.id, adnum: at + 1, adbin: describe::tree(context, |it| it.default(table, column))?],
+                )
             };
-            context.catalog.tables.iter().flat_map(|table| table.live_columns().filter_map(move |column| of(table, column))).collect()
+            context
+                .catalog
+                .tables
+                .iter()
+                .flat_map(|table| table.live_columns().filter_map(move |column| of(table, column)))
+                .collect()
         },
     },
     Table {
         name: "pg_type",
-        columns: "oid:oid typname:name typnamespace:oid=11 typowner:oid=10 typlen:int2 typbyval:bool typtype:byte
-            typcategory:byte typispreferred:bool typisdefined:bool=t typdelim:byte=, typrelid:oid=0 typelem:oid
-            typarray:oid typinput:text typreceive:text typstorage:byte typnotnull:bool=f typbasetype:oid=0 typtypmod:int4=-1
-            typndims:int4=0 typcollation:oid typdefault:text",
-        rows: |_| Type::all().map(data_type).collect(),
+        columns: "typnamespace=11 typowner=10 typisdefined=t typdelim=, typtypmod=-1",
+        rows: |_| postgres::TYPES.iter().flat_map(|record| system_type(record)).collect(),
     },
     Table {
         name: "pg_index",
-        columns: "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool indnullsnotdistinct:bool=f
-            indisprimary:bool indisexclusion:bool=f indimmediate:bool=t indisclustered:bool=f indisvalid:bool=t
-            indcheckxmin:bool=f indisready:bool=t indislive:bool=t indisreplident:bool=f indkey:int2vector indcollation:oid[]
-            indclass:oid[] indoption:int2vector indexprs:text indpred:text",
+        columns: "indimmediate=t indisvalid=t indisready=t indislive=t",
         rows: |context| indexes(context).map(|(table, own)| index(context, table, own)).collect(),
     },
     Table {
         name: "pg_constraint",
-        columns: "oid:oid conname:name connamespace:oid contype:byte condeferrable:bool=f condeferred:bool=f
-            convalidated:bool=t conrelid:oid contypid:oid=0 conindid:oid=0 conparentid:oid=0 confrelid:oid=0
-            confupdtype:byte confdeltype:byte confmatchtype:byte conislocal:bool=t coninhcount:int4=0
-            connoinherit:bool=f conkey:int2[] confkey:int2[] conbin:text",
+        columns: "convalidated=t conislocal=t",
         rows: |context| context.catalog.tables.iter().flat_map(|table| constraints(context, table)).collect(),
     },
     Table {
         name: "pg_sequence",
-        columns: "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 seqcache:int8 seqcycle:bool",
+        columns: "",
         rows: |context| {
             let of = |own: &catalog::Sequence| {
                 row![seqrelid: own.id, seqtypid: own.ty.oid(), seqstart: own.start, seqincrement: own.increment,
@@ -119,118 +101,132 @@ pub const TABLES: &[Table] = &[
             context.catalog.sequences.iter().map(of).collect()
         },
     },
+    Table { name: "pg_depend", columns: "", rows: depend::rows },
     Table {
-        name: "pg_depend",
-        columns: "classid:oid=1259 objid:oid objsubid:int4=0 refclassid:oid=1259 refobjid:oid refobjsubid:int4 deptype:byte",
+        name: "pg_rewrite",
+        columns: "rulename=_RETURN ev_type=1 ev_enabled=O is_instead=t",
         rows: |context| {
-            let of = |sequence: &catalog::Sequence| {
-                let (table, column) = (sequence.owner?.relation, sequence.owner?.column?);
-                let identity = matches!(context.catalog.table(table).columns[column].fill, Fill::Identity { .. });
-                Some(row![objid: sequence.id, refobjid: table, refobjsubid: column + 1, deptype: if identity { "i" } else { "a" }])
-            };
-            context.catalog.sequences.iter().filter_map(of).collect()
+            context.catalog.views.iter().map(|view| row![oid: view.id, ev_class: view.id]).collect()
         },
     },
     Table {
         name: "pg_description",
-        columns: "objoid:oid classoid:oid=1259 objsubid:int4 description:text",
+        columns: "",
         rows: |context| {
-            let of = |(part, text): &(catalog::Part, String)| {
-                row![objoid: part.relation, objsubid: part.column.map_or(0, |at| at + 1), description: text]
-            };
-            context.catalog.comments.iter().map(of).collect()
+            let of = |(catalog, object, column, text)| row![classoid: postgres::class(catalog), objoid: object, objsubid: column, description: text];
+            comments(&context.catalog).map(of).collect()
         },
     },
     Table {
         name: "pg_am",
-        columns: "oid:oid amname:name amtype:byte",
-        rows: |_| [(HEAP, "heap", "t"), (BTREE, "btree", "i"), (HASH, "hash", "i")].map(|(oid, name, kind)| row![oid: oid, amname: name, amtype: kind]).into(),
+        columns: "",
+        rows: |_| {
+            ACCESS_METHODS
+                .map(|(oid, name)| row![oid: oid, amname: name, amtype: if oid == HEAP { "t" } else { "i" }])
+                .into()
+        },
+    },
+    Table {
+        name: "pg_opclass",
+        columns: "opcnamespace=11 opcowner=10",
+        rows: |_| {
+            OPERATOR_CLASSES
+                .iter()
+                .map(|record| recorded("oid opcname opcmethod opcfamily opcintype opcdefault", record))
+                .collect()
+        },
     },
     Table {
         name: "pg_collation",
-        columns: "oid:oid collname:name collnamespace:oid=11 collisdeterministic:bool=t",
-        rows: |_| COLLATIONS.map(|(name, oid)| row![oid: oid, collname: name]).into(),
-    },
-    Table {
-        name: "pg_database",
-        columns: "oid:oid datname:name datdba:oid=10 encoding:int4=6 datlocprovider:byte=c datistemplate:bool=f
-            datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=1663 datcollate:text=C datctype:text=C
-            daticulocale:text datacl:text[]",
-        rows: |context| {
-            // The session leaves it to us to say whether the statement's own database exists.
-            let exists = |(name, _): &&(String, i32)| !context.is_missing || *name != context.database;
-            let names = Vec::from_iter(context.databases.as_deref().unwrap_or_default().iter().filter(exists));
-            let oids = oids_of(names.iter().map(|(name, _)| name));
-            names.iter().zip(oids).map(|((name, limit), oid)| row![oid: oid, datname: name, datconnlimit: *limit]).collect()
-        },
-    },
-    Table {
-        name: "pg_roles",
-        columns: "rolname:name rolsuper:bool=f rolinherit:bool=t rolcreaterole:bool=f rolcreatedb:bool=f rolcanlogin:bool=t
-            rolreplication:bool=f rolconnlimit:int4=-1 rolvaliduntil:timestamptz rolbypassrls:bool=f oid:oid",
-        rows: |context| {
-            let others = context.roles.as_deref().unwrap_or_default();
-            let oids = oids_of(others.iter().map(|(name, ..)| name));
-            let others = others.iter().zip(oids).map(|((name, may_log_in, limit), oid)| {
-                row![oid: oid, rolname: name, rolcanlogin: *may_log_in, rolconnlimit: *limit]
-            });
-            let administrator = row![oid: ADMINISTRATOR, rolname: "postgres", rolsuper: true, rolcreaterole: true, rolcreatedb: true];
-            std::iter::once(administrator).chain(others).collect()
-        },
-    },
-    Table {
-        name: "pg_tables",
-        columns: "schemaname:name tablename:name tableowner:name=postgres tablespace:name hasindexes:bool hasrules:bool=f
-            hastriggers:bool rowsecurity:bool=f",
-        rows: |context| {
-            let of = |table: &catalog::Table| row![schemaname: context.schema(table.schema), tablename: &table.name, hasindexes: !table.indexes.is_empty(),
-                hastriggers: is_linked(context, table)];
-            context.catalog.tables.iter().map(of).collect()
-        },
-    },
-    Table {
-        name: "pg_indexes",
-        columns: "schemaname:name tablename:name indexname:name tablespace:name indexdef:text",
-        rows: |context| {
-            let of = |(table, index): (&catalog::Table, &catalog::Index)| {
-                row![schemaname: context.schema(table.schema), tablename: &table.name, indexname: &index.name,
-                     indexdef: Describer::plain(context).index(table, index)]
+        columns: "collnamespace=11 collowner=10 collisdeterministic=t collencoding=-1",
+        rows: |_| {
+            let of = |(name, oid)| match name {
+                "default" => row![oid: oid, collname: name, collprovider: "d"],
+                _ => row![oid: oid, collname: name, collprovider: "c", collcollate: "C", collctype: "C"],
             };
-            indexes(context).map(of).collect()
+            COLLATIONS.map(of).into()
         },
     },
     Table {
-        name: "pg_views",
-        columns: "schemaname:name viewname:name viewowner:name=postgres definition:viewtext",
-        rows: |context| {
-            let of = |view: &catalog::View| row![schemaname: context.schema(view.schema), viewname: &view.name, definition: view.id.to_string()];
-            context.catalog.views.iter().map(of).collect()
+        name: "pg_proc",
+        columns: "pronamespace=11 proowner=10 prolang=12 procost=1 prokind=f proisstrict=t proparallel=s",
+        rows: |_| {
+            let of = |record: &Vec<&str>| {
+                let types = Vec::from_iter(record[4..].iter().map(|ty| postgres::oid(ty)));
+                [
+                    recorded("oid proname prorettype provolatile", record),
+                    row![prosrc: record[1], pronargs: types.len(), proargtypes: types],
+                ]
+                .concat()
+            };
+            postgres::FUNCTIONS.iter().map(of).collect()
         },
     },
-    super::activity::TABLE,
-    empty("pg_auth_members", "roleid:oid member:oid grantor:oid admin_option:bool"),
-    empty("pg_enum", "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"),
-    empty("pg_extension", "oid:oid extname:name extowner:oid extnamespace:oid extversion:text"),
-    empty("pg_inherits", "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"),
-    empty("pg_opclass", "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcintype:oid opcdefault:bool"),
-    empty("pg_partitioned_table", "partrelid:oid partstrat:byte partnatts:int2"),
-    empty("pg_policy", "oid:oid polname:name polrelid:oid polcmd:byte polpermissive:bool polroles:oid[] polqual:text polwithcheck:text"),
-    empty("pg_publication", "oid:oid pubname:name puballtables:bool"),
-    empty("pg_publication_namespace", "oid:oid pnpubid:oid pnnspid:oid"),
-    empty("pg_publication_rel", "oid:oid prpubid:oid prrelid:oid prqual:text prattrs:int2[]"),
-    empty("pg_range", "rngtypid:oid rngsubtype:oid rngmultitypid:oid"),
-    empty("pg_rewrite", "oid:oid rulename:name ev_class:oid ev_enabled:byte"),
-    empty("pg_statistic_ext", "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxstattarget:int4 stxkeys:int2[] stxkind:byte[]"),
-    empty("pg_tablespace", "oid:oid spcname:name"),
-    empty("pg_trigger", "oid:oid tgrelid:oid tgparentid:oid tgname:name tgenabled:byte tgisinternal:bool tgconstraint:oid"),
+    Table {
+        name: "pg_language",
+        columns: "lanowner=10",
+        rows: |_| {
+            [(12, "internal"), (13, "c"), (14, "sql")]
+                .map(|(oid, name)| row![oid: oid, lanname: name, lanpltrusted: name == "sql"])
+                .into()
+        },
+    },
+    Table {
+        name: "pg_tablespace",
+        columns: "spcowner=10",
+        rows: |_| vec![row![oid: 1663, spcname: "pg_default"], row![oid: 1664, spcname: "pg_global"]],
+    },
 ];
 
-fn indexes(context: &Context) -> impl Iterator<Item = (&catalog::Table, &catalog::Index)> {
+/// A row of the first words of a record.
+fn recorded(columns: &'static str, record: &[&str]) -> Row {
+    columns.split(' ').zip(record).map(|(column, word)| (column, word.datum())).collect()
+}
+
+/// Each comment, after the catalog that lists its object, that object, and the number of its column or 0.
+pub fn comments(catalog: &Catalog) -> impl Iterator<Item = (&'static str, Id, usize, &str)> {
+    let relations = catalog
+        .comments
+        .iter()
+        .map(|(part, text)| ("pg_class", part.relation, part.column.map_or(0, |at| at + 1), &**text));
+    let constraints = catalog.constraint_comments.iter().map(|(id, text)| ("pg_constraint", *id, 0, &**text));
+    let schemas = catalog
+        .schemas
+        .iter()
+        .filter_map(|schema| Some(("pg_namespace", schema.id, 0, schema.comment.as_deref()?)));
+    relations.chain(constraints).chain(schemas).inspect(|_| account::charge(1))
+}
+
+pub fn access_method(index: &catalog::Index) -> Id {
+    let name = if index.hashed { "hash" } else { "btree" };
+    ACCESS_METHODS.iter().find(|(_, own)| *own == name).map_or(0, |(oid, _)| *oid)
+}
+
+/// The class that was named, or else the default for the type or for those that it is indexed as.
+fn operator_class(index: &catalog::Index, key: &catalog::Key, ty: Type) -> Id {
+    const ANY_ARRAY: Id = 2277;
+    const ANY_ENUM: Id = 3500;
+    let indexed_as = match ty {
+        Type::Varchar => Type::Text.oid(),
+        _ if ty.is_array() => ANY_ARRAY,
+        _ if ty.category() as u8 == b'E' => ANY_ENUM,
+        _ => ty.oid(),
+    };
+    let mut classes =
+        OPERATOR_CLASSES.iter().filter(|record| postgres::oid(record[2]) == access_method(index));
+    let fits = |record: &&Vec<&str>| match &key.operator_class {
+        Some(name) => record[1] == name,
+        None => postgres::oid(record[4]) == indexed_as && record[5] == "t",
+    };
+    classes.find(fits).map_or(0, |record| postgres::oid(record[0]))
+}
+
+pub fn indexes(context: &Context) -> impl Iterator<Item = (&catalog::Table, &catalog::Index)> {
     context.catalog.tables.iter().flat_map(|table| table.indexes.iter().map(move |index| (table, index)))
 }
 
 /// PostgreSQL keeps foreign keys with triggers, and psql looks for them only if there are any.
-fn is_linked(context: &Context, table: &catalog::Table) -> bool {
+pub fn is_linked(context: &Context, table: &catalog::Table) -> bool {
     context.catalog.foreign_keys().any(|(child, key)| child.id == table.id || key.parent == table.id)
 }
 
@@ -242,7 +238,7 @@ fn class(context: &Context, relation: Relation) -> Row {
             (table.unlogged, &table.parameters[..], own)
         }
         Relation::Index(table, index) => {
-            let own = row![relkind: "i", relam: if index.hashed { HASH } else { BTREE }, relnatts: index.keys.len() + index.include.len()];
+            let own = row![relkind: "i", relam: access_method(index), relnatts: index.keys.len() + index.include.len()];
             (table.unlogged, &index.parameters[..], own)
         }
         Relation::View(view) => (
@@ -285,7 +281,8 @@ fn attributes(context: &Context, relation: Relation) -> Vec<Row> {
             _ => "",
         };
         row![attrelid: relation.id(), attname: name, atttypid: if *dropped { 0 } else { ty.oid() }, attlen: i32::from(ty.length()),
-             attnum: at + 1, attndims: i32::from(ty.is_array()), atttypmod: typmod.0, attstorage: storage(*ty), attnotnull: *not_null,
+             attnum: at + 1, attndims: i32::from(ty.is_array()), atttypmod: typmod.0, attstorage: storage(*ty), attbyval: (1..=8).contains(&ty.length()),
+             attalign: postgres::TYPES.iter().find(|it| postgres::oid(it[0]) == ty.oid()).map_or("i", |it| it[6]), attnotnull: *not_null,
              atthasdef: !matches!(fill, Fill::Null | Fill::Identity { .. }), attidentity: identity,
              attgenerated: if matches!(fill, Fill::Generated(_)) { "s" } else { "" }, attisdropped: *dropped, attcollation: collation(*ty, chosen.as_deref())]
     };
@@ -320,13 +317,15 @@ fn index_columns(context: &Context, table: &catalog::Table, index: &catalog::Ind
         .collect()
 }
 
-fn data_type(ty: Type) -> Row {
-    let (name, routine) =
-        if ty.is_array() { (format!("_{}", ty.name()), "array_") } else { (ty.name().into(), ty.name()) };
-    row![oid: ty.oid(), typname: name, typlen: i32::from(ty.length()), typbyval: (1..=8).contains(&ty.length()),
-         typtype: if matches!(ty, Type::Unknown | Type::Void) { "p" } else { "b" }, typcategory: char::from(ty.category() as u8).to_string(),
-         typispreferred: ty.is_preferred(), typelem: ty.element().map_or(0, Type::oid), typarray: ty.array().map_or(0, Type::oid),
-         typinput: format!("{routine}in"), typreceive: format!("{routine}recv"), typstorage: storage(ty), typcollation: collation(ty, None)]
+/// One of PostgreSQL's own types, and that of arrays of it.
+fn system_type(record: &[&str]) -> Vec<Row> {
+    let own =
+        [recorded(postgres::TYPE_COLUMNS, record), row![typbyval: ["1", "2", "4", "8"].contains(&record[2])]]
+            .concat();
+    let array = row![oid: record[9], typname: format!("_{}", record[1]), typlen: -1, typtype: record[3], typelem: record[0],
+        typcategory: if record[3] == "p" { "P" } else { "A" }, typalign: if record[6] == "d" { "d" } else { "i" }, typstorage: "x",
+        typcollation: record[10], typinput: 750, typoutput: 751, typreceive: 2400, typsend: 2401];
+    if record[9] == "0" { vec![own] } else { vec![own, array] }
 }
 
 fn index(context: &Context, table: &catalog::Table, index: &catalog::Index) -> Row {
@@ -343,8 +342,10 @@ fn index(context: &Context, table: &catalog::Table, index: &catalog::Index) -> R
     let (count, columns) = (index.keys.len(), index_columns(context, table, index));
     let collations: Vec<_> =
         columns.iter().take(count).map(|own| collation(own.ty, own.collation.as_deref())).collect();
+    let classes: Vec<_> =
+        index.keys.iter().zip(&columns).map(|(key, own)| operator_class(index, key, own.ty)).collect();
     row![indexrelid: index.id, indrelid: table.id, indnatts: numbers.len(), indnkeyatts: count, indisunique: index.is_unique(),
-         indisprimary: index.kind == IndexKind::PrimaryKey, indkey: numbers, indoption: options, indclass: vec![0; count],
+         indisprimary: index.kind == IndexKind::PrimaryKey, indkey: numbers, indoption: options, indclass: classes,
          indcollation: collations, indexprs: describe::tree(context, expressions),
          indpred: describe::tree(context, |it| Some(it.condition(table, index.predicate.as_ref()?)))]
 }

@@ -69,6 +69,7 @@ impl Type {
             Value::Int(moment) => time::output::text(self, *moment, &env.zone),
             Value::Float(value) => float::spell(self, *value),
             Value::Numeric(value) => value.to_string(),
+            Value::Interval(value) if env.iso_intervals => value.iso_8601(),
             Value::Interval(value) => value.to_string(),
             Value::Text(text) => text.clone(),
             Value::Bytes(bytes) if self == Self::Uuid => {

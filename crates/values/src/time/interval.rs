@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Civil, DAY, Zone, check_timestamp, date_and_time, is_finite, out_of_range, output};
+use super::{
+    Civil, DAY, HOUR, MINUTE, SECOND, Zone, check_timestamp, date_and_time, is_finite, out_of_range, output,
+};
 use crate::{Result, error::wraps_around, fail};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -120,6 +122,27 @@ impl Interval {
     /// As `extract(epoch ...)` counts, in microseconds: a year is 365.25 days, of which `span` has 360.
     pub(crate) fn epoch(self) -> i128 {
         self.span() + i128::from(self.months / 12) * i128::from(5 * DAY + DAY / 4)
+    }
+}
+
+impl Interval {
+    /// The `iso_8601` interval style: `P1Y2M-3DT4H5M6.5S`.
+    pub fn iso_8601(&self) -> String {
+        let part =
+            |(count, unit): (i64, char)| if count == 0 { String::new() } else { format!("{count}{unit}") };
+        let (months, fraction) = (i64::from(self.months), self.micros % MINUTE);
+        let date = [(months / 12, 'Y'), (months % 12, 'M'), (self.days.into(), 'D')].map(part).concat();
+        let mut time = [(self.micros / HOUR, 'H'), (self.micros % HOUR / MINUTE, 'M')].map(part).concat();
+        if fraction != 0 {
+            let digits = format!("{}.{:06}", fraction.abs() / SECOND, fraction.abs() % SECOND);
+            let sign = if fraction < 0 { "-" } else { "" };
+            time += &format!("{sign}{}S", digits.trim_end_matches('0').trim_end_matches('.'));
+        }
+        match (&*date, &*time) {
+            ("", "") => "PT0S".into(),
+            (_, "") => format!("P{date}"),
+            _ => format!("P{date}T{time}"),
+        }
     }
 }
 

@@ -7,11 +7,13 @@
 
 mod call;
 mod view;
+mod written;
 
 use sqlparser::ast::{self, BinaryOperator, Expr, Ident, InTarget, UnaryOperator};
 use values::{Category, Env, Type, Typmod, Value, quote_identifier as quote};
 
 pub use view::view;
+pub use written::view_as_written;
 
 use crate::{
     bind::is_one_family,

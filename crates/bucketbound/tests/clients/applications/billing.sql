@@ -1,0 +1,40 @@
+-- A schema with one of each thing that a dump must carry.
+CREATE SCHEMA audit;
+COMMENT ON SCHEMA audit IS 'What happened';
+CREATE SEQUENCE audit.numbers START 1000 INCREMENT 10 CACHE 1;
+CREATE TABLE customers (
+    id serial PRIMARY KEY,
+    email varchar(100) NOT NULL UNIQUE CHECK (email LIKE '%@%'),
+    gone int,
+    "Display Name" text COLLATE "C" DEFAULT 'none',
+    tags text[] DEFAULT '{}',
+    details jsonb,
+    created timestamptz NOT NULL DEFAULT '2027-01-01 00:00+00'
+) WITH (fillfactor = 80);
+ALTER TABLE customers DROP gone;
+CREATE TABLE invoices (
+    id bigint GENERATED ALWAYS AS IDENTITY (START 7) PRIMARY KEY,
+    customer int NOT NULL REFERENCES customers ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED,
+    number text DEFAULT 'INV-' || nextval('audit.numbers'),
+    total numeric(12, 2) NOT NULL CONSTRAINT positive CHECK (total >= 0),
+    cents bigint GENERATED ALWAYS AS (total * 100) STORED,
+    status text DEFAULT 'open' CHECK (status IN ('open', 'paid')),
+    terms interval DEFAULT '30 days',
+    scan bytea,
+    UNIQUE (customer, number) INCLUDE (total)
+);
+CREATE TABLE audit.invoices (invoice bigint, at timestamp(3), rate float8, reference uuid);
+CREATE UNIQUE INDEX by_email ON customers (lower(email));
+CREATE INDEX unpaid ON invoices (customer, total DESC NULLS LAST) WHERE status = 'open';
+CREATE INDEX by_number ON invoices (number text_pattern_ops);
+COMMENT ON TABLE customers IS 'Who pays';
+COMMENT ON COLUMN invoices.total IS 'With tax';
+COMMENT ON CONSTRAINT positive ON invoices IS 'Refunds are separate';
+COMMENT ON INDEX unpaid IS 'For reminders';
+CREATE VIEW owed AS SELECT c.id, c.email, sum(i.total) FROM customers c JOIN invoices i ON i.customer = c.id GROUP BY c.id;
+CREATE VIEW audit.a_large AS SELECT * FROM owed WHERE sum > 10;
+
+INSERT INTO customers (email, tags, details) VALUES ('a@example.com', '{new,"a b"}', '{"plan": "gold"}'), (E'b@\t\\', NULL, NULL);
+INSERT INTO invoices (customer, total, scan) SELECT 1 + n % 2, n * 1.01, '\x00ff' FROM generate_series(1, 20) n;
+INSERT INTO audit.invoices VALUES (7, '2027-01-31 12:00:00.123', 0.1, 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'), (99, NULL, 'NaN', NULL);
+ALTER TABLE audit.invoices ADD FOREIGN KEY (invoice) REFERENCES invoices NOT VALID;

@@ -1,0 +1,184 @@
+//! The catalogs' tables, and those of their functions that are more than a call of a builtin.
+
+use values::{Coercion, Result, Type, Volatility};
+
+use super::{Binder, Field, Typed, string};
+use crate::{
+    sqlite::{layout::SEQUENCES, names},
+    syntax::refuse,
+    system::{Alias, SystemColumn, SystemTable},
+};
+
+/// Each function that asks about a right, the kind of object that it takes, and how that is named.
+const PRIVILEGES: [(&str, &str, Option<Alias>); 9] = [
+    ("has_table_privilege", "table", Some(Alias::Class)),
+    ("has_any_column_privilege", "table", Some(Alias::Class)),
+    ("has_column_privilege", "table", Some(Alias::Class)),
+    ("has_sequence_privilege", "sequence", Some(Alias::Class)),
+    ("has_schema_privilege", "schema", Some(Alias::Namespace)),
+    ("has_function_privilege", "function", Some(Alias::Procedure)),
+    ("has_type_privilege", "type", Some(Alias::Type)),
+    ("pg_has_role", "role", Some(Alias::Role)),
+    ("has_database_privilege", "database", None),
+];
+
+/// Each function that measures a relation, and whether it counts its own pages and its indexes'.
+const SIZES: [(&str, bool, bool); 4] = [
+    ("pg_relation_size", true, false),
+    ("pg_table_size", true, false),
+    ("pg_indexes_size", false, true),
+    ("pg_total_relation_size", true, true),
+];
+
+pub fn fields(columns: &[SystemColumn]) -> Vec<Field> {
+    let field = |&SystemColumn { name, ty, typmod, alias, .. }: &SystemColumn| {
+        Field::new(name, Typed { typmod, alias, ..Typed::new(String::new(), ty) })
+    };
+    columns.iter().map(field).collect()
+}
+
+/// What a query of one sequence's counter selects for its last value, and the rest of that query.
+pub fn counter(sequence: &str) -> (String, String) {
+    let last = format!("{}('pg_last_value', own.last, ceiling.last, ceiling.made_in)", names::BUILTIN);
+    let tables = format!("{SEQUENCES} own LEFT JOIN {SEQUENCES} ceiling ON ceiling.id = -own.id");
+    (last, format!(" FROM {tables} WHERE own.id = {sequence}"))
+}
+
+impl Binder<'_> {
+    /// A few columns hold a relation's oid, and are worked out from it only if they are read.
+    pub(super) fn compute_columns(&mut self, table: &SystemTable, fields: &mut [Field]) -> Result<()> {
+        for Field { name, value, .. } in fields {
+            let computed = match (table.name, &**name) {
+                ("pg_views" | "pg_matviews", "definition") | ("views", "view_definition") => {
+                    self.builtin("pg_get_viewdef", vec![value.clone()])?
+                }
+                ("pg_sequences", "last_value") => self.last_value(value),
+                _ => continue,
+            };
+            *value = Typed { ty: value.ty, ..computed };
+        }
+        Ok(())
+    }
+
+    fn last_value(&mut self, sequence: &Typed) -> Typed {
+        let (last, rest) = counter(&sequence.sql);
+        self.stable(format!("(SELECT {last}{rest} AND own.called)"), Type::Int8)
+    }
+
+    fn stable(&mut self, sql: String, ty: Type) -> Typed {
+        self.note(Volatility::Stable);
+        Typed { volatility: Volatility::Stable, ..Typed::new(sql, ty) }
+    }
+
+    /// `None` if it is no function of this file's.
+    pub(super) fn system_call(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
+        Ok(Some(match (name, arguments) {
+            _ if let Some((_, kind, alias)) = PRIVILEGES.iter().find(|(own, ..)| *own == name) => {
+                self.privilege(name, kind, *alias, arguments)?
+            }
+            (_, [relation]) if let Some(&(_, own, indexes)) = SIZES.iter().find(|(own, ..)| *own == name) => {
+                let which = [own, indexes].map(|counts| Typed::constant(counts.into(), Type::Bool));
+                let trees = self.builtin("pg_stored_as", [&[relation.clone()][..], &which].concat())?.sql;
+                let size = format!(
+                    "(SELECT coalesce(sum(pgsize), 0) FROM json_each({trees}) tree \
+                     CROSS JOIN dbstat ON dbstat.name = tree.value AND aggregate = 1)"
+                );
+                self.stable(format!("iif({trees} IS NULL, NULL, {size})"), Type::Int8)
+            }
+            ("pg_database_size", [database]) => {
+                let own = self.own_database(database)?.sql;
+                let size = "SELECT sum(pgsize) FROM dbstat WHERE aggregate = 1";
+                self.stable(format!("iif({own} IS NULL, NULL, ({size}))"), Type::Int8)
+            }
+            ("pg_sequence_last_value", [sequence]) => {
+                let sequence = self.cast_to_alias(sequence.clone(), Alias::Class)?;
+                self.last_value(&sequence)
+            }
+            // The number is a width to wrap at, which asks for the pretty form.
+            ("pg_get_viewdef", [view, width]) if width.ty.is_integer() => {
+                self.builtin(name, vec![view.clone(), Typed::constant(true.into(), Type::Bool)])?
+            }
+            ("_pg_expandarray", [array]) => self.expanded(array)?,
+            // A vector counts from 0.
+            ("array_lower" | "array_upper" | "array_position", [vector, _])
+                if vector.alias == Some(Alias::Vector) =>
+            {
+                let from_one = self.function(name, arguments.to_vec())?;
+                self.operator(from_one, "-", Typed::constant(1.into(), Type::Int4))?
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn own_database(&mut self, database: &Typed) -> Result<Typed> {
+        let name = self.coerce(database.clone(), Type::Text, Coercion::Explicit)?;
+        self.builtin("pg_own_database", vec![name])
+    }
+
+    /// The role comes first, and may be left out.
+    fn privilege(
+        &mut self,
+        name: &str,
+        kind: &str,
+        alias: Option<Alias>,
+        arguments: &[Typed],
+    ) -> Result<Typed> {
+        let mut arguments = arguments.to_vec();
+        // A role has the same rights on every column.
+        if name == "has_column_privilege" && arguments.len() > 2 {
+            let column = arguments.remove(arguments.len() - 2);
+            self.resolved(column)?;
+        }
+        if arguments.len() == 2 {
+            arguments.insert(0, self.builtin("current_user", Vec::new())?);
+        }
+        let Ok([role, mut object, rights]) = <[Typed; 3]>::try_from(arguments) else {
+            return refuse(format_args!("{name} with these arguments"));
+        };
+        // These are named as they are, and not as SQL would write them.
+        if matches!(kind, "schema" | "role") && !matches!(object.ty, Type::Oid | Type::Int4 | Type::Int8) {
+            object = self.function("quote_ident", vec![object])?;
+        }
+        let object = match alias {
+            Some(alias) => self.cast_to_alias(object, alias)?,
+            None => self.own_database(&object)?,
+        };
+        let role = self.coerce(Typed { alias: None, ..role }, Type::Text, Coercion::Explicit)?;
+        self.builtin("pg_has_privilege", vec![Typed::constant(kind.into(), Type::Text), role, object, rights])
+    }
+
+    /// In a select list, an array's elements beside their numbers.
+    fn expanded(&mut self, array: &Typed) -> Result<Typed> {
+        let array = Typed { alias: None, ..array.clone() };
+        let element = self.generator_in_outputs("unnest", vec![array.clone()])?;
+        let number = self.generator_in_outputs(
+            "generate_subscripts",
+            vec![array, Typed::constant(1.into(), Type::Int4)],
+        )?;
+        let source = self.scope().generators.as_ref().expect("they were just added");
+        let handle = format!("{}.value", source.0);
+        let cell = |at: usize| format!("{}({handle}, {at})", names::CELL);
+        match (0..source.1.len()).find(|&at| element.sql == cell(at) && number.sql == cell(at + 1)) {
+            Some(at) => Ok(Typed {
+                alias: Some(Alias::Expanded { at, element: element.ty }),
+                ..Typed::new(handle, Type::Void)
+            }),
+            None => refuse("_pg_expandarray beside unnest of the same array"),
+        }
+    }
+
+    /// A field of a row that `_pg_expandarray` gave.
+    pub(super) fn expanded_field(&mut self, row: &Typed, field: &str) -> Result<Typed> {
+        let (at, ty) = match (row.alias, field) {
+            (Some(Alias::Expanded { at, element }), "x") => (at, element),
+            (Some(Alias::Expanded { at, element: _ }), "n") => (at + 1, Type::Int4),
+            _ => return refuse("selecting a field"),
+        };
+        Ok(Typed::new(format!("{}({}, {at})", names::CELL, row.sql), ty))
+    }
+}
+
+/// The handles of a system table's rows.
+pub fn handles(table: &SystemTable) -> String {
+    format!("{}({})", names::SYSTEM, string(table.name))
+}

@@ -1,0 +1,189 @@
+//! `regclass` and its kin: oids that are read and written as names.
+
+use values::{
+    Result,
+    Type::{self, Oid, Text},
+    Value, quote_identifier as quote,
+};
+
+use super::{
+    Datum,
+    functions::{Builtin, define, id},
+    postgres::{self, FUNCTIONS},
+    session, table,
+};
+use crate::{
+    catalog::{Catalog, Id, Name, Relation, no_relation},
+    naming::no_schema,
+    sqlite::context::Context,
+    syntax,
+};
+
+/// A type of the catalogs that is held as another, and written in a way of its own.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Alias {
+    Class,
+    Type,
+    Namespace,
+    Proc,
+    Procedure,
+    Role,
+    /// An `int2vector` or an `oidvector`: an array that counts from 0.
+    Vector,
+    /// A row of `_pg_expandarray`, held as its handle on the shelf. Its fields begin at this cell.
+    Expanded {
+        at: usize,
+        element: Type,
+    },
+}
+
+/// Each with its oid, and the builtins that read and write it.
+const OIDS: [(Alias, u32, &str, &str); 6] = [
+    (Alias::Class, 2205, "regclassin", "regclassout"),
+    (Alias::Type, 2206, "regtypein", "regtypeout"),
+    (Alias::Namespace, 4089, "regnamespacein", "regnamespaceout"),
+    (Alias::Proc, 24, "regprocin", "regprocout"),
+    (Alias::Procedure, 2202, "regprocedurein", "regprocedureout"),
+    (Alias::Role, 4096, "regrolein", "regroleout"),
+];
+
+impl Alias {
+    pub fn named(type_name: &str) -> Option<Self> {
+        OIDS.iter().find(|(_, _, input, _)| input.strip_suffix("in") == Some(type_name)).map(|it| it.0)
+    }
+
+    /// The type that a client is told of, if not text.
+    pub fn oid(self) -> Option<u32> {
+        OIDS.iter().find(|it| it.0 == self).map(|it| it.1)
+    }
+
+    /// The builtin that reads one.
+    pub fn input(self) -> &'static str {
+        OIDS.iter().find(|it| it.0 == self).expect("only these can be cast to").2
+    }
+
+    /// The builtin that writes one, which is held as `ty`.
+    pub fn output(self, ty: Type) -> &'static str {
+        let vector = if ty == Type::Array(&Oid) { "oidvectorout" } else { "int2vectorout" };
+        OIDS.iter().find(|it| it.0 == self).map_or(vector, |it| it.3)
+    }
+}
+
+pub const BUILTINS: &[Builtin] = &[
+    define("regclassin", &[Text], Oid, |context, name| {
+        read(name, |text| {
+            let name = context.localized(syntax::name_in(text).map_err(|_| no_relation(text))?);
+            if let Some(schema) = name.schema.as_ref().filter(|_| context.naming.sees_schemas) {
+                context.catalog.schema(schema)?;
+            }
+            class(&context.catalog, &name, &context.path).ok_or_else(|| no_relation(text))
+        })
+    })
+    .gives(Alias::Class),
+    define("to_regclass", &[Text], Oid, |context, name| {
+        let name = syntax::name_in(name[0].text()).ok().map(|name| context.localized(name));
+        let found = name.and_then(|name| class(&context.catalog, &name, &context.path));
+        found.map_or_else(|| context.naming.check_absent().map(|()| Value::Null), |id| Ok(id.datum()))
+    })
+    .gives(Alias::Class),
+    define("regclassout", &[Oid], Text, |context, oid| {
+        let system = || {
+            let table = table::ALL.iter().find(|table| table.oid == id(oid))?;
+            Some(if context.is_on_path(table.schema) {
+                quote(table.name)
+            } else {
+                context.qualified_name(table.schema, table.name)
+            })
+        };
+        let own = context.catalog.find_id(id(oid)).map(|relation| context.visible_name(relation));
+        Ok(written(oid, own.or_else(system)))
+    }),
+    define("regtypein", &[Text], Oid, |_, name| read(name, type_named)).gives(Alias::Type),
+    define("to_regtype", &[Text], Oid, |_, name| Ok(type_named(name[0].text()).ok().datum()))
+        .gives(Alias::Type),
+    define("regtypeout", &[Oid], Text, |_, oid| Ok(written(oid, postgres::type_name(id(oid))))),
+    define("regnamespacein", &[Text], Oid, |context, name| read(name, |name| schema_named(context, name)))
+        .gives(Alias::Namespace),
+    define("to_regnamespace", &[Text], Oid, |context, name| {
+        Ok(schema_named(context, name[0].text()).ok().datum())
+    })
+    .gives(Alias::Namespace),
+    define("regnamespaceout", &[Oid], Text, |context, oid| {
+        Ok(written(oid, context.catalog.schema_name(id(oid)).map(|_| quote(&context.schema(id(oid))))))
+    }),
+    define("regprocin", &[Text], Oid, |_, name| read(name, function_named)).gives(Alias::Proc),
+    define("regprocout", &[Oid], Text, |_, oid| {
+        Ok(written(oid, function(id(oid)).map(|record| quote(record[1]))))
+    }),
+    define("regprocedurein", &[Text], Oid, |_, name| {
+        read(name, |text| {
+            let found = function_named(text.split('(').next().unwrap_or_default())?;
+            let is_whole = signature(found).is_some_and(|own| text.replace(", ", ",").ends_with(&own));
+            if is_whole {
+                Ok(found)
+            } else {
+                syntax::refuse(format_args!("the function {text} as a regprocedure"))
+            }
+        })
+    })
+    .gives(Alias::Procedure),
+    define("regprocedureout", &[Oid], Text, |_, oid| Ok(written(oid, signature(id(oid))))),
+    define("regrolein", &[Text], Oid, |context, name| {
+        read(name, |name| session::known_role(context, &syntax::name_in(name)?.to_string()))
+    })
+    .gives(Alias::Role),
+    define("regroleout", &[Oid], Text, |context, oid| {
+        Ok(written(oid, session::role_name(context, id(oid)).map(quote)))
+    }),
+    define("int2vectorout", &[Type::Array(&Type::Int2)], Text, vector),
+    define("oidvectorout", &[Type::Array(&Oid)], Text, vector),
+];
+
+fn vector(_: &mut Context, vector: &[Value]) -> Result<Value> {
+    Ok(Vec::from_iter(vector[0].array().iter().map(|number| number.int().to_string())).join(" ").into())
+}
+
+/// An alias type's input is a name, or the oid itself.
+fn read(text: &[Value], find: impl FnOnce(&str) -> Result<Id>) -> Result<Value> {
+    let text = if text[0].text() == "-" { "0" } else { text[0].text() };
+    text.parse().or_else(|_| find(text)).map(Datum::datum)
+}
+
+fn written(oid: &[Value], name: Option<String>) -> Value {
+    name.unwrap_or_else(|| if id(oid) == 0 { "-".into() } else { id(oid).to_string() }).into()
+}
+
+/// The relation that a `regclass` of this name stands for.
+pub fn class(catalog: &Catalog, name: &Name, path: &[Id]) -> Option<Id> {
+    table(name, path).map(|table| table.oid).or_else(|| catalog.find(name, path).map(Relation::id))
+}
+
+fn schema_named(context: &Context, text: &str) -> Result<Id> {
+    let name = syntax::name_in(text)?.to_string();
+    context.find_schema(&name).map_or_else(|| no_schema(&name), Ok)
+}
+
+fn type_named(text: &str) -> Result<Id> {
+    let written = syntax::parse(text, |parser| parser.parse_data_type())?;
+    let ours = syntax::data_type(&written).map(|(ty, _)| ty.oid());
+    ours.or_else(|error| postgres::type_named(&syntax::type_name(&written).0).ok_or(error))
+}
+
+fn function(id: Id) -> Option<&'static Vec<&'static str>> {
+    FUNCTIONS.iter().find(|record| postgres::oid(record[0]) == id)
+}
+
+fn signature(id: Id) -> Option<String> {
+    let record = function(id)?;
+    let types: Option<Vec<_>> = record[4..].iter().map(|ty| postgres::type_name(postgres::oid(ty))).collect();
+    Some(format!("{}({})", record[1], types?.join(",")))
+}
+
+fn function_named(text: &str) -> Result<Id> {
+    let name = syntax::name_in(text)?;
+    let is_systems = name.schema.as_deref().is_none_or(|schema| schema == "pg_catalog");
+    match FUNCTIONS.iter().find(|record| is_systems && record[1] == name.name) {
+        Some(record) => Ok(postgres::oid(record[0])),
+        None => syntax::refuse(format_args!("the function {name} as a regproc")),
+    }
+}

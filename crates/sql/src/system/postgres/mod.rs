@@ -1,0 +1,56 @@
+//! What every PostgreSQL 15 database has before anything is put in it. `record.py` wrote the files from one.
+
+use std::sync::LazyLock;
+
+use crate::catalog::Id;
+
+/// Each record is some words. A line that begins with a space continues the one before.
+fn records(text: &'static str) -> Vec<Vec<&'static str>> {
+    account::unstoppable(|| {
+        let mut records = Vec::<Vec<_>>::new();
+        for line in text.lines() {
+            match records.last_mut().filter(|_| line.starts_with(' ')) {
+                Some(record) => record.extend(line.split_whitespace()),
+                None => records.push(line.split_whitespace().collect()),
+            }
+        }
+        records
+    })
+}
+
+type Records = LazyLock<Vec<Vec<&'static str>>>;
+
+/// Schema, name, oid, `relkind`, and each column as `name:type`, with a `!` if it is never NULL.
+pub static RELATIONS: Records = LazyLock::new(|| records(include_str!("relations.txt")));
+/// All but the arrays: the columns of `pg_type` that [`TYPE_COLUMNS`] names, and then the type's name in SQL.
+pub static TYPES: Records = LazyLock::new(|| records(include_str!("types.txt")));
+pub const TYPE_COLUMNS: &str = "oid typname typlen typtype typcategory typispreferred typalign typstorage typelem \
+    typarray typcollation typinput typoutput typreceive typsend";
+/// Those that `pg_type` refers to: oid, name, the result's type, volatility, and the arguments' types.
+pub static FUNCTIONS: Records = LazyLock::new(|| records(include_str!("functions.txt")));
+/// Oid, name, access method, family, type, and whether it is that type's default.
+pub static OPERATOR_CLASSES: Records = LazyLock::new(|| records(include_str!("operator_classes.txt")));
+/// A category, whether its words can be labels without AS, and the words.
+pub static KEYWORDS: Records = LazyLock::new(|| records(include_str!("keywords.txt")));
+
+pub fn oid(word: &str) -> Id {
+    word.parse().expect("it was recorded as an oid")
+}
+
+/// The oid of a table or view of `pg_catalog`.
+pub fn class(name: &str) -> Id {
+    oid(RELATIONS.iter().find(|record| record[1] == name).expect("PostgreSQL has it")[2])
+}
+
+/// A type's name in SQL, such as `integer[]`.
+pub fn type_name(id: Id) -> Option<String> {
+    TYPES.iter().filter(|_| id != 0).find_map(|record| {
+        let suffix = [(record[0], ""), (record[9], "[]")].into_iter().find(|(own, _)| oid(own) == id)?.1;
+        Some(record[15..].join(" ") + suffix)
+    })
+}
+
+pub fn type_named(name: &str) -> Option<Id> {
+    let (element, field) = name.strip_suffix("[]").map_or((name, 0), |element| (element, 9));
+    TYPES.iter().find(|record| record[1] == element).map(|record| oid(record[field]))
+}

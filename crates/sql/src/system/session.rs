@@ -1,0 +1,240 @@
+//! What the catalogs say of the session and of the cluster: settings, roles, databases and rights.
+//!
+//! None of it is in the database. The session sends it along with a statement whose words show that it is wanted.
+
+use std::collections::BTreeSet;
+
+use values::{
+    Result, SqlError,
+    Type::{self, Bool, Int4, Name, Oid, Text},
+    Value, fail,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    ADMINISTRATOR, Datum, Row, Signal, Table, activity,
+    functions::{Builtin, define, id},
+    row, table,
+};
+use crate::{Reached, catalog::Id, sqlite::context::Context, syntax};
+
+/// Those below it are PostgreSQL's own.
+const FIRST_OID: Id = 16_384;
+
+pub const TABLES: &[Table] = &[
+    Table {
+        name: "pg_database",
+        columns: "datdba=10 encoding=6 datlocprovider=c datallowconn=t dattablespace=1663 datcollate=C datctype=C.UTF-8",
+        rows: |context| {
+            // The session leaves it to us to say whether the statement's own database exists.
+            let exists = |(name, _): &&(String, i32)| !context.is_missing || *name != context.database;
+            let names =
+                Vec::from_iter(context.databases.as_deref().unwrap_or_default().iter().filter(exists));
+            let oids = oids_of(names.iter().map(|(name, _)| name));
+            names
+                .iter()
+                .zip(oids)
+                .map(|((name, limit), oid)| row![oid: oid, datname: name, datconnlimit: *limit])
+                .collect()
+        },
+    },
+    Table {
+        name: "pg_roles",
+        columns: "rolinherit=t rolreplication=f rolbypassrls=f rolpassword=********",
+        rows: |context| {
+            let of = |(oid, name, may_log_in, limit)| {
+                let is_super = oid == ADMINISTRATOR;
+                row![oid: oid, rolname: name, rolcanlogin: may_log_in, rolconnlimit: limit, rolsuper: is_super, rolcreaterole: is_super, rolcreatedb: is_super]
+            };
+            roles(context).map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_user",
+        columns: "userepl=f usebypassrls=f passwd=********",
+        rows: |context| {
+            let of = |(oid, name, _, _)| row![usesysid: oid, usename: name, usesuper: oid == ADMINISTRATOR, usecreatedb: oid == ADMINISTRATOR];
+            roles(context).filter(|(_, _, may_log_in, _)| *may_log_in).map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_settings",
+        columns: "pending_restart=f",
+        rows: |context| settings(context).unwrap_or_default().iter().map(setting).collect(),
+    },
+    activity::TABLE,
+];
+
+pub const BUILTINS: &[Builtin] = &[
+    define("version", &[], Text, |_, _| {
+        Ok(concat!("PostgreSQL 15.0 (Bucketbound ", env!("CARGO_PKG_VERSION"), ")").into())
+    }),
+    define("pg_is_in_recovery", &[], Bool, |_, _| Ok(false.into())),
+    define("pg_client_encoding", &[], Name, |_, _| Ok("UTF8".into())),
+    define("getdatabaseencoding", &[], Name, |_, _| Ok("UTF8".into())),
+    define("pg_encoding_to_char", &[Int4], Name, |_, code| {
+        Ok(if code[0].int() == 6 { "UTF8" } else { "" }.into())
+    }),
+    define("pg_backend_pid", &[], Int4, |context, _| Ok(activity::sessions(context)?.process.datum())),
+    define("pg_cancel_backend", &[Int4], Bool, |context, it| {
+        activity::signal(context, &it[0], Signal::Cancel)
+    })
+    .has_effects(),
+    define("pg_terminate_backend", &[Int4], Bool, |context, it| {
+        activity::signal(context, &it[0], Signal::Terminate)
+    })
+    .has_effects(),
+    define("current_database", &[], Name, |context, _| Ok(of_session(context)?.connected_to().into())),
+    define("current_schema", &[], Name, |context, _| {
+        Ok(of_session(context)?.search_path().first().copied().datum())
+    }),
+    define("current_schemas", &[Bool], Type::Array(&Name), |context, implicit| {
+        let path = of_session(context)?.search_path();
+        let system = (implicit[0].bool() && !path.contains(&"pg_catalog")).then_some("pg_catalog");
+        Ok(system.into_iter().chain(path).collect::<Vec<_>>().datum())
+    }),
+    define("current_user", &[], Name, |context, _| Ok(context.user().into())),
+    define("pg_get_userbyid", &[Oid], Name, |context, role| {
+        Ok(role_name(context, id(role))
+            .map_or_else(|| format!("unknown (OID={})", id(role)), String::from)
+            .into())
+    }),
+    define("current_setting", &[Text, Bool], Text, |context, arguments| {
+        let name = arguments[0].text();
+        match settings(context)?.iter().find(|(own, _)| own.eq_ignore_ascii_case(name)) {
+            Some((_, value)) => Ok(value.datum()),
+            // Only the session knows which of PostgreSQL's we lack.
+            None if !name.contains('.') => syntax::refuse(format_args!("the setting {name}")),
+            None if arguments.get(1).is_some_and(Value::bool) => Ok(Value::Null),
+            None => fail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\""),
+        }
+    })
+    .optional(1),
+    define("set_config", &[Text, Text, Bool], Text, |_, _| {
+        Err(SqlError::unsupported("set_config beside anything else", "Call it in a SELECT of its own."))
+    }),
+    // Behind `has_table_privilege` and its kin: the catalog that lists the object, the role, the object, the rights.
+    define("pg_has_privilege", &[Text, Text, Oid, Text], Bool, has_privilege),
+    define("pg_own_database", &[Text], Oid, |context, it| {
+        let own = oid_of(&context.database);
+        match it[0].text() == context.database || it[0].text() == own.to_string() {
+            true => Ok(own.datum()),
+            false => Err(SqlError::unsupported("asking this about another database", "Connect to that one.")),
+        }
+    }),
+];
+
+/// The session's names travel only with a statement that shows that it wants them.
+fn of_session(context: &Context) -> Result<&Context> {
+    if context.naming.session.is_none() && context.naming.reached != Reached::Directly {
+        return syntax::refuse("the session's database or schema in a default, a check or a view");
+    }
+    Ok(context)
+}
+
+pub fn settings(context: &Context) -> Result<&[(String, String)]> {
+    match context.naming.session.as_ref().map(|session| &session.settings[..]) {
+        Some(settings @ [_, ..]) => Ok(settings),
+        _ => syntax::refuse("reading a setting in a default, a check or a view"),
+    }
+}
+
+/// SHOW gives an amount with a unit, and `pg_settings` as a number of the smallest.
+fn setting((name, value): &(String, String)) -> Row {
+    const UNITS: [(&str, &str, i64); 8] = [
+        ("kB", "kB", 1),
+        ("MB", "kB", 1 << 10),
+        ("GB", "kB", 1 << 20),
+        ("ms", "ms", 1),
+        ("s", "ms", 1000),
+        ("min", "ms", 60_000),
+        ("h", "ms", 3_600_000),
+        ("d", "ms", 86_400_000),
+    ];
+    let is_amount = name.ends_with("_timeout") || name.ends_with("_mem") || name.ends_with("_limit");
+    let amount = UNITS.iter().filter(|_| is_amount).find_map(|(suffix, unit, size)| {
+        Some((value.strip_suffix(suffix)?.parse::<i64>().ok()?.checked_mul(*size)?.to_string(), Some(*unit)))
+    });
+    let (value, unit) = amount.unwrap_or_else(|| (value.clone(), None));
+    row![name: name, setting: value, unit: unit]
+}
+
+/// Nothing numbers databases or roles, so their oids are hashes of their names. All fit an `int4`.
+fn oid_of(name: &str) -> Id {
+    FIRST_OID + (xxh3_64(name.as_bytes()) % 2_000_000_000) as Id
+}
+
+/// Where two in a list collide, the later takes the next that is free.
+fn oids_of<'a>(names: impl Iterator<Item = &'a String>) -> impl Iterator<Item = Id> {
+    let mut taken = BTreeSet::new();
+    names.map(move |name| {
+        (oid_of(name)..).find(|oid| taken.insert(*oid)).expect("there are more oids than names")
+    })
+}
+
+/// Each role's oid and name, whether it may log in, and its connection limit.
+fn roles(context: &Context) -> impl Iterator<Item = (Id, &str, bool, i32)> {
+    let others = context.roles.as_deref().unwrap_or_default();
+    let oids = oids_of(others.iter().map(|(name, ..)| name));
+    let others =
+        others.iter().zip(oids).map(|((name, may_log_in, limit), oid)| (oid, &**name, *may_log_in, *limit));
+    [(ADMINISTRATOR, "postgres", true, -1)].into_iter().chain(others)
+}
+
+pub fn role_name(context: &Context, id: Id) -> Option<&str> {
+    let own = (id == oid_of(context.user())).then(|| context.user());
+    roles(context).find(|role| role.0 == id).map(|role| role.1).or(own)
+}
+
+/// The oid of the administrator or of the session's role, which are the two whose rights the statement knows.
+pub fn known_role(context: &Context, name: &str) -> Result<Id> {
+    match name {
+        "postgres" => Ok(ADMINISTRATOR),
+        _ if name == context.user() => Ok(oid_of(name)),
+        _ => Err(SqlError::unsupported("asking this about another role", "Connect as that role.")),
+    }
+}
+
+/// A role may read all of a database, or do anything in it.
+fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
+    const RIGHTS: [(&str, &str, &str); 7] = [
+        ("table", "SELECT", "INSERT UPDATE DELETE TRUNCATE REFERENCES TRIGGER"),
+        ("sequence", "SELECT", "USAGE UPDATE"),
+        ("schema", "USAGE", "CREATE"),
+        ("database", "CONNECT", "CREATE TEMPORARY TEMP"),
+        ("function", "EXECUTE", ""),
+        ("type", "USAGE", ""),
+        // Whoever may write a database may do all that the owner of its objects could.
+        ("role", "", "MEMBER USAGE"),
+    ];
+    let (kind, role, object) = (arguments[0].text(), arguments[1].text(), id(&arguments[2..]));
+    let role =
+        known_role(context, role.parse().ok().and_then(|oid| role_name(context, oid)).unwrap_or(role))?;
+    let is_system_table = table::ALL.iter().any(|table| table.oid == object);
+    let exists = match kind {
+        "table" | "sequence" => is_system_table || context.catalog.find_id(object).is_some(),
+        "schema" => context.catalog.schema_name(object).is_some(),
+        _ => true,
+    };
+    let (_, reading, writing) =
+        RIGHTS.iter().find(|(own, ..)| *own == kind).expect("the binder names one of these");
+    let may_write = match kind {
+        _ if role == ADMINISTRATOR => true,
+        "role" if object != ADMINISTRATOR => object == role,
+        _ => {
+            !is_system_table
+                && of_session(context)?.naming.session.as_ref().is_some_and(|session| session.may_write)
+        }
+    };
+    let mut holds = false;
+    for written in arguments[3].text().split(',') {
+        let written = written.trim().to_ascii_uppercase();
+        let right = written.trim_end_matches(" WITH GRANT OPTION").trim_end_matches(" WITH ADMIN OPTION");
+        let is_in = |rights: &str| rights.split_whitespace().any(|own| own == right);
+        if !is_in(reading) && !is_in(writing) {
+            fail!(INVALID_PARAMETER, "unrecognized privilege type: \"{written}\"");
+        }
+        holds |= (is_in(reading) || may_write) && (right == written || role == ADMINISTRATOR);
+    }
+    Ok(exists.then_some(holds).datum())
+}

@@ -1,0 +1,122 @@
+//! A view's query that we cannot spell as PostgreSQL does, in its author's words. It is changed just enough that
+//! creating a view from it now, with the reader's search path, gives the same view. A dump relies on that.
+
+use std::ops::ControlFlow;
+
+use sqlparser::ast::{self, Ident, Query, SetExpr, TableFactor, VisitMut, VisitorMut};
+use values::{Result, SqlError, quote_identifier as quote};
+
+use crate::{
+    bind::Binder,
+    catalog::{Name, View, ViewSource},
+    syntax,
+    system::describe::Describer,
+};
+
+pub fn view_as_written(describer: Describer, view: &View) -> Result<String> {
+    let catalog = &describer.context.catalog;
+    let mut query = syntax::query(&view.query)?;
+    let bind = |sources: &[ViewSource]| -> Result<_> {
+        let mut binder = Binder::for_definition(catalog, true);
+        binder.view_sources = sources;
+        let names: Vec<_> = binder.subquery(&query)?.outputs.into_iter().map(|field| field.name).collect();
+        Ok((names, binder.used))
+    };
+    let (names, used) = bind(&view.sources)?;
+    let whole: Vec<_> =
+        view.sources.iter().map(|source| ViewSource { width: usize::MAX, ..source.clone() }).collect();
+    // Columns that its tables have gained since would be taken in by a `*`, or capture a name.
+    let narrows = !bind(&whole).is_ok_and(|(_, now)| now == used);
+
+    describer.rename_for_client(&mut query);
+    if let ControlFlow::Break(error) =
+        query.visit(&mut Renamer { describer, view, narrows, common_tables: Vec::new() })
+    {
+        return Err(error);
+    }
+    if view.columns.iter().map(|column| &column.name).eq(&names) {
+        return Ok(format!(" {query};"));
+    }
+    let columns: Vec<_> = view.columns.iter().map(|column| quote(&column.name)).collect();
+    Ok(format!(" SELECT * FROM ({query}) {}({});", quote(&view.name), columns.join(", ")))
+}
+
+struct Renamer<'a> {
+    describer: Describer<'a>,
+    view: &'a View,
+    narrows: bool,
+    /// All that have been met, whether they are in scope or not.
+    common_tables: Vec<String>,
+}
+
+impl Renamer<'_> {
+    fn refusal(&self) -> SqlError {
+        let what = format_args!("spelling view \"{}\"", self.view.name);
+        SqlError::unsupported(what, "The detail has its query as it was written.")
+            .with_detail(&self.view.query)
+    }
+
+    fn rename(&self, factor: &mut TableFactor) -> Result<()> {
+        let TableFactor::Table { name, alias, args: None, .. } = factor else { return Ok(()) };
+        let (context, written) = (self.describer.context, syntax::object_name(name)?);
+        let Some(source) = self.view.sources.iter().find(|source| source.written == written) else {
+            return Ok(());
+        };
+        if written.schema.is_none() && self.common_tables.contains(&written.name) {
+            return Err(self.refusal());
+        }
+        let relation = context.catalog.find_id(source.relation).ok_or_else(|| self.refusal())?;
+        let mut text = match self.common_tables.iter().any(|name| name == relation.name()) {
+            true => context.qualified_name(relation.schema(), relation.name()),
+            false => context.visible_name(relation),
+        };
+        let narrows = self.narrows && source.width < relation.columns().len();
+        if narrows {
+            let columns = relation.columns()[..source.width].iter().filter(|column| !column.dropped);
+            text = format!(
+                "(SELECT {} FROM {text})",
+                Vec::from_iter(columns.map(|it| quote(&it.name))).join(", ")
+            );
+        }
+        match alias {
+            Some(alias) => text += &format!(" {alias}"),
+            None if narrows || relation.name() != written.name => {
+                text += &format!(" {}", Name::plain(written.name).quoted())
+            }
+            None => {}
+        }
+        *factor = syntax::parse(&text, |parser| parser.parse_table_factor())?;
+        Ok(())
+    }
+}
+
+impl VisitorMut for Renamer<'_> {
+    type Break = SqlError;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
+        let members = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.common_tables.extend(members.map(|member| syntax::name(&member.alias.name)));
+        match *query.body {
+            SetExpr::Table(_) => ControlFlow::Break(self.refusal()),
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
+        self.rename(factor).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    /// A column's schema may have changed. It is needed only to tell two relations of one name apart.
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
+        let is_shared = |table: &Ident| {
+            self.view.sources.iter().filter(|it| it.written.name == syntax::name(table)).count() > 1
+        };
+        if let ast::Expr::CompoundIdentifier(parts) = expr
+            && parts.len() == 3
+            && !is_shared(&parts[1])
+        {
+            parts.remove(0);
+        }
+        ControlFlow::Continue(())
+    }
+}
