@@ -295,7 +295,8 @@ pub fn unparenthesized(mut expr: &Expr) -> &Expr {
 
 /// A type's name in lower case, without its schema and modifiers, and those modifiers.
 pub fn type_name(data_type: &DataType) -> (String, Vec<i64>) {
-    let text = data_type.to_string().to_ascii_lowercase().replace("pg_catalog.", "");
+    let text =
+        data_type.to_string().to_ascii_lowercase().replace("pg_catalog.", "").replace("\"pg_catalog\".", "");
     let (mut name, mut numbers) = (String::new(), Vec::new());
     let mut rest = &*text;
     while let Some((before, after)) = rest.split_once(['(', '[']) {

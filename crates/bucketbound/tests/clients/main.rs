@@ -2,7 +2,9 @@
 //!
 //! The drivers' tests are ignored unless asked for, because `./test` installs the drivers first.
 
+mod applications;
 mod drivers;
+mod dumps;
 mod security;
 mod tools;
 

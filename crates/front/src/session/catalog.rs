@@ -15,7 +15,7 @@ use sql::{
 };
 use values::Result;
 
-use super::{Session, control};
+use super::{Session, control, transaction::Status};
 use crate::{Backend, Transaction, roles};
 
 impl<B: Backend> Session<'_, B> {
@@ -66,6 +66,14 @@ impl<B: Backend> Session<'_, B> {
             let only = match &query.names.subject {
                 Subject::Database(name) => control::operand(name, &statement.arguments).ok().map(Arc::from),
                 Subject::OwnDatabase => Some(self.own.clone()),
+                // A transaction that has read the whole list cannot write, and JDBC reads it in the middle of a
+                // migration. To a merchant's tools the other databases are no part of the catalogs anyway.
+                _ if self.sees_schemas()
+                    && matches!(self.block.status, Status::Open)
+                    && !self.is_read_only() =>
+                {
+                    Some(self.own.clone())
+                }
                 _ => None,
             };
             let names = self.visible_databases(only.map(|name| vec![name]), database).await?;

@@ -204,7 +204,7 @@ async fn a_role_is_listed_to_itself_and_to_the_administrator() {
     let (server, administrator) = platform().await;
     let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
     assert_eq!(ask(&administrator, "CREATE ROLE rival").await, "");
-    let all = "SELECT rolname || ' ' || rolcanlogin FROM pg_roles ORDER BY 1";
+    let all = "SELECT rolname || ' ' || rolcanlogin FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY 1";
     assert_eq!(ask(&administrator, all).await, "merchant true,postgres true,rival false");
     assert_eq!(ask(&merchant, all).await, "merchant true,postgres true");
 }

@@ -127,8 +127,16 @@ impl Binder<'_> {
             _ if value.ty == ty => Ok(value),
             _ if value.ty == Type::Unknown => self.decide(value, ty),
             Some(Alias::Expanded { .. }) => refuse("a row as a value"),
-            Some(alias) if alias != Alias::Vector && value.ty.is_array() => {
-                refuse("this use of an array of regclass or its kin")
+            Some(Alias::FromZero) if ty.category() == Category::String => {
+                refuse("the text of an array that counts from 0")
+            }
+            Some(alias) if alias.oid().is_some() && value.ty.is_array() => {
+                match ty.element().unwrap_or(ty).category() {
+                    Category::String => {
+                        self.names_of(value, alias).and_then(|names| self.coerce(names, ty, context))
+                    }
+                    _ => self.coerce(Typed { alias: None, ..value }, ty, context),
+                }
             }
             Some(alias) if ty.category() == Category::String => {
                 let name = self.builtin(alias.output(value.ty), vec![value])?;
@@ -241,7 +249,7 @@ impl Binder<'_> {
     pub(super) fn spell_aliases(&mut self, values: Vec<Typed>, result: Type) -> Result<Vec<Typed>> {
         let spell = |value: Typed| match result {
             Type::Text | Type::Json | Type::Jsonb
-                if value.alias.is_some_and(|alias| alias != Alias::Vector) =>
+                if value.alias.is_some_and(|alias| !alias.counts_from_zero()) =>
             {
                 self.coerce(value, Type::Text, Coercion::Explicit)
             }
@@ -267,6 +275,9 @@ impl Binder<'_> {
             let value = self.inlining(is_literal, |binder| binder.expression(expr))?;
             return self.cast_to_alias(value, alias);
         }
+        if let Some(alias) = syntax::type_name(data_type).0.strip_suffix("[]").and_then(Alias::named) {
+            return self.expression(expr).and_then(|value| self.cast_to_aliases(value, alias));
+        }
         let (ty, typmod) = self.data_type(data_type)?;
         if let (Expr::Array(array), Type::Array(element)) = (syntax::unparenthesized(expr), ty) {
             if array.elem.iter().any(|element| matches!(element, Expr::Array(_))) {
@@ -284,7 +295,9 @@ impl Binder<'_> {
             return self.coerce_to_fit(array, ty, typmod, Coercion::Explicit);
         }
         let value = self.expression(expr)?;
-        self.coerce_to_fit(value, ty, typmod, Coercion::Explicit)
+        let alias =
+            value.alias.filter(|alias| alias.counts_from_zero() && ty.is_array()).and(Some(Alias::FromZero));
+        Ok(Typed { alias, ..self.coerce_to_fit(value, ty, typmod, Coercion::Explicit)? })
     }
 
     pub(super) fn cast_value(&mut self, value: Typed, data_type: &DataType) -> Result<Typed> {
@@ -315,7 +328,7 @@ impl Binder<'_> {
                 Alias::Class if !name.starts_with("pg_") => {
                     return Err(catalog::no_relation(name));
                 }
-                Alias::Type if Alias::named(name).is_none() => {
+                Alias::Type if system::type_named(name).is_none() => {
                     self.data_type(&syntax::parse(name, |parser| parser.parse_data_type())?)?;
                 }
                 _ => {}

@@ -259,29 +259,29 @@ impl Binder<'_> {
         };
         match array.ty {
             Type::Array(_) => {}
+            Type::Name if let Subscript::Index { index } = subscript => {
+                let index = self.expression(index)?;
+                return self.builtin("pg_name_byte", vec![array, index]);
+            }
             Type::Jsonb | Type::Name => return refuse(format_args!("subscripting {}", array.ty)),
             ty => fail!(
                 DATATYPE_MISMATCH,
                 "cannot subscript type {ty} because it does not support subscripting"
             ),
         }
-        let mut position = |expr: Option<&Expr>, absent: i32| match expr {
-            Some(expr) => {
-                self.expression(expr).and_then(|value| self.require(value, Type::Int4, "a subscript"))
+        let (typmod, from_zero) = (array.typmod, array.alias.is_some_and(Alias::counts_from_zero));
+        let mut position = |expr: Option<&Expr>, absent: i32| {
+            let Some(expr) = expr else { return Ok(Typed::constant(absent.into(), Type::Int4)) };
+            let value =
+                self.expression(expr).and_then(|value| self.require(value, Type::Int4, "a subscript"))?;
+            if from_zero {
+                self.operator(value, "+", Typed::constant(1.into(), Type::Int4))
+            } else {
+                Ok(value)
             }
-            None => Ok(Typed::constant(absent.into(), Type::Int4)),
         };
-        let (typmod, is_vector) = (array.typmod, array.alias == Some(Alias::Vector));
-        let alias = array.alias.filter(|_| !is_vector);
+        let alias = array.alias.filter(|_| !from_zero);
         let (name, arguments) = match subscript {
-            Subscript::Index { index } if is_vector => {
-                let from_zero = position(Some(index), 0)?;
-                (
-                    "subscript",
-                    vec![array, self.operator(from_zero, "+", Typed::constant(1.into(), Type::Int4))?],
-                )
-            }
-            _ if is_vector => return refuse("slicing an int2vector"),
             Subscript::Index { index } => ("subscript", vec![array, position(Some(index), 1)?]),
             Subscript::Slice { lower_bound, upper_bound, stride: None } => (
                 "slice",

@@ -494,6 +494,10 @@ impl Binder<'_> {
         } else if !values::is_set_function(name) || !values::is_builtin(name) {
             return self.single_function(name, arguments, alias, with_ordinality, is_lateral);
         }
+        let from_zero = name == "generate_subscripts"
+            && arguments
+                .first()
+                .is_some_and(|array| array.alias.is_some_and(system::Alias::counts_from_zero));
         let calls = match name {
             "unnest" => {
                 arguments.into_iter().map(|array| self.generator(name, vec![array])).collect::<Result<_>>()?
@@ -521,7 +525,12 @@ impl Binder<'_> {
                 fields: vec![field],
             });
         }
-        Ok(self.side_by_side(&calls, &vec![&*column; calls.len()], with_ordinality, is_lateral))
+        let mut source = self.side_by_side(&calls, &vec![&*column; calls.len()], with_ordinality, is_lateral);
+        if from_zero {
+            let value = self.counted_from_zero(source.fields[0].value.clone())?;
+            source.fields[0].value = Typed { direct: None, ..value };
+        }
+        Ok(source)
     }
 
     /// A builtin that gives rows of several columns, or any function that gives one value.

@@ -146,10 +146,9 @@ impl Binder<'_> {
             ("clock_timestamp", []) => {
                 Err(values::SqlError::unsupported(name, "Use statement_timestamp(), or now()."))
             }
-            ("generate_subscripts", [array, _]) if array.alias == Some(Alias::Vector) => {
-                let from_one = self.generator_in_outputs(name, arguments)?;
-                self.operator(from_one, "-", Typed::constant(1.into(), Type::Int4))
-            }
+            ("generate_subscripts", [array, _]) if array.alias.is_some_and(Alias::counts_from_zero) => self
+                .generator_in_outputs(name, arguments)
+                .and_then(|from_one| self.counted_from_zero(from_one)),
             // Operators, special syntax and our own helpers have names too, which are not a client's to call.
             _ if !(values::is_builtin(name) && syntax::is_plain(name)
                 || name.starts_with("bucketbound_")

@@ -330,7 +330,10 @@ impl<'a> Binder<'a> {
     /// The result's columns as a client sees them, where a `regclass` is a name.
     fn presented(&mut self, fields: &mut [Field]) -> Result<()> {
         for field in fields {
-            let alias = field.value.alias;
+            let alias = field.value.alias.filter(|alias| *alias != Alias::FromZero);
+            if alias.is_some_and(|alias| alias.oid().is_some()) && field.value.ty.is_array() {
+                return refuse("an array of regclass or its kin as a result");
+            }
             let target = if alias.is_some() { Type::Text } else { field.value.ty };
             let value = self.coerce(field.value.clone(), target, values::Coercion::Assignment)?;
             field.value = Typed { alias, ..self.resolved(value)? };

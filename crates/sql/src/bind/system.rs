@@ -1,6 +1,6 @@
 //! The catalogs' tables, and those of their functions that are more than a call of a builtin.
 
-use values::{Coercion, Result, Type, Volatility};
+use values::{Category, Coercion, Result, Type, Volatility};
 
 use super::{Binder, Field, Typed, string};
 use crate::{
@@ -101,13 +101,34 @@ impl Binder<'_> {
             ("_pg_expandarray", [array]) => self.expanded(array)?,
             // A vector counts from 0.
             ("array_lower" | "array_upper" | "array_position", [vector, _])
-                if vector.alias == Some(Alias::Vector) =>
+                if vector.alias.is_some_and(Alias::counts_from_zero) =>
             {
                 let from_one = self.function(name, arguments.to_vec())?;
-                self.operator(from_one, "-", Typed::constant(1.into(), Type::Int4))?
+                self.counted_from_zero(from_one)?
             }
             _ => return Ok(None),
         }))
+    }
+
+    pub(super) fn counted_from_zero(&mut self, from_one: Typed) -> Result<Typed> {
+        self.operator(from_one, "-", Typed::constant(1.into(), Type::Int4))
+    }
+
+    /// To an array of `regclass` or its kin.
+    pub(super) fn cast_to_aliases(&mut self, value: Typed, alias: Alias) -> Result<Typed> {
+        let oids = match value.ty.element().unwrap_or(value.ty).category() {
+            Category::String | Category::Unknown => {
+                let names = self.coerce(value, Type::Array(&Type::Text), Coercion::Explicit)?;
+                self.builtin("pg_read_each", vec![Typed::constant(alias.input().into(), Type::Text), names])?
+            }
+            _ => self.coerce(Typed { alias: None, ..value }, Type::Array(&Type::Oid), Coercion::Explicit)?,
+        };
+        Ok(Typed { alias: Some(alias), ..oids })
+    }
+
+    /// From an array of `regclass` or its kin, to an array of their names.
+    pub(super) fn names_of(&mut self, oids: Typed, alias: Alias) -> Result<Typed> {
+        self.builtin("pg_write_each", vec![Typed::constant(alias.output(oids.ty).into(), Type::Text), oids])
     }
 
     fn own_database(&mut self, database: &Typed) -> Result<Typed> {

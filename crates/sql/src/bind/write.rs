@@ -277,8 +277,10 @@ impl<'a> Binder<'a> {
         let target = format!("{} {source}", layout::table(table));
         self.joins = Default::default();
         self.note_entry(&target, Some(table.id), [&table.name, &name]);
-        let (mut from, mut names) =
-            self.sources(others, Some(target), Namespace::of_table(name, table, place))?;
+        let mut names = Namespace::of_table(name, table, place);
+        names.relations[0].schema =
+            self.catalog.schema_name(table.schema).filter(|_| alias.is_none()).map(String::from);
+        let (mut from, mut names) = self.sources(others, Some(target), names)?;
 
         let scope = Scope::new(names.clone(), Clause::UPDATE);
         let ((mut filter, (assigned, values)), _) = self.within(scope, |binder| {

@@ -5,7 +5,7 @@ use values::{Cell, Result, SqlError, SqlState, fail};
 
 use super::{
     Definer, OLD_TABLE, STORED,
-    constraint::{check_durability, no_constraint, without_repeats},
+    constraint::{check_constraint_name, check_durability, no_constraint, without_repeats},
     drop::may_go,
     index::duplicated,
     parameters::{self, Holder},
@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Object,
     bind::Place,
-    catalog::{Column, Fill, Id, IndexKind, Name, Part, Relation, Table},
+    catalog::{Column, Fill, Id, IndexKind, Key, Name, Part, Relation, Table},
     run::Inputs,
     sqlite::layout,
     syntax::{self, refuse},
@@ -38,10 +38,12 @@ fn pass(operation: &Operation) -> Pass {
         DropColumn { .. } | DropConstraint { .. } | AlterColumn(_, SetDefault(None) | SetNotNull(false)) => {
             Pass::Drop
         }
+        AlterColumn(_, DropIdentity { .. } | DropExpression { .. }) => Pass::Drop,
         AlterColumn(_, Retype { .. }) => Pass::Retype,
         AddColumn { .. } => Pass::AddColumn,
         AlterColumn(_, SetNotNull(true)) => Pass::SetNotNull,
-        AddConstraint(_) => Pass::AddConstraint,
+        AddConstraint(_) | AdoptIndex { .. } => Pass::AddConstraint,
+        AlterColumn(_, SetIdentity { .. }) | AlterConstraint { .. } | DisableTriggers | Nothing => Pass::Rest,
         AlterColumn(_, SetDefault(Some(_)) | AddIdentity(_)) | ValidateConstraint(_) => Pass::Rest,
         SetParameters(_) | ResetParameters(_) | SetUnlogged(_) => Pass::Rest,
     }
@@ -167,6 +169,40 @@ impl Definer<'_> {
             Operation::ResetParameters(given) => {
                 parameters::reset(&mut self.catalog.table_mut(id).parameters, given)
             }
+            Operation::AlterConstraint { name, deferrable, deferred } => {
+                let Some(at) = table.foreign_keys.iter().position(|key| key.name == *name) else {
+                    if table.has_constraint(name) {
+                        fail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not a foreign key constraint");
+                    }
+                    return Err(no_constraint(table, name));
+                };
+                let key = &table.foreign_keys[at];
+                self.check_nothing_pending(key.parent, "ALTER TABLE")?;
+                // What SET CONSTRAINTS said of it in this transaction would outlast its being deferrable.
+                if key.deferrable
+                    && self.run(&format!(
+                        "SELECT 1 FROM {} WHERE foreign_key = {}",
+                        layout::DEFERRED,
+                        key.id
+                    ))?
+                {
+                    return refuse("altering a deferrable key in a transaction that has used it");
+                }
+                let key = &mut self.catalog.table_mut(id).foreign_keys[at];
+                (key.deferrable, key.deferred) = (*deferrable, *deferred);
+            }
+            Operation::AdoptIndex { name, primary, index } => {
+                self.adopt_index(id, index, name.as_deref(), *primary)?
+            }
+            Operation::DisableTriggers
+                if self.catalog.foreign_keys().any(|(child, key)| child.id == id || key.parent == id) =>
+            {
+                return Err(SqlError::unsupported(
+                    "disabling foreign keys",
+                    "Make them deferrable, or drop them for now.",
+                ));
+            }
+            Operation::DisableTriggers | Operation::Nothing => {}
             Operation::SetUnlogged(unlogged) => {
                 self.catalog.table_mut(id).unlogged = *unlogged;
                 let owned = self
@@ -241,6 +277,46 @@ impl Definer<'_> {
         name.filter(|_| !constraint.not_valid).map_or(Ok(()), |name| self.validate(id, &name))
     }
 
+    /// Makes a constraint of a unique index, which takes the constraint's name.
+    fn adopt_index(&mut self, id: Id, index: &str, name: Option<&str>, primary: bool) -> Result<()> {
+        let table = self.catalog.table(id);
+        let Some(index) = table.indexes.iter().find(|own| own.name == index) else {
+            return refuse(format_args!("a constraint on \"{index}\", which is no index of this table,"));
+        };
+        let is_plain = |key: &Key| {
+            !key.descending && !key.nulls_first && key.operator_class.is_none() && key.collation.is_none()
+        };
+        let columns =
+            index.columns().filter(|_| index.predicate.is_none() && index.keys.iter().all(is_plain));
+        let columns = match (index.kind, columns) {
+            (IndexKind::Unique, Some(columns)) => columns,
+            _ if index.is_constraint() => {
+                fail!(WRONG_OBJECT_STATE, "index \"{}\" is already associated with a constraint", index.name)
+            }
+            _ => fail!(WRONG_OBJECT_TYPE, "\"{}\" is not a plain unique index", index.name),
+        };
+        if primary && table.primary_key().is_some() {
+            fail!(
+                INVALID_TABLE_DEFINITION,
+                "multiple primary keys for table \"{}\" are not allowed",
+                table.name
+            );
+        }
+        check_constraint_name(table, name.unwrap_or(&index.name))?;
+        for &at in columns.iter().filter(|_| primary) {
+            self.validate_not_null(table, at, &STORED.value(table, at).sql)?;
+        }
+        let (index, name) = (index.id, name.filter(|name| *name != index.name));
+        name.map_or(Ok(()), |name| self.rename(index, name))?;
+        let (table, kind) = (
+            self.catalog.table_mut(id),
+            if primary { IndexKind::PrimaryKey } else { IndexKind::UniqueConstraint },
+        );
+        table.indexes.iter_mut().filter(|own| own.id == index).for_each(|own| own.kind = kind);
+        columns.into_iter().for_each(|at| table.columns[at].not_null |= primary);
+        if primary { self.rebuild(id, None) } else { Ok(()) }
+    }
+
     fn drop_constraint(&mut self, id: Id, name: &str, cascade: bool) -> Result<()> {
         if let Some(index) =
             self.catalog.table(id).indexes.iter().find(|index| index.name == name && index.is_constraint())
@@ -312,6 +388,23 @@ impl Definer<'_> {
                     fail!(WRONG_OBJECT_STATE, "column \"{name}\" must be NOT NULL and have no default");
                 }
                 column.fill = fill;
+            }
+            (SetIdentity { always, options }, &Fill::Identity { sequence, always: before }) => {
+                self.alter_sequence(sequence, options)?;
+                column.fill = Fill::Identity { sequence, always: always.unwrap_or(before) };
+            }
+            (DropIdentity { .. }, &Fill::Identity { sequence, always: _ }) => {
+                self.catalog.table_mut(id).columns[position].fill = Fill::Null;
+                return self.drop_relations(vec![sequence], false);
+            }
+            (DropExpression { .. }, Fill::Generated(_)) => column.fill = Fill::Null,
+            (DropIdentity { if_exists: true } | DropExpression { if_exists: true }, _) => {}
+            (SetIdentity { .. } | DropIdentity { .. } | DropExpression { .. }, _) => {
+                fail!(
+                    WRONG_OBJECT_STATE,
+                    "column \"{name}\" of relation \"{}\" is not of that kind",
+                    table.name
+                )
             }
             (Retype { using: Some(_), data_type: _, collation: _ }, Fill::Generated(_)) => {
                 fail!(

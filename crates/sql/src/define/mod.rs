@@ -181,6 +181,9 @@ impl<'a> Definer<'a> {
         if self.catalog.find_in(schema, &name).is_some() {
             fail!(DUPLICATE_TABLE, "relation \"{name}\" already exists");
         }
+        if crate::system::table(&Name::plain(&*name), &[]).is_some() {
+            return refuse(format_args!("a relation with the name of the system table {name}"));
+        }
         if self.catalog.relations().count() >= MAX_RELATIONS {
             fail!(
                 LIMIT_EXCEEDED,

@@ -215,21 +215,50 @@ pub enum Alteration {
 }
 
 pub enum Operation {
-    AddColumn { column: Box<ColumnDefinition>, constraints: Vec<Constraint>, if_not_exists: bool },
-    DropColumn { name: String, if_exists: bool, cascade: bool },
+    AddColumn {
+        column: Box<ColumnDefinition>,
+        constraints: Vec<Constraint>,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
     AlterColumn(String, ColumnChange),
     AddConstraint(Constraint),
     ValidateConstraint(String),
-    DropConstraint { name: String, if_exists: bool, cascade: bool },
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
     SetParameters(Vec<Parameter>),
     ResetParameters(Vec<Parameter>),
     SetUnlogged(bool),
+    AlterConstraint {
+        name: String,
+        deferrable: bool,
+        deferred: bool,
+    },
+    /// ADD CONSTRAINT ... USING INDEX.
+    AdoptIndex {
+        name: Option<String>,
+        primary: bool,
+        index: String,
+    },
+    /// DISABLE TRIGGER ALL, which in PostgreSQL stops foreign keys from being checked.
+    DisableTriggers,
+    Nothing,
 }
 
 pub enum ColumnChange {
     SetDefault(Option<Box<Expr>>),
     SetNotNull(bool),
     AddIdentity(Box<Identity>),
+    SetIdentity { always: Option<bool>, options: Box<SequenceOptions> },
+    DropIdentity { if_exists: bool },
+    DropExpression { if_exists: bool },
     Retype { data_type: DataType, collation: Option<ObjectName>, using: Option<Box<Expr>> },
 }
 

@@ -56,7 +56,7 @@ pub enum Control {
         name: String,
         arguments: Vec<Constant>,
     },
-    /// Lets go of something that no session ever holds here. Only its command tag is left.
+    /// Lets go of something that no session ever holds here, or asks for what is so already. Only its command tag is left.
     Nothing(&'static str),
     /// A SELECT of nothing but session functions.
     Select(Vec<Call>),
@@ -101,7 +101,7 @@ pub enum Operand {
 }
 
 /// `None` if the statement is not the session's to answer.
-pub fn parse(cursor: &mut Cursor) -> Result<Option<Control>> {
+pub fn parse(cursor: &mut Cursor, sees_schemas: bool) -> Result<Option<Control>> {
     let tokens = cursor.rest;
     let control = if cursor.eat("begin") {
         skip_noise(cursor);
@@ -157,6 +157,8 @@ pub fn parse(cursor: &mut Cursor) -> Result<Option<Control>> {
         prepare::execute(cursor)?
     } else if cursor.eat("checkpoint") {
         Control::Nothing("CHECKPOINT")
+    } else if let Some(tag) = role::changes_nothing(cursor, sees_schemas) {
+        Control::Nothing(tag)
     } else if let Some((tag, changes)) = role::parse(cursor)? {
         let is = |token: &Token, word: &str| token.text(cursor.text).eq_ignore_ascii_case(word);
         let says_schema = tokens
@@ -252,10 +254,30 @@ fn set(cursor: &mut Cursor) -> Result<Control> {
     }
 
     let name = setting_name(cursor)?;
+    if name == "timezone" && cursor.eat("interval") {
+        let values = vec![zone_at_offset(&cursor.string()?)?];
+        cursor.eat("hour to minute");
+        return Ok(Control::Set { name, values, local });
+    }
     cursor.eat_any(&["=", "to"]);
     let values =
         if cursor.eat_any(&["default", "local"]) { Vec::new() } else { cursor.list(Cursor::value)? };
     Ok(Control::Set { name, values, local })
+}
+
+/// PostgreSQL's name for the zone that is `+05:30` ahead of UTC: `<+05:30>-05:30`.
+fn zone_at_offset(offset: &str) -> Result<String> {
+    let (signs, clock) = offset
+        .strip_prefix('-')
+        .map_or((['+', '-'], offset.trim_start_matches('+')), |rest| (['-', '+'], rest));
+    let clock =
+        match clock.split_once(':').map(|(hours, minutes)| (hours.parse::<u8>(), minutes.parse::<u8>())) {
+            Some((Ok(0), Ok(0))) => return Ok("<+00>-00".into()),
+            Some((Ok(hours), Ok(0))) => format!("{hours:02}"),
+            Some((Ok(hours), Ok(minutes))) => format!("{hours:02}:{minutes:02}"),
+            _ => return Err(SqlError::unsupported("this interval as a time zone", "Write it as '+05:30'.")),
+        };
+    Ok(format!("<{}{clock}>{}{clock}", signs[0], signs[1]))
 }
 
 /// The calls of a SELECT that has nothing else in it, if they all ask about the session.

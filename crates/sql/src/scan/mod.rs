@@ -159,7 +159,7 @@ impl Scanner {
                 }
             }
             _ => {
-                if let Some(control) = control::parse(&mut cursor)? {
+                if let Some(control) = control::parse(&mut cursor, sees_schemas)? {
                     return Ok(Scanned::Control(control));
                 }
                 cursor.rest = &self.tokens;

@@ -71,6 +71,30 @@ fn of(role: &str, actions: impl IntoIterator<Item = RoleAction>) -> impl Iterato
     actions.into_iter().map(move |action| RoleChange { role: role.into(), action })
 }
 
+/// Takes one of the statements about owners and rights that dumps and set-up scripts are full of, if it asks for what
+/// is so already, and returns its tag. The administrator has every right, PUBLIC has none on any data, and whoever may
+/// use a database may use its schemas.
+pub fn changes_nothing(cursor: &mut Cursor, sees_schemas: bool) -> Option<&'static str> {
+    let has = |phrase: &str| {
+        (0..cursor.rest.len()).any(|at| Cursor::new(cursor.text, &cursor.rest[at..]).eat(phrase))
+    };
+    let starts = |phrase: &str| Cursor::new(cursor.text, cursor.rest).eat(phrase);
+    let ends = |phrase: &str| {
+        Cursor::new(cursor.text, &cursor.rest[cursor.rest.len().saturating_sub(2)..]).eat(phrase)
+    };
+    let tag = if starts("grant") && has("on") && (ends("to postgres") || sees_schemas && has("on schema")) {
+        "GRANT"
+    } else if starts("revoke") && has("on") && ends("from public") {
+        "REVOKE"
+    } else if starts("alter database") && ends("to postgres") && has("owner to") {
+        "ALTER DATABASE"
+    } else {
+        return None;
+    };
+    cursor.rest = &[];
+    Some(tag)
+}
+
 /// The command tag and the changes. `None` if the statement is not about roles.
 pub fn parse(cursor: &mut Cursor) -> Result<Option<(&'static str, Vec<RoleChange>)>> {
     let (mut changes, mut ahead) = (Vec::new(), *cursor);

@@ -12,6 +12,7 @@ use crate::{
     catalog::{Catalog, Id, Name, Relation},
     namespace::{PG_CATALOG_ID, Path, SYSTEM_SCHEMAS},
     sequence::Counters,
+    syntax,
 };
 
 /// Handling a row ourselves takes about as long as this many of SQLite's steps.
@@ -77,8 +78,19 @@ impl Context {
     }
 
     /// A name that reached us in a value, where the scanner could not take the database's own name from it.
-    pub fn localized(&self, name: Name) -> Name {
-        Name { schema: name.schema.filter(|schema| !self.is_called(schema)), ..name }
+    pub fn name_in(&self, text: &str) -> Result<Name> {
+        if syntax::is_plain(text) {
+            return Ok(Name::plain(text));
+        }
+        let mut name = syntax::parse(text, |parser| parser.parse_object_name(false))?;
+        if let [database, _, _] = &name.0[..]
+            && database.as_ident().is_some_and(|database| syntax::name(database) == self.database)
+        {
+            name.0.remove(0);
+            return syntax::object_name(&name);
+        }
+        let name = syntax::object_name(&name)?;
+        Ok(Name { schema: name.schema.filter(|schema| !self.is_called(schema)), ..name })
     }
 
     /// The entries of the search path that exist.

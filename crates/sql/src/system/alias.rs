@@ -30,6 +30,8 @@ pub enum Alias {
     Role,
     /// An `int2vector` or an `oidvector`: an array that counts from 0.
     Vector,
+    /// What a cast makes of one: an ordinary array, but for where it begins.
+    FromZero,
     /// A row of `_pg_expandarray`, held as its handle on the shelf. Its fields begin at this cell.
     Expanded {
         at: usize,
@@ -57,6 +59,10 @@ impl Alias {
         OIDS.iter().find(|it| it.0 == self).map(|it| it.1)
     }
 
+    pub fn counts_from_zero(self) -> bool {
+        matches!(self, Self::Vector | Self::FromZero)
+    }
+
     /// The builtin that reads one.
     pub fn input(self) -> &'static str {
         OIDS.iter().find(|it| it.0 == self).expect("only these can be cast to").2
@@ -72,7 +78,7 @@ impl Alias {
 pub const BUILTINS: &[Builtin] = &[
     define("regclassin", &[Text], Oid, |context, name| {
         read(name, |text| {
-            let name = context.localized(syntax::name_in(text).map_err(|_| no_relation(text))?);
+            let name = context.name_in(text).map_err(|_| no_relation(text))?;
             if let Some(schema) = name.schema.as_ref().filter(|_| context.naming.sees_schemas) {
                 context.catalog.schema(schema)?;
             }
@@ -81,7 +87,7 @@ pub const BUILTINS: &[Builtin] = &[
     })
     .gives(Alias::Class),
     define("to_regclass", &[Text], Oid, |context, name| {
-        let name = syntax::name_in(name[0].text()).ok().map(|name| context.localized(name));
+        let name = context.name_in(name[0].text()).ok();
         let found = name.and_then(|name| class(&context.catalog, &name, &context.path));
         found.map_or_else(|| context.naming.check_absent().map(|()| Value::Null), |id| Ok(id.datum()))
     })
@@ -135,9 +141,23 @@ pub const BUILTINS: &[Builtin] = &[
     define("regroleout", &[Oid], Text, |context, oid| {
         Ok(written(oid, session::role_name(context, id(oid)).map(quote)))
     }),
+    // These take the builtin that reads or writes each element.
+    define("pg_read_each", &[Text, Type::Array(&Text)], Type::Array(&Oid), each),
+    define("pg_write_each", &[Text, Type::Array(&Oid)], Type::Array(&Text), each),
+    define("oidvectortypes", &[Type::Array(&Oid)], Text, |context, types| {
+        let names = each(context, &["regtypeout".into(), types[0].clone()])?;
+        Ok(Vec::from_iter(names.array().iter().map(Value::text)).join(", ").into())
+    }),
     define("int2vectorout", &[Type::Array(&Type::Int2)], Text, vector),
     define("oidvectorout", &[Type::Array(&Oid)], Text, vector),
 ];
+
+fn each(context: &mut Context, arguments: &[Value]) -> Result<Value> {
+    let builtin = super::builtin(arguments[0].text()).expect("the binder names one that exists");
+    let results =
+        arguments[1].array().iter().map(|element| builtin.call(context, std::slice::from_ref(element)));
+    results.collect::<Result<_>>().map(Value::Array)
+}
 
 fn vector(_: &mut Context, vector: &[Value]) -> Result<Value> {
     Ok(Vec::from_iter(vector[0].array().iter().map(|number| number.int().to_string())).join(" ").into())
@@ -165,6 +185,15 @@ fn schema_named(context: &Context, text: &str) -> Result<Id> {
 
 fn type_named(text: &str) -> Result<Id> {
     let written = syntax::parse(text, |parser| parser.parse_data_type())?;
+    // In quotes, a name is always the catalog's own.
+    if let Some(name) = syntax::name_in(text).ok().filter(|_| text.ends_with('"'))
+        && name.schema.as_deref().is_none_or(|schema| schema == "pg_catalog")
+        && let Some(found) = postgres::type_named(
+            &name.name.strip_prefix('_').map_or(name.name.clone(), |it| format!("{it}[]")),
+        )
+    {
+        return Ok(found);
+    }
     let ours = syntax::data_type(&written).map(|(ty, _)| ty.oid());
     ours.or_else(|error| postgres::type_named(&syntax::type_name(&written).0).ok_or(error))
 }

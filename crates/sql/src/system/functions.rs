@@ -234,6 +234,12 @@ const BUILTINS: &[Builtin] = &[
         .into())
     })
     .of_relation(),
+    // A `name` can be subscripted as an array of bytes, from 0.
+    define("pg_name_byte", &[Name, Int4], Char, |_, it| match it[0].text().as_bytes().get(it[1].int() as usize) {
+        Some(0x80..) => syntax::refuse("a byte of a name beyond ASCII"),
+        Some(&byte) => Ok(char::from(byte).to_string().into()),
+        None => Ok((0..64).contains(&it[1].int()).then_some("").datum()),
+    }),
     define("_pg_char_max_length", &[Oid, Int4], Int4, |_, it| {
         let has_length = matches!(Type::from_oid(id(it)), Some(Type::Varchar | Type::Bpchar)) && it[1].int() >= 0;
         Ok(has_length.then(|| it[1].int() - 4).into())
@@ -294,11 +300,12 @@ const BUILTINS: &[Builtin] = &[
             TTEMPORARY cCONNECT";
         let mut rows = Vec::new();
         for item in items[0].array().iter().filter(|item| !item.is_null()) {
-            let parts = item.text().strip_suffix("/postgres").and_then(|rest| rest.split_once('='));
-            let Some((grantee @ ("" | "postgres"), held)) = parts else { return syntax::refuse("this aclitem") };
-            let grantee = if grantee.is_empty() { 0 } else { ADMINISTRATOR };
+            let oid = |role| [(0, ""), (ADMINISTRATOR, "postgres"), session::DATABASE_OWNER].into_iter().find(|it| it.1 == role);
+            let parts = item.text().split_once('=').and_then(|(grantee, rest)| Some((grantee, rest.split_once('/')?)));
+            let parts = parts.and_then(|(grantee, (held, grantor))| Some((oid(grantee)?.0, held, oid(grantor)?.0)));
+            let Some((grantee, held, grantor)) = parts else { return syntax::refuse("this aclitem") };
             let rights = RIGHTS.split(' ').filter(|right| held.contains(&right[..1]));
-            rows.extend(rights.map(|right| row![grantor: ADMINISTRATOR, grantee: grantee, privilege_type: &right[1..], is_grantable: false]));
+            rows.extend(rights.map(|right| row![grantor: grantor, grantee: grantee, privilege_type: &right[1..], is_grantable: false]));
         }
         shelved(context, ACL_COLUMNS, rows)
     })
@@ -331,6 +338,13 @@ const BUILTINS: &[Builtin] = &[
     define("pg_function_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
     define("pg_operator_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
     define("pg_opclass_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_opfamily_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_conversion_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_statistics_obj_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_ts_config_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_ts_dict_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_ts_parser_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_ts_template_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
     // What we have none of.
     define("shobj_description", &[Oid, Name], Text, |_, _| Ok(Value::Null)),
     define("pg_get_triggerdef", &[Oid, Bool], Text, |_, _| Ok(Value::Null)).optional(1),

@@ -25,6 +25,7 @@ pub use activity::{Activity, SessionState, Sessions, Signal};
 pub use alias::{Alias, class};
 pub use describe::index_column_names;
 pub use functions::{Builtin, builtin};
+pub use postgres::type_named;
 pub use table::{SystemColumn, SystemTable, columns, shelve, table};
 
 use crate::{catalog::Id, namespace::SYSTEM_SCHEMAS, sqlite::context::Context};

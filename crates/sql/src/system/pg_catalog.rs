@@ -4,14 +4,16 @@
 use values::{Category, Type};
 
 use super::{
-    Datum, Row, Table, depend,
+    ADMINISTRATOR, Datum, Row, Table, depend,
     describe::{self, Describer},
     postgres::{self, OPERATOR_CLASSES},
-    row, table,
+    row,
+    session::DATABASE_OWNER,
+    table,
 };
 use crate::{
     bind::{Binder, STORED},
-    catalog::{self, Action, Catalog, Column, Fill, Id, IndexKind, Relation, Term},
+    catalog::{self, Action, Catalog, Column, Fill, Id, IndexKind, PUBLIC_ID, Relation, Term},
     namespace::INFORMATION_SCHEMA_ID,
     sqlite::context::Context,
 };
@@ -42,13 +44,21 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "pg_namespace",
-        columns: "nspowner=10",
+        columns: "",
         rows: |context| {
-            let rights =
-                |oid| (oid <= INFORMATION_SCHEMA_ID).then(|| vec!["postgres=UC/postgres", "=U/postgres"]);
-            super::namespaces(context)
-                .map(|(oid, name)| row![oid: oid, nspname: name, nspacl: rights(oid)])
-                .collect()
+            let of = |(oid, name)| {
+                let (owner, rights) = first_rights(context, oid).unzip();
+                row![oid: oid, nspname: name, nspowner: owner.unwrap_or(ADMINISTRATOR), nspacl: rights]
+            };
+            super::namespaces(context).map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_init_privs",
+        columns: "classoid=2615 privtype=i",
+        rows: |context| {
+            let of = |(oid, _)| Some(row![objoid: oid, initprivs: first_rights(context, oid)?.1]);
+            super::namespaces(context).filter_map(of).collect()
         },
     },
     Table {
@@ -177,6 +187,16 @@ pub const TABLES: &[Table] = &[
         rows: |_| vec![row![oid: 1663, spcname: "pg_default"], row![oid: 1664, spcname: "pg_global"]],
     },
 ];
+
+/// The owner of a schema that a new database has, and the rights on it. pg_dump says nothing of those that are still so.
+fn first_rights(context: &Context, schema: Id) -> Option<(Id, Vec<String>)> {
+    let (oid, owner) = match schema {
+        PUBLIC_ID if context.naming.sees_schemas => DATABASE_OWNER,
+        ..=INFORMATION_SCHEMA_ID => (ADMINISTRATOR, "postgres"),
+        _ => return None,
+    };
+    Some((oid, vec![format!("{owner}=UC/{owner}"), format!("=U/{owner}")]))
+}
 
 /// A row of the first words of a record.
 fn recorded(columns: &'static str, record: &[&str]) -> Row {

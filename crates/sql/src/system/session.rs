@@ -20,6 +20,8 @@ use crate::{Reached, catalog::Id, sqlite::context::Context, syntax};
 
 /// Those below it are PostgreSQL's own.
 const FIRST_OID: Id = 16_384;
+/// The role that owns `public`.
+pub const DATABASE_OWNER: (Id, &str) = (6171, "pg_database_owner");
 
 pub const TABLES: &[Table] = &[
     Table {
@@ -178,7 +180,8 @@ fn roles(context: &Context) -> impl Iterator<Item = (Id, &str, bool, i32)> {
     let oids = oids_of(others.iter().map(|(name, ..)| name));
     let others =
         others.iter().zip(oids).map(|((name, may_log_in, limit), oid)| (oid, &**name, *may_log_in, *limit));
-    [(ADMINISTRATOR, "postgres", true, -1)].into_iter().chain(others)
+    let owner = context.naming.sees_schemas.then_some((DATABASE_OWNER.0, DATABASE_OWNER.1, false, -1));
+    [(ADMINISTRATOR, "postgres", true, -1)].into_iter().chain(others).chain(owner)
 }
 
 pub fn role_name(context: &Context, id: Id) -> Option<&str> {

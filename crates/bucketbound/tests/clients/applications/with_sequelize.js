@@ -4,7 +4,7 @@ const { Sequelize, DataTypes } = require("sequelize");
 const { PGDATABASE, PGUSER, PGPASSWORD, PGHOST: host, PGPORT: port } = process.env;
 const sequelize = new Sequelize(PGDATABASE, PGUSER, PGPASSWORD, { dialect: "postgres", host, port, logging: false });
 const Customer = sequelize.define("customer", {
-  email: { type: DataTypes.STRING, allowNull: false, unique: true, comment: "In lower case" },
+  email: { type: DataTypes.STRING, allowNull: false, unique: true },
   details: DataTypes.JSONB,
 });
 const Invoice = sequelize.define(

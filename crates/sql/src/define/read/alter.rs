@@ -1,23 +1,25 @@
 //! ALTER, for each kind of relation.
 
-use values::Result;
+use values::{Result, fail};
 
 use super::Reader;
 use crate::{
     Object,
-    define::tree::{Alteration, ColumnChange, Definition, Operation},
+    define::tree::{Alteration, ColumnChange, Definition, Operation, SequenceOptions},
     syntax::refuse,
 };
 
 /// What else PostgreSQL can do to a relation.
-const OTHER_OPERATIONS: &str = "alter constraint, attach partition, cluster on, depends on, detach partition, \
-    disable, enable, force row level security, inherit, no depends on, no force row level security, no inherit, \
-    not of, of, options, replica identity, set access method, set tablespace, \
-    set without cluster, set without oids";
-/// And to a column.
-const OTHER_CHANGES: &str = "drop expression, drop identity, options, reset, restart, set cache, set compression, \
-    set cycle, set generated, set increment, set maxvalue, set minvalue, set no, set start, set statistics, \
-    set storage, set restart, set as, set owned, set sequence, set (";
+const OTHER_OPERATIONS: &str = "attach partition, cluster on, depends on, detach partition, enable always, \
+    enable replica, enable row level security, enable rule, disable rule, force row level security, inherit, \
+    no depends on, no inherit, not of, of, options, replica identity full, replica identity nothing, \
+    replica identity using, set access method, set tablespace";
+/// These ask for what every table is anyway.
+const NO_OPERATIONS: &str = "disable row level security, no force row level security, replica identity default, \
+    set without cluster, set without oids, enable trigger all, enable trigger user, disable trigger user";
+/// What else it can do to a column.
+const OTHER_CHANGES: &str = "options, reset, set compression, set statistics, set storage, set as, set owned, \
+    set sequence, set (";
 
 impl Reader<'_, '_> {
     pub(super) fn alter(&mut self) -> Result<Definition> {
@@ -59,7 +61,19 @@ impl Reader<'_, '_> {
 
     fn operation(&mut self) -> Result<Operation> {
         self.refuse_any("ALTER TABLE ...", OTHER_OPERATIONS)?;
-        Ok(if self.eat("add") {
+        Ok(if self.eat_any(NO_OPERATIONS).is_some() {
+            Operation::Nothing
+        } else if self.eat("disable trigger all") {
+            Operation::DisableTriggers
+        } else if let Some(verb) = self.eat_any("enable, disable") {
+            return refuse(format_args!("ALTER TABLE ... {}", verb.to_uppercase()));
+        } else if self.eat("alter constraint") {
+            let (name, (deferrable, deferred)) = (self.name()?, self.deferral()?);
+            Operation::AlterConstraint { name, deferrable, deferred }
+        } else if self.eat("add") {
+            if let Some(operation) = self.key_using_index()? {
+                return Ok(operation);
+            }
             if self.sees_constraint() {
                 return self.table_constraint().map(Operation::AddConstraint);
             }
@@ -95,6 +109,49 @@ impl Reader<'_, '_> {
         })
     }
 
+    fn key_using_index(&mut self) -> Result<Option<Operation>> {
+        let forms = ["unique using index _", "primary key using index _"];
+        if !forms.iter().any(|form| self.sees(form) || self.sees(&format!("constraint _ {form}"))) {
+            return Ok(None);
+        }
+        let name = self.after("constraint", Self::name)?;
+        let primary = self.either("primary key using index", "unique using index")?;
+        Ok(Some(Operation::AdoptIndex { name, primary, index: self.name()? }))
+    }
+
+    fn deferral(&mut self) -> Result<(bool, bool)> {
+        let mut words = Vec::new();
+        while let Some(word) =
+            self.eat_any("deferrable, not deferrable, initially deferred, initially immediate")
+        {
+            words.push(word);
+        }
+        let deferred = words.contains(&"initially deferred");
+        let deferrable = deferred || words.contains(&"deferrable");
+        if deferrable && words.contains(&"not deferrable")
+            || deferred && words.contains(&"initially immediate")
+        {
+            fail!(SYNTAX_ERROR, "conflicting constraint properties");
+        }
+        Ok((deferrable, deferred))
+    }
+
+    /// SET GENERATED, and the options of the column's sequence, each after SET but for RESTART.
+    fn identity_change(&mut self) -> Result<ColumnChange> {
+        let (mut always, mut options) = (None, SequenceOptions::default());
+        while self.sees("restart") || self.eat("set") {
+            self.refuse_any("ALTER COLUMN ... SET", "as, owned, sequence")?;
+            match self.eat("generated") {
+                true if always.replace(self.either("always", "by default")?).is_some() => {
+                    fail!(SYNTAX_ERROR, "conflicting or redundant options")
+                }
+                true => {}
+                false => self.more_sequence_options(&mut options)?,
+            }
+        }
+        Ok(ColumnChange::SetIdentity { always, options: Box::new(options) })
+    }
+
     fn column_change(&mut self) -> Result<ColumnChange> {
         self.refuse_any("ALTER COLUMN ...", OTHER_CHANGES)?;
         Ok(if self.eat("set default") {
@@ -105,6 +162,12 @@ impl Reader<'_, '_> {
             ColumnChange::SetNotNull(words == "set not null")
         } else if self.eat("add generated") {
             ColumnChange::AddIdentity(self.identity()?)
+        } else if self.eat("drop identity") {
+            ColumnChange::DropIdentity { if_exists: self.eat("if exists") }
+        } else if self.eat("drop expression") {
+            ColumnChange::DropExpression { if_exists: self.eat("if exists") }
+        } else if self.sees("restart") || self.sees("set") && !self.sees("set data") {
+            self.identity_change()?
         } else {
             self.either("set data type", "type")?;
             ColumnChange::Retype {

@@ -77,9 +77,10 @@ struct Reader<'p, 'd>(&'p mut Parser<'d>);
 
 /// Tokens, names and lists.
 impl Reader<'_, '_> {
-    /// Whether these words and signs, separated by spaces, come next.
+    /// Whether these words and signs, separated by spaces, come next. A `_` is any word.
     fn sees(&self, phrase: &str) -> bool {
         phrase.split(' ').enumerate().all(|(at, wanted)| match &self.0.peek_nth_token_ref(at).token {
+            Token::Word(_) if wanted == "_" => true,
             Token::Word(word) => word.quote_style.is_none() && word.value.eq_ignore_ascii_case(wanted),
             sign => !wanted.starts_with(char::is_alphabetic) && sign.to_string() == wanted,
         })
@@ -279,10 +280,14 @@ impl Reader<'_, '_> {
     }
 
     fn sequence_options(&mut self) -> Result<SequenceOptions> {
+        let mut options = SequenceOptions::default();
+        self.more_sequence_options(&mut options).map(|()| options)
+    }
+
+    fn more_sequence_options(&mut self, options: &mut SequenceOptions) -> Result<()> {
         const WORDS: &str = "as, increment by, increment, minvalue, maxvalue, no minvalue, no maxvalue, \
             start with, start, restart with, restart, cache, cycle, no cycle, owned by none, owned by, \
             sequence name";
-        let mut options = SequenceOptions::default();
         while let Some(word) = self.eat_any(WORDS) {
             let repeated = match word {
                 "as" => options.data_type.replace(self.data_type()?).is_some(),
@@ -306,8 +311,7 @@ impl Reader<'_, '_> {
                 fail!(SYNTAX_ERROR, "conflicting or redundant options");
             }
         }
-        self.refuse_any("the sequence option", "logged, unlogged")?;
-        Ok(options)
+        self.refuse_any("the sequence option", "logged, unlogged")
     }
 }
 

@@ -43,6 +43,16 @@ fn source<'a>(context: &'a Context, view: &View, factor: &TableFactor) -> Option
     }
 }
 
+/// The first table and the joins of an entry of FROM. PostgreSQL brackets each join with all that is on its left.
+fn unbracketed(mut entry: &ast::TableWithJoins) -> (&TableFactor, Vec<&ast::Join>) {
+    let mut joins = Vec::from_iter(&entry.joins);
+    while let TableFactor::NestedJoin { table_with_joins, alias: None } = &entry.relation {
+        entry = table_with_joins;
+        joins.splice(..0, &entry.joins);
+    }
+    (&entry.relation, joins)
+}
+
 pub fn view(context: &Context, pretty: bool, view: &View) -> Option<String> {
     let query = syntax::query(&view.query).ok()?;
     let SetExpr::Select(select) = &*query.body else { return None };
@@ -53,10 +63,10 @@ pub fn view(context: &Context, pretty: bool, view: &View) -> Option<String> {
     {
         return None;
     }
-    let factors = select
-        .from
+    let from: Vec<_> = select.from.iter().map(unbracketed).collect();
+    let factors = from
         .iter()
-        .flat_map(|entry| [&entry.relation].into_iter().chain(entry.joins.iter().map(|join| &join.relation)));
+        .flat_map(|(first, joins)| [*first].into_iter().chain(joins.iter().map(|join| &join.relation)));
     let sources = factors.map(|factor| source(context, view, factor)).collect::<Option<Vec<_>>>()?;
     // Relations of the same name in different schemas would need aliases made up for them.
     if (1..sources.len()).any(|at| sources[..at].iter().any(|earlier| earlier.alias == sources[at].alias)) {
@@ -89,7 +99,7 @@ pub fn view(context: &Context, pretty: bool, view: &View) -> Option<String> {
     };
     let list: Vec<_> = outputs.iter().zip(&view.columns).map(named).collect();
     let mut text = format!(" SELECT {distinct}{}", list.join(",\n    "));
-    text += &speller.from(&select.from, &sources)?;
+    text += &speller.from(&from, &sources)?;
     text += &speller.clause("\n  WHERE ", select.selection.as_ref())?;
     let GroupByExpr::Expressions(keys, _) = &select.group_by else { return None };
     for (at, key) in keys.iter().enumerate() {
@@ -143,11 +153,11 @@ impl Speller<'_> {
         Some(outputs)
     }
 
-    fn from(&mut self, entries: &[ast::TableWithJoins], sources: &[Source]) -> Option<String> {
+    fn from(&mut self, entries: &[(&TableFactor, Vec<&ast::Join>)], sources: &[Source]) -> Option<String> {
         let (mut text, mut sources) = (String::new(), sources.iter());
-        for entry in entries {
+        for (_, joins) in entries {
             let mut joined = sources.next()?.text.clone();
-            for join in &entry.joins {
+            for join in joins {
                 use JoinOperator::*;
                 let (kind, on) = match &join.join_operator {
                     Join(on) | Inner(on) => ("", on),

@@ -37,6 +37,8 @@ public class WithHibernate {
     }
 
     public static void main(String[] arguments) throws Exception {
+        // A program that is run from its source has a class loader of its own.
+        Thread.currentThread().setContextClassLoader(WithHibernate.class.getClassLoader());
         for (String action : List.of("create", "update", "validate")) {
             var configuration = new Configuration().addAnnotatedClass(Customer.class).addAnnotatedClass(Invoice.class)
                 .setProperty("hibernate.connection.url", System.getenv("JDBC_URL")).setProperty("hibernate.show_sql", true)
