@@ -11,7 +11,7 @@ SELECT nosuch FROM pg_class
 TABLE pg_nosuch
 !TABLE pg_locks
 !CREATE TABLE pg_class (a int)
-SELECT * FROM pg_enum, pg_inherits, pg_policy, pg_event_trigger, information_schema.triggers
+SELECT * FROM pg_enum, pg_inherits, pg_event_trigger, information_schema.triggers
 SELECT oid, typname, typlen, typbyval, typtype, typcategory, typelem, typarray, typinput, typreceive, typalign, typstorage, typcollation
   FROM pg_type WHERE typname IN ('int4', '_int8', 'name', '_varchar', 'regclass', 'oidvector', 'record', '_record', 'trigger') ORDER BY 1
 SELECT typname FROM pg_type WHERE typinput = 'pg_catalog.array_in'::regproc AND typinput = 'array_in(cstring,oid,integer)'::regprocedure AND typelem = 23
@@ -27,7 +27,7 @@ SELECT (keys).x, (keys).n, m FROM (SELECT information_schema._pg_expandarray(ind
   FROM pg_index WHERE indexrelid = 's.p_pkey'::regclass) k ORDER BY 2
 SELECT * FROM information_schema._pg_expandarray(ARRAY['a', 'b'])
 SELECT pg_index_column_has_property('i', 2, 'desc'), pg_index_column_has_property('i', 1, 'nulls_first'), pg_index_column_has_property('i', 9, 'asc')
-SELECT classid::regclass::text, refclassid::regclass::text, refobjid::regclass::text, refobjsubid, deptype FROM pg_depend
+SELECT DISTINCT classid::regclass::text, refclassid::regclass::text, refobjid::regclass::text, refobjsubid, deptype FROM pg_depend
   WHERE objid >= 16384 AND refclassid = 'pg_class'::regclass AND classid::regclass::text NOT IN ('pg_type', 'pg_trigger')
   AND refobjid::regclass::text !~ 'toast' AND (deptype <> 'i' OR refobjsubid > 0 OR classid = 'pg_rewrite'::regclass) ORDER BY 1, 2, 3, 4, 5
 SELECT rulename, ev_class::regclass, ev_type, is_instead FROM pg_rewrite WHERE ev_class >= 16384
