@@ -42,6 +42,7 @@ pub fn rows(context: &Context) -> Vec<Row> {
     for view in &catalog.views {
         let rule = ("pg_rewrite", view.id, 0);
         add(rule, whole(view.id), "i");
+        add(rule, whole(view.id), "n");
         for &used in &view.uses {
             let is_by_column =
                 || view.uses.iter().any(|other| other.relation == used.relation && other.column.is_some());

@@ -11,7 +11,7 @@ SELECT nosuch FROM pg_class
 TABLE pg_nosuch
 !TABLE pg_locks
 !CREATE TABLE pg_class (a int)
-SELECT * FROM pg_enum, pg_inherits, pg_event_trigger, information_schema.triggers
+SELECT * FROM pg_enum, pg_inherits, pg_event_trigger, information_schema.foreign_tables
 SELECT oid, typname, typlen, typbyval, typtype, typcategory, typelem, typarray, typinput, typreceive, typalign, typstorage, typcollation
   FROM pg_type WHERE typname IN ('int4', '_int8', 'name', '_varchar', 'regclass', 'oidvector', 'record', '_record', 'trigger') ORDER BY 1
 SELECT typname FROM pg_type WHERE typinput = 'pg_catalog.array_in'::regproc AND typinput = 'array_in(cstring,oid,integer)'::regprocedure AND typelem = 23
