@@ -78,8 +78,8 @@ fn checksum(nonce: u64, frame: usize, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
     xxh3_64_with_seed(content, nonce.wrapping_add(frame as u64)).to_le_bytes()
 }
 
-fn record_checksum(nonce: u64, page: &Packed) -> u32 {
-    xxh3_64_with_seed(&page.bytes, nonce.wrapping_add(page.number.into())) as u32
+fn record_checksum(nonce: u64, number: PageNumber, bytes: &[u8]) -> u32 {
+    xxh3_64_with_seed(bytes, nonce.wrapping_add(number.into())) as u32
 }
 
 /// Returns the object, and where each page went.
@@ -103,7 +103,7 @@ pub fn pack(nonce: u64, mut pages: &[Packed], frame_pages: usize) -> (Bytes, Vec
             spans.push(Span { frame, start: (object.len() - start) as u16, length });
             object.put_u32_le(page.number);
             object.put_u16_le(page.bytes.len() as u16);
-            object.put_u32_le(record_checksum(nonce, page));
+            object.put_u32_le(record_checksum(nonce, page.number, &page.bytes));
             object.put_slice(&page.bytes);
         }
         if !pages.is_empty() {
@@ -142,11 +142,18 @@ fn read_frame(mut content: Bytes, pages: &mut Vec<Packed>) -> Option<()> {
 pub fn unpack_span(nonce: u64, mut bytes: Bytes) -> Result<Vec<Packed>, String> {
     let mut pages = Vec::new();
     while !bytes.is_empty() {
-        let intact =
-            read_record(&mut bytes).filter(|(page, checksum)| *checksum == record_checksum(nonce, page));
+        let intact = read_record(&mut bytes)
+            .filter(|(page, checksum)| *checksum == record_checksum(nonce, page.number, &page.bytes));
         pages.push(intact.ok_or("the checksum of a page is wrong")?.0);
     }
     Ok(pages)
+}
+
+/// One page of a [`Span`], without checking the others.
+pub fn extract(nonce: u64, mut bytes: Bytes, number: PageNumber) -> Option<Page> {
+    let (page, checksum) =
+        std::iter::from_fn(|| read_record(&mut bytes)).find(|(page, _)| page.number == number)?;
+    (checksum == record_checksum(nonce, number, &page.bytes)).then(|| page.inflate())?
 }
 
 fn read_record(content: &mut Bytes) -> Option<(Packed, u32)> {

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use host::{Instant, Map};
 use parking_lot::Mutex;
 
@@ -29,12 +29,12 @@ use crate::{
 /// The most that one request asks for.
 const PIECE_BYTES: usize = 1 << 20;
 const FIRST_WINDOW_BYTES: usize = 32 << 10;
-/// The mean wait before the first round, and after one that found the link busy.
+/// The mean wait before the first request, and after finding the link busy.
 const PAUSE: Duration = Duration::from_millis(500);
 /// Small reads that take longer than this on average are queueing, even if we have never seen a faster one.
 const LONGEST_READ: Duration = Duration::from_millis(120);
-/// A round whose median request takes longer than this has filled the link by itself.
-const LONGEST_ROUND: Duration = Duration::from_millis(300);
+/// When requests take longer than this, we have filled the link by ourselves.
+const LONGEST_PIECE: Duration = Duration::from_millis(300);
 /// For how long a slow read, or the opening of a database, says something about the present.
 const MEMORY: Duration = Duration::from_secs(2);
 
@@ -149,62 +149,84 @@ impl Prefetcher {
     }
 }
 
-/// Fetches a window at a time, until no database is waiting.
+/// Keeps a window of bytes in flight, until no database is waiting.
 async fn run(store: Arc<PageStore>) {
     let (prefetcher, host) = (&store.prefetcher, &store.host);
-    let (mut queue, mut window, mut is_busy) = (VecDeque::new(), FIRST_WINDOW_BYTES, true);
+    let (mut queue, mut window, mut is_busy) = (Queue::default(), FIRST_WINDOW_BYTES, true);
+    let (mut in_flight, mut bytes_in_flight) = (FuturesUnordered::new(), 0);
+    let timed = async |piece: Piece| {
+        let (began, bytes) = (host.now(), piece.bytes());
+        // Damage is for the transaction that needs the page to report.
+        let _ = piece.fetch().await;
+        (bytes, host.now() - began)
+    };
     loop {
-        while is_busy {
+        while is_busy && in_flight.is_empty() {
             host.sleep(host.jitter(PAUSE)).await;
             is_busy = prefetcher.is_queueing(host.now());
             window = (window / 2).max(FIRST_WINDOW_BYTES);
         }
-        let round = next_round(&store, &mut queue, window).await;
-        if round.is_empty() && prefetcher.stop_if_idle() {
-            return;
+        let frames = (window / 2).min(PIECE_BYTES).div_ceil(FRAME_BYTES);
+        while !is_busy && bytes_in_flight < window {
+            let Some(piece) = queue.take(&store, frames).await else { break };
+            bytes_in_flight += piece.bytes();
+            in_flight.push(timed(piece));
         }
-        let began = host.now();
-        let timed = async |piece: Piece| {
-            // Damage is for the transaction that needs the page to report.
-            let _ = piece.fetch().await;
-            host.now() - began
+        let Some((bytes, took)) = in_flight.next().await else {
+            if prefetcher.stop_if_idle() {
+                return;
+            }
+            continue;
         };
-        let mut times = join_all(round.into_iter().map(timed)).await;
-        times.sort_unstable();
-        is_busy = prefetcher.is_queueing(host.now()) || times.get(times.len() / 2) > Some(&LONGEST_ROUND);
-        if !is_busy {
+        bytes_in_flight -= bytes;
+        is_busy = prefetcher.is_queueing(host.now());
+        if is_busy || took > LONGEST_PIECE {
+            window = window.saturating_sub(bytes / 2).max(FIRST_WINDOW_BYTES);
+        } else {
             let is_opening = prefetcher.state.lock().is_opening(host.now());
-            window = (window + window / if is_opening { 4 } else { 2 }).min(prefetcher.widest_window);
+            window = (window + bytes / if is_opening { 4 } else { 2 }).min(prefetcher.widest_window);
         }
     }
 }
 
-/// Takes about `window` bytes that the disk lacks from the `queue`, which it refills a database at a time.
-async fn next_round(store: &PageStore, queue: &mut VecDeque<Piece>, window: usize) -> Vec<Piece> {
-    let (mut round, mut room) = (Vec::new(), window / FRAME_BYTES);
-    let mut ranking = None;
-    while room > 0 {
-        let Some(rest) = queue.front_mut() else {
-            let Some(busiest) = ranking.get_or_insert_with(|| store.prefetcher.rank()).pop() else { break };
-            if let Some(shelf) = busiest.upgrade() {
-                store.prefetcher.state.lock().waiting.remove(&shelf.id);
-                queue.extend(objects_of(&shelf).await);
-            }
-            continue;
-        };
-        // A disk that survived a restart may hold gigabytes, and other tasks must run while we check them.
-        tokio::task::consume_budget().await;
-        let is_on_disk = |frame: &usize| store.retain_on_disk(&rest.object, *frame);
-        let first = rest.frames.clone().find(|frame| !is_on_disk(frame));
-        let Some(first) = first.filter(|_| rest.shelf.strong_count() > 0) else {
-            queue.pop_front();
-            continue;
-        };
-        let end = rest.frames.end.min(first + room.min(PIECE_BYTES / FRAME_BYTES));
-        round.push(Piece { shelf: rest.shelf.clone(), object: rest.object, frames: first..end });
-        (rest.frames.start, room) = (end, room - (end - first));
+/// What is to be fetched next.
+#[derive(Default)]
+struct Queue {
+    /// What is left of one database.
+    objects: VecDeque<Piece>,
+    /// The other databases, and when they were ranked.
+    ranking: (Vec<Weak<Shelf>>, Instant),
+}
+
+impl Queue {
+    /// Up to so many `frames`, the first of which the disk lacks.
+    async fn take(&mut self, store: &PageStore, frames: usize) -> Option<Piece> {
+        loop {
+            let Some(rest) = self.objects.front_mut() else {
+                if self.ranking.0.is_empty() || store.host.now() - self.ranking.1 > PAUSE {
+                    self.ranking = (store.prefetcher.rank(), store.host.now());
+                }
+                if let Some(shelf) = self.ranking.0.pop()?.upgrade() {
+                    store.prefetcher.state.lock().waiting.remove(&shelf.id);
+                    self.objects.extend(objects_of(&shelf).await);
+                }
+                continue;
+            };
+            // A disk that survived a restart may hold gigabytes, and other tasks must run while we check them.
+            tokio::task::consume_budget().await;
+            let first = rest.frames.clone().find(|&frame| !store.retain_on_disk(&rest.object, frame));
+            let Some(first) = first.filter(|_| rest.shelf.strong_count() > 0) else {
+                self.objects.pop_front();
+                continue;
+            };
+            rest.frames.start = rest.frames.end.min(first + frames);
+            return Some(Piece {
+                shelf: rest.shelf.clone(),
+                object: rest.object,
+                frames: first..rest.frames.start,
+            });
+        }
     }
-    round
 }
 
 /// The objects of the newest snapshot that there is room for, newest first.
@@ -220,6 +242,10 @@ async fn objects_of(shelf: &Arc<Shelf>) -> Vec<Piece> {
 }
 
 impl Piece {
+    fn bytes(&self) -> usize {
+        self.frames.len() * FRAME_BYTES
+    }
+
     /// A node without a disk fills its memory instead, while that pushes nothing out.
     async fn fetch(self) -> Result<(), PageError> {
         let Some(snapshot) = self.shelf.upgrade().and_then(|shelf| shelf.newest()) else { return Ok(()) };

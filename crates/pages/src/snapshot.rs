@@ -126,8 +126,7 @@ impl Snapshot {
     fn read_at_once(&self, root: &Root, place: Place, number: PageNumber) -> Option<Page> {
         let Place::Frame(object, span) = place else { return None };
         let nonce = root.objects[root.position(object)?].nonce;
-        let pages = frame::unpack_span(nonce, self.shelf.store.read_at_once(nonce, &span.range())?).ok()?;
-        pages.iter().find(|packed| packed.number == number)?.inflate()
+        frame::extract(nonce, self.shelf.store.read_at_once(nonce, &span.range())?, number)
     }
 
     fn cached_root(&self) -> Option<Arc<Root>> {

@@ -8,6 +8,7 @@
 mod cold;
 mod documents;
 mod findings;
+mod large;
 mod merchants;
 mod pressure;
 mod restart;
@@ -41,6 +42,8 @@ enum Case {
     Cold(cold::Cold),
     /// Kill the owner of a large database under load
     Takeover(cold::Takeover),
+    /// Load one very large database, serve it, index it, backfill it, move it and take it over, beside neighbours
+    Large(large::Large),
     /// Serve far more data than the caches hold, beside a scan, and while the caches are damaged
     Serve(serve::Serve),
     /// Update steadily for a long time, and see whether anything grows
@@ -61,6 +64,7 @@ pub async fn run(Args { case, site, json }: Args) -> Result<()> {
         Case::Restart(case) => case.run(&site, &mut findings).await,
         Case::Cold(case) => case.run(&site, &mut findings).await,
         Case::Takeover(case) => case.run(&site, &mut findings).await,
+        Case::Large(case) => case.run(&site, &mut findings).await,
         Case::Serve(case) => case.run(&site, &mut findings).await,
         Case::Soak(case) => case.run(&site, &mut findings).await,
         Case::Bulk(case) => case.run(&site, &mut findings).await,

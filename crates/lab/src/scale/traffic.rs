@@ -35,10 +35,16 @@ pub struct Outcome {
 impl Traffic {
     /// Retries are part of a transaction, so the slowest of them shows the longest outage.
     pub async fn run(&self, duration: Duration) -> Result<Outcome> {
+        self.run_until(|elapsed| elapsed >= duration).await
+    }
+
+    pub async fn run_until(&self, is_over: impl Fn(Duration) -> bool) -> Result<Outcome> {
         let (start, mut running, mut latency) = (Instant::now(), JoinSet::new(), Durations::default());
         let gap = Duration::from_secs(1) / self.rate;
-        let count = (duration.as_secs_f64() * f64::from(self.rate)) as u32;
-        for due in (0..count).map(|number| start + gap * number) {
+        let mut count = 0;
+        while !is_over(gap * count) {
+            let due = start + gap * count;
+            count += 1;
             sleep_until(due).await;
             let traffic = self.clone();
             running.spawn(async move { traffic.transaction().await.map(|()| due.elapsed()) });
