@@ -30,6 +30,13 @@ fn successors_keep_what_their_predecessors_acknowledged() {
     assert_eq!(figures_of("takeover --large 8MB --rate 100 --duration 1s --kills 2").len(), 2);
 }
 
+/// Large enough for its index to be built by spilling.
+#[test]
+fn a_large_database_keeps_its_rows_and_its_new_index_through_a_move_and_a_takeover() {
+    let bars = figures_of("large --large 40MB --rate 60 --neighbours 3 --duration 1s");
+    assert!(bars.contains(&"taking over: its longest wait".to_owned()), "{bars:?}");
+}
+
 #[test]
 fn caches_that_are_full_corrupt_or_deleted_change_no_answer() {
     assert_eq!(figures_of("serve --nodes 1 --large 20MB --rate 100 --duration 1s").len(), 2);

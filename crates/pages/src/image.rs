@@ -101,7 +101,8 @@ impl Image {
     /// The length of the file without its free pages, which SQLite counts in the header.
     pub fn bytes_in_use(&self) -> u64 {
         let free = number_at(&self.0.header, spare::FREE_PAGES).expect("within the header");
-        u64::from(self.0.stored_pages().saturating_sub(free)) * PAGE_SIZE as u64
+        let unused = free.saturating_add(self.0.page_count - self.0.length());
+        u64::from(self.0.stored_pages().saturating_sub(unused)) * PAGE_SIZE as u64
     }
 
     /// The descendant of this image that has no pages.
@@ -225,6 +226,11 @@ impl Version {
     /// How many pages a snapshot of it holds.
     pub fn stored_pages(&self) -> u32 {
         self.page_count.saturating_sub(spare::pages(&self.header).len() as u32)
+    }
+
+    /// The pages that SQLite counts. Any beyond them are what a [spill](crate::Spill) has left.
+    pub fn length(&self) -> u32 {
+        number_at(&self.header, spare::PAGE_COUNT).expect("within the header").min(self.page_count)
     }
 
     /// The start of a descendant.

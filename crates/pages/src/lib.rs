@@ -53,7 +53,7 @@ pub use staging::{Staging, is_staged};
 pub use store::{CacheConfig, CacheStats, PageStore};
 pub use trail::Miss;
 pub use tuning::Tuning;
-pub use vfs::{Connection, MAX_WRITTEN_BYTES, OnMiss, ReadFailure, heap};
+pub use vfs::{Connection, MAX_WRITTEN_BYTES, OnMiss, ReadFailure, Spill, heap};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PageError {

@@ -15,7 +15,7 @@ use crate::{
     page::{Header, PageNumber, ZEROS, number_at, set_number},
 };
 
-const PAGE_COUNT: usize = 28;
+pub const PAGE_COUNT: usize = 28;
 pub const FIRST_FREE_TRUNK: usize = 32;
 pub const FREE_PAGES: usize = 36;
 /// The first spare page and the one after the last. SQLite reserves these bytes, and neither reads nor changes them.

@@ -110,6 +110,7 @@ pub struct PageStore {
     /// Pages held beside the cache for scans, as permits.
     pub(crate) read_ahead: Arc<Semaphore>,
     pub(crate) prefetcher: Prefetcher,
+    pub(crate) folder: Option<PathBuf>,
     disk: Option<Arc<Disk>>,
     disk_backlog: Arc<Semaphore>,
     disk_readers: Arc<Semaphore>,
@@ -128,6 +129,7 @@ impl PageStore {
     }
 
     pub fn with_tuning(host: Host, bucket: Bucket, config: CacheConfig, tuning: Tuning) -> Arc<Self> {
+        let folder = config.disk.as_ref().map(|(folder, _)| folder.clone());
         let disk = config.disk.map(|(folder, bytes)| {
             let disk = Arc::new(Disk::default());
             let (opening, worker) = (disk.clone(), host.clone());
@@ -146,6 +148,7 @@ impl PageStore {
             // With less than a neighbourhood no guess is worth its request, and a large write goes page by page.
             read_ahead: Arc::new(Semaphore::new(read_ahead_pages.max(tuning.neighbourhood_pages as usize))),
             prefetcher: Prefetcher::new((config.memory_bytes / 4).min(MOST_DISK_BACKLOG / 2)),
+            folder,
             disk,
             disk_backlog: Arc::new(Semaphore::new(
                 (config.memory_bytes / 8).clamp(LEAST_DISK_BACKLOG, MOST_DISK_BACKLOG),

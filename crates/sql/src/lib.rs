@@ -47,7 +47,7 @@ pub use account::{Pool, Reservation};
 pub use answer::{Answer, Column, Command, Description, Object, Row};
 pub use database::{ALWAYS_THERE, DatabaseId};
 pub use engine::{Engine, Run, RunOptions, Stop, check_syntax};
-pub use limits::{Limits, Progress, timed_out, writes_too_much};
+pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writes_too_much};
 pub use naming::{Naming, PUBLIC, Reached, SessionNames};
 pub use schema::schema_fingerprint;
 pub use sequence::{Drawn, Shortage};

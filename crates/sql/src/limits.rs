@@ -1,6 +1,6 @@
 //! What a role or a database may take of a node.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use account::{Pool, Refusal};
 use pages::Image;
@@ -71,6 +71,25 @@ pub fn writes_too_much() -> SqlError {
     let message = format!("transaction writes over {} MiB", pages::MAX_WRITTEN_BYTES >> 20);
     SqlError::new(SqlState::LIMIT_EXCEEDED, message)
         .with_hint("Work in batches, with LIMIT or a range of keys.")
+}
+
+/// For an index or a rebuilt table that has outgrown its room.
+pub fn builds_too_much() -> SqlError {
+    SqlError::new(
+        SqlState::DISK_FULL,
+        "the database would exceed bucketbound.max_size, or five times its size",
+    )
+}
+
+/// For the sort of an index, which goes to the cache's disk.
+pub fn cannot_sort(error: &io::Error) -> SqlError {
+    match error.kind() {
+        io::ErrorKind::QuotaExceeded => SqlError::new(
+            SqlState::CONFIGURATION_LIMIT_EXCEEDED,
+            "temporary file size exceeds temp_file_limit",
+        ),
+        _ => SqlError::new(SqlState::DISK_FULL, format!("could not use a temporary file: {error}")),
+    }
 }
 
 impl From<Refusal> for Stop {

@@ -196,6 +196,18 @@ impl Statement {
         self.effect != Effect::Read
     }
 
+    /// Whether it may build a b-tree from all of a table's rows, as far as its first words tell.
+    pub fn may_build(&self) -> bool {
+        let starts = |phrase: &[&str]| {
+            let mut words = self.template.split_ascii_whitespace();
+            phrase.iter().all(|word| words.next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
+        };
+        matches!(self.template.as_bytes().first(), Some(b'a' | b'A' | b'c' | b'C'))
+            && [&["create", "index"][..], &["create", "unique", "index"], &["alter", "table"]]
+                .into_iter()
+                .any(starts)
+    }
+
     /// Whether any of the client's parameters comes without a type.
     pub fn leaves_types_to_infer(&self) -> bool {
         self.arguments.iter().any(|argument| argument.oid == 0 && argument.source != Source::Literal)

@@ -3,12 +3,12 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::{
     Findings, Site,
-    documents::{self, Database},
+    documents::{self, BODY_BYTES, Database},
     findings::MIB,
     site,
     traffic::Traffic,
@@ -19,6 +19,7 @@ use crate::{
     units::{duration, size},
 };
 
+const LOADERS: usize = 16;
 /// A backfill's transactions have about 2 MB of rows each, and this many run at once.
 const BACKFILL_ROWS: i64 = 2_000;
 const BACKFILLERS: usize = 4;
@@ -36,6 +37,9 @@ pub struct Large {
     /// Transactions offered to it per second, on rows anywhere in it. Half of them write
     #[arg(long, env = "BUCKETBOUND_RATE", default_value_t = 1_600)]
     rate: u32,
+    /// Fill the new column in only so much of it [default: all]
+    #[arg(long, env = "BUCKETBOUND_BACKFILL", value_parser = size)]
+    backfill: Option<u64>,
     /// Databases of 1 MB beside it, which together get a third of that rate
     #[arg(long, env = "BUCKETBOUND_NEIGHBOURS", default_value_t = 60)]
     neighbours: usize,
@@ -50,14 +54,16 @@ struct Scene<'a> {
     neighbours: Traffic,
     /// The neighbours' p99 before the large database existed.
     calm_ms: f64,
+    neighbours_stay: bool,
     memory: u64,
 }
 
 impl Large {
     pub async fn run(self, site: &Site, findings: &mut Findings) -> Result<()> {
-        let Self { large, memory, rate, neighbours, duration } = self;
+        let Self { large, memory, rate, backfill: part, neighbours, duration } = self;
         let cluster = &site.cluster(3, &format!("--memory {memory}")).await?;
-        let (database, pool) = (Database::new(large, 0), site::connect(cluster, 8).await?);
+        let (database, pool) = (Database::new(large, 0), site::connect(cluster, LOADERS).await?);
+        let filled = part.map_or(database.rows, |bytes| database.rows.min((bytes / BODY_BYTES) as i64));
         let traffic = async |databases: Arc<[_]>, rate: u32| {
             let pool = site::connect(cluster, rate as usize / 2 + 1).await?;
             anyhow::Ok(Traffic { pool, databases, rate, reads: 0.5, skew: 0.0 })
@@ -68,17 +74,19 @@ impl Large {
         documents::load(&neighbours.pool, &neighbours.databases).await?;
         let calm_ms = neighbours.run(duration / 3).await?.latency.p99_ms;
         findings.note("neighbours by themselves, p99", calm_ms, "ms");
-        let mut scene = Scene { cluster, findings, neighbours, calm_ms, memory };
+        let mut scene = Scene { cluster, findings, neighbours, calm_ms, neighbours_stay: true, memory };
 
-        let wait = async || Ok(sleep(duration).await);
+        let wait = || sleep(duration).map(Ok);
         let load = async { documents::load(&pool, &own.databases).await.map(drop) };
         scene.during("loading", None, load).await?;
         scene.during("serving", Some((&own, 1.0)), wait()).await?;
-        scene.during("backfilling", Some((&own, 1.0)), backfill(&pool, &database)).await?;
+        scene.during("backfilling", Some((&own, 1.0)), backfill(&pool, &database, filled)).await?;
         // As in PostgreSQL, writers wait while an index is built.
         let readers = Traffic { reads: 1.0, ..own.clone() };
         scene.during("indexing", Some((&readers, 1.0)), index(&pool, &database)).await?;
 
+        // A third of the neighbours change owners with it.
+        scene.neighbours_stay = false;
         let owner = site::owner_of(cluster, &database.name).await?;
         let leave = async {
             ensure!(owner.terminate(Duration::from_secs(60)).await.success(), "the owner did not leave");
@@ -92,7 +100,7 @@ impl Large {
         };
         scene.during("taking over", Some((&own, 5.0)), die).await?;
 
-        check_index(&own.pool, &database).await?;
+        check_index(&own.pool, &database, filled).await?;
         let written = documents::audit(&own.pool, &own.databases).await?
             + documents::audit(&own.pool, &scene.neighbours.databases).await?;
         scene.findings.note("written rows found again", written as f64, "");
@@ -136,12 +144,11 @@ impl Scene<'_> {
             findings.note(format!("{what}: its own p99"), latency.p99_ms, "ms");
             findings.bar(format!("{what}: its longest wait"), latency.max_ms / 1000.0, "s", most);
         }
-        findings.bar(
-            format!("{what}: neighbours' p99"),
-            beside.latency.p99_ms,
-            "ms",
-            self.calm_ms * NOTICEABLE,
-        );
+        let (name, p99_ms) = (format!("{what}: neighbours' p99"), beside.latency.p99_ms);
+        match self.neighbours_stay {
+            true => findings.bar(name, p99_ms, "ms", self.calm_ms * NOTICEABLE),
+            false => findings.note(name, p99_ms, "ms"),
+        }
         findings.bar(
             format!("{what}: most resident"),
             resident as f64 / MIB,
@@ -153,16 +160,16 @@ impl Scene<'_> {
     }
 }
 
-/// Adds a column, and gives every row a value in batches.
-async fn backfill(pool: &Arc<Pool>, Database { name, rows, .. }: &Database) -> Result<()> {
+/// Adds a column, and gives so many rows a value, in batches.
+async fn backfill(pool: &Arc<Pool>, Database { name, .. }: &Database, rows: i64) -> Result<()> {
     pool.insist(&format!("ALTER TABLE {name}.documents ADD COLUMN IF NOT EXISTS code BIGINT")).await?;
     let batch = async |first: i64| {
-        let range = format!("id >= {first} AND id < {}", first + BACKFILL_ROWS);
+        let range = format!("id >= {first} AND id < {}", rows.min(first + BACKFILL_ROWS));
         pool.insist(&format!("UPDATE {name}.documents SET code = id * {FACTOR} % {PRIME} WHERE {range}"))
             .await
             .map(drop)
     };
-    let firsts = stream::iter((0..*rows).step_by(BACKFILL_ROWS as usize));
+    let firsts = stream::iter((0..rows).step_by(BACKFILL_ROWS as usize));
     firsts.map(batch).buffer_unordered(BACKFILLERS).try_collect().await
 }
 
@@ -173,12 +180,14 @@ const PRIME: i64 = (1 << 31) - 1;
 async fn index(pool: &Arc<Pool>, Database { name, .. }: &Database) -> Result<()> {
     let mut session = pool.servers().connect().await?.connection;
     session.query("SET statement_timeout = 0").await?;
-    session.query(&format!("CREATE UNIQUE INDEX IF NOT EXISTS by_code ON {name}.documents (code)")).await?;
+    session
+        .query(&format!("CREATE INDEX IF NOT EXISTS by_code ON {name}.documents (code, reference)"))
+        .await?;
     Ok(())
 }
 
 /// Finds rows through the index, and counts all its entries.
-async fn check_index(pool: &Arc<Pool>, database: &Database) -> Result<()> {
+async fn check_index(pool: &Arc<Pool>, database: &Database, filled: i64) -> Result<()> {
     let ask = async |select: &str, condition: String| {
         let sql = format!("SELECT {select} FROM {}.documents WHERE {condition}", database.name);
         pool.insist(&sql).await?.first().and_then(|answer| answer.rows.first()?.integer(0)).context(sql)
@@ -188,13 +197,15 @@ async fn check_index(pool: &Arc<Pool>, database: &Database) -> Result<()> {
         Ok(())
     };
     stream::iter(0..1000)
-        .map(|_| lookup(database.any_row()))
+        .map(|_| lookup(database.any_row() % filled))
         .buffer_unordered(100)
         .try_collect::<()>()
         .await?;
     let count =
         |part: i64| ask("count(*)", format!("code >= {} AND code < {}", part << 26, (part + 1) << 26));
     let counts: Vec<_> = stream::iter(0..32).map(count).buffer_unordered(4).try_collect().await?;
-    ensure!(counts.iter().sum::<i64>() == database.rows, "the index has these entries: {counts:?}");
+    ensure!(counts.iter().sum::<i64>() == filled, "the index has these entries: {counts:?}");
+    let unfilled = ask("count(*)", "code IS NULL".into()).await?;
+    ensure!(filled + unfilled == database.rows, "the index has {unfilled} entries without a code");
     Ok(())
 }

@@ -8,7 +8,8 @@ use std::{mem, sync::Arc, time::Duration};
 use bytes::Bytes;
 use front::count_answers;
 use host::{Debts, Host, POLL_EVERY, Thread};
-use pages::{Held, Image, Miss, OnMiss, PageError};
+use pages::{Held, Image, Miss, OnMiss, PageError, Spill};
+use parking_lot::Mutex;
 use sql::{Drawn, Engine, Progress, Run, RunOptions, Stop};
 use values::{SqlError, SqlState};
 
@@ -79,6 +80,8 @@ pub struct Effort {
     pub long: bool,
     /// The page that stopped its last attempt.
     missed: Option<Miss>,
+    /// For its next attempt on a thread.
+    pub spill: Option<Box<Spill>>,
 }
 
 enum Halt {
@@ -271,10 +274,17 @@ impl Runner {
         let overlay = self.pins.overlay_of(part, shard, image);
         let (base, whole) = (image.clone(), part.clone());
         let progress = Arc::new(Progress::new(part.all_statements().next().and_then(|it| it.timeout)));
-        let watched = progress.clone();
+        let (watched, spill) = (progress.clone(), Mutex::new(effort.spill.take()));
         let work = move |engine: &Engine, options: RunOptions| {
             let options = RunOptions { progress: Some(&progress), ..options };
-            match perform(engine, &base, overlay.as_ref(), &whole, options) {
+            let run = || perform(engine, &base, overlay.as_ref(), &whole, options);
+            let (performed, base) = match spill.lock().take() {
+                Some(spill) => {
+                    spill.during(run).map_err(|error| Stop::OverLimit(sql::cannot_sort(&error).into()))?
+                }
+                None => (run(), base.clone()),
+            };
+            match performed {
                 Err(Halt::Stopped(stop)) => Err(stop),
                 // Comparing a hundred megabytes of pages would hold a serving thread up too.
                 Ok(ran) if goal == Goal::Commit => {

@@ -4,6 +4,8 @@
 //! came from is settled and confirmed. Errors and "0 rows" wait just as rows do, because a retried payment that
 //! hits a duplicate key concludes that it has been paid.
 
+mod building;
+
 use std::{pin::pin, sync::Arc};
 
 use front::{Cancel, Reads};
@@ -28,11 +30,12 @@ use crate::{
         turns::Turns,
         write::Writer,
     },
-    shared::Context,
+    shared::{Context, Shared},
 };
 
 /// Runs transactions that touch one of our shards and no other.
 pub struct LocalTransactions {
+    shared: Arc<Shared>,
     host: Host,
     log: Arc<Log>,
     health: Arc<Health>,
@@ -59,6 +62,7 @@ impl LocalTransactions {
         joint_snapshots: &Arc<JointSnapshots>,
     ) -> Arc<Self> {
         Arc::new(Self {
+            shared: cx.shared.clone(),
             host: cx.host.clone(),
             log: cx.log.clone(),
             health: health.clone(),
@@ -120,8 +124,13 @@ impl LocalTransactions {
         let mut expected_bytes = part.size_in_bytes();
         loop {
             let _admitted = self.backpressure.admit_write(shard, expected_bytes).await?;
-            let (_lock, Executed { tip, ran, change }) =
-                self.locker.run(shard, &mut Job::alone(part, goal), Wait::new(Waiter::Alone)).await?;
+            let (_lock, Executed { tip, ran, change }) = if self.should_spill(shard, part, goal) {
+                // It has waited its turn for each spill, and must not run again.
+                expected_bytes = usize::MAX;
+                Box::pin(self.build(shard, part)).await?
+            } else {
+                self.locker.run(shard, &mut Job::alone(part, goal), Wait::new(Waiter::Alone)).await?
+            };
             let commits = goal == Goal::Commit && ran.image.is_some();
             let change = match commits {
                 true => change,

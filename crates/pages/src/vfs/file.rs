@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use super::spill::Spill;
 use crate::{
     Image, Miss, OnMiss, PageError, ReadFailure,
     fetch::Held,
@@ -38,6 +39,8 @@ pub enum Refusal {
     Misaligned,
     /// The thread's account has refused, and remembers why.
     Account,
+    /// The thread's [`Spill`] has failed, and its owner knows why.
+    Spill,
 }
 
 impl From<account::Refusal> for Refusal {
@@ -51,6 +54,8 @@ struct Draft {
     version: Version,
     /// The cookie that SQLite wrote.
     cookie: u32,
+    /// If so, what the transaction began from is gone, and only SQLite's journal can undo it.
+    has_spilled: bool,
 }
 
 /// What lasts from attach to detach.
@@ -61,6 +66,8 @@ struct Attachment {
     draft: Option<Draft>,
     /// How many pages have been written, in this SQLite transaction and any before it.
     written: usize,
+    /// With so many, it is time to spill.
+    spill_at: Option<usize>,
     failure: Option<ReadFailure>,
     cursor: Cursor,
     trail: Trail,
@@ -104,6 +111,7 @@ impl File {
             is_scouting: false,
             draft: None,
             written: 0,
+            spill_at: Spill::with(|spill| spill.is_for(image).then_some(spill.batch_pages)).flatten(),
             failure: None,
             cursor: Cursor::default(),
             trail: Trail::default(),
@@ -157,14 +165,17 @@ impl File {
     pub fn unlock(&mut self, still_reading: bool) {
         self.locked = still_reading;
         if let Some(attachment) = &mut self.attachment
-            && attachment.draft.take().is_some()
+            && let Some(draft) = attachment.draft.take()
         {
+            if draft.has_spilled {
+                attachment.image = draft.version.into();
+            }
             self.cached = None;
         }
     }
 
     pub fn len(&self) -> u64 {
-        let pages = self.attachment.as_ref().map_or(0, |attachment| attachment.current().page_count);
+        let pages = self.attachment.as_ref().map_or(0, Attachment::page_count);
         u64::from(pages) * PAGE_SIZE as u64
     }
 
@@ -210,8 +221,8 @@ impl File {
         }
     }
 
-    /// Returns how many pages the transaction has now written that it had not before.
-    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<usize, Refusal> {
+    /// Returns how many more written pages the transaction now holds than it did before.
+    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<isize, Refusal> {
         let number = whole_page(offset, bytes.len())?;
         let attachment = self.attachment.as_mut().ok_or(Refusal::Misaligned)?;
         let skip = if number == 1 { HEADER_SIZE } else { 0 };
@@ -227,7 +238,7 @@ impl File {
                 (draft.version.header, draft.cookie) = (header, cookie);
             }
         }
-        let page_count = attachment.current().page_count;
+        let page_count = attachment.page_count();
         let old = if number <= page_count { attachment.at_hand(number).ok().flatten() } else { None };
         if old.is_some_and(|old| old[skip..] == bytes[skip..]) {
             return Ok(0);
@@ -249,7 +260,10 @@ impl File {
         }
         draft.version.write(number, page);
         attachment.written += added;
-        Ok(added)
+        if attachment.spill_at.is_some_and(|pages| attachment.written >= pages) {
+            attachment.spill(self.cookie)?;
+        }
+        Ok(attachment.written as isize - written as isize)
     }
 
     pub fn truncate(&mut self, length: u64) {
@@ -282,8 +296,28 @@ impl Attachment {
         self.draft.as_ref().map_or(&self.image.0, |draft| &draft.version)
     }
 
+    fn page_count(&self) -> u32 {
+        self.draft.as_ref().map_or_else(|| self.image.0.length(), |draft| draft.version.page_count)
+    }
+
     fn draft(&mut self, cookie: u32) -> &mut Draft {
-        self.draft.get_or_insert_with(|| Draft { version: self.image.0.successor(), cookie })
+        let Self { draft, image: Image(before), .. } = self;
+        let version = || Version { page_count: before.length(), ..before.successor() };
+        draft.get_or_insert_with(|| Draft { version: version(), cookie, has_spilled: false })
+    }
+
+    /// After a failure it is not tried again, so that SQLite can roll back.
+    fn spill(&mut self, cookie: u32) -> Result<(), Refusal> {
+        self.spill_at = None;
+        let relieved = Spill::with(|spill| (spill.relieve(self.current()), spill.batch_pages));
+        let (relieved, batch_pages) = relieved.ok_or(Refusal::Spill)?;
+        let relieved = relieved.map_err(|failure| _ = self.failure.get_or_insert(failure));
+        let (version, kept) = relieved.ok().flatten().ok_or(Refusal::Spill)?;
+        let draft = self.draft(cookie);
+        (draft.version, draft.has_spilled) = (version.successor(), true);
+        (self.image, self.cursor) = (version.into(), Cursor::default());
+        (self.written, self.spill_at) = (kept, Some(kept + batch_pages));
+        Ok(())
     }
 
     fn at_hand(&mut self, number: PageNumber) -> Result<Option<Page>, PageError> {

@@ -17,6 +17,7 @@ use super::{
     file::{File, Refusal},
     heap,
     scratch::Scratch,
+    temporary::Temporary,
 };
 use crate::PAGE_SIZE;
 
@@ -34,6 +35,7 @@ struct Handle {
 enum Body {
     Database(Box<File>),
     Scratch(Scratch),
+    Temporary(Temporary),
 }
 
 pub fn register() {
@@ -88,7 +90,7 @@ unsafe fn body<'a>(handle: *mut sqlite3_file) -> &'a mut Body {
 unsafe fn database<'a>(handle: *mut sqlite3_file) -> Option<&'a mut File> {
     match unsafe { body(handle) } {
         Body::Database(file) => Some(file),
-        Body::Scratch(_) => None,
+        Body::Scratch(_) | Body::Temporary(_) => None,
     }
 }
 
@@ -98,7 +100,7 @@ fn code(outcome: Result<(), Refusal>) -> c_int {
         Err(Refusal::Unreadable) => ffi::SQLITE_IOERR_READ,
         Err(Refusal::PastTheEnd) => ffi::SQLITE_IOERR_SHORT_READ,
         Err(Refusal::TooLarge) => ffi::SQLITE_FULL,
-        Err(Refusal::Misaligned | Refusal::Account) => ffi::SQLITE_IOERR,
+        Err(Refusal::Misaligned | Refusal::Account | Refusal::Spill) => ffi::SQLITE_IOERR,
     }
 }
 
@@ -110,7 +112,7 @@ unsafe extern "C" fn open(
     granted: *mut c_int,
 ) -> c_int {
     let body = if name.is_null() {
-        Body::Scratch(Scratch::default())
+        Temporary::create().map_or_else(|| Body::Scratch(Scratch::default()), Body::Temporary)
     } else if flags & ffi::SQLITE_OPEN_MAIN_DB != 0 && unsafe { CStr::from_ptr(name) } == NAME {
         Body::Database(Box::default())
     } else {
@@ -200,6 +202,7 @@ unsafe extern "C" fn read(
             Err(refusal) => Err(refusal.into()),
         },
         Body::Scratch(scratch) => scratch.read(offset as u64, buffer),
+        Body::Temporary(file) => file.read(offset as u64, buffer),
     })
 }
 
@@ -213,15 +216,16 @@ unsafe extern "C" fn write(
     code(match unsafe { body(handle) } {
         Body::Database(file) => uncharged(|| file.write(offset as u64, bytes)).and_then(charge_pages),
         Body::Scratch(scratch) => scratch.write(offset as u64, bytes),
+        Body::Temporary(file) => file.write(offset as u64, bytes),
     })
 }
 
 /// A rollback writes only pages that have been charged already, so it is never refused.
-fn charge_pages(count: usize) -> Result<(), Refusal> {
-    if count > 0 {
-        account::allocated((count * PAGE_SIZE) as isize);
-        account::attribute((count * PAGE_SIZE) as isize, Use::Pages);
-        account::spend_on(count * PAGE_SIZE)?;
+fn charge_pages(count: isize) -> Result<(), Refusal> {
+    if count != 0 {
+        account::allocated(count * PAGE_SIZE as isize);
+        account::attribute(count * PAGE_SIZE as isize, Use::Pages);
+        account::spend_on(count.unsigned_abs() * PAGE_SIZE)?;
     }
     Ok(())
 }
@@ -230,6 +234,7 @@ unsafe extern "C" fn truncate(handle: *mut sqlite3_file, length: i64) -> c_int {
     match unsafe { body(handle) } {
         Body::Database(file) => file.truncate(length as u64),
         Body::Scratch(scratch) => scratch.truncate(length as u64),
+        Body::Temporary(file) => return code(file.truncate(length as u64)),
     }
     ffi::SQLITE_OK
 }
@@ -242,6 +247,7 @@ unsafe extern "C" fn file_size(handle: *mut sqlite3_file, size: *mut i64) -> c_i
     let length = match unsafe { body(handle) } {
         Body::Database(file) => file.len(),
         Body::Scratch(scratch) => scratch.len(),
+        Body::Temporary(file) => file.len(),
     };
     unsafe { *size = length as i64 };
     ffi::SQLITE_OK

@@ -11,9 +11,12 @@ mod glue;
 pub mod heap;
 mod recent;
 mod scratch;
+mod spill;
+mod temporary;
 
 pub use file::MAX_WRITTEN_BYTES;
 use rusqlite::OpenFlags;
+pub use spill::Spill;
 
 use self::file::File;
 use crate::{Image, Miss, PageError};

@@ -1,0 +1,108 @@
+//! Building an index, or rebuilding a table, in a database that may be far larger than memory.
+//!
+//! Such a statement takes the lock at once and keeps it, as it does in PostgreSQL, so that it can
+//! [spill](pages::Spill). Readers go on, and the versions that it appends meanwhile all look the same to them.
+
+use std::{pin::pin, sync::Arc};
+
+use pages::Image;
+use protocol::Tip;
+use tokio::sync::mpsc::unbounded_channel;
+
+use super::LocalTransactions;
+use crate::{
+    rpc::{
+        place::{Rank, Wait, Waiter},
+        plan::{Goal, Part},
+        refusal::{Cause, Refusal},
+    },
+    shard::{
+        lock::Guard,
+        locker::{Executed, Job},
+        run::{Change, Effort},
+        state::Shard,
+    },
+};
+
+/// A smaller database is treated like any other, since all that can be built from it fits in memory.
+const LARGE_BYTES: u64 = 32 << 20;
+/// What is built, and what is sorted for it, may each be this many times the size of the database.
+const MOST_GROWTH: u64 = 4;
+
+impl LocalTransactions {
+    pub(super) fn should_spill(&self, shard: &Shard, part: &Part, goal: Goal) -> bool {
+        part.all_statements().all(|statement| statement.may_build())
+            && goal == Goal::Commit
+            && self.shared.config.tuning.threads_may_block
+            && shard.state.lock().history.tip_state().bytes_in_use() > LARGE_BYTES
+    }
+
+    /// Like [`Locker::run`](crate::shard::locker::Locker::run), but the tip that it returns is its own last spill.
+    pub(super) async fn build(
+        &self,
+        shard: &Arc<Shard>,
+        part: &Arc<Part>,
+    ) -> Result<(Guard, Executed), Refusal> {
+        let thread = self.runner.await_thread(part.tenant()).await?;
+        let lock = shard.lock(&self.host, Wait::new(Waiter::Alone).to_finish()).await?;
+        lock.set_rank(Rank::SLOW);
+        let mut tip = shard.tip(self.host.now())?;
+        let (image, limits) = (tip.state.clone(), part.terms.limits);
+        let most_bytes = MOST_GROWTH * image.bytes_in_use();
+        let mut room = limits.max_size.map_or(most_bytes, |most| most.saturating_sub(image.bytes_in_use()));
+
+        let (send, mut spills) = unbounded_channel();
+        let commit = move |image, delta| {
+            let (reply, committed) = std::sync::mpsc::sync_channel(1);
+            send.send((image, delta, reply)).ok().and_then(|()| committed.recv().ok())
+        };
+        let mut effort = Effort::default();
+        effort.spill =
+            Some(self.shared.pages.spill(&image, limits.temp_file_limit.unwrap_or(most_bytes), commit));
+        let mut run = pin!(self.runner.run_on(Some(thread), shard, &image, part, Goal::Commit, &mut effort));
+        loop {
+            let append = async {
+                let Some((image, delta, reply)) = spills.recv().await else {
+                    return std::future::pending().await;
+                };
+                let bytes = image.bytes_written_since(&tip.state) as u64;
+                room =
+                    room.checked_sub(bytes).ok_or_else(|| Refusal::Failed(sql::builds_too_much().into()))?;
+                tip = self.append_spill(shard, part, &tip, Change { image, delta, uploaded: None }).await?;
+                let _ = reply.send(tip.state.clone());
+                Ok::<_, Refusal>(())
+            };
+            let ran = tokio::select! {
+                biased;
+                ran = &mut run => ran,
+                appended = append => {
+                    appended?;
+                    continue;
+                }
+            };
+            return match ran {
+                // Its thread was needed for another tenant.
+                Err(Refusal::Unready) => Err(Cause::Overloaded.into()),
+                ran => Ok((lock, Job::alone(part, Goal::Commit).executed(tip, ran?))),
+            };
+        }
+    }
+
+    /// Returns the new tip.
+    async fn append_spill(
+        &self,
+        shard: &Arc<Shard>,
+        part: &Part,
+        base: &Tip<Image>,
+        change: Change,
+    ) -> Result<Tip<Image>, Refusal> {
+        shard.await_write_rate(&self.host, part).await?;
+        let (_admitted, image) =
+            (self.backpressure.admit_write(shard, change.delta.len()).await?, change.image.clone());
+        shard.advance();
+        self.writer.append(shard, part, base, change, None)?;
+        // An abort may have rewound the shard already.
+        let tip = shard.tip(self.host.now())?;
+        image.moved(&image, &tip.state).map(|_| tip).ok_or(Cause::Rewound.into())
+    }
+}

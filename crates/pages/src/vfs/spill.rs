@@ -1,0 +1,129 @@
+//! Building a b-tree that is larger than memory, such as an index of a large table.
+//!
+//! A new tree's pages were free, or lay beyond the end of the file, so nothing in the committed database leads
+//! to them. They can therefore be committed as the run goes, each batch as a version that differs from the last
+//! only in bytes that nobody reads. From there they leave memory as any change does, by a snapshot. Only the
+//! run's own commit makes them reachable. If it never comes, the next write cuts the file back to its length.
+
+use std::{cell::RefCell, io, path::PathBuf};
+
+use bytes::Bytes;
+
+use crate::{
+    Image, Miss, PageStore, ReadFailure, btree,
+    dirty::Content,
+    fetch::Held,
+    image::Version,
+    page::{PAGE_SIZE, PageNumber, number_at},
+    snapshot::Cursor,
+};
+
+thread_local!(static SPILL: RefCell<Option<Spill>> = const { RefCell::new(None) });
+
+/// Where a run puts what does not fit in memory. Nobody else may write the database meanwhile.
+pub struct Spill {
+    committed: Image,
+    commit: Box<dyn FnMut(Image, Bytes) -> Option<Image> + Send + Sync>,
+    pub(super) batch_pages: usize,
+    free: FreeLeaves,
+    /// Without a folder, sorts stay in memory.
+    pub(super) folder: Option<PathBuf>,
+    /// How much more its sorts may write there.
+    pub(super) disk_bytes: u64,
+    pub(super) disk_error: Option<io::Error>,
+}
+
+/// The part of the committed free list that has been read. Its trunks are in use, but its leaves are not.
+struct FreeLeaves {
+    bits: Vec<u64>,
+    /// How many more pages the run has written than we know to be free.
+    shortfall: isize,
+    next_trunk: PageNumber,
+}
+
+impl PageStore {
+    /// For a run on `image`. `commit` is given a descendant and its delta, blocks until that is the shard's tip, and returns
+    /// it as the shard has it. With `None` it fails the run.
+    pub fn spill(
+        &self,
+        image: &Image,
+        disk_bytes: u64,
+        commit: impl FnMut(Image, Bytes) -> Option<Image> + Send + Sync + 'static,
+    ) -> Box<Spill> {
+        let bits = vec![0; image.0.length() as usize / 64 + 1];
+        Box::new(Spill {
+            committed: image.clone(),
+            commit: Box::new(commit),
+            batch_pages: self.tuning.object_bytes.div_ceil(PAGE_SIZE),
+            free: FreeLeaves { bits, shortfall: 0, next_trunk: btree::first_free_trunk(&image.0.header) },
+            folder: self.folder.clone(),
+            disk_bytes,
+            disk_error: None,
+        })
+    }
+}
+
+impl Spill {
+    /// Does `work` on this thread. Also returns the last image committed, from which the run's result descends.
+    pub fn during<T>(self, work: impl FnOnce() -> T) -> io::Result<(T, Image)> {
+        SPILL.set(Some(self));
+        let done = work();
+        let spill = SPILL.take().expect("it was just set");
+        spill.disk_error.map_or(Ok((done, spill.committed)), Err)
+    }
+
+    /// This thread's, if it has one.
+    pub(super) fn with<T>(work: impl FnOnce(&mut Spill) -> T) -> Option<T> {
+        SPILL.with_borrow_mut(|spill| spill.as_mut().map(work))
+    }
+
+    pub(super) fn is_for(&self, image: &Image) -> bool {
+        self.committed.0.generation == image.0.generation
+    }
+
+    /// Commits those of a draft's pages that the database does not use. Returns the same draft as a descendant of
+    /// that commit, with how many pages it still differs by, or `None` if the commit was refused.
+    pub(super) fn relieve(&mut self, draft: &Version) -> Result<Option<(Version, usize)>, ReadFailure> {
+        let written = draft.changed_since(self.committed.0.generation);
+        self.read_free_list(written.len())?;
+        let length = self.committed.0.length();
+        let is_unused = |&(number, _): &(PageNumber, _)| {
+            number > length || self.free.bits[number as usize / 64] >> (number % 64) & 1 == 1
+        };
+        let (unused, kept): (Vec<_>, Vec<_>) = written.into_iter().partition(is_unused);
+        let overwritten = |base: &Image, pages: &[(PageNumber, &Content)]| {
+            let mut version = base.0.successor();
+            for &(number, _) in pages {
+                version.write(number, draft.own(number).expect("the run wrote it").clone());
+            }
+            version
+        };
+        if !unused.is_empty() {
+            let image = Image::from(overwritten(&self.committed, &unused));
+            let delta = image.delta_from(&self.committed);
+            let Some(committed) = (self.commit)(image, delta) else { return Ok(None) };
+            self.committed = committed;
+        }
+        let (page_count, header) = (draft.page_count, draft.header);
+        Ok(Some((Version { page_count, header, ..overwritten(&self.committed, &kept) }, kept.len())))
+    }
+
+    /// SQLite takes free pages from the first trunk on, so this keeps up with it.
+    fn read_free_list(&mut self, written: usize) -> Result<(), ReadFailure> {
+        let (free, image) = (&mut self.free, &self.committed);
+        free.shortfall += written as isize;
+        while free.shortfall > 0 && (1..=image.0.length()).contains(&free.next_trunk) {
+            let trunk = match image.0.at_hand(free.next_trunk, &mut Cursor::default()) {
+                Ok(None) => image.fetch_blocking(Miss::of(free.next_trunk), &mut Held::default())?,
+                found => found.map_err(ReadFailure::Failed)?.expect("it is at hand"),
+            };
+            let mut numbers = (0..PAGE_SIZE).step_by(4).filter_map(|at| number_at(&trunk[..], at));
+            let [next_trunk, count] = [(); 2].map(|()| numbers.next().expect("within the page"));
+            for leaf in numbers.take(count as usize).filter(|&leaf| leaf <= image.0.length()) {
+                free.bits[leaf as usize / 64] |= 1 << (leaf % 64);
+            }
+            (free.next_trunk, free.shortfall) = (next_trunk, free.shortfall - 1 - count as isize);
+        }
+        Ok(())
+    }
+}
