@@ -63,11 +63,11 @@ async fn lose_the_bucket(cluster: &Cluster, loser: usize) -> Step {
 /// A participant cannot read the term of a dead sequencer, so its database is stalled. Payments with
 /// that one could only abort, and must not keep a healthy database stalled too.
 pub async fn a_participant_cannot_read_a_term(cluster: &Cluster) -> Step {
-    let payment @ Payment { far, coordinator, participant, .. } = Payment::cast(cluster)?;
-    let third = 3 - coordinator - participant;
-    let healthy = cluster.databases().find(|&it| cluster.owner(it) == Some(third));
-    let healthy =
-        healthy.filter(|_| cluster.sequencer().is_ok_and(|it| it == coordinator)).ok_or(Halt::Astray)?;
+    let coordinator = cluster.sequencer()?;
+    let (participant, third) = ((coordinator + 1) % 3, (coordinator + 2) % 3);
+    let owned_by = |node| cluster.databases().find(|&it| cluster.owner(it) == Some(node)).ok_or(Halt::Astray);
+    let (near, far, healthy) = (owned_by(coordinator)?, owned_by(participant)?, owned_by(third)?);
+    let payment = Payment { near, far, coordinator, participant };
     let _listing = cluster.traps.stall(Point::before(Verb::List, "/decision/").by(participant));
     let decision = cluster.hold_decisions()?;
     let pay = async |number: u32| {

@@ -132,7 +132,7 @@ pub const STORIES: &[Story] = &stories![
     chains::a_chain_outlasts_every_deadline in watched_trio,
     chains::a_coordinator_loses_the_bucket_in_mid_payment in watched_trio,
     chains::a_sequencer_loses_the_bucket_in_mid_payment in watched_trio,
-    chains::a_participant_cannot_read_a_term in watched_trio,
+    chains::a_participant_cannot_read_a_term in trio_of_owners,
     chains::one_decision_hangs_for_ever in watched_trio,
     sequencers::the_sequencer_is_killed in crowds::prepare_nearby,
     sequencers::the_sequencer_is_paused in crowds::prepare_nearby,
@@ -226,6 +226,12 @@ fn watched_trio(setup: &mut Setup) {
     (setup.shape.pause, setup.shape.probe_interval) = (millis(200), millis(150));
     (setup.pages, setup.cache_bytes) = (pages::Tuning::default(), 1 << 20);
     setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
+}
+
+/// Enough databases that every node is likely to own one.
+fn trio_of_owners(setup: &mut Setup) {
+    watched_trio(setup);
+    setup.shape.databases = 12;
 }
 
 /// The stall outlasts a forced decision, and another reservation after it.
