@@ -175,6 +175,11 @@ impl Bucket {
         self.scheduler.state().batch_gap(self.host.now())
     }
 
+    /// The same without what a silent bucket adds, since our own outage must not lengthen others' waits.
+    pub fn fair_gap(&self) -> Duration {
+        self.scheduler.state().fair_gap(self.host.now())
+    }
+
     /// The size of an upload that would end well within the wait for a lost one. Large things go in such pieces.
     pub fn piece_bytes(&self) -> usize {
         self.scheduler.state().timing.uploaded_in(flow::LONGEST_WAIT / 2)
@@ -183,17 +188,6 @@ impl Bucket {
     /// How much writers may have on its way, while the oldest write to their log is `log_lag` old.
     pub fn allowance(&self, log_lag: Duration) -> Allowance {
         self.scheduler.state().allowance(log_lag)
-    }
-
-    /// How long we have gone without an answer to any read, or to any write, since asking for one. It is a
-    /// fraction of the silence that the bucket's present speed would explain: half a second at 20-80 ms.
-    pub fn silence(&self) -> f64 {
-        self.scheduler.state().silence(self.host.now())
-    }
-
-    /// Whether reads and writes are getting through, however slowly.
-    pub fn is_answering(&self) -> bool {
-        self.silence() < 1.0
     }
 
     pub fn counts(&self) -> Counts {

@@ -145,19 +145,6 @@ async fn a_request_that_is_only_slow_finishes() {
     assert!(host.timeout(millis(21_000), bucket.put("key", BODY)).await.is_some());
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_bucket_that_takes_reads_and_no_writes_is_not_answering() {
-    let (host, bucket, _) = scripted(|number, _| if number == 0 { Cue::Hang } else { Cue::Answer });
-    let bucket = bucket.with_resends(false);
-    assert!(host.timeout(millis(250), bucket.put("key", BODY)).await.is_none());
-    assert!(bucket.is_answering());
-    host.sleep(millis(250)).await;
-    bucket.get("key").await;
-    assert!(!bucket.is_answering());
-    bucket.put("key", BODY).await;
-    assert!(bucket.is_answering());
-}
-
 /// How long 5,000 reads take, and the longest queue that they make.
 async fn recover(per_second: u32) -> (Duration, Duration) {
     let queue = Arc::new(parking_lot::Mutex::new((host::Instant::default(), Duration::ZERO)));

@@ -27,8 +27,8 @@ pub struct State {
     repeats: Repeats,
     rate: Rate,
     pub(super) has_alarm: bool,
-    /// When the first request was sent after the last was answered, by direction.
-    awaited_since: [Option<Instant>; 2],
+    /// When the first write was sent after the last was answered.
+    writing_since: Option<Instant>,
     pub never_hedges: bool,
     pub counts: Counts,
 }
@@ -49,7 +49,9 @@ impl State {
         class.in_flight += 1;
         class.repeated += u64::from(waiter.is_repeat);
         class.bytes_sent += if request.verb.has_body() { request.bytes as u64 } else { 0 };
-        self.awaited_since[request.kind().direction as usize].get_or_insert(now);
+        if request.kind().direction == Direction::Write {
+            self.writing_since.get_or_insert(now);
+        }
 
         let flight = path.map(|path| {
             self.admission.hold(&request, path, 1);
@@ -92,7 +94,7 @@ impl State {
         let (took, kind) = (now - sent, request.kind());
         let is_prompt = took <= self.timing.allowed_for(request.bytes);
         self.repeats.note_answer(request, sent, is_prompt, now);
-        self.awaited_since[kind.direction as usize] = None;
+        self.writing_since.take_if(|_| kind.direction == Direction::Write);
         self.rate.note(false, now);
         if is_prompt {
             self.admission.slow_prefixes.remove(&request.prefix);
@@ -164,19 +166,20 @@ impl State {
         !self.never_hedges && *path == Path::Usual && has_room && is_cheap
     }
 
-    /// How long a stream of batches should leave between two of them.
-    pub fn batch_gap(&self, now: Instant) -> Duration {
+    /// The gap that keeps a stream of batches within its share of the requests. Votes cannot wait for ever, so it has a cap.
+    pub fn fair_gap(&self, now: Instant) -> Duration {
         let requests = &self.admission.windows[Path::Usual as usize].requests;
-        let share = self.timing.means[Path::Usual as usize] * BATCH_SHARE * u32::from(requests.has_narrowed)
-            / requests.size() as u32;
-        let share = share
-            .max(self.rate.limit(now).map_or(Duration::ZERO, |rate| SLOWEST.div_f64(rate) * BATCH_SHARE));
-        // When the bucket slows suddenly, its silence says so long before any answer does.
-        let silence =
-            self.awaited_since[Direction::Write as usize].map_or(Duration::ZERO, |since| now - since);
-        let silence = silence.saturating_sub(2 * self.timing.round_trip);
-        // Votes cannot wait for ever, so both have caps.
-        share.min(SLOWEST / 4).max(silence.min(SLOWEST) / 2)
+        let by_window =
+            self.timing.means[Path::Usual as usize] * BATCH_SHARE * u32::from(requests.has_narrowed)
+                / requests.size() as u32;
+        let by_rate = self.rate.limit(now).map_or(Duration::ZERO, |rate| SLOWEST.div_f64(rate) * BATCH_SHARE);
+        by_window.max(by_rate).min(SLOWEST / 4)
+    }
+
+    /// When the bucket slows suddenly, its silence says so long before any answer does.
+    pub fn batch_gap(&self, now: Instant) -> Duration {
+        let silence = (now - self.writing_since.unwrap_or(now)).saturating_sub(2 * self.timing.round_trip);
+        self.fair_gap(now).max(silence.min(SLOWEST) / 2)
     }
 
     /// `log_lag` is the age of the log's oldest write. If that is long, the window has yet to hear that it is too wide.
@@ -185,12 +188,6 @@ impl State {
         let is_lagging = log_lag > (2 * self.timing.allowed_for(0)).min(LONGEST_WAIT);
         let upload_bytes = if is_lagging { window.least() } else { window.size() };
         Allowance { upload_bytes, prompt_bytes: self.timing.uploaded_in(SLOWEST / 5) }
-    }
-
-    pub fn silence(&self, now: Instant) -> f64 {
-        let explained = (4 * self.timing.round_trip).max(3 * self.timing.means[Path::Usual as usize]);
-        let since = self.awaited_since.iter().flatten().min().copied().unwrap_or(now);
-        (now - since).div_duration_f64(explained.clamp(SLOWEST / 2, LONGEST_WAIT))
     }
 
     pub fn report(&self, now: Instant) -> Report {

@@ -6,7 +6,6 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use bucket::Bucket;
 use bytes::Bytes;
 use host::Host;
 use pages::Image;
@@ -37,7 +36,6 @@ use crate::{
 /// Locks our shards for coordinators, and prepares and votes for them.
 pub struct Participant {
     host: Host,
-    bucket: Bucket,
     log: Arc<Log>,
     decisions: Arc<Decisions>,
     health: Arc<Health>,
@@ -66,7 +64,6 @@ impl Participant {
     ) -> Arc<Self> {
         Arc::new(Self {
             host: cx.host.clone(),
-            bucket: cx.bucket.clone(),
             log: cx.log.clone(),
             decisions: cx.decisions.clone(),
             health: health.clone(),
@@ -150,8 +147,7 @@ impl Participant {
         let is_late = self.time_to_vote().is_zero();
         let held_up_by = shard.state.lock().history.held_up_by();
         // Each payment that joined the chain would stall another shard.
-        let is_stalled = |outcome| self.decisions.is_stalled(&outcome) || !self.bucket.is_answering();
-        is_late || held_up_by.is_some_and(is_stalled)
+        is_late || held_up_by.is_some_and(|outcome| self.decisions.is_stalled(&outcome))
     }
 
     /// Runs a part again on the tip that its shard was rewound to under its lock. Returns the new answers.

@@ -18,10 +18,7 @@ pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
 
 /// The vote deadline while peers are prompt: time for the gap before a batch, and for a few retried PUTs.
 pub(super) fn vote_deadline(bucket: &Bucket) -> Duration {
-    // The batch gap also widens when we cannot reach the bucket at all. We ignore it then, so that our
-    // outage does not keep other nodes waiting.
-    let gap = if bucket.silence() < 0.5 { bucket.batch_gap() } else { Duration::ZERO };
-    (bucket.round_trip() * 6 + gap * 3).clamp(Duration::from_millis(600), LONGEST_VOTE_DEADLINE)
+    (bucket.round_trip() * 6 + bucket.fair_gap() * 3).clamp(Duration::from_millis(600), LONGEST_VOTE_DEADLINE)
 }
 
 /// A handle on a transaction's decision, which may not be known yet.
