@@ -25,7 +25,10 @@ impl Corrupt {
 }
 
 pub fn wrap<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let plain = postcard::to_stdvec(value).expect("stored types serialize");
+    // Measuring first is cheaper than copying a batch again each time that its buffer grows.
+    let plain = postcard::experimental::serialized_size(value)
+        .and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)))
+        .expect("stored types serialize");
     let packed = lz4_flex::block::compress_prepend_size(&plain);
     [&MAGIC[..], &[FORMAT], &xxh3_64(&packed).to_le_bytes(), &packed].concat().into()
 }

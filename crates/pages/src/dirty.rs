@@ -6,7 +6,10 @@
 //! the file. Every slot is stamped with the newest generation below it, so that finding what
 //! changed since an ancestor visits nothing else.
 
-use std::sync::{Arc, Weak};
+use std::{
+    hint::black_box,
+    sync::{Arc, Weak},
+};
 
 use host::Map;
 
@@ -34,10 +37,36 @@ enum Slot {
     Branch(Generation, Arc<Node>),
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Node {
     len: usize,
     slots: [Slot; WIDTH],
+}
+
+impl Node {
+    /// Copying or dropping a node changes each child's reference count, and few of those are in the processor's
+    /// cache. Atomic changes wait for memory one after another, but plain reads wait together, so we read first.
+    fn preload_counts(&self) {
+        let count = |slot: &Slot| match slot {
+            Slot::Leaf(_, _, Content::Whole(page)) => Arc::strong_count(page),
+            Slot::Branch(_, node) => Arc::strong_count(node),
+            _ => 0,
+        };
+        black_box(self.slots.iter().map(count).sum::<usize>());
+    }
+}
+
+impl Clone for Node {
+    fn clone(&self) -> Self {
+        self.preload_counts();
+        Self { len: self.len, slots: self.slots.clone() }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.preload_counts();
+    }
 }
 
 #[derive(Clone, Default)]
@@ -109,7 +138,7 @@ impl Slot {
         if let Slot::Leaf(_, other, _) = *self
             && other != number
         {
-            let mut node = Node { len: 1, ..Node::default() };
+            let mut node = Node { len: 1, slots: Default::default() };
             node.slots[way(other)] = std::mem::take(self);
             *self = Slot::Branch(generation, Arc::new(node));
         }
