@@ -314,3 +314,4 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | A cancel request that came too late for a block's last statement failed its COMMIT, and left the block open | It passes over the end of a block |
 | A whole transaction that timed out beside a savepoint ran again, and could hear of a conflict | It hears of its timeout |
 | A cancelled `INSERT; BEGIN; ...; COMMIT; BEGIN` left the session idle, so the next query committed alone | A cancellation leaves a failed block if a BEGIN was among the statements sent together |
+| Wide payments among equally busy databases jammed, and were refused their locks with no fault | [The order may change under a transaction](lock-order.md#wide-payments-among-equals-jammed) |

@@ -8,8 +8,8 @@ use super::plan::Heat;
 
 /// How long a transaction waits for locks and threads, in all, before its client hears 40001.
 pub const LOCK_PATIENCE: Duration = Duration::from_secs(4);
-/// How long other locks may be kept waiting for work that is slow or out of order. Giving up at once would cost
-/// more than it saves, since most such work is over by then.
+/// How long other locks may be kept waiting for slow work. Giving up at once would cost more than it saves,
+/// since most such work is over by then.
 pub const GRACE: Duration = Duration::from_millis(30);
 
 /// What a lock's holder tells those who wait for it while they hold other locks.
@@ -56,7 +56,7 @@ pub enum Waiter {
 pub struct Wait {
     pub waiter: Waiter,
     pub patience: Duration,
-    /// How long it waits for a holder whose rank is too low.
+    /// How long it waits for a holder that is slow.
     pub grace: Duration,
 }
 
@@ -87,6 +87,4 @@ pub struct Place {
     pub rank: Rank,
     /// Whether the part has lost its race, and so may run at length.
     pub leads: bool,
-    /// The heat of the shard that will be locked last, if this one was put before it for being quieter.
-    pub last: Option<Heat>,
 }

@@ -6,13 +6,15 @@
 //! whoever is running first takes it.
 
 use std::{
-    pin::pin,
+    collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU8, Ordering},
     },
 };
 
+use host::Instant;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::rpc::place::{Rank, Waiter};
@@ -25,82 +27,114 @@ pub struct Lock {
     held: AtomicBool,
     /// How far the holder's rank is below [`Rank::LAST`].
     demotion: AtomicU8,
-    last: Waiters,
-    middle: Waiters,
-    alone: Waiters,
-    first: Waiters,
-    overtakers: AtomicUsize,
-    is_alones_turn: AtomicBool,
+    demoted: Notify,
+    waiters: Mutex<Waiters>,
 }
+
+/// In the order in which their transactions began, so that one which had to plan again keeps its place.
+type Queue = BTreeMap<(Instant, u64), Arc<Notify>>;
 
 #[derive(Default)]
 struct Waiters {
-    count: AtomicUsize,
-    released: Notify,
+    last: Queue,
+    middle: Queue,
+    alone: Queue,
+    first: Queue,
+    arrivals: u64,
+    overtakers: usize,
+    is_alones_turn: bool,
+}
+
+impl Waiters {
+    fn queue(&mut self, waiter: Waiter) -> &mut Queue {
+        match waiter {
+            Waiter::Last(_) => &mut self.last,
+            Waiter::Middle(_) => &mut self.middle,
+            Waiter::Alone => &mut self.alone,
+            Waiter::First => &mut self.first,
+        }
+    }
+
+    /// The most urgent of those who hold other locks.
+    fn holders(&self) -> &Queue {
+        if self.last.is_empty() { &self.middle } else { &self.last }
+    }
+
+    fn wake_one(&mut self) {
+        self.overtakers = (self.overtakers + usize::from(!self.first.is_empty())) % (MOST_OVERTAKERS + 1);
+        // Those who hold other locks take turns with plain writes, so that neither can starve the other.
+        self.is_alones_turn ^= !self.holders().is_empty() && !self.alone.is_empty();
+        let order = match self.is_alones_turn {
+            _ if self.overtakers == 0 => [&self.first, self.holders(), &self.alone],
+            true => [&self.alone, self.holders(), &self.first],
+            false => [self.holders(), &self.alone, &self.first],
+        };
+        order.into_iter().find_map(|queue| queue.values().next()).inspect(|next| next.notify_one());
+    }
 }
 
 pub struct Guard(Arc<Lock>);
 
 impl Lock {
-    pub fn try_take(self: &Arc<Self>) -> Option<Guard> {
+    /// A transaction's first lock does not go ahead of those who hold others. One that had given up on them
+    /// could otherwise take this lock back, again and again, before they had woken.
+    pub fn try_take(self: &Arc<Self>, waiter: Waiter) -> Option<Guard> {
+        let must_queue = waiter == Waiter::First && !self.waiters.lock().holders().is_empty();
+        if must_queue { None } else { self.take_if_free() }
+    }
+
+    fn take_if_free(self: &Arc<Self>) -> Option<Guard> {
         (!self.held.swap(true, Ordering::SeqCst)).then(|| Guard(self.clone()))
     }
 
     /// The holder's rank, which is [`Rank::LAST`] unless it has said otherwise.
     pub fn rank(&self) -> Rank {
-        Rank(Rank::LAST.0 - self.demotion.load(Ordering::Relaxed))
+        Rank(Rank::LAST.0 - self.demotion.load(Ordering::SeqCst))
     }
 
-    pub fn waiting(&self) -> usize {
-        self.counts().into_iter().sum()
-    }
-
-    fn counts(&self) -> [usize; 4] {
-        [&self.last, &self.middle, &self.alone, &self.first]
-            .map(|waiters| waiters.count.load(Ordering::SeqCst))
-    }
-
-    pub async fn take(self: &Arc<Self>, waiter: Waiter) -> Guard {
-        let waiters = match waiter {
-            Waiter::Last(_) => &self.last,
-            Waiter::Middle(_) => &self.middle,
-            Waiter::Alone => &self.alone,
-            Waiter::First => &self.first,
-        };
-        waiters.count.fetch_add(1, Ordering::SeqCst);
-        let _queued = Queued(self, waiters);
+    /// Waits until the lock is held at a rank below `least`, and returns that rank.
+    pub async fn held_below(&self, least: Rank) -> Rank {
         loop {
-            // We join the queue before we try, or a release in between could go unnoticed.
-            let mut released = pin!(waiters.released.notified());
-            released.as_mut().enable();
-            if let Some(guard) = self.try_take() {
-                return guard;
+            match (self.demoted.notified(), self.rank()) {
+                (_, rank) if rank < least => return rank,
+                (demoted, _) => demoted.await,
             }
-            released.await;
         }
     }
 
-    fn wake_one(&self) {
-        let has_waited_enough =
-            || self.overtakers.fetch_add(1, Ordering::Relaxed) % (MOST_OVERTAKERS + 1) == MOST_OVERTAKERS;
-        let [last, middle, alone, first] = self.counts().map(|count| count > 0);
-        let next = match (last || middle, alone, first) {
-            (.., true) if has_waited_enough() => &self.first,
-            // Those who hold other locks take turns with plain writes, so that neither can starve the other.
-            (true, true, _) if self.is_alones_turn.fetch_not(Ordering::Relaxed) => &self.alone,
-            (true, ..) if last => &self.last,
-            (true, ..) => &self.middle,
-            (_, true, _) => &self.alone,
-            (.., true) => &self.first,
-            _ => return,
+    pub fn waiting(&self) -> usize {
+        let Waiters { last, middle, alone, first, .. } = &*self.waiters.lock();
+        last.len() + middle.len() + alone.len() + first.len()
+    }
+
+    /// `since` is when the transaction began to wait for locks.
+    pub async fn take(self: &Arc<Self>, waiter: Waiter, since: Instant) -> Guard {
+        // We join the queue before we try, or a release in between could go unnoticed.
+        let released = Arc::new(Notify::new());
+        let _queued = {
+            let mut waiters = self.waiters.lock();
+            waiters.arrivals += 1;
+            let place = (since, waiters.arrivals);
+            waiters.queue(waiter).insert(place, released.clone());
+            Queued { lock: self, waiter, place }
         };
-        next.released.notify_one();
+        let mut taken = self.try_take(waiter);
+        loop {
+            if let Some(guard) = taken {
+                return guard;
+            }
+            released.notified().await;
+            taken = self.take_if_free();
+        }
     }
 }
 
 impl Guard {
     pub fn set_rank(&self, rank: Rank) {
-        self.0.demotion.store(Rank::LAST.0 - rank.0, Ordering::Relaxed);
+        self.0.demotion.store(Rank::LAST.0 - rank.0, Ordering::SeqCst);
+        if rank < Rank::LAST {
+            self.0.demoted.notify_waiters();
+        }
     }
 }
 
@@ -108,18 +142,23 @@ impl Drop for Guard {
     fn drop(&mut self) {
         self.set_rank(Rank::LAST);
         self.0.held.store(false, Ordering::SeqCst);
-        self.0.wake_one();
+        self.0.waiters.lock().wake_one();
     }
 }
 
-struct Queued<'a>(&'a Lock, &'a Waiters);
+struct Queued<'a> {
+    lock: &'a Lock,
+    waiter: Waiter,
+    place: (Instant, u64),
+}
 
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        self.1.count.fetch_sub(1, Ordering::SeqCst);
+        let mut waiters = self.lock.waiters.lock();
+        waiters.queue(self.waiter).remove(&self.place);
         // We may be giving up just as we were the one woken.
-        if !self.0.held.load(Ordering::SeqCst) {
-            self.0.wake_one();
+        if !self.lock.held.load(Ordering::SeqCst) {
+            waiters.wake_one();
         }
     }
 }
@@ -142,7 +181,11 @@ mod tests {
                     let queue =
                         [Waiter::Last(Rank::LAST), Waiter::Middle(Rank::LAST), Waiter::Alone, Waiter::First]
                             [contender / 4];
-                    let Ok(_guard) = tokio::time::timeout(patience, lock.take(queue)).await else { continue };
+                    let Ok(_guard) =
+                        tokio::time::timeout(patience, lock.take(queue, Instant::default())).await
+                    else {
+                        continue;
+                    };
                     assert!(!inside.swap(true, Ordering::SeqCst));
                     tokio::task::yield_now().await;
                     inside.store(false, Ordering::SeqCst);
@@ -157,10 +200,11 @@ mod tests {
     async fn brief_waiters_overtake_a_lengthy_one_but_not_for_ever() {
         let (lock, order) = (Arc::new(Lock::default()), std::cell::RefCell::new(Vec::new()));
         let wait = async |waiter: usize| {
-            let _guard = lock.take(if waiter == 0 { Waiter::First } else { Waiter::Alone }).await;
+            let _guard =
+                lock.take(if waiter == 0 { Waiter::First } else { Waiter::Alone }, Instant::default()).await;
             order.borrow_mut().push(waiter);
         };
-        let held = lock.try_take();
+        let held = lock.try_take(Waiter::Alone);
         let release = async {
             tokio::task::yield_now().await;
             drop(held);

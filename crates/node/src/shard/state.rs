@@ -19,7 +19,7 @@ use super::{
     write_rate::Debt,
 };
 use crate::rpc::{
-    place::{GRACE, Rank, Wait, Waiter},
+    place::{LOCK_PATIENCE, Rank, Wait, Waiter},
     plan::Heat,
     refusal::{Cause, Refusal},
 };
@@ -179,12 +179,12 @@ impl Shard {
         self.state.lock().traffic.heat
     }
 
-    /// A waiter that holds other locks gets [`Refusal::Unready`] if it must not wait for this one's holder.
+    /// A waiter that holds other locks gives up if this one's holder is out of order, or stays slow.
     pub async fn lock(&self, host: &Host, Wait { waiter, patience, grace }: Wait) -> Result<Guard, Refusal> {
         // Heat follows demand. If it followed grants, a jam would cool the shard and so move it
         // earlier in everyone's order, where its lock is held for longer still.
         self.state.lock().traffic.locks += 1;
-        if let Some(guard) = self.lock.try_take() {
+        if let Some(guard) = self.lock.try_take(waiter) {
             return Ok(guard);
         } else if self.lock.waiting() >= LONGEST_QUEUE {
             return Err(Cause::Overloaded.into());
@@ -193,15 +193,21 @@ impl Shard {
             let (Waiter::Last(least) | Waiter::Middle(least)) = waiter else {
                 return std::future::pending().await;
             };
-            host.sleep(grace).await;
-            while self.lock.rank() >= least {
-                host.sleep(GRACE).await;
+            // A holder that is merely out of order may be waiting for us. Whole queues can disagree about the
+            // order, so if each of those deadlocks lasted for a grace, they would add up to a jam.
+            while self.lock.held_below(least).await == Rank::SLOW {
+                host.sleep(grace).await;
+                if self.is_held_slowly() {
+                    return Refusal::Unready;
+                }
             }
+            Cause::LockBusy.into()
         };
+        let since = Instant(host.now().0.saturating_sub(LOCK_PATIENCE.saturating_sub(patience)));
         tokio::select! {
             biased;
-            guard = host.timeout(patience, self.lock.take(waiter)) => Ok(guard.ok_or(Cause::LockBusy)?),
-            () = must_give_up => Err(Refusal::Unready),
+            guard = host.timeout(patience, self.lock.take(waiter, since)) => Ok(guard.ok_or(Cause::LockBusy)?),
+            refusal = must_give_up => Err(refusal),
         }
     }
 

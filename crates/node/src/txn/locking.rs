@@ -155,15 +155,14 @@ impl Locking {
             }
             has_rehearsed |= !locks.rehearsed.is_empty();
 
-            let order = self.order(plan, &progress);
-            match self.lock_in_order(plan, &order, &progress, began, &mut locks, cancel).await {
+            match self.lock_in_order(plan, &progress, began, &mut locks, cancel).await {
                 Ok(()) => return Ok(locks),
-                Err(Refusal::Unready) if has_rehearsed => {
-                    note_loser(plan, order[locks.held.len()].0, attempt, &mut progress)?
+                Err((loser, Refusal::Unready)) if has_rehearsed => {
+                    note_loser(plan, loser, attempt, &mut progress)?
                 }
-                Err(Refusal::Unready) => progress.iter_mut().for_each(|part| part.must_rehearse = true),
+                Err((_, Refusal::Unready)) => progress.iter_mut().for_each(|part| part.must_rehearse = true),
                 // Each reply has told us its shard's heat, so the next order is a better one.
-                Err(Refusal::Retry(Cause::LockBusy)) if !self.is_out_of_time(began, &progress) => {
+                Err((_, Refusal::Retry(Cause::LockBusy))) if !self.is_out_of_time(began, &progress) => {
                     let busiest = &self.busiest(plan).shard;
                     // Slow work is not handed on, since the next coordinator would begin it again.
                     if self.router.route(busiest).node != self.me && !has_done_slow_work(&progress) {
@@ -171,7 +170,7 @@ impl Locking {
                     }
                     progress.iter_mut().for_each(|part| part.must_rehearse = has_rehearsed && !part.leads);
                 }
-                Err(refusal) => return Err(refusal),
+                Err((_, refusal)) => return Err(refusal),
             }
             if cancel.initialized() {
                 return Err(Refusal::Canceled);
@@ -206,54 +205,63 @@ impl Locking {
         Ok(())
     }
 
-    /// The index and heat of each part: leaders first, slowest first, and then the rest, busiest last.
-    fn order(&self, plan: &Plan, progress: &[Progress]) -> Vec<(usize, Heat)> {
-        let mut order: Vec<_> =
-            plan.parts.iter().map(|part| self.router.heat(&part.shard)).enumerate().collect();
-        order.sort_by_key(|&(index, heat)| {
-            let Progress { took, leads, .. } = progress[index];
-            (Reverse(leads.then_some(took)), heat, &plan.parts[index].shard)
-        });
-        order
+    /// The index and heat of the part to lock next: leaders first, slowest first, and then the rest, busiest last.
+    /// It is chosen afresh for each lock, since heats may have changed while we waited for the one before.
+    fn next(&self, plan: &Plan, progress: &[Progress], held: &[Locked]) -> Option<(usize, Heat)> {
+        let unlocked = (0..plan.parts.len()).filter(|&index| held.iter().all(|locked| locked.part != index));
+        unlocked.map(|index| (index, self.router.heat(&plan.parts[index].shard))).min_by_key(
+            |&(index, heat)| {
+                let Progress { took, leads, .. } = progress[index];
+                (Reverse(leads.then_some(took)), heat, &plan.parts[index].shard)
+            },
+        )
     }
 
+    /// Fails with the index of the part that it could not lock.
     async fn lock_in_order(
         &self,
         plan: &Plan,
-        order: &[(usize, Heat)],
         progress: &[Progress],
         began: Instant,
         locks: &mut Locks<'_>,
         cancel: &Cancel,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), (usize, Refusal)> {
         let mut highest: Option<(Rank, &ShardId)> = None;
-        for &(index, heat) in order {
+        while let Some((index, heat)) = self.next(plan, progress, &locks.held) {
             let (part, leads) = (&plan.parts[index], progress[index].leads);
-            let last = order.last().filter(|&&(last, _)| last != index).map(|&(_, heat)| heat);
-            let rank = match last {
-                None => Rank::LAST,
-                Some(_) if leads => Rank::SLOW,
-                Some(_) => Rank::of(heat),
+            let is_last = locks.held.len() + 1 == plan.parts.len();
+            let rank = match (is_last, leads) {
+                (true, _) => Rank::LAST,
+                (false, true) => Rank::SLOW,
+                (false, false) => Rank::of(heat),
             };
             let waiter = match highest.map(|(held, name)| held.next(&part.shard < name)) {
                 None => Waiter::First,
-                Some(least) if last.is_some() => Waiter::Middle(least),
-                Some(least) => Waiter::Last(least),
+                Some(least) if is_last => Waiter::Last(least),
+                Some(least) => Waiter::Middle(least),
             };
             // A lock may be kept waiting for about as long as its own part took.
             let shortest =
                 locks.held.iter().map(|locked| progress[locked.part].took).min().unwrap_or_default();
             let wait = Wait { grace: GRACE.max(shortest), ..self.wait(waiter, began, progress) };
-            let place = Place { rank, leads, last: last.filter(|_| !leads) };
-            let task = Task::Lock(self.bid(plan, index, locks, wait), place);
+            let task = Task::Lock(self.bid(plan, index, locks, wait), Place { rank, leads });
             let asking = self.router.ask_owner(&part.shard, task, part.creates, cancel);
             let asked = locks.renew_until(asking, || self.is_unreachable(&part.shard)).await;
             // The lock may have been granted, and its reply held up with all else from that node.
             let release = |_: &_| {
                 self.peers.tell(self.router.route(&part.shard).node, Notice::Release(locks.token(index)))
             };
-            let (node, reply) = asked.inspect_err(release)??;
-            let Reply::Locked(results, term) = reply else { return Err(Refusal::unexpected(reply)) };
+            let (node, results, term) = match asked.inspect_err(release).map_err(Refusal::from).flatten() {
+                Ok((node, Reply::Locked(results, term))) => (node, results, term),
+                Ok((_, reply)) => return Err((index, Refusal::unexpected(reply))),
+                // The shard has become busier, so it comes later. The locks that we hold are still in order.
+                Err(Refusal::Retry(Cause::LockBusy))
+                    if !locks.held.is_empty() && self.router.heat(&part.shard) > heat =>
+                {
+                    continue;
+                }
+                Err(refusal) => return Err((index, refusal)),
+            };
             term.inspect(|&term| self.sequencing.hear_of(term, self.host.now()));
             locks.held.push(Locked {
                 part: index,

@@ -17,7 +17,7 @@ use crate::{
     rpc::{
         message::{Bid, Notice, Reply, Vote},
         peers::Peers,
-        place::Place,
+        place::{Place, Rank},
         plan::{Goal, Results, Token},
         refusal::{Cause, Refusal},
     },
@@ -123,8 +123,8 @@ impl Participant {
             return Err(Cause::LockBusy.into());
         }
         // The order was planned when this shard seemed quieter. A queue of such requests would each hold the lock
-        // for a round trip, so the coordinator must plan again.
-        if place.last.is_some_and(|last| last < shard.heat()) && shard.is_wanted() {
+        // out of order for a round trip, so the coordinator must plan again.
+        if !place.leads && place.rank < Rank::of(shard.heat()) && shard.is_wanted() {
             return Err(Cause::LockBusy.into());
         }
         let results = mem::take(&mut executed.ran.results);

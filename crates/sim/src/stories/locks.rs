@@ -115,6 +115,37 @@ pub async fn payments_in_every_order_are_never_refused(cluster: &Cluster) -> Ste
     (rows == paid.get()).then_some(()).ok_or(Halt::Wrong(format!("{rows} rows for {paid:?} legs")))
 }
 
+/// Equally busy databases keep changing places in the order, so the payments in one queue disagree about it.
+pub async fn wide_payments_among_equals_do_not_jam(cluster: &Cluster) -> Step {
+    const DATABASES: usize = 12;
+    const PAYERS: usize = 300;
+    const SECONDS: usize = 12;
+    for it in 0..DATABASES {
+        let books = format!("CREATE TABLE m{it}.books (entries BIGINT); INSERT INTO m{it}.books VALUES (0)");
+        for sql in [format!("CREATE DATABASE m{it}"), books] {
+            send(cluster, &sql).await.map_err(|_| Halt::Astray)?;
+        }
+    }
+    let (began, paid) = (cluster.world.now(), [const { Cell::new(0) }; SECONDS]);
+    let leg = |_| format!("UPDATE m{}.books SET entries = entries + 1;", cluster.dice.within(0..DATABASES));
+    let pay = async |_| {
+        let mut connection = cluster.log_in(cluster.dice.pick(&cluster.alive())).await?;
+        loop {
+            connection.query(&(0..cluster.dice.within(2..7)).map(leg).collect::<String>()).await?;
+            let Some(paid) = paid.get((cluster.world.now() - began).as_secs() as usize) else {
+                return Ok(());
+            };
+            paid.update(|paid| paid + 1);
+        }
+    };
+    let refused = |failure: Failure| Halt::Wrong(format!("a payment ended with {failure}"));
+    try_join_all((0..PAYERS).map(pay)).await.map_err(refused)?;
+    let paid = paid.map(Cell::into_inner);
+    // One change of order may waste one pass of a queue, which takes most of a second.
+    let is_steady = paid.array_windows().all(|[one, next]| one + next >= PAYERS);
+    is_steady.then_some(()).ok_or(Halt::Wrong(format!("payments in each second: {paid:?}")))
+}
+
 pub(super) fn set_long_work(cluster: &Cluster, node: usize, time: Duration) {
     cluster.process(node, |process| process.set_long_work(time));
 }
