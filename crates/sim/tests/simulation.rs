@@ -63,14 +63,21 @@ fn the_promises_hold_in_a_long_storm() {
 
 #[test]
 fn the_promises_hold_in_every_story() {
-    for &story in STORIES {
+    let sweep = |&story: &Story| {
         let mut setup = Setup::draw(&Executor::new(0).dice);
         (story.prepare)(&mut setup);
         // A crowd on twenty nodes takes twenty seconds, and one with its bystanders timed takes five.
         let times_bystanders = ["the_sequencer_", "the_busiest_"].iter().any(|it| story.name.starts_with(it));
         let moves_megabytes = setup.memory_bytes >= 1 << 30;
         holds(story, if setup.running < 20 && !times_bystanders && !moves_megabytes { 0..60 } else { 0..16 });
-    }
+    };
+    // One story has too few seeds to keep every core busy until its slowest has ended.
+    const AT_ONCE: usize = 4;
+    std::thread::scope(|scope| {
+        for first in 0..AT_ONCE {
+            scope.spawn(move || STORIES.iter().skip(first).step_by(AT_ONCE).for_each(sweep));
+        }
+    });
 }
 
 /// Builds the simulator a second time, with the mistakes patched in.
