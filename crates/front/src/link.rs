@@ -196,7 +196,7 @@ impl<'a> Link<'a> {
     }
 
     pub async fn send(&mut self, replies: &mut Replies) -> Result<(), Closed> {
-        if !replies.bytes.is_empty() {
+        if !replies.bytes.is_empty() || !replies.later.is_empty() {
             let sent = if replies.later.is_empty() { 0 } else { Box::pin(self.send_rows(replies)).await? };
             self.stream.write_all(&replies.bytes[sent..]).await?;
             self.stream.flush().await?;

@@ -16,7 +16,8 @@
 //! `$k` is the k-th argument. A client's parameters keep their numbers, and literals follow them.
 //!
 //! `COPY t (a, b) FROM STDIN` is a template too. Its arguments are the fields, row after row, and
-//! describing it gives the columns' types as its parameters.
+//! describing it gives the columns' types as its parameters. The arguments of `COPY t TO STDOUT` ask for a slice of
+//! the table: see `run::scan`.
 
 use std::{sync::Arc, time::Duration};
 

@@ -130,6 +130,7 @@ impl<'a> Transaction<'a> {
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
         let mut answer = match &plan.work {
             Work::Steps(members, step) => run::steps(runner, &self.schema, plan, members, step, statement)?,
+            Work::Scan(scan) => run::scan(runner, plan, scan, statement)?,
             Work::Define(definition) => {
                 self.begin_defining()?;
                 let mut definer = Definer::new(runner, (*self.schema.catalog).clone());

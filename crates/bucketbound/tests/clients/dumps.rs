@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use crate::{
     applications::{Both, Server, application, assert_same},
-    run,
+    attempt, run,
 };
 
 impl Server {
@@ -76,4 +76,50 @@ async fn a_dump_of_postgres_restores_here() {
         ours.restore(name, real.dump("shop", options).await, name != "custom").await;
         assert_same(&ours.contents(name).await, &real.contents("expected").await);
     }
+}
+
+/// Each table is several times what one statement may hold, and has another kind of key to go on after.
+#[tokio::test]
+async fn a_large_table_is_dumped_in_slices_of_one_snapshot() {
+    const KEYS: [&str; 3] = ["", ", PRIMARY KEY (n)", ", PRIMARY KEY (part, amount, name)"];
+    let both = Both::start().await;
+    let psql = |command: &str| {
+        let mut psql = both.ours.client("psql");
+        psql.args(["--quiet", "--no-align", "--tuples-only", "--command", command]);
+        psql
+    };
+    for (table, key) in KEYS.iter().enumerate() {
+        run(&mut psql(&format!(
+            "CREATE TABLE t{table} (n int, part int, amount numeric, name text, cents int, filler text{key});
+             INSERT INTO t{table} SELECT n, n % 2, n % 1000 / 8.0, n, 0, repeat('x', 5000) FROM generate_series(1, 4000) n"
+        )))
+        .await;
+    }
+    run(&mut psql("ALTER DATABASE shop SET bucketbound.statement_memory = '8MB'")).await;
+    // Every payment leaves the sum at zero, and changes both ends of a table.
+    let pay = "UPDATE t1 SET cents = cents + 1 WHERE n = 1; UPDATE t1 SET cents = cents - 2 WHERE n = 4000;
+               UPDATE t2 SET cents = cents + 1 WHERE part = 1 AND amount = 999 / 8.0 AND n = 999";
+    let payments = async {
+        loop {
+            run(&mut psql(pay)).await;
+        }
+    };
+    run(&mut psql(pay)).await;
+    let dump = tokio::select! {
+        dump = both.ours.dump("shop", &[]) => dump,
+        () = payments => unreachable!(),
+    };
+    both.real.restore("copy", dump, true).await;
+    let check = "SELECT count(*), count(DISTINCT n), sum(cents) FROM (TABLE t0 UNION ALL TABLE t1 UNION ALL TABLE t2) t";
+    assert_eq!(run(both.real.client("psql").args(["-At", "--command", check, "copy"])).await, "12000|4000|0");
+
+    let (file, count) = (both.ours.dir.path().join("binary"), "SELECT count(DISTINCT n) FROM t2");
+    run(&mut psql(&format!(r"\copy t2 TO '{}' BINARY", file.display()))).await;
+    let load = format!(r"\copy t2 FROM '{}' BINARY", file.display());
+    let loaded =
+        run(both.real.client("psql").args(["-Atq", "-c", "TRUNCATE t2", "-c", &load, "-c", count, "copy"]))
+            .await;
+    assert_eq!(loaded, "4000");
+    let whole = attempt(&mut psql("COPY (TABLE t0) TO STDOUT")).await.unwrap_err();
+    assert!(whole.contains("memory"), "the limit would not have stopped a dump in one piece: {whole:.200}");
 }

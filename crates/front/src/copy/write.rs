@@ -10,29 +10,32 @@ use super::{BINARY_SIGNATURE, field_format};
 use crate::wire::Replies;
 
 pub fn write(replies: &mut Replies, answer: &Answer, options: &CopyOptions) {
+    write_slice(replies, answer, options, true);
+    finish(replies, answer.count, options);
+}
+
+/// All but the last slice have at least one row.
+pub fn write_slice(replies: &mut Replies, answer: &Answer, options: &CopyOptions, is_first: bool) {
     let columns = answer.columns.as_deref().unwrap_or_default();
-    replies.copy_out(field_format(options), columns.len());
+    if is_first {
+        replies.copy_out(field_format(options), columns.len());
+    }
     if options.format == CopyFormat::Binary {
-        // Drivers expect the header in one message with what follows it.
-        let mut header = [BINARY_SIGNATURE, &[0; 8]].concat();
         let (width, mut rest) = (columns.len() as u16, answer.clone());
         let put_row = move |data: &mut Vec<u8>, row: Row| {
             data.put_u16(width);
             data.put_slice(row.0);
         };
-        for first in rest.split_off_rows(1).rows() {
+        // Drivers expect the header in one message with what follows it.
+        for first in rest.split_off_rows(is_first.into()).rows() {
             replies.copy_data(|data| {
-                data.append(&mut header);
+                put_header(data);
                 put_row(data, first);
             });
         }
         replies.rows_later(&rest, move |replies, row| replies.copy_data(|data| put_row(data, row)));
-        replies.copy_data(|data| {
-            data.append(&mut header);
-            data.put_i16(-1);
-        });
     } else {
-        if options.header {
+        if options.header && is_first {
             let names = columns.iter().map(|column| Some(column.name.as_bytes()));
             replies.copy_data(|data| line(data, names, options));
         }
@@ -41,8 +44,24 @@ pub fn write(replies: &mut Replies, answer: &Answer, options: &CopyOptions) {
             replies.copy_data(|data| line(data, row.fields(), &options))
         });
     }
+}
+
+pub fn finish(replies: &mut Replies, count: u64, options: &CopyOptions) {
+    if options.format == CopyFormat::Binary {
+        replies.copy_data(|data| {
+            if count == 0 {
+                put_header(data);
+            }
+            data.put_i16(-1);
+        });
+    }
     replies.copy_done();
-    replies.command_complete(format_args!("COPY {}", answer.count));
+    replies.command_complete(format_args!("COPY {count}"));
+}
+
+fn put_header(data: &mut Vec<u8>) {
+    data.put_slice(BINARY_SIGNATURE);
+    data.put_u64(0);
 }
 
 fn line<'a>(data: &mut Vec<u8>, fields: impl Iterator<Item = Option<&'a [u8]>>, options: &CopyOptions) {

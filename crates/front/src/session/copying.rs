@@ -54,6 +54,9 @@ impl<B: Backend> Session<'_, B> {
             if options.null.len() > MAX_NULL_BYTES {
                 fail!(LIMIT_EXCEEDED, "COPY's null string may hold at most {MAX_NULL_BYTES} bytes");
             }
+            if let Some(database) = database.clone().filter(|_| self.may_dump(copy, ends_query)) {
+                return self.begin_dump(database, copy).await;
+            }
             let statement = self.statement(query, query.literals.clone(), Formats::All(format));
             return self.submit(database, statement, query, Reply::Copy(Box::new(options.clone()))).await;
         }
@@ -74,16 +77,19 @@ impl<B: Backend> Session<'_, B> {
         self.replies.copy_in(format, described.parameters.len());
         let columns = Column::fingerprint(described.columns.as_deref().unwrap_or_default());
         let (reader, origin) = (Reader::new(options.clone(), described.parameters), self.position.origin);
-        let deadline = self
-            .timeout(Limit::StatementTimeout, &database)
-            .filter(|_| {
-                !self.access.is_default(Limit::StatementTimeout, &database, &self.settings.current.limits)
-            })
-            .map(|limit| self.front.host.now() + limit);
+        let deadline = self.copy_deadline(&database);
         let query = query.clone();
         self.copying =
             Some(Box::new(CopyIn { database, confined_to, query, columns, reader, origin, deadline }));
         Ok(())
+    }
+
+    pub(super) fn copy_deadline(&self, database: &str) -> Option<Instant> {
+        let is_chosen =
+            !self.access.is_default(Limit::StatementTimeout, database, &self.settings.current.limits);
+        self.timeout(Limit::StatementTimeout, database)
+            .filter(|_| is_chosen)
+            .map(|limit| self.front.host.now() + limit)
     }
 
     pub(super) async fn continue_copy(&mut self, mut frame: Frame<'_>) -> Result<()> {

@@ -17,6 +17,7 @@ mod catalog;
 mod control;
 mod copying;
 mod cursor;
+mod dumping;
 mod extended;
 mod fairness;
 mod local;
@@ -43,6 +44,7 @@ use values::{Result, SqlError, SqlState, fail};
 
 use self::{
     copying::CopyIn,
+    dumping::Dump,
     memory::Memory,
     pending::{Describe, Pending, Reply},
     portal::{PortalId, Portals},
@@ -108,6 +110,7 @@ struct Session<'a, B: Backend> {
     locks: advisory::Locks,
     block: Block<B::Transaction>,
     copying: Option<Box<CopyIn>>,
+    dump: Option<Box<Dump>>,
     /// The database that the last catalog query named.
     catalog_in_use: Option<Arc<str>>,
 
@@ -166,6 +169,7 @@ impl<'a, B: Backend> Session<'a, B> {
             locks: Default::default(),
             block: Block::default(),
             copying: None,
+            dump: None,
             catalog_in_use: None,
             position: Position::default(),
             skipping: false,
@@ -204,7 +208,9 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             self.show_waiting();
             self.count_the_rest().await?;
-            self.receive(link).await?;
+            if self.dump.is_none() {
+                self.receive(link).await?;
+            }
             self.check_role().await?;
             let used = self.feed_while_connected(link).await;
             link.consume(used);
@@ -266,6 +272,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 Box::pin(self.end_turn()).await;
             }
             let handled = match Frame::first(&input[self.position.next..]) {
+                _ if self.dump.is_some() => Box::pin(self.continue_dump()).await,
                 Some(frame) => {
                     self.position.next += frame.size();
                     (self.position.origin, self.position.portal) = (Origin::Extended, None);
@@ -378,7 +385,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
         }
         drop(statements);
-        if self.copying.is_some() { Ok(()) } else { self.finish_request().await }
+        if self.copying.is_some() || self.dump.is_some() { Ok(()) } else { self.finish_request().await }
     }
 
     fn ready(&mut self) {
@@ -406,7 +413,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
         }
         self.replies.error(Severity::Error, &error);
-        self.copying = None;
+        (self.copying, self.dump) = (None, None);
         // The client may have sent the rest of the block already, and that must not commit by itself.
         if self.opens_block && concerns_them_all(&error) && matches!(self.block.status, Status::Idle) {
             self.block.status = Status::Open;

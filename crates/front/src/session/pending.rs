@@ -33,6 +33,8 @@ pub enum Reply {
         fetch: Option<Fetch>,
     },
     Copy(Box<CopyOptions>),
+    /// A part of the dump that is in progress.
+    Slice,
     /// The rows are kept for FETCH. `describes` says that the client has asked what DECLARE itself returns.
     Cursor {
         declaration: Box<Declaration>,
@@ -237,6 +239,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn answer(&mut self, reply: Reply, mut answer: Answer) {
         let (describe, formats, fetch) = match reply {
             Reply::Rows { describe, formats, fetch } => (describe, formats, fetch),
+            Reply::Slice => return self.answer_slice(answer),
             Reply::Copy(options) => return copy::write(&mut self.replies, &answer, &options),
             Reply::Cursor { declaration, describes } => {
                 if describes {

@@ -7,7 +7,7 @@ use sqlparser::ast::{self, AssignmentTarget, Expr, ObjectName, SelectItem, SetEx
 use values::{Result, Type, fail};
 
 use super::{
-    Binder, Field, Place, Typed,
+    Binder, Field, Place, STORED, Typed,
     clauses::{self, Change, Clauses, Insert, Named},
     finish, join, refuse_statement,
     scope::{Clause, Namespace, Scope},
@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Command,
     catalog::{Fill, Relation, Table, no_relation},
-    plan::{Member, Slot, Sql, Step, Work, Write, WriteKind},
+    plan::{Member, Scan, Slot, Sql, Step, Work, Write, WriteKind},
     schema::Schema,
     sqlite::layout,
     syntax::{self, refuse, refuse_any},
@@ -60,7 +60,7 @@ impl<'a> Binder<'a> {
         statement: &Statement,
     ) -> Result<(Command, Work, Option<Vec<Field>>)> {
         if let Some((table_name, columns, true)) = as_copy(statement) {
-            return self.statement(schema, &Statement::Query(self.copied(table_name, columns)?));
+            return self.copy_out(schema, table_name, columns);
         }
         let mut members = Vec::new();
         let (command, step, fields) = match statement {
@@ -191,18 +191,45 @@ impl<'a> Binder<'a> {
         ))
     }
 
-    /// The query behind COPY TO.
-    fn copied(&self, name: &ObjectName, columns: &[ast::Ident]) -> Result<Box<ast::Query>> {
-        let list = match self.catalog.find(&syntax::object_name(name)?, self.path) {
-            Some(Relation::Table(table)) => {
-                let quoted = |at: usize| format!("\"{}\"", table.columns[at].name.replace('"', "\"\""));
-                join(copied_columns(table, columns)?.into_iter().map(quoted), ", ")
-            }
+    fn copy_out(
+        &mut self,
+        schema: &Schema,
+        name: &ObjectName,
+        columns: &[ast::Ident],
+    ) -> Result<(Command, Work, Option<Vec<Field>>)> {
+        let table = match self.catalog.find(&syntax::object_name(name)?, self.path) {
+            Some(Relation::Table(table)) => table,
             Some(_) => fail!(WRONG_OBJECT_TYPE, "cannot copy from {name}, which is not a table"),
-            None if columns.is_empty() => "*".into(),
-            None => join(columns.iter().map(ToString::to_string), ", "),
+            None => {
+                let list = if columns.is_empty() {
+                    "*".into()
+                } else {
+                    join(columns.iter().map(ToString::to_string), ", ")
+                };
+                return self.statement(
+                    schema,
+                    &Statement::Query(syntax::query(&format!("SELECT {list} FROM {name}"))?),
+                );
+            }
         };
-        syntax::query(&format!("SELECT {list} FROM {name}"))
+        let field = |at: usize| Field::new(&table.columns[at].name, STORED.value(table, at));
+        let mut fields: Vec<_> = copied_columns(table, columns)?.into_iter().map(field).collect();
+        self.presented(&mut fields)?;
+        let keys: Vec<_> = layout::locator(table).into_iter().map(|at| STORED.value(table, at)).collect();
+        let inputs =
+            keys.iter().enumerate().map(|(at, key)| Typed::slot(Slot::Input(at, key.ty), key.ty).collated());
+        let list = join(fields.iter().map(|field| &field.value).chain(&keys).map(|value| &value.sql), ", ");
+        let (columns, order) =
+            (join(keys.iter().map(|key| &key.sql), ", "), join(keys.iter().map(Typed::collated), ", "));
+        let query = |filter: &str| {
+            finish(&format!("SELECT {list} FROM {} t {filter} ORDER BY {order}", layout::table(table)))
+        };
+        let scan = Scan {
+            from_start: query(""),
+            onward: query(&format!("WHERE ({columns}) > ({})", join(inputs, ", "))),
+            key_types: keys.iter().map(|key| key.ty).collect(),
+        };
+        Ok((Command::Select, Work::Scan(Box::new(scan)), Some(fields)))
     }
 
     pub(super) fn assignments(

@@ -5,6 +5,7 @@
 
 mod explain;
 mod foreign;
+mod scan;
 mod table;
 mod write;
 
@@ -18,6 +19,7 @@ pub use explain::explain;
 pub use foreign::{
     check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan, set_deferred,
 };
+pub use scan::scan;
 
 use self::table::Changer;
 use crate::{

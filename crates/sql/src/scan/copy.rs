@@ -22,6 +22,12 @@ pub struct Copy {
     pub options: CopyOptions,
 }
 
+impl Copy {
+    pub fn is_of_table(&self) -> bool {
+        self.query.template.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("copy"))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
     In,
