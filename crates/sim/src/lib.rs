@@ -12,6 +12,7 @@
 //! - `mistakes/` holds deliberate mistakes, each of which some story must catch.
 
 mod aborts;
+mod audits;
 mod bulk;
 mod chores;
 mod clock;

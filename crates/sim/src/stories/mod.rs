@@ -31,8 +31,8 @@ use lab::history::{Action, Outcome, Shape};
 use stores::Latency;
 
 use crate::{
-    Cluster, Halt, Point, Setup, Story, Trap, Verb, aborts, chores, cluster::list, delays, micros, millis,
-    overload, secs, storm,
+    Cluster, Halt, Point, Setup, Story, Trap, Verb, aborts, audits, chores, cluster::list, delays, micros,
+    millis, overload, secs, storm,
 };
 
 type Step<T = ()> = Result<T, Halt>;
@@ -54,6 +54,7 @@ pub const STORIES: &[Story] = &stories![
     chores::storm_with_chores in |setup| setup.memory_bytes = 512 << 10,
     delays::storm_of_delays in delays::prepare,
     aborts::storm_of_aborts in aborts::prepare,
+    audits::storm_of_audits in audits::prepare,
     overload::an_overload_ends_with_its_trigger in overload::prepare,
     overload::storm_on_a_finite_bucket in overload::prepare,
     failover::an_owner_is_killed in watched_trio,
