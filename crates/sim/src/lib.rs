@@ -12,7 +12,6 @@
 //! - `mistakes/` holds deliberate mistakes, each of which some story must catch.
 
 mod aborts;
-mod audits;
 mod bulk;
 mod chores;
 mod clock;

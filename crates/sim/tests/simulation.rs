@@ -49,6 +49,7 @@ fn the_promises_hold_in_a_long_storm() {
         ("storm_with_chores", 400),
         ("storm_of_delays", 600),
         ("storm_of_aborts", 100),
+        ("storm_of_audits", 100),
         ("storm_of_short_terms", 200),
         ("storm_of_errands", 200),
         ("storm_of_large_transactions", 200),

@@ -3,6 +3,7 @@
 //! Every write has a moment at which it takes effect. A transaction across shards does when its sequencer
 //! lists it. A write of one shard does when it is durable, and all before it on that shard have taken effect.
 //! No client hears of a write before that moment, so the versions in effect at any one moment are a snapshot.
+//! Taking effect is not yet committing: a list can still be lost, and then so are the snapshots that hold it.
 //!
 //! To find them we ask each owner for its newest durable version, and then ask the sequencer which prepares
 //! in those it has not listed yet. That answer is our moment. Each version is cut before its first unlisted

@@ -1,7 +1,7 @@
 //! The owner's side of an interactive transaction: a private overlay on one pinned version.
 //!
-//! It holds no lock, so an idle client blocks nobody. Nothing here is ever committed: COMMIT runs
-//! the statements again on the tip, and compares the answers.
+//! It holds no lock, so an idle client blocks nobody. Nothing here appends. COMMIT takes the shard's lock, and
+//! keeps the overlay if the tip is still what was pinned. Otherwise it runs the statements again and compares.
 
 use std::sync::Arc;
 

@@ -1,9 +1,9 @@
 //! A term's objects in the bucket, and how any node seals and trims them.
 //!
-//! Unlike a batch in the write-ahead log, an object here counts as soon as it is stored, even if earlier
-//! ones are missing. One seal is therefore not enough to fence a sequencer. But a sequencer sends a
-//! position only when one of the [`WINDOW`] positions before it is known to be stored, so that many seals
-//! in a row after the last object stop it for ever.
+//! An object counts as soon as it is stored, even if earlier ones are missing, so one seal is not enough to
+//! fence a sequencer. But a sequencer sends a position only when one of the [`WINDOW`] positions before it is
+//! known to be stored, so that many seals in a row after the last object stop it for ever. The write-ahead
+//! log counts its window from its first gap instead, because its batches do not repeat each other.
 //!
 //! Anything before a stored object may be deleted, because that object repeats it. A late PUT or a slow
 //! sealer can fill a deleted key again, which is harmless. Only the last object and the seals after it mean

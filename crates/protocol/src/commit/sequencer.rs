@@ -92,6 +92,7 @@ impl Sequencer {
     }
 
     /// Those of `txns` that are not listed at this moment. `None` unless they all belong to one term of ours.
+    /// The answer is true even if the term has been sealed, because nobody else ever lists anything in it.
     pub fn unlisted(&self, mut txns: Vec<TxnId>) -> Option<Vec<TxnId>> {
         let writer =
             self.writer(txns.first()?.term).filter(|it| txns.iter().all(|txn| txn.term == it.term))?;
@@ -138,8 +139,8 @@ struct State {
 }
 
 impl State {
-    /// The commit rule: lists a proposal if all that it depends on is listed. Then does the same for the
-    /// proposals that were waiting for it.
+    /// Lists a proposal if all that it depends on is listed, and then does the same for the proposals that were
+    /// waiting for it. That fixes its place in the order. It commits only in [`TermWriter::stored`].
     fn list(&mut self, proposal: Proposal, now: Instant) {
         let mut proposals = vec![proposal];
         while let Some(proposal @ Proposal { txn, .. }) = proposals.pop() {
@@ -282,7 +283,8 @@ impl TermWriter {
         state.pacer.sent(now, 3 * new);
     }
 
-    /// Commits every transaction that was listed by the time `position` was sent.
+    /// The commit rule. The bucket has stored `position`, which committed every transaction that was listed by
+    /// the time it was sent. Here we only learn of that, and pass it on.
     fn stored(&self, position: Position, sent_at: Instant) {
         let (mut state, mut committed) = (self.state.lock(), Vec::new());
         assert!(position < state.next, "{position:?} was never sent");

@@ -314,8 +314,8 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
 }
 
 /// Collects the deltas of the entries that form a chain from `tip`. Any other entry is older than the
-/// snapshot, or was built on a prepare that aborted. If an entry names a settled version that the chain has
-/// not reached, data has been lost, and that version is the error.
+/// snapshot, or was built on a prepare that aborted, or on an entry whose position got a seal. If an entry
+/// names a settled version that the chain has not reached, data has been lost, and that version is the error.
 fn replay(mut tip: Version, entries: impl Iterator<Item = Entry>) -> Result<(Vec<Bytes>, Version), Version> {
     let mut deltas = Vec::new();
     for entry in entries {

@@ -233,6 +233,8 @@ impl LogRecovery {
             // We can ignore the result, because any other node that took this number wrote the same point.
             bucket.create(&keys::truncation_point(writer, number), envelope::wrap(&bare)).await;
         }
+        // Batches among the seals can go. Their writer has sent them already, so a retry that finds its key free
+        // again confirms nothing new, and acknowledges only what we have recovered.
         let fence = keys::position(writer, position)..keys::position(writer, Position(position.0 + WINDOW));
         let seal_size = seal_body().len() as u64;
         let is_garbage = |object: &Listed| !(fence.contains(&object.key) && object.size == seal_size);

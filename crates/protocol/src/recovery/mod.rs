@@ -8,7 +8,7 @@
 //!    within a window of it.
 //! 3. Get a decision for every prepare in those batches.
 //! 4. Compact the batches into one more segment, leaving out the prepares that aborted.
-//! 5. Publish a *final* truncation point, which records the seal and indexes all the segments by shard.
+//! 5. Publish a *final* truncation point, which records the first seal and indexes all the segments by shard.
 //! 6. Read the newest truncation point again, and start over unless it is a final one.
 //!
 //! The last step is needed because the writer may be alive and truncating. We may then have sealed a
@@ -23,7 +23,7 @@
 //! the log's tail for itself, they would make millions of requests. That is only an optimisation: the
 //! result depends on the bucket alone, so any node may recover any log, and nodes that race agree.
 //!
-//! Once every shard in the log has a later snapshot, [`LogRecovery::collect`] deletes the log. The seal
+//! Once every shard in the log has a later snapshot, [`LogRecovery::collect`] deletes the log. The seals
 //! and the final truncation points stay for ever, so that a writer that wakes up still finds them.
 
 mod log_recovery;

@@ -111,7 +111,9 @@ impl State {
     fn gate_after(&mut self, earlier: &Gate) -> Gate {
         let needs = earlier.needs().among(self.unstored).with(self.next);
         let fates = &mut self.open.waiting.entries;
-        match fates.iter().find(|fate| fate.needs() == needs) {
+        // Fates are marked durable in order, so we take the last that fits. An earlier one would let another
+        // thread see this entry durable while its base is not.
+        match fates.iter().rfind(|fate| fate.needs().among(self.unstored).with(self.next) == needs) {
             Some(fate) => fate.gate(),
             None => fates.push_mut(Fate::needing(needs)).gate(),
         }
@@ -329,6 +331,7 @@ impl Log {
                     lease_from.inspect(|&sent_at| log.read_lease.extend(sent_at));
                     log.stored(position)
                 }
+                // This is the fence. Nothing that needs this position is ever marked durable, so no client hears of it.
                 Created::Taken(_) => log.end("a successor sealed our log"),
             }
         });
@@ -361,5 +364,28 @@ impl Log {
         ready.iter().for_each(|fate| fate.wake(Durability::Durable));
         self.work.notify_one();
         self.grew.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Another thread may look at a shard between any two marks.
+    #[test]
+    fn an_entry_is_never_marked_durable_before_its_base() {
+        let (mut state, settled) = (State::default(), Gate::decided(Durability::Durable));
+        let in_flight = state.gate_after(&settled);
+        (state.open, state.unstored) = (Open::default(), state.unstored.with(state.next));
+        state.next = state.next.next();
+
+        let _of_another_shard = state.gate_after(&settled);
+        let base = state.gate_after(&in_flight);
+        state.unstored = Positions::default();
+        let entry = state.gate_after(&base);
+        for fate in &state.open.waiting.entries {
+            fate.mark_durable();
+            assert!(base.is_durable() || !entry.is_durable());
+        }
     }
 }

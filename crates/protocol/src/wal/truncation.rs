@@ -43,9 +43,9 @@ pub(crate) struct TruncationPoint {
     pub holdings: Holdings,
     /// Whether a batch before `position` may have given the writer a [read lease](super::read_lease).
     pub has_read_lease: bool,
-    /// Set only in a *final* point, which log recovery publishes. `position` is then the seal, and this
-    /// indexes all the segments by shard. A final point is never deleted, or else the writer could wake up
-    /// and reuse its number.
+    /// Set only in a *final* point, which log recovery publishes. `position` is then the first seal, and
+    /// this indexes all the segments by shard. A final point is never deleted, or else the writer could wake
+    /// up and reuse its number.
     pub sealed_index: Option<BTreeMap<ShardId, Vec<Chunk>>>,
 }
 

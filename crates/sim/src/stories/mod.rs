@@ -4,6 +4,7 @@
 //! changes to the code that a failing seed would not. Under some seeds it goes astray, and the run
 //! is judged all the same. That it does reach its race is shown by the deliberate mistakes.
 
+mod audits;
 mod births;
 mod chains;
 mod collection;
@@ -31,8 +32,8 @@ use lab::history::{Action, Outcome, Shape};
 use stores::Latency;
 
 use crate::{
-    Cluster, Halt, Point, Setup, Story, Trap, Verb, aborts, audits, chores, cluster::list, delays, micros,
-    millis, overload, secs, storm,
+    Cluster, Halt, Point, Setup, Story, Trap, Verb, aborts, chores, cluster::list, delays, micros, millis,
+    overload, secs, storm,
 };
 
 type Step<T = ()> = Result<T, Halt>;

@@ -13,9 +13,10 @@ use lab::{
     history::{Action, Plan, Row, Session},
 };
 
+use super::{staging::stage_everything, tenants::make_statements_slow};
 use crate::{
-    Cluster, Dice, Halt, Setup, aborts::storm_of_aborts, cluster::list, delays::storm_of_delays, millis,
-    secs, storm::storm,
+    Cluster, Dice, Halt, Setup, aborts::storm_of_aborts, chores::storm_with_chores, cluster::list,
+    delays::storm_of_delays, millis, secs, storm::storm,
 };
 
 /// A read returns a whole list, so one that has had this many appends is retired for a new one.
@@ -29,6 +30,14 @@ pub fn prepare(setup: &mut Setup) {
     (setup.shape.clients, setup.storm) = (1, setup.storm.min(secs(8)));
     setup.network_latency = millis(dice.pick(&[2, 15, 40]));
     setup.reads = dice.pick(&[Reads::Confirmed, Reads::Leased]);
+    // Each of these has a storm of its own, and only here do they meet.
+    let hardships: [fn(&mut Setup); 4] = [
+        stage_everything,
+        make_statements_slow,
+        |setup| setup.node.protocol.gaps_per_term = 0,
+        |setup| setup.memory_bytes = 512 << 10,
+    ];
+    hardships.into_iter().filter(|_| dice.chance(0.25)).for_each(|impose| impose(setup));
 }
 
 pub async fn storm_of_audits(cluster: &Cluster) -> Result<(), Halt> {
@@ -39,9 +48,10 @@ pub async fn storm_of_audits(cluster: &Cluster) -> Result<(), Halt> {
         is_over: Cell::new(false),
     };
     let faults = async {
-        let stormed = match dice.within(0..4) {
+        let stormed = match dice.within(0..5) {
             0 => storm_of_delays(cluster).await,
             1 => storm_of_aborts(cluster).await,
+            2 => storm_with_chores(cluster).await,
             _ => storm(cluster).await,
         };
         auditors.is_over.set(true);
