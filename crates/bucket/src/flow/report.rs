@@ -9,7 +9,7 @@ use super::Class;
 pub struct Allowance {
     /// Through the log, and as objects of their own.
     pub upload_bytes: usize,
-    /// What an upload that is in a hurry can count on getting through.
+    /// What an upload that is in a hurry can count on getting through. Nothing, if even a small one is slow.
     pub prompt_bytes: usize,
 }
 

@@ -187,7 +187,8 @@ impl State {
         let window = &self.admission.windows[Path::Usual as usize].bytes[Direction::Write as usize];
         let is_lagging = log_lag > (2 * self.timing.allowed_for(0)).min(LONGEST_WAIT);
         let upload_bytes = if is_lagging { window.least() } else { window.size() };
-        Allowance { upload_bytes, prompt_bytes: self.timing.uploaded_in(SLOWEST / 5) }
+        let time_to_transfer = (SLOWEST / 5).checked_sub(self.timing.latency());
+        Allowance { upload_bytes, prompt_bytes: time_to_transfer.map_or(0, |it| self.timing.uploaded_in(it)) }
     }
 
     pub fn report(&self, now: Instant) -> Report {

@@ -164,6 +164,7 @@ pub const STORIES: &[Story] = &stories![
     staging::the_owner_dies_during_an_upload in staging::prepare,
     staging::an_upload_hangs in staging::prepare,
     staging::a_large_payment_crosses_a_narrow_link in watched_trio,
+    staging::a_large_payment_reaches_a_node_that_is_a_little_slow in watched_trio,
     staging::payments_reach_a_database_that_is_being_loaded in watched_trio,
     staging::a_crowd_of_loaders_finds_the_link_narrow in watched_trio,
     staging::the_uploads_of_failed_payments_are_collected in staging::with_prompt_snapshots,

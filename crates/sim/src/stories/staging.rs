@@ -11,8 +11,8 @@ use lab::{
 };
 use rand::{Rng, SeedableRng, distr::Alphanumeric, rngs::SmallRng};
 
-use super::{LONGEST_STALL, Step};
-use crate::{Cluster, Halt, Point, Setup, Verb, cluster::list, millis, secs};
+use super::{LONGEST_STALL, Step, payments::Payment};
+use crate::{Cluster, Effect, Halt, Point, Requests, Setup, Verb, cluster::list, millis, secs};
 
 pub fn stage_everything(setup: &mut Setup) {
     setup.pages.staged_bytes = 1;
@@ -73,6 +73,22 @@ pub async fn a_large_payment_crosses_a_narrow_link(cluster: &Cluster) -> Step {
     let count = format!("SELECT FROM d0.blobs HAVING sum(length(body)) = {}", sizes[0] * 1000);
     let is_whole = async || send(cluster, &count).await.is_ok_and(|rows| rows == 1);
     cluster.until(secs(30), is_whole).await.then_some(()).ok_or(Halt::Wrong("the payment was lost".into()))
+}
+
+/// The participant is too prompt to be replaced. One of its writes fits the vote deadline, and two in a row do not.
+pub async fn a_large_payment_reaches_a_node_that_is_a_little_slow(cluster: &Cluster) -> Step {
+    narrow(cluster, 0).await?;
+    let Payment { near, far, participant, .. } = Payment::cast(cluster)?;
+    let its_requests = Requests { node: Some(participant), ..Requests::default() };
+    let _slow = cluster.bucket.impairments.add(its_requests, Effect::Delay(millis(310)));
+    cluster.workload.start();
+    cluster.sleep(secs(5)).await;
+    // Each row is large, and the statement that makes it is not.
+    let fill = |database| {
+        let digests = "string_agg(md5(n::text), '') FROM generate_series(1, 3000) AS n";
+        format!("INSERT INTO d{database}.blobs SELECT {digests};")
+    };
+    must_commit(cluster, "a large payment", &(fill(far) + &fill(near))).await
 }
 
 /// The database always has uploads on their way, and a prepare would queue behind them.
