@@ -56,7 +56,9 @@ impl<'a> Isolation<'a> {
             roster.live.iter().filter(|(node, member)| **node != self.cx.me && !member.cordoned)
         {
             let silent_for = self.peers.silent_for(node, now);
-            if silent_for < STILL_BEATING && self.peers.is_connected(node) {
+            // A greeting crosses a link only once, so it can arrive in time on one that is too slow for any call.
+            let is_unproven = self.is_cut_off && self.peers.round_trip(node) >= STILL_BEATING;
+            if silent_for < STILL_BEATING && self.peers.is_connected(node) && !is_unproven {
                 with_us.push(node);
             } else if self.is_cut_off || silent_for > (now - member.beat_at) + STILL_BEATING {
                 beyond.push(node);

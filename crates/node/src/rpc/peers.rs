@@ -150,6 +150,11 @@ impl Peers {
         self.median(Link::patience).max(LEAST_PATIENCE)
     }
 
+    /// What a peer's last ping took. It is [`HANG_UP_AFTER`] until one has been answered.
+    pub fn round_trip(&self, node: IncarnationId) -> Duration {
+        self.links.read().get(&node).map_or(HANG_UP_AFTER, |link| link.round_trip())
+    }
+
     /// The round trip to most of the cluster.
     pub fn usual_round_trip(&self) -> Duration {
         self.median(Link::round_trip)

@@ -83,6 +83,25 @@ async fn impair_an_owner(cluster: &Cluster, effect: Effect) -> Step {
     cluster.keep_serving(fault).await
 }
 
+/// Each new connection's greeting arrives in time, and no ping's answer does. That must not pass for a healed cut.
+pub async fn one_nodes_links_carry_only_greetings(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, ..] = cluster.cast()?;
+    let (first, _harm) = (cluster.incarnation(owner)?, cluster.harm(Harm::Links(owner)));
+    let fault = async {
+        cluster.set_isolated(owner, true);
+        cluster.until(FAULT_LASTS, async || cluster.incarnation(owner).is_ok_and(|it| it != first)).await;
+        cluster.wires.set_lag(owner, millis(1300) + cluster.dice.up_to(secs(1)));
+        cluster.set_isolated(owner, false);
+        let is_back = async || cluster.status(owner).is_some_and(|it| it.trouble.is_none());
+        match cluster.until(ANSWERED_WITHIN, is_back).await {
+            true => Err(Halt::Wrong("a node that is still cut off takes shards again".into())),
+            false => Ok(()),
+        }
+    };
+    cluster.keep_serving(fault).await
+}
+
 /// There is no round trip at which a node neither serves nor is replaced.
 pub async fn one_nodes_links_have_any_latency(cluster: &Cluster) -> Step {
     cluster.warm_up().await;
