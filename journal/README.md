@@ -36,6 +36,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [Leased reads, and a takeover that waits only for those who used them](leased-reads.md)
 - [A batch reserves its sequence values at once, and each statement has its own timeout](batches-and-timeouts.md)
 - [A transaction across databases that was refused for 60 s](cold-parts.md)
+- [An attack on the new core](attacking-the-core.md)
 
 ## Taking over
 

@@ -1,0 +1,55 @@
+# An attack on the new core
+
+The log that acknowledges out of order, joint snapshots without locks, leased reads, the predicted takeover and the decision log were all built within days. Someone who had
+written none of it then read it in order to break it. No answer was ever wrong. Two databases could stay out of reach for as long as a fault lasted, and one race between
+threads was closed unseen. [bugs-found.md](bugs-found.md#an-attack-on-the-new-core) has the three.
+
+## Reading
+
+| Attack | What stops it |
+|---|---|
+| A zombie's retry lands on a batch that was deleted from among its seals | It was first sent before the sealer read it, so it confirms no later read |
+| A node predicts a takeover, and finds its own old lease | The real listing shows the newer one |
+| Positions are told apart only modulo 64 | An entry needs positions at most two windows back |
+| A joint snapshot takes its frontier from one owner, and its pin from the next | Equal versions have equal content, and the pin's owner is the one that is confirmed |
+| A deposed sequencer says what is unlisted | Nobody else lists in its term. What it wrongly calls listed aborts, and takes the snapshot with it |
+| COMMIT keeps an overlay whose deferred keys were never checked | The notes of broken keys are rows of the overlay |
+| An adopted rehearsal's upload is collected first | Only a snapshot of later content frees it, and then the rehearsal is not adopted |
+| A pipelined read passes its own connection's write | A session waits for each transaction before it sends the next |
+| An old, copied or shared disk, or one from a bucket that was wiped | Pages are checked against their object's random nonce, and a manifest against the bucket's checksum |
+
+Two things break no promise, and were left. A frame that arrives twice between nodes is run twice, which TLS rules out and the fuzzer relies on. And a COMMIT that keeps its overlay
+does not notice a rewind, so after `ALTER SEQUENCE` it could give again a value that a transaction which can no longer commit has seen.
+
+## A storm of audits
+
+`storm_of_audits` gives each database one row in use, slows the links to 2-40 ms, and runs whole and interactive transactions that read up to four rows, under the faults of the
+other storms. Half its seeds use leased reads. It also mixes what had only been tried apart: large transactions, slow statements, short terms and little memory.
+Failing seeds in 100, with `cargo run -p mistakes -- run MISTAKE --story STORY --seeds 0..100`:
+
+| Mistake | `storm_with_leased_reads` | `storm_of_audits` |
+|---|---|---|
+| `durable-is-listed` | 8 | 28 |
+| `snapshot-leaves-out-undecided` | 0 | 5 |
+| `no-second-look` | 2 | 31 |
+| `overlay-on-another-version` | 12 | 93 |
+| `no-wait-for-read-lease` | 0 | 0, and 3 in the next 900 |
+
+So storms say little of the read lease, which rests on its stories and its model. With no mistake, 20,000 seeds of the new storm and 6,000 of the old gave no wrong answer.
+One seed found the large payment that never committed. The same mix under `storm_of_lasting_faults`, with clients that also read, found the node that kept coming back, in 5 of 6,000 seeds.
+
+## Real threads
+
+The simulator never interrupts a poll. So we built the node with a copy of `parking_lot` whose mutex sleeps for up to 8 ms, before one lock or after one unlock in 300 or 2,000:
+
+```sh
+cargo build --release --config 'patch.crates-io.parking_lot.path="COPY"'
+bucketbound chaos --nodes 3 --databases 4 --clients 40 --latency 1-6ms --duration 100s --promises-only
+```
+
+Three runs, one with leased reads, traced 410,000 answers and kept every promise. This shakes only the gaps between locks. The race that we did find lay between two atomic stores.
+
+## What we expected, and did not find
+
+We expected the bugs in the new rules for reading, since they are the subtlest. They each have a model, and held. Both outages were in the gap between two time limits that
+nobody had compared: 400 ms to be replaced against 600 ms for two requests, and a greeting's one crossing against a ping's two.
