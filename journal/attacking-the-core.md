@@ -1,8 +1,8 @@
 # An attack on the new core
 
 The log that acknowledges out of order, joint snapshots without locks, leased reads, the predicted takeover and the decision log were all built within days. Someone who had
-written none of it then read it in order to break it. No answer was ever wrong. Two databases could stay out of reach for as long as a fault lasted, and one race between
-threads was closed unseen. [bugs-found.md](bugs-found.md#an-attack-on-the-new-core) has the three.
+written none of it then read it in order to break it. No answer was ever wrong. Three faults kept a database, or a kind of payment, out for as long as they lasted, and one race
+between threads was closed unseen. [bugs-found.md](bugs-found.md#an-attack-on-the-new-core) has all four.
 
 ## Reading
 
@@ -49,7 +49,17 @@ bucketbound chaos --nodes 3 --databases 4 --clients 40 --latency 1-6ms --duratio
 
 Three runs, one with leased reads, traced 410,000 answers and kept every promise. This shakes only the gaps between locks. The race that we did find lay between two atomic stores.
 
+## A port that nobody can dial
+
+This one came from asking which faults the simulator cannot make. Its cuts hold bytes between two machines, whichever of them dialed. A firewall usually stops only one side from dialing.
+
+| Option | Why, or why not |
+|---|---|
+| A node stops answering peers that it cannot reach, so that every cut is mutual | After a real cut, each side would wait for the other. Not built |
+| Peers give up a node that they cannot dial | Its next incarnation would not know why, and would take the shards back. Not built |
+| **The answer to a ping says whether the peer can call back** | One bit. Such a link counts as slow, and the rule for slow links then replaces the node and keeps it cordoned. Chosen |
+
 ## What we expected, and did not find
 
-We expected the bugs in the new rules for reading, since they are the subtlest. They each have a model, and held. Both outages were in the gap between two time limits that
+We expected the bugs in the new rules for reading, since they are the subtlest. They each have a model, and held. Two of the outages were in the gap between two time limits that
 nobody had compared: 400 ms to be replaced against 600 ms for two requests, and a greeting's one crossing against a ping's two.

@@ -52,6 +52,7 @@ struct State {
     pipes: Vec<(usize, usize, Weak<Mutex<Pipe>>)>,
     cuts: Set<(usize, usize)>,
     refusing: Set<usize>,
+    filtered: Set<usize>,
     lags: Map<usize, Duration>,
 }
 
@@ -106,6 +107,12 @@ impl Wires {
         let _ = if refuses { refusing.insert(node) } else { refusing.remove(&node) };
     }
 
+    /// Drops attempts to connect to a node, as a firewall does. Those that it makes itself still succeed.
+    pub fn set_filtered(&self, node: usize, is_filtered: bool) {
+        let filtered = &mut self.state.lock().filtered;
+        let _ = if is_filtered { filtered.insert(node) } else { filtered.remove(&node) };
+    }
+
     /// Adds this much to every message between a node and its peers, each way.
     pub fn set_lag(&self, node: usize, lag: Duration) {
         tracing::info!(node, ?lag, "links");
@@ -154,7 +161,8 @@ impl Network for Port {
             let (wires, world) = (&self.wires, self.wires.executor.world().host());
             world.sleep(wires.delay() * 2).await;
             let callee = wires.state.lock().listeners.get(address).ok_or(ConnectError::Unreachable)?.node;
-            while wires.is_cut(self.node, callee) || wires.is_cut(callee, self.node) {
+            let is_filtered = || wires.state.lock().filtered.contains(&callee);
+            while wires.is_cut(self.node, callee) || wires.is_cut(callee, self.node) || is_filtered() {
                 world.sleep(millis(500)).await;
             }
             let state = wires.state.lock();

@@ -143,6 +143,7 @@ pub fn heal(cluster: &Cluster) {
         cluster.bucket.set_reachable(node, true);
         cluster.set_isolated(node, false);
         cluster.wires.set_lag(node, Duration::ZERO);
+        cluster.wires.set_filtered(node, false);
         cluster.process(node, |process| process.set_clock_speed(100));
         cluster.wake(node);
     }

@@ -145,7 +145,7 @@ impl Visitor {
         let (reader, writer) = tokio::io::split(stream);
         let (mut inbox, outbox) = (Inbox::new(reader), Outbox::new());
         let listen = async {
-            if !matches!(inbox.next(|| {}).await?, Frame::Here(answering, _) if answering == *node) {
+            if !matches!(inbox.next(|| {}).await?, Frame::Here(answering, ..) if answering == *node) {
                 return Err(io::ErrorKind::NotFound.into());
             }
             first.into_iter().for_each(|notice| outbox.send(&Frame::Notice(notice)));

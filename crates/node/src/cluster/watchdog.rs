@@ -5,7 +5,7 @@
 //! has been slow for a while, it *reports a stall* to a few peers. Each of them tries the same request,
 //! and declares the node gone if it does much better itself, and again a few seconds later.
 //!
-//! Slow links to most of its peers are reported and judged in the same way.
+//! Slow links to most of its peers are reported and judged in the same way, and so is a port that they cannot dial.
 //!
 //! A node cannot tell its own trouble from the bucket's, which is why it never judges itself. If the
 //! bucket is slow for everyone, or one key is, no peer does better, and the node serves on as well as it can.

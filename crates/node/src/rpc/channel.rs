@@ -27,7 +27,7 @@ use super::{
 };
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
-const PREAMBLE: [u8; 8] = *b"BKBPEER\x0c";
+const PREAMBLE: [u8; 8] = *b"BKBPEER\x0d";
 /// Above the largest result and the largest pipeline.
 const LARGEST_FRAME: usize = 1 << 30;
 /// A buffer that has grown past this is not kept.
@@ -47,8 +47,9 @@ pub struct Card {
 pub enum Frame {
     /// From the caller, naming whom it expects. Sent again when its card changes.
     Hello(Card, IncarnationId),
-    /// From the callee, first and in answer to each ping, with its transactions per second.
-    Here(IncarnationId, u32),
+    /// From the callee, first and in answer to each ping. It gives its transactions per second, and whether it has a
+    /// connection of its own to the caller.
+    Here(IncarnationId, u32, bool),
     Ping,
     /// With the time that the caller has left for it.
     Call(u64, Request, Option<Duration>),

@@ -69,7 +69,8 @@ struct State {
     pinged_at: Option<Instant>,
     /// Since when it has owed us a sign of life.
     awaited_since: Option<Instant>,
-    /// What the last ping took. It is [`HANG_UP_AFTER`] if that was never answered, or there has been none.
+    /// What the last ping took. It is [`HANG_UP_AFTER`] if there has been none, if that was never answered, or if
+    /// the peer cannot call us in turn.
     round_trip: Duration,
     patience: Duration,
     /// See [`Peers::is_rejoining`].
@@ -308,7 +309,7 @@ impl Link {
         let listen = async {
             let greeting = peers.host.timeout(HANG_UP_AFTER, inbox.next(|| {})).await;
             match greeting.ok_or(io::ErrorKind::TimedOut)?? {
-                Frame::Here(node, _) if node == peer => {}
+                Frame::Here(node, ..) if node == peer => {}
                 Frame::Here(..) => return Ok(()),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             }
@@ -331,7 +332,9 @@ impl Link {
                             self.respond(large.heading.call, Returned::InPieces(Box::new(large)))?;
                         }
                     }
-                    Frame::Here(_, load) => self.ping_answered(peers.host.now(), load),
+                    Frame::Here(_, load, reaches_us) => {
+                        self.ping_answered(peers.host.now(), load, reaches_us)
+                    }
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 }
             }
@@ -350,13 +353,17 @@ impl Link {
     }
 
     /// Patience becomes twice what the quicker of the last two pings took, but it shrinks by at most a quarter.
-    fn ping_answered(&self, now: Instant, load: u32) {
+    fn ping_answered(&self, now: Instant, load: u32, reaches_us: bool) {
         let state = &mut *self.state.lock();
         let Some(pinged_at) = state.pinged_at.take() else { return };
         let earlier = mem::replace(&mut state.round_trip, now - pinged_at);
         let patience = (state.round_trip.min(earlier) * 2).max(state.patience * 3 / 4);
         state.patience = patience.clamp(LEAST_PATIENCE, HANG_UP_AFTER.div_f64(SILENT_AFTER_PATIENCES));
         (state.awaited_since, state.load) = (None, load);
+        // A peer that cannot dial us cannot use our shards, so this link is no better than one that is too slow.
+        if !reaches_us {
+            state.round_trip = HANG_UP_AFTER;
+        }
     }
 
     /// A reply to no call means that some call will get none, and its caller would wait for ever.

@@ -239,9 +239,9 @@ impl Peers {
         self.callers.lock().retain(|caller| caller.upgrade().inspect(|caller| caller.check(now)).is_some());
 
         let (roster, links) = (self.members.roster(), self.links.read());
-        // If one peer is silent, we need to know whether the trouble is ours.
+        // If one peer is out of reach, we need to know whether the trouble is ours.
         let (silent, answering): (Vec<_>, Vec<_>) = links.values().partition(|link| link.is_silent(now));
-        let is_worried = !silent.is_empty();
+        let is_worried = !silent.is_empty() || links.values().any(|link| link.round_trip() >= HANG_UP_AFTER);
         for (index, (peer, link)) in links.iter().enumerate() {
             // One that has been given up may still answer pings, and never its calls.
             if !roster.live.contains_key(peer) {

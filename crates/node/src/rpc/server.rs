@@ -63,8 +63,8 @@ impl Server {
 
     async fn answer(self: &Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
         let ((mut reader, mut writer), outbox) = (tokio::io::split(stream), Arc::new(Outbox::new()));
-        let here = || outbox.send(&Frame::Here(self.me, self.handler.load()));
-        here();
+        let here = |reaches_caller| outbox.send(&Frame::Here(self.me, self.handler.load(), reaches_caller));
+        here(false);
         let incoming = self.peers.add_caller();
         let _closing = Closing(&incoming);
         let listen = async {
@@ -73,6 +73,7 @@ impl Server {
                 return Ok(());
             }
             let (mut inbox, mut assembly) = (Inbox::new(opening.chain(&mut reader)), Assembly::default());
+            let mut caller = None;
             loop {
                 match inbox.next(|| incoming.heard()).await? {
                     Frame::Call(id, request, time_left) => {
@@ -95,8 +96,9 @@ impl Server {
                     }
                     Frame::Cancel(id) => incoming.cancel(id),
                     Frame::Notice(notice) => self.handler.notice(notice),
-                    Frame::Ping => here(),
+                    Frame::Ping => here(caller.is_some_and(|node| self.peers.is_connected(node))),
                     Frame::Hello(card, expected) if expected == self.me => {
+                        caller = Some(card.node);
                         self.members.meet(card.node, card.location, card.beat)
                     }
                     Frame::Hello(..) => {}

@@ -83,6 +83,23 @@ async fn impair_an_owner(cluster: &Cluster, effect: Effect) -> Step {
     cluster.keep_serving(fault).await
 }
 
+/// A firewall, or a wrong `--advertise`. The node's own calls are all answered, so it sees nothing wrong.
+pub async fn nobody_can_dial_an_owner(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, ..] = cluster.cast()?;
+    let fault = async {
+        let _harm = cluster.harm(Harm::Links(owner));
+        cluster.wires.set_filtered(owner, true);
+        cluster.machines().for_each(|peer| cluster.wires.reset(owner, peer));
+        cluster.sleep(FAULT_LASTS).await;
+        cluster.wires.set_filtered(owner, false);
+        Ok(())
+    };
+    cluster.keep_serving(fault).await?;
+    let is_back = async || cluster.status(owner).is_some_and(|it| it.trouble.is_none());
+    cluster.until(ANSWERED_WITHIN, is_back).await.then_some(()).ok_or(Halt::Wrong("it stays cordoned".into()))
+}
+
 /// Each new connection's greeting arrives in time, and no ping's answer does. That must not pass for a healed cut.
 pub async fn one_nodes_links_carry_only_greetings(cluster: &Cluster) -> Step {
     cluster.warm_up().await;

@@ -68,6 +68,7 @@ pub const STORIES: &[Story] = &stories![
     gray::one_nodes_bucket_slows_gradually in gray::prepare,
     gray::one_nodes_links_have_any_latency in gray::prepare,
     gray::one_nodes_links_carry_only_greetings in gray::prepare,
+    gray::nobody_can_dial_an_owner in gray::prepare,
     gray::one_nodes_bucket_is_a_little_slow in gray::prepare,
     gray::the_bucket_recovers_for_everyone in gray::prepare,
     gray::every_nodes_bucket_is_slow in gray::prepare,
