@@ -57,7 +57,8 @@ pub struct Args {
     /// The certificate's private key, as PEM
     #[arg(long, env = "BUCKETBOUND_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
-    /// Clients beyond this many are refused [default: 20000, if the limit on open files allows]
+    /// Clients beyond this many are refused [default: 8192 for each GiB of --memory, up to 20000, if the
+    /// limit on open files allows]
     #[arg(long, env = "BUCKETBOUND_MAX_CONNECTIONS", value_name = "N")]
     max_connections: Option<usize>,
     /// The default of bucketbound.reads. Leased reads skip the bucket, and can be stale if a clock stops
@@ -139,7 +140,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         disk_cache: args.cache_dir.map(|dir| (dir, args.cache_size)),
         front: front::Config {
             password,
-            max_connections: Some(seats(args.max_connections)),
+            max_connections: Some(seats(args.max_connections, args.memory as usize)),
             tls,
             secret: key.login_secret(),
             reads: args.reads,
@@ -171,12 +172,13 @@ fn node_id(cache_dir: Option<&Path>, address: &str) -> NodeId {
     })
 }
 
-/// Clients must not be able to take the files that peers, the bucket and the cache need.
-fn seats(asked: Option<usize>) -> usize {
+/// Clients must not be able to take the files that peers, the bucket and the cache need, or over half the memory.
+fn seats(asked: Option<usize>, memory_bytes: usize) -> usize {
     let files = rlimit::Resource::NOFILE.get().map_or(usize::MAX, |(soft, _)| soft as usize);
     let most = files - (files / 2).min(OTHER_FILES);
-    let seats = asked.unwrap_or(most.min(front::DEFAULT_MAX_CONNECTIONS));
-    if most < asked.unwrap_or(front::DEFAULT_MAX_CONNECTIONS) {
+    let usual = front::DEFAULT_MAX_CONNECTIONS.min(memory_bytes / 2 / front::SEAT_BYTES);
+    let seats = asked.unwrap_or(most.min(usual));
+    if most < asked.unwrap_or(usual) {
         tracing::info!(files, seats, "the limit on open files is low for this many clients");
     }
     seats

@@ -34,10 +34,7 @@ pub use registry::{Inquiry, Report};
 pub use roles::RoleId;
 pub use room::{UNCOUNTED_BYTES, count_answers, no_room, tie_answers};
 pub use tls::Tls;
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    sync::Semaphore,
-};
+use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::{
     audit::Audit,
@@ -71,6 +68,8 @@ pub struct Config {
 }
 
 pub const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
+/// The most that a merchant's connection holds without asking, with TLS.
+pub const SEAT_BYTES: usize = 64 << 10;
 const DEFAULT_LONG_RUNS: usize = 4;
 const DEFAULT_TRANSIT_BYTES: usize = 1 << 30;
 /// How long a draining node waits for a client that is thinking inside a transaction.
@@ -88,8 +87,6 @@ pub struct Front {
     registry: Registry,
     roles: Roles,
     audit: Audit,
-    /// Turns for roles to list sessions.
-    listings: Semaphore,
     /// For statements that read no database.
     engine: Arc<sql::Engine>,
     /// The backend shares these three, so that a tenant has one share of the node.
@@ -109,7 +106,6 @@ impl Front {
             reads: config.reads,
             lobby: Lobby::new(host.clone()),
             audit: Audit::new(host.clone()),
-            listings: Semaphore::new(4),
             tls: config.tls,
             registry: Registry::new(config.max_connections.unwrap_or(DEFAULT_MAX_CONNECTIONS)),
             roles: Roles::new(host.clone(), sql::Limits::default_bytes(engine.pool())),
@@ -132,7 +128,7 @@ impl Front {
 
     /// Finds a new connection a place to log in from. Accept no more until it has one.
     pub async fn arrive(&self, address: Option<SocketAddr>) -> Arrival {
-        self.lobby.enter(address).await
+        self.lobby.enter(address, self.registry.empty_seats()).await
     }
 
     /// Serves one connection to its end.

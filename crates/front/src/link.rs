@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use values::{SqlError, SqlState};
 
 use crate::{
-    Interrupt,
+    Interrupt, UNCOUNTED_BYTES,
     room::Room,
     watch::give_way,
     wire::{Frame, Replies, Severity},
@@ -20,8 +20,8 @@ use crate::{
 pub const PARTING: Duration = Duration::from_secs(1);
 /// Holds a usual transaction. Buffers grow by what a header claims only once its tenant has been given the room.
 const USUAL_BYTES: usize = 4 << 10;
-/// A buffer that grew beyond this is given back once it is empty.
-const KEPT_BYTES: usize = 64 << 10;
+/// So much is read on beyond what is due, if there is room for it.
+const AHEAD_BYTES: usize = 64 << 10;
 /// The most that is read at once.
 const TURN_BYTES: usize = 256 << 10;
 /// The most that one message, or one pipeline up to its Sync, may hold.
@@ -60,12 +60,11 @@ pub struct Link<'a> {
     framed: usize,
     /// Messages that should be answered now end here.
     due: usize,
-    grown: bool,
     /// Where the message that is arriving will end.
     awaited: usize,
     /// A large request has begun to arrive, and no cancel request had come before it.
     is_under_way: bool,
-    /// For `input`, once the client has logged in.
+    /// For `input` and `ahead`, once the client has logged in.
     pub room: Option<Room>,
 }
 
@@ -77,7 +76,6 @@ impl<'a> Link<'a> {
             ahead: Vec::new(),
             framed: 0,
             due: 0,
-            grown: false,
             awaited: 0,
             is_under_way: false,
             room: None,
@@ -109,12 +107,15 @@ impl<'a> Link<'a> {
     /// Whole messages, of which the last is one that the client may be waiting on, and a future that
     /// ends if the client hangs up. That is hidden behind whatever it sent first, so we read on a little.
     pub fn due_and_hang_up(&mut self) -> (&[u8], impl Future<Output = ()>) {
-        let Self { stream, input, ahead, due, .. } = self;
+        let Self { stream, input, ahead, due, room, .. } = self;
         let hang_up = async {
-            while ahead.len() < KEPT_BYTES {
+            while ahead.len() < AHEAD_BYTES {
                 // A byte first, since a client rarely sends anything and a buffer would be wasted.
                 let Ok(byte) = stream.read_u8().await else { return };
                 ahead.push(byte);
+                if !room.iter_mut().all(|room| room.try_grow(input.capacity() + 2 * ahead.len())) {
+                    break;
+                }
                 ahead.reserve(USUAL_BYTES);
                 if let Some(Ok(0) | Err(_)) = stream.read_buf(ahead).now_or_never() {
                     return;
@@ -130,10 +131,9 @@ impl<'a> Link<'a> {
         self.framed -= bytes;
         self.due -= bytes;
         self.input.extend_from_slice(&std::mem::take(&mut self.ahead));
-        self.grown |= self.input.len() > KEPT_BYTES;
-        if self.grown && self.input.is_empty() {
-            (self.input, self.grown) = (BytesMut::new(), false);
-            self.room.iter_mut().for_each(|room| room.insist(0));
+        if let Some(room) = self.room.as_mut().filter(|room| !room.is_empty() && self.input.is_empty()) {
+            self.input = BytesMut::new();
+            room.insist(0);
         }
     }
 
@@ -145,8 +145,7 @@ impl<'a> Link<'a> {
         self.frame()?;
         while self.due == 0 {
             // All of a message at once, or those of several connections could each wait for the others' room.
-            if let Some(room) = self.room.as_mut().filter(|_| self.awaited > KEPT_BYTES) {
-                self.grown = true;
+            if let Some(room) = self.room.as_mut().filter(|room| self.awaited >= room.unit) {
                 self.is_under_way |= !cancel.initialized();
                 room.grow(self.awaited).await?;
                 // Growing it step by step would copy it, and reading on would keep this thread from others.
@@ -158,14 +157,19 @@ impl<'a> Link<'a> {
                 return Err(Closed::Quietly);
             }
             // A full buffer may have cut a transaction that has a Sync after each statement.
-            while self.input.len() == self.input.capacity() && self.input.len() < KEPT_BYTES {
+            while self.input.len() == self.input.capacity() && self.may_read_on() {
                 self.input.reserve(USUAL_BYTES);
                 self.stream.read_buf(&mut self.input).now_or_never().transpose()?;
             }
-            self.grown |= self.input.len() > KEPT_BYTES;
             self.frame()?;
         }
         Ok(std::mem::take(&mut self.is_under_way))
+    }
+
+    /// Whether the full buffer may double.
+    fn may_read_on(&mut self) -> bool {
+        let bytes = self.input.len();
+        bytes < AHEAD_BYTES && self.room.iter_mut().all(|room| room.try_grow(2 * bytes))
     }
 
     fn frame(&mut self) -> Result<(), Closed> {
@@ -215,7 +219,7 @@ impl<'a> Link<'a> {
             let mut rows = later.answer.rows().peekable();
             while let Some(row) = rows.next() {
                 (later.write)(&mut piece, row);
-                if piece.bytes.len() >= KEPT_BYTES || rows.peek().is_none() {
+                if piece.bytes.len() >= UNCOUNTED_BYTES || rows.peek().is_none() {
                     self.stream.write_all(&piece.bytes).await?;
                     piece.bytes.clear();
                     give_way().await;

@@ -1,7 +1,8 @@
 //! Connections that have not logged in yet, and the price of a wrong password.
 //!
-//! They have places of their own, so that strangers cannot take a session's seat. Nobody is ever
-//! refused for what others did from the same address, because a whole platform may share one: when
+//! They have places of their own, so that strangers cannot take a session's seat, and they may also wait in the
+//! seats that are empty. So a pool that has room on this node never loses a place, however slowly it logs in.
+//! Nobody is ever refused for what others did from the same address, because a whole platform may share one: when
 //! the lobby is full a newcomer takes the place of one who has dawdled, and after wrong passwords a
 //! right one is only slow.
 
@@ -18,11 +19,12 @@ use tokio::sync::{Notify, SetOnce};
 
 use crate::quota::Quota;
 
-/// Each holds a socket and at most some 60 kB, with TLS.
+/// Besides the empty seats. Each holds a socket and at most some 60 kB, with TLS.
 const PLACES: usize = 1024;
-/// For the whole login, up to the proof of the password.
+/// For the whole login, up to the proof of the password. It starts again whenever another from the same source
+/// succeeds, since one process may have thousands of passwords to hash.
 const DEADLINE: Duration = Duration::from_secs(10);
-/// Nobody loses a place sooner, so that a large pool which connects at once only queues.
+/// Nobody loses a place sooner, so that a flood only makes a prompt client queue.
 const GRACE: Duration = Duration::from_secs(1);
 
 /// Each recent failure adds this much delay, up to [`REMEMBERED_FAILURES`] of them.
@@ -52,8 +54,15 @@ pub struct Lobby {
 struct Waiting {
     tickets: u64,
     count: usize,
-    /// Each source's oldest first.
-    by_source: BTreeMap<Source, BTreeMap<u64, Waiter>>,
+    by_source: BTreeMap<Source, Crowd>,
+}
+
+#[derive(Default)]
+struct Crowd {
+    /// Oldest first.
+    waiters: BTreeMap<u64, Waiter>,
+    /// When one of them last proved who it was.
+    advanced_at: Instant,
 }
 
 struct Waiter {
@@ -72,7 +81,7 @@ pub struct Arrival {
 
 impl Waiting {
     fn remove(&mut self, source: Source, ticket: u64) -> Option<Waiter> {
-        let waiters = self.by_source.get_mut(&source)?;
+        let waiters = &mut self.by_source.get_mut(&source)?.waiters;
         let waiter = waiters.remove(&ticket)?;
         if waiters.is_empty() {
             self.by_source.remove(&source);
@@ -82,11 +91,11 @@ impl Waiting {
     }
 
     /// Frees a place if it must, from the source that has the most. Otherwise says when it could.
-    fn make_room(&mut self, now: Instant) -> Result<(), Instant> {
-        if self.count < PLACES {
+    fn make_room(&mut self, empty_seats: usize, now: Instant) -> Result<(), Instant> {
+        if self.count < PLACES + empty_seats {
             return Ok(());
         }
-        let oldest = self.by_source.iter().filter_map(|(&source, waiters)| {
+        let oldest = self.by_source.iter().filter_map(|(&source, Crowd { waiters, .. })| {
             let (&ticket, waiter) = waiters.first_key_value()?;
             Some((std::cmp::Reverse(waiters.len()), ticket, source, waiter.since + GRACE))
         });
@@ -106,18 +115,18 @@ impl Lobby {
     }
 
     /// Takes a place, which is never further off than [`GRACE`].
-    pub async fn enter(self: &Arc<Self>, address: Option<SocketAddr>) -> Arrival {
+    pub async fn enter(self: &Arc<Self>, address: Option<SocketAddr>, empty_seats: usize) -> Arrival {
         loop {
             let (left, since) = (self.left.notified(), self.host.now());
             let room_at = {
                 let mut waiting = self.waiting.lock();
-                match waiting.make_room(since) {
+                match waiting.make_room(empty_seats, since) {
                     Err(room_at) => room_at,
                     Ok(()) => {
                         (waiting.tickets, waiting.count) = (waiting.tickets + 1, waiting.count + 1);
                         let (ticket, evicted) = (waiting.tickets, Arc::<SetOnce<()>>::default());
                         let waiter = Waiter { since, evicted: evicted.clone() };
-                        waiting.by_source.entry(source(address)).or_default().insert(ticket, waiter);
+                        waiting.by_source.entry(source(address)).or_default().waiters.insert(ticket, waiter);
                         return Arrival { lobby: self.clone(), address, ticket, since, evicted };
                     }
                 }
@@ -130,11 +139,28 @@ impl Lobby {
 impl Arrival {
     /// `None` if it loses its place first, or its time runs out.
     pub(crate) async fn while_welcome<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        let host = &self.lobby.host;
+        let overdue = async {
+            let mut from = self.since;
+            loop {
+                self.lobby.host.sleep_until(from + DEADLINE).await;
+                match self.lobby.waiting.lock().by_source.get(&source(self.address)) {
+                    Some(crowd) if crowd.advanced_at > from => from = crowd.advanced_at,
+                    _ => return,
+                }
+            }
+        };
         tokio::select! {
             biased;
-            done = host.timeout(self.since + DEADLINE - host.now(), work) => done,
+            done = work => Some(done),
+            () = overdue => None,
             _ = self.evicted.wait() => None,
+        }
+    }
+
+    /// Gives the place up for a seat.
+    pub(crate) fn sit_down(self) {
+        if let Some(crowd) = self.lobby.waiting.lock().by_source.get_mut(&source(self.address)) {
+            crowd.advanced_at = self.lobby.host.now();
         }
     }
 

@@ -42,6 +42,8 @@ struct Seated {
     by_database: Map<Arc<str>, usize>,
 }
 
+pub const HIDDEN: &str = "<not shown, as it may hold a password>";
+
 /// The way to one session. Each has its own, so that serving a request touches nothing shared.
 pub struct Line {
     pub process: u32,
@@ -134,12 +136,12 @@ impl Registry {
         Ok(())
     }
 
-    /// Unless it `has_own_limit`, a role gets at most half of the seats that roles may take.
+    /// Unless it `is_unshared`, a role gets at most half of the seats that roles may take.
     pub fn enter(
         &self,
         host: &Host,
         role: &Role,
-        has_own_limit: bool,
+        is_unshared: bool,
         database: &Arc<str>,
         address: Option<SocketAddr>,
     ) -> Result<Seat<'_>> {
@@ -154,7 +156,7 @@ impl Registry {
                 fail!(TOO_MANY_CONNECTIONS, "remaining connection slots are reserved for the administrator");
             }
             let share = for_roles.div_ceil(2);
-            if !has_own_limit && seated.by_role.get(&role.name).is_some_and(|&taken| taken >= share) {
+            if !is_unshared && seated.by_role.get(&role.name).is_some_and(|&taken| taken >= share) {
                 let message = format!("too many connections for role \"{}\"", role.name);
                 let hint = format!("A role without a CONNECTION LIMIT may have {share} on this node.");
                 return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message).with_hint(hint));
@@ -193,6 +195,10 @@ impl Registry {
         Ok(Seat { registry: self, process, line })
     }
 
+    pub fn empty_seats(&self) -> usize {
+        self.limit - self.seated.lock().lines.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.seated.lock().lines.is_empty()
     }
@@ -229,8 +235,14 @@ impl Registry {
                 drop(seated);
                 // Where the nodes are is no business of a merchant's.
                 let node = role.is_none().then(|| node.clone());
-                let describe =
-                    |line: Arc<Line>| Activity { node: node.clone(), ..line.activity.lock().clone() };
+                let describe = |line: Arc<Line>| {
+                    let mut activity = Activity { node: node.clone(), ..line.activity.lock().clone() };
+                    // The scanner knows statements about roles, but not those inside DO or EXPLAIN, or behind a typo.
+                    if activity.query.to_ascii_lowercase().contains("password") {
+                        activity.query = HIDDEN.into();
+                    }
+                    activity
+                };
                 report.sessions = lines.into_iter().map(describe).collect();
             }
             Inquiry::Locks { database, holds } => {

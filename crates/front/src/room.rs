@@ -10,40 +10,48 @@ use host::{Host, POLL_EVERY};
 use sql::{Answer, Pool, Reservation};
 use values::{Result, SqlError, SqlState};
 
-use crate::Interrupt;
+use crate::{Interrupt, SEAT_BYTES};
 
 /// So much is not counted, which keeps ordinary transactions away from the pool. More is counted in these units.
 pub const UNCOUNTED_BYTES: usize = 64 << 10;
+/// The same for a merchant's connection, of which it may open thousands. It has two rooms.
+const MERCHANTS_UNIT: usize = SEAT_BYTES / 4;
 const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Room {
     host: Host,
     pool: Arc<Pool>,
     reservation: Reservation,
+    pub unit: usize,
     /// It has insisted on more than there was. Asking for the same again must not pass for asking for nothing,
     /// or a session could grow without end, a reply at a time.
     is_overdrawn: bool,
 }
 
 impl Room {
-    pub fn new(host: &Host, pool: &Arc<Pool>, tenant: &str) -> Self {
+    pub fn new(host: &Host, pool: &Arc<Pool>, merchant: Option<&str>, database: &str) -> Self {
         Self {
             host: host.clone(),
             pool: pool.clone(),
-            reservation: pool.reservation(tenant),
+            reservation: pool.reservation(merchant.unwrap_or(database)),
+            unit: merchant.map_or(UNCOUNTED_BYTES, |_| MERCHANTS_UNIT),
             is_overdrawn: false,
         }
     }
 
     /// Makes it hold so much, which may be less than it does.
     pub async fn resize(&mut self, bytes: usize, cancel: Option<&Interrupt>) -> Result<()> {
-        if self.try_resize(bytes) { Ok(()) } else { Box::pin(self.wait_for(counted(bytes), cancel)).await }
+        if self.try_resize(bytes) {
+            Ok(())
+        } else {
+            Box::pin(self.wait_for(self.counted(bytes), cancel)).await
+        }
     }
 
     pub fn try_resize(&mut self, bytes: usize) -> bool {
-        let shrinks = counted(bytes) < self.reservation.bytes();
+        let shrinks = self.counted(bytes) < self.reservation.bytes();
         self.is_overdrawn = self.is_overdrawn && !shrinks && !self.reservation.is_within_share();
-        !self.is_overdrawn && self.reservation.resize(counted(bytes)).is_ok()
+        !self.is_overdrawn && self.reservation.resize(self.counted(bytes)).is_ok()
     }
 
     /// For a buffer, which keeps its size when less is put in it.
@@ -51,10 +59,23 @@ impl Room {
         self.resize(bytes.max(self.reservation.bytes()), None).await
     }
 
+    /// The same, if that takes no waiting.
+    pub fn try_grow(&mut self, bytes: usize) -> bool {
+        self.try_resize(bytes.max(self.reservation.bytes()))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.reservation.bytes() == 0
+    }
+
+    fn counted(&self, bytes: usize) -> usize {
+        bytes & !(self.unit - 1)
+    }
+
     /// For memory that is in use already.
     pub fn insist(&mut self, bytes: usize) {
         if !self.try_resize(bytes) {
-            self.reservation.insist(counted(bytes));
+            self.reservation.insist(self.counted(bytes));
             self.is_overdrawn = true;
         }
     }
@@ -94,10 +115,6 @@ pub fn tie_answers(answers: &mut [Answer], reservation: Reservation) {
             answer.tie(reservation.clone());
         }
     }
-}
-
-fn counted(bytes: usize) -> usize {
-    bytes / UNCOUNTED_BYTES * UNCOUNTED_BYTES
 }
 
 /// The error for a tenant that has had its share of the pool for requests and results.

@@ -181,8 +181,8 @@ async fn seat<'a>(
         access.check_reading(&database)?;
     }
     let seat =
-        front.registry.enter(&front.host, &access.role, limits.is_granted, &database, arrival.address)?;
-    drop(arrival);
+        front.registry.enter(&front.host, &access.role, limits.is_unshared, &database, arrival.address)?;
+    arrival.sit_down();
     // The role may have changed since its password was read, when there was no session to end.
     access.renew();
     seat.line.check_against(&access.role);

@@ -43,6 +43,8 @@ pub struct Role {
     grants: BTreeMap<String, Grant>,
     /// By database.
     settings: BTreeMap<String, Stored>,
+    /// Held while one of its sessions lists them all.
+    pub listing: tokio::sync::Mutex<()>,
 }
 
 /// One role, and no earlier or later one of the same name.
@@ -148,9 +150,15 @@ impl<'a> Access<'a> {
         Ok(())
     }
 
+    /// Whether it may write every database, as the administrator may. Such a role does all the merchants' work,
+    /// so the defaults that keep one merchant from the others' share do not bind it.
+    pub fn is_platform(&self) -> bool {
+        self.right(ALL) == Some(Right::Write)
+    }
+
     /// See [`Terms::tenant`].
     pub fn tenant(&self) -> Option<Arc<str>> {
-        (self.right(ALL) != Some(Right::Write)).then(|| self.role.name.clone())
+        (!self.is_platform()).then(|| self.role.name.clone())
     }
 
     /// For a statement on `database`, in a session that has `chosen` these limits.
@@ -283,8 +291,8 @@ impl<'a> Access<'a> {
             Limit::StatementTimeout => Some(60_000),
             // An open transaction keeps old versions in memory, so it may not be forgotten for ever.
             Limit::IdleInTransaction => Some(600_000),
-            // All databases on a node share its log. The administrator's bulk loads are its own affair.
-            Limit::WriteRate => (!self.is_administrator()).then_some(32 << 20),
+            // All databases on a node share its log. The platform's bulk loads are its own affair.
+            Limit::WriteRate => (!self.is_platform()).then_some(32 << 20),
             _ => None,
         }
     }
@@ -339,7 +347,7 @@ impl<'a> Access<'a> {
         let databases = self.hold.roles.databases();
         ConnectionLimits {
             of_role: ceiling.into_iter().chain(chosen).min(),
-            is_granted: ceiling.is_some(),
+            is_unshared: ceiling.is_some() || self.is_platform(),
             of_database: databases.get(&*self.own).and_then(|stored| stored.ceilings[Limit::Connections]),
         }
     }
@@ -353,7 +361,7 @@ fn in_catalog(connection_limit: Option<u64>) -> i32 {
 #[derive(Default)]
 pub struct ConnectionLimits {
     pub of_role: Option<u64>,
-    /// The administrator has given the role a limit, which replaces its default share of a node.
-    pub is_granted: bool,
+    /// It is not held to a merchant's share of a node's seats, as it has a limit of its own or is the platform.
+    pub is_unshared: bool,
     pub of_database: Option<u64>,
 }

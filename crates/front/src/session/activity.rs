@@ -18,7 +18,6 @@ use crate::{
 
 /// Sessions, of up to 1.3 kB each.
 const LONG_LIST: usize = 500;
-pub const HIDDEN: &str = "<not shown, as it may hold a password>";
 
 /// A statement that the scanner refused may be a mistyped one about a role.
 pub fn may_be_shown(statement: &Result<Scanned>) -> bool {
@@ -68,14 +67,14 @@ impl<B: Backend> Session<'_, B> {
         self.run_pending_in_passing().await?;
         self.check_access(|_| Ok(()))?;
         let (front, role) = (self.front, self.access.only_role());
-        // A list may be of megabytes, so roles take turns. The administrator does not wait behind them.
-        let mut turn = None;
+        // A list may be of megabytes, so each role has one at a time. It keeps nobody else waiting.
+        let (own_role, mut turn) = (self.access.role.clone(), None);
         if role.is_some() && query.names.lists_sessions {
             let (limit, cancel) = (self.time_limit(), self.cancel.clone());
             let waiting = std::pin::pin!(async {
                 tokio::select! {
                     biased;
-                    turn = front.listings.acquire() => Ok(turn),
+                    turn = own_role.listing.lock() => Ok(turn),
                     error = cancel.wait() => Err(error.clone()),
                 }
             });
@@ -91,7 +90,7 @@ impl<B: Backend> Session<'_, B> {
             }
             visible.sort_by_key(|session| session.process);
         }
-        // A slow query of a short list must not keep others from their turns.
+        // A slow query of a short list must not keep the role from finding it and cancelling it.
         turn.take_if(|_| visible.len() < LONG_LIST);
         let sessions = Arc::new(Sessions {
             process: self.seat.process,

@@ -56,7 +56,7 @@ use crate::{
     Backend, Cancel, Front,
     limits::Limit,
     link::{Closed, Link, PARTING},
-    registry::Seat,
+    registry::{HIDDEN, Seat},
     roles::Access,
     room::Room,
     settings::{Scoped, Settings, Values},
@@ -141,7 +141,7 @@ struct Session<'a, B: Backend> {
 
 pub async fn serve<'a, B: Backend>(front: &'a Front, mut link: Link<'_>, client: Client<'a>, backend: B) {
     let tenant = client.access.tenant();
-    let room = || Room::new(&front.host, &front.transit, tenant.as_deref().unwrap_or(&client.database));
+    let room = || Room::new(&front.host, &front.transit, tenant.as_deref(), &client.database);
     link.room = Some(room());
     let memory = Memory::new(room(), client.settings.tally().clone(), tenant.is_some());
     let mut session = Session::new(front, client, backend, memory);
@@ -340,10 +340,7 @@ impl<'a, B: Backend> Session<'a, B> {
         self.statements.remove("");
         let (scanned, _) = self.scan(text, 0).await.inspect_err(|_| self.look_for_begin(text))?;
         let is_control = scanned.iter().all(|it| matches!(it, Ok(Scanned::Control(_))));
-        self.show_running(
-            if scanned.iter().all(activity::may_be_shown) { text } else { activity::HIDDEN },
-            is_control,
-        );
+        self.show_running(if scanned.iter().all(activity::may_be_shown) { text } else { HIDDEN }, is_control);
         if let Some(Err(error)) =
             scanned.iter().find(|it| it.as_ref().is_err_and(|it| it.state == SqlState::SYNTAX_ERROR))
         {

@@ -22,8 +22,12 @@ use sql::{
 };
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Session, activity::HIDDEN};
-use crate::{Backend, registry::shown, tally::Weight};
+use super::Session;
+use crate::{
+    Backend,
+    registry::{HIDDEN, shown},
+    tally::Weight,
+};
 
 /// Room for some 200,000 usual statements: a few for each of 40,000 databases.
 const MAX_STATEMENT_BYTES: usize = 96 << 20;

@@ -135,7 +135,7 @@ impl<B: Backend> Session<'_, B> {
     /// The pending statements, or a bare COMMIT's lack of any, with the time that they have.
     ///
     /// A load waits its turn for as long as the bucket needs, which a limit that nobody chose must not
-    /// turn into a failure. So the administrator's default is given again for each megabyte.
+    /// turn into a failure. So the platform's default is given again for each megabyte.
     fn take_batch(&mut self) -> Batch {
         self.block.sent_bytes += self.pending.size_in_bytes();
         let (mut batch, megabytes) = (self.pending.take(), (self.block.sent_bytes >> 20) as u32);
@@ -146,7 +146,7 @@ impl<B: Backend> Session<'_, B> {
             self.access.is_default(Limit::StatementTimeout, database, &self.settings.current.limits)
         };
         if megabytes > 0
-            && self.access.is_administrator()
+            && self.access.is_platform()
             && is_default(self.current_database())
             && batch.statements.iter().all(|routed| is_default(&routed.database))
         {

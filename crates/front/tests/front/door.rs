@@ -116,6 +116,35 @@ async fn a_login_has_a_deadline_however_it_trickles() {
     panic!("it is still open");
 }
 
+/// One process with a large pool takes its logins in turn, and the last have been silent for half a minute.
+#[tokio::test(start_paused = true)]
+async fn a_pool_that_logs_in_slowly_loses_no_connection() {
+    let server = Server::new(Config::default());
+    let pool = Vec::from_iter((0..3000).map(|_| Wire::new(server.accept().0)));
+    for mut connection in pool {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        connection.write(&startup(&["user", "postgres"])).await;
+        assert!(connection.receive_until_ready(1).await.ends_with("Z(I)"));
+    }
+}
+
+#[tokio::test]
+async fn a_password_is_not_shown_wherever_it_stands() {
+    let (server, administrator) = platform().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    for statement in [
+        "DO $$ BEGIN CREATE ROLE r PASSWORD 'hush'; END $$",
+        "EXPLAIN ALTER ROLE merchant Password 'hush'",
+        "ALTR ROLE merchant password 'hush'",
+        "ALTER ROLE merchant PASWORD 'hush'",
+    ] {
+        ask(&merchant, statement).await;
+        let shown =
+            ask(&administrator, "SELECT query FROM pg_stat_activity WHERE usename = 'merchant'").await;
+        assert!(shown.starts_with("<not shown"), "{shown}");
+    }
+}
+
 #[tokio::test]
 async fn guessing_is_slow_and_locks_nobody_out() {
     let (server, _administrator) = platform().await;
