@@ -4,7 +4,7 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 use futures::FutureExt;
-use host::Stream;
+use host::{Stream, give_way};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use values::{SqlError, SqlState};
@@ -12,7 +12,6 @@ use values::{SqlError, SqlState};
 use crate::{
     Interrupt, UNCOUNTED_BYTES,
     room::Room,
-    watch::give_way,
     wire::{Frame, Replies, Severity},
 };
 

@@ -1,7 +1,7 @@
 //! Time limits and cancel requests. Both only ask the backend to stop: it alone knows whether a
 //! commit is already in flight, so its future always runs to the end.
 
-use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
+use std::{pin::Pin, time::Duration};
 
 use futures::future::BoxFuture;
 use host::{Host, Instant};
@@ -64,17 +64,4 @@ impl Watch {
         cancel.allow(&self.host, None);
         done
     }
-}
-
-/// Lets other tasks run first. Unlike tokio's `yield_now`, it needs no runtime.
-pub async fn give_way() {
-    let mut given = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut given, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }

@@ -15,7 +15,7 @@ mod workers;
 
 use std::{sync::Arc, time::Duration};
 
-pub use fair::{Debts, TenantThreads, Thread};
+pub use fair::{Admission, Debts, FairQueue, Stage, TenantThreads, Thread, give_way};
 use futures::future::BoxFuture;
 pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind};
 pub use real::{RealMachine, start_runtime};

@@ -2,14 +2,14 @@
 
 use front::Cancel;
 use futures::future::BoxFuture;
+use host::Stage;
 use protocol::ShardId;
 
 use crate::{
-    admission::Stage,
     incarnation::Incarnation,
     rpc::{
         message::{Handler, Notice, Reply, Request, Response, Task},
-        refusal::Refusal,
+        refusal::{Cause, Refusal},
     },
 };
 
@@ -70,6 +70,15 @@ impl Handler for Incarnation {
 }
 
 impl Incarnation {
+    pub async fn admit(&self, stage: Stage, task: &Task) -> Result<(), Cause> {
+        let Some(terms) = task.begins() else { return Ok(()) };
+        tokio::select! {
+            biased;
+            is_in = self.admission.admit(&self.host, stage, terms.tenant.as_ref()) => is_in.then_some(()).ok_or(Cause::Overloaded),
+            () = self.host.stopped() => Err(Cause::Fenced),
+        }
+    }
+
     async fn as_owner(
         &self,
         shard: ShardId,
@@ -90,9 +99,7 @@ impl Incarnation {
                 (Err(Refusal::Unready), Task::Coordinate(..)) => None,
                 (opened, _) => Some(opened?),
             };
-            if task.begins_transaction() {
-                self.admission.admit(&self.host, Stage::Shards).await?;
-            }
+            self.admit(Stage::Shards, &task).await?;
             Ok(shard)
         };
         let shard = match self.health.unless_canceled(cancel, admitted).await {

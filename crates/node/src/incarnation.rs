@@ -6,14 +6,13 @@
 use std::sync::{Arc, Weak};
 
 use bucket::Bucket;
-use host::{Host, POLL_EVERY, TICK};
+use host::{Admission, Host, POLL_EVERY, TICK};
 use parking_lot::RwLock;
 use protocol::{Compactor, Decisions, IncarnationId, Log, LogRecovery, Members, Resolver, Sequencer, TxnId};
 use sql::Pool;
 
 use crate::{
     admin::views::Views,
-    admission::Admission,
     cluster::{
         cleanup::Cleanup,
         isolation::{CUT_OFF, Isolation},

@@ -11,7 +11,6 @@
 //! belongs to one [`incarnation`], and is dropped whole when that incarnation's log ends.
 
 mod admin;
-mod admission;
 mod budget;
 mod cluster;
 mod config;

@@ -3,7 +3,7 @@
 
 use std::{cell::RefCell, collections::BTreeSet, future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
-use host::Debts;
+use host::{Debts, give_way};
 use sql::{
     ALWAYS_THERE, Engine, RunOptions, Stop,
     scan::{Control, Scanned, Scanner},
@@ -11,7 +11,7 @@ use sql::{
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{Session, local::stopped, transaction::Status};
-use crate::{Backend, Front, Terms, UNCOUNTED_BYTES, link::Link, watch::give_way};
+use crate::{Backend, Front, Terms, UNCOUNTED_BYTES, link::Link};
 
 /// Statements, of about a microsecond each, that a session handles before others get their turn.
 pub const TURN: u32 = 256;
@@ -32,8 +32,6 @@ const BYTES_PARSED_PER_WORK: u32 = 4;
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// A client may send its last request and close its end at once. Brief work is still done for it.
 const AFTER_HANG_UP: Duration = Duration::from_millis(50);
-/// A resting session looks this seldom at most, so that thousands of them cost nothing.
-const LONGEST_NAP: Duration = Duration::from_millis(250);
 
 thread_local! {
     /// A session's own buffers would have left the processor's cache since its last request.
@@ -78,33 +76,27 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    /// Charges a merchant for its long turns, and for all its time if it asks nothing of the backend:
-    /// otherwise a bucket round trip spaces its turns out. One in debt rests before its next request.
+    /// Charges a merchant for its long turns, and for its brief ones unless a bucket round trip spaces them out.
     async fn feed_in_turns(&mut self, input: &[u8]) -> usize {
-        let tenant = self.access.tenant();
-        self.turn_began = tenant.is_some().then(|| self.front.host.now());
-        let Some(tenant) = tenant else { return self.feed(input).await };
+        self.turn_began = None;
+        let Some(tenant) = self.access.tenant() else { return self.feed(input).await };
         Box::pin(async {
-            let (Front { host, debts, .. }, mut brief, mut was_long) = (self.front, Duration::ZERO, false);
+            self.await_turn().await;
+            let (Front { host, debts, .. }, mut unpaid) = (self.front, Duration::ZERO);
             let used = {
                 let mut feed = pin!(self.feed(input));
                 let timed = poll_fn(|context| {
                     let (began, polled, now) = (host.now(), feed.as_mut().poll(context), host.now());
-                    if now - began > Debts::BRIEF {
-                        debts.charge(&tenant, now - began, now);
-                        was_long = true;
-                    } else {
-                        brief += now - began;
+                    unpaid = now - began;
+                    if unpaid > Debts::BRIEF {
+                        debts.charge(&tenant, std::mem::take(&mut unpaid), now);
                     }
                     polled
                 });
                 timed.await
             };
             if !self.waited {
-                debts.charge(&tenant, brief, host.now());
-            }
-            if was_long || !self.waited {
-                self.rest().await;
+                debts.charge(&tenant, unpaid, host.now());
             }
             used
         })
@@ -120,21 +112,24 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) async fn end_turn(&mut self) {
+        // A turn that was used up is not free, even if it was brief.
+        if let Some(tenant) = self.access.tenant().filter(|_| self.spent >= TURN) {
+            self.front.debts.charge(&tenant, Debts::BRIEF, self.front.host.now());
+        }
+        self.spent = 0;
         give_way().await;
-        self.rest().await;
-        self.begin_turn();
+        self.await_turn().await;
     }
 
-    /// Waits while the role is in debt. The waits differ, or all its sessions would come back together.
-    async fn rest(&mut self) {
+    /// Waits while the role is in debt. Neither a cancel nor a hang-up cuts that short, or either would be a way past it.
+    async fn await_turn(&mut self) {
         let (Front { host, debts, .. }, Some(tenant)) = (self.front, self.access.tenant()) else { return };
-        let mut least = Duration::from_millis(1);
-        while let Some(debt) = debts.owed(&tenant, host.now()) {
-            if host.timeout(host.jitter(debt.max(least)), self.cancel.wait()).await.is_some() {
-                return;
-            }
-            least = (least * 2).min(LONGEST_NAP);
+        tokio::select! {
+            biased;
+            () = debts.await_turn(host, &tenant) => {}
+            _ = self.seat.line.ended.wait() => {}
         }
+        self.turn_began = Some(host.now());
     }
 
     /// Does work that is too long for this thread on one of the tenants', within the session's limits.
@@ -181,7 +176,6 @@ impl<B: Backend> Session<'_, B> {
         }
         let is_turn_over = self.spent >= TURN || self.has_overrun_its_turn();
         if is_turn_over {
-            self.spent = 0;
             Box::pin(self.end_turn()).await;
         }
         if is_turn_over || self.waited {

@@ -1,14 +1,19 @@
 //! What each tenant has taken of the serving threads, beyond the brief turns of ordinary transactions.
+//!
+//! The cost of a turn is known only afterwards. So a tenant in debt waits in one line, with all its sessions, and each
+//! goes on only when the turn before it has been paid for. More sessions make that line longer, and gain it nothing.
 
 use std::{
-    hash::BuildHasher,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use rustc_hash::FxBuildHasher;
+use parking_lot::Mutex;
 
-use crate::Instant;
+use crate::{Host, Instant, Map};
 
 /// A tenant may take a fifth of one thread.
 const PAID_OFF_IN: u32 = 5;
@@ -16,50 +21,71 @@ const PAID_OFF_IN: u32 = 5;
 const CREDIT: Duration = Duration::from_millis(100);
 /// A turn can seem long only because its thread was not running, so no debt is held for longer.
 const MOST_DEBT: Duration = Duration::from_secs(1);
-/// Tenants whose names collide share an allowance. That is rare and costs them little, and in return
-/// the table needs no lock and never grows.
-const ENTRIES: usize = 1 << 14;
 /// All tenants together may take a quarter of the threads.
 const ALL_PAID_OFF_IN: u32 = 4;
 
-/// Each debt is the moment at which it will have been paid off, in nanoseconds.
 pub struct Debts {
-    of_each: Box<[AtomicU64]>,
-    of_all: AtomicU64,
+    state: Mutex<State>,
+    /// From this moment on, in nanoseconds, nobody is beyond its credit. It keeps ordinary transactions from the lock.
+    all_clear_at: AtomicU64,
     threads: u32,
 }
+
+/// Each debt is the moment at which it will have been paid off.
+#[derive(Default)]
+struct State {
+    of_each: Map<Box<str>, (Instant, Arc<Line>)>,
+    of_all: Instant,
+    pruned_at: Instant,
+}
+
+type Line = tokio::sync::Mutex<()>;
 
 impl Debts {
     /// A turn that is no longer than this need not be charged, if a bucket round trip follows it.
     pub const BRIEF: Duration = Duration::from_micros(250);
 
     pub fn new(threads: usize) -> Self {
-        let of_each = (0..ENTRIES).map(|_| AtomicU64::new(0)).collect();
-        Self { of_each, of_all: AtomicU64::new(0), threads: threads as u32 }
+        Self { state: Mutex::default(), all_clear_at: AtomicU64::new(0), threads: threads as u32 }
     }
 
-    /// While all together take more than their part, the price rises until they do not.
+    /// While all together take more than their part, the price rises until they do not. It rises with the
+    /// tenant's own debt too, so that one who is seldom slow does not pay for the greedy.
     pub fn charge(&self, tenant: &str, time: Duration, now: Instant) {
-        let owed_by_all = add(&self.of_all, time * ALL_PAID_OFF_IN / self.threads, now);
-        let price = 1.0 + 2.0 * owed_by_all.div_duration_f64(CREDIT);
-        add(self.entry(tenant), (time * PAID_OFF_IN).mul_f64(price), now);
+        let State { of_each, of_all, pruned_at } = &mut *self.state.lock();
+        if now - *pruned_at > MOST_DEBT {
+            *pruned_at = now;
+            of_each.retain(|_, (paid_at, line)| *paid_at > now || Arc::strong_count(line) > 1);
+        }
+        let add = |paid_at: &mut Instant, cost| *paid_at = (now.max(*paid_at) + cost).min(now + MOST_DEBT);
+        let ((own, _), cost) = (of_each.entry(tenant.into()).or_default(), time * PAID_OFF_IN);
+        let greed = (*own - now + cost).div_duration_f64(CREDIT / 2).min(1.0);
+        add(own, cost.mul_f64(1.0 + 2.0 * greed * (*of_all - (now + CREDIT)).div_duration_f64(CREDIT)));
+        add(of_all, time * ALL_PAID_OFF_IN / self.threads);
+        self.all_clear_at.fetch_max(own.0.saturating_sub(CREDIT).as_nanos() as u64, Relaxed);
     }
 
-    /// For how long the tenant should take only brief turns. `None` if it is within its allowance.
-    pub fn owed(&self, tenant: &str, now: Instant) -> Option<Duration> {
-        Duration::from_nanos(self.entry(tenant).load(Relaxed)).checked_sub(now.0 + CREDIT)
+    pub fn is_in_debt(&self, tenant: &str, now: Instant) -> bool {
+        self.owed(tenant, now).is_some()
     }
 
-    fn entry(&self, tenant: &str) -> &AtomicU64 {
-        &self.of_each[FxBuildHasher.hash_one(tenant) as usize % ENTRIES]
+    pub async fn await_turn(&self, host: &Host, tenant: &str) {
+        let Some((_, line)) = self.owed(tenant, host.now()) else { return };
+        let _first = line.lock().await;
+        while let Some((time, _)) = self.owed(tenant, host.now()) {
+            host.sleep(time).await;
+        }
     }
-}
 
-/// Returns how far beyond its credit the debt was before.
-fn add(debt: &AtomicU64, cost: Duration, now: Instant) -> Duration {
-    let [at, cost, most] = [now.0, cost, MOST_DEBT].map(|time| time.as_nanos() as u64);
-    let before = debt.update(Relaxed, Relaxed, |paid_at| (paid_at.max(at) + cost).min(at + most));
-    Duration::from_nanos(before).saturating_sub(now.0 + CREDIT)
+    /// How long it is until the tenant is within its credit again.
+    fn owed(&self, tenant: &str, now: Instant) -> Option<(Duration, Arc<Line>)> {
+        if now.0 >= Duration::from_nanos(self.all_clear_at.load(Relaxed)) {
+            return None;
+        }
+        let state = self.state.lock();
+        let (paid_at, line) = state.of_each.get(tenant).filter(|(paid_at, _)| *paid_at > now + CREDIT)?;
+        Some((*paid_at - (now + CREDIT), line.clone()))
+    }
 }
 
 #[cfg(test)]
@@ -71,11 +97,11 @@ mod tests {
         let (debts, turn) = (Debts::new(2), Duration::from_millis(1));
         let (names, mut taken): (Vec<_>, _) = ((0..tenants).map(|it| format!("greedy{it}")).collect(), 0);
         for now in (0..10_000).map(|tick| Instant(turn * tick)) {
-            for name in names.iter().filter(|name| debts.owed(name, now).is_none()) {
+            for name in names.iter().filter(|name| !debts.is_in_debt(name, now)) {
                 debts.charge(name, turn, now);
                 taken += 1;
             }
-            assert_eq!(debts.owed("modest", now), None);
+            assert!(!debts.is_in_debt("modest", now));
         }
         taken
     }

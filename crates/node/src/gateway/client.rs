@@ -4,6 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed};
+use host::Stage;
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::ShardId;
@@ -13,7 +14,6 @@ use values::SqlError;
 use super::interactive::Interactive;
 use crate::{
     admin::views::is_for_views,
-    admission::Stage,
     health::ANSWER_DEADLINE,
     incarnation::Incarnations,
     proof::Proven,
@@ -121,10 +121,7 @@ impl Client {
             };
         }
         let host = &self.node.shared.host;
-        if task.begins_transaction() {
-            let incarnation = self.node.current();
-            incarnation.admission.admit(&incarnation.host, Stage::Clients).await?;
-        }
+        self.node.current().admit(Stage::Clients, &task).await?;
         let (began, mut pause) = (host.now(), Duration::from_millis(2));
         let mut losses = 0;
         loop {

@@ -107,9 +107,14 @@ pub enum Task {
 }
 
 impl Task {
-    /// Only such work is held back under overload. What has begun is worth finishing.
-    pub fn begins_transaction(&self) -> bool {
-        matches!(self, Self::Run(..) | Self::Coordinate(..) | Self::Step { footing: Footing::Tip, .. })
+    /// The terms of the transaction that it begins, if any. Only such work is held back under overload, since what has
+    /// begun is worth finishing.
+    pub fn begins(&self) -> Option<&Terms> {
+        match self {
+            Self::Run(part, _) | Self::Step { part, footing: Footing::Tip, .. } => Some(&part.terms),
+            Self::Coordinate(plan, _) => Some(&plan.parts.first()?.terms),
+            _ => None,
+        }
     }
 
     /// Whether it may wait while its shard is opened. A lock must not, and a plan opens all its shards together.

@@ -5,13 +5,12 @@
 //! and nothing piles up behind it.
 //!
 //! Whoever causes the pressure waits first. The larger a write is, the sooner memory counts as full for it.
-//! Writes that bypass the log have a queue of their own, and within a queue databases take turns by the
+//! Writes that bypass the log have a queue of their own, and within a queue tenants take turns by the
 //! bytes that they write. So a load never makes a payment wait for long. A write is refused after a wait in
 //! proportion to its size: a payment's client would rather hear soon, and a loader would rather be slowed.
 
 use std::{
     cell::Cell,
-    collections::BTreeMap,
     sync::{
         Arc, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -20,12 +19,12 @@ use std::{
 };
 
 use bucket::Bucket;
-use host::{Host, Instant, Map};
+use host::{FairQueue, Host, Instant};
 use parking_lot::Mutex;
-use protocol::{Log, ShardId};
-use tokio::sync::{Notify, oneshot};
+use protocol::Log;
+use tokio::sync::Notify;
 
-use super::{snapshots::Snapshotter, state::Shard};
+use super::snapshots::Snapshotter;
 use crate::{
     health::Health,
     rpc::refusal::Cause,
@@ -55,67 +54,8 @@ pub struct Admitted {
     _promise: Option<Arc<()>>,
 }
 
-/// Fair queueing: the virtual finish time, with the order of arrival to break ties.
-type Rank = (usize, u64);
-
-#[derive(Default)]
-struct Queue {
-    waiters: BTreeMap<Rank, (usize, oneshot::Sender<Admitted>)>,
-    /// The end of the last waiter of each database, and of the last one let in.
-    ends: Map<ShardId, usize>,
-    served: usize,
-    arrivals: u64,
-    promised: Vec<(Weak<()>, usize, Instant)>,
-}
-
-/// A place in a queue. A write that leaves it unserved, whether it was refused or canceled, costs its
-/// database nothing.
-struct Waiter<'a> {
-    queue: &'a Mutex<Queue>,
-    shard: &'a ShardId,
-    rank: Rank,
-    admitted: oneshot::Receiver<Admitted>,
-}
-
-impl<'a> Waiter<'a> {
-    fn join(queue: &'a Mutex<Queue>, shard: &'a ShardId, bytes: usize) -> Self {
-        let Queue { waiters, ends, served, arrivals, .. } = &mut *queue.lock();
-        let (end, (admit, admitted)) = (ends.entry(shard.clone()).or_default(), oneshot::channel());
-        (*end, *arrivals) = ((*served).max(*end) + bytes, *arrivals + 1);
-        waiters.insert((*end, *arrivals), (bytes, admit));
-        Self { queue, shard, rank: (*end, *arrivals), admitted }
-    }
-}
-
-impl Drop for Waiter<'_> {
-    fn drop(&mut self) {
-        let Queue { waiters, ends, .. } = &mut *self.queue.lock();
-        if let Some(((bytes, _), end)) = waiters.remove(&self.rank).zip(ends.get_mut(self.shard)) {
-            *end = end.saturating_sub(bytes);
-        }
-    }
-}
-
-impl Queue {
-    /// Lets in, in turn, each waiter for whose size there is `room`. The last may overfill it by any amount.
-    fn serve(&mut self, room: impl Fn(usize) -> usize, now: Instant) {
-        self.promised.retain(|(promise, _, lapses)| promise.strong_count() > 0 && now < *lapses);
-        let promised: Cell<usize> = Cell::new(self.promised.iter().map(|(_, bytes, _)| bytes).sum());
-        let has_room = |_: &_, (bytes, _): &mut (usize, _)| promised.get() < room(*bytes);
-        let waiters = (promised.get() < room(0)).then(|| self.waiters.extract_if(.., has_room));
-        for ((end, _), (bytes, admit)) in waiters.into_iter().flatten() {
-            let (promise, lapses) = (Arc::new(()), now + PROMISE_TERM.mul_f64(1.0 + bytes as f64 / 1e6));
-            self.promised.push((Arc::downgrade(&promise), bytes, lapses));
-            if admit.send(Admitted { _promise: Some(promise) }).is_ok() {
-                promised.set(promised.get() + bytes);
-                self.served = self.served.max(end);
-            }
-        }
-        if self.waiters.is_empty() {
-            self.ends.clear();
-        }
-    }
-}
+/// A writer that has been let in, its bytes, and when those stop counting.
+type Promise = (Weak<()>, usize, Instant);
 
 /// The writers that are waiting for the bucket to catch up, in one queue for each route.
 pub struct Backpressure {
@@ -125,7 +65,8 @@ pub struct Backpressure {
     log: Arc<Log>,
     health: Arc<Health>,
     snapshotter: Arc<Snapshotter>,
-    queues: [Mutex<Queue>; 2],
+    queues: [Mutex<FairQueue<Admitted>>; 2],
+    promises: [Mutex<Vec<Promise>>; 2],
     waiting: [AtomicUsize; 2],
     /// What the scheduler allows, copied here so that writers need not take its lock.
     window: AtomicUsize,
@@ -142,6 +83,7 @@ impl Backpressure {
             health: health.clone(),
             snapshotter: snapshotter.clone(),
             queues: Default::default(),
+            promises: Default::default(),
             waiting: Default::default(),
             window: Default::default(),
             joined: Notify::default(),
@@ -153,11 +95,11 @@ impl Backpressure {
     }
 
     /// Waits until a write of about `bytes` may run.
-    pub async fn admit_write(&self, shard: &Shard, bytes: usize) -> Result<Admitted, Cause> {
+    pub async fn admit_write(&self, tenant: &Arc<str>, bytes: usize) -> Result<Admitted, Cause> {
         let route = if self.shared.pages.should_stage(bytes) { Route::Staged } else { Route::Log };
         match route {
             Route::Log if self.is_open(route, bytes) => Ok(Admitted::default()),
-            _ => Box::pin(self.queue_write(route, shard, bytes)).await,
+            _ => Box::pin(self.queue_write(route, tenant, bytes)).await,
         }
     }
 
@@ -168,12 +110,19 @@ impl Backpressure {
             && !self.is_open(Route::Staged, bytes)
     }
 
+    /// With half the window free, those who wait are kept out only by promises. A tenant could keep that up with writes
+    /// that never end, so nobody has to queue behind them.
     fn is_open(&self, route: Route, bytes: usize) -> bool {
-        self.waiting[route as usize].load(Relaxed) == 0 && self.room(route)(bytes) > 0
+        let room = self.room(route)(bytes);
+        match (self.waiting[route as usize].load(Relaxed), route) {
+            (0, _) => room > 0,
+            (_, Route::Log) => room > self.window.load(Relaxed) / 2 + bytes,
+            (_, Route::Staged) => false,
+        }
     }
 
-    async fn queue_write(&self, route: Route, shard: &Shard, bytes: usize) -> Result<Admitted, Cause> {
-        let mut waiter = Waiter::join(&self.queues[route as usize], &shard.id, bytes);
+    async fn queue_write(&self, route: Route, tenant: &Arc<str>, bytes: usize) -> Result<Admitted, Cause> {
+        let mut waiter = FairQueue::join(&self.queues[route as usize], Some(tenant), bytes, self.host.now());
         self.serve_queue(route);
         self.joined.notify_one();
         let patience = LEAST_PATIENCE.mul_f64(1.0 + bytes as f64 / PATIENT_BYTES);
@@ -214,11 +163,22 @@ impl Backpressure {
         }
     }
 
+    /// Lets in, in turn, each waiter for whose size there is room. The last may overfill it by any amount.
     fn serve_queue(&self, route: Route) {
-        let room = self.room(route);
-        let mut queue = self.queues[route as usize].lock();
-        queue.serve(room, self.host.now());
-        self.waiting[route as usize].store(queue.waiters.len(), Relaxed);
+        let (room, now) = (self.room(route), self.host.now());
+        let (mut queue, mut promises) =
+            (self.queues[route as usize].lock(), self.promises[route as usize].lock());
+        promises.retain(|(promise, _, lapses)| promise.strong_count() > 0 && now < *lapses);
+        let promised: Cell<usize> = Cell::new(promises.iter().map(|(_, bytes, _)| bytes).sum());
+        if promised.get() < room(0) {
+            for waiter in queue.serve(|waiter| promised.get() < room(waiter.cost)) {
+                let (promise, term) = (Arc::new(()), PROMISE_TERM.mul_f64(1.0 + waiter.cost as f64 / 1e6));
+                promises.push((Arc::downgrade(&promise), waiter.cost, now + term));
+                promised.set(promised.get() + waiter.cost);
+                let _ = waiter.admit.send(Admitted { _promise: Some(promise) });
+            }
+        }
+        self.waiting[route as usize].store(queue.len(), Relaxed);
     }
 
     pub async fn serve_writers(self: Arc<Self>) {
@@ -229,43 +189,6 @@ impl Backpressure {
                 0 => drop(self.host.timeout(PROMISE_TERM / 2, self.joined.notified()).await),
                 _ => self.host.sleep(SERVE_EVERY).await,
             }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_quiet_database_passes_a_busy_one_and_a_slow_writer_keeps_nobody_out() {
-        let (queue, now) = (Mutex::default(), Instant::default());
-        let [busy, quiet] = ["busy", "quiet"].map(|name| ShardId(name.into()));
-        let mut busy: Vec<_> = (0..10).map(|_| Waiter::join(&queue, &busy, 1000)).collect();
-        let mut quiet = Waiter::join(&queue, &quiet, 1500);
-        queue.lock().serve(|_| 2000, now);
-        let _running = [busy[0].admitted.try_recv().unwrap(), quiet.admitted.try_recv().unwrap()];
-        queue.lock().serve(|_| 2000, now);
-        assert!(busy[1].admitted.try_recv().is_err(), "those who are running count as written");
-
-        queue.lock().serve(|_| 2000, now + 2 * PROMISE_TERM);
-        assert_eq!(busy[1..].iter_mut().filter_map(|it| it.admitted.try_recv().ok()).count(), 2);
-    }
-
-    #[test]
-    fn a_database_is_charged_only_for_the_writes_that_were_let_in() {
-        for was_let_in in [false, true] {
-            let (queue, now) = (Mutex::default(), Instant::default());
-            let [ours, other] = ["ours", "other"].map(|name| ShardId(name.into()));
-            let earlier = Waiter::join(&queue, &ours, 1000);
-            let mut theirs = Waiter::join(&queue, &other, 1500);
-            queue.lock().serve(|_| usize::from(was_let_in), now);
-            drop(earlier);
-
-            let mut later = Waiter::join(&queue, &ours, 1000);
-            queue.lock().serve(|_| 1, now);
-            let served = [&mut later, &mut theirs].map(|it| it.admitted.try_recv().is_ok());
-            assert_eq!(served, [!was_let_in, was_let_in]);
         }
     }
 }

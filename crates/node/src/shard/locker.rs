@@ -232,6 +232,14 @@ impl Locker {
         check_write_rate()?;
         let wait = if job.has_rehearsed && job.is_slow() { wait.to_finish() } else { wait.after(job.waited) };
         let began = self.host.now();
+        let _guest = match job.part.terms.may_only_read {
+            // One that holds other locks must not keep them waiting for a crowd.
+            true => {
+                let patience = if wait.is_first() { wait.patience } else { wait.grace };
+                Some(self.host.timeout(patience, shard.guests.lock()).await.ok_or(Cause::LockBusy)?)
+            }
+            false => None,
+        };
         let (lock, now) = (shard.lock(&self.host, wait).await?, self.host.now());
         job.waited += now - began;
         // Those who were before us in the queue may have used up the burst.

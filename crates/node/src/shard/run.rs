@@ -305,7 +305,7 @@ impl Runner {
     /// of that gets a smaller one, or a stream of such statements would crowd everyone else out.
     pub fn briefly<T>(&self, tenant: &str, mut options: RunOptions, work: impl FnOnce(RunOptions) -> T) -> T {
         let (debts, began) = (&self.shared.front.debts, self.host.now());
-        let most_steps = debts.owed(tenant, began).map_or(u64::MAX, |_| BRIEF_STEPS);
+        let most_steps = if debts.is_in_debt(tenant, began) { BRIEF_STEPS } else { u64::MAX };
         options.budget = Some(self.shared.config.tuning.inline_steps.min(most_steps));
         let (done, now) = (work(options), self.host.now());
         if now - began > Debts::BRIEF {

@@ -51,6 +51,8 @@ pub struct Shard {
     pub staging: Staging,
     pub debt: Debt,
     lock: Arc<Lock>,
+    /// Roles that may only read the database queue here, so that at most one of them is ahead of a writer.
+    pub guests: tokio::sync::Mutex<()>,
     /// Changed only while `state` is locked.
     rewinds: AtomicU64,
 }
@@ -122,6 +124,7 @@ impl Shard {
             archive: archive.into(),
             debt: Debt::default(),
             lock: Arc::default(),
+            guests: Default::default(),
             rewinds: AtomicU64::new(0),
         }
     }

@@ -123,7 +123,7 @@ impl LocalTransactions {
         // The size of the statements is our first guess at how much they will write.
         let mut expected_bytes = part.size_in_bytes();
         loop {
-            let _admitted = self.backpressure.admit_write(shard, expected_bytes).await?;
+            let _admitted = self.backpressure.admit_write(part.tenant(), expected_bytes).await?;
             let (_lock, Executed { tip, ran, change }) = if self.should_spill(shard, part, goal) {
                 // It has waited its turn for each spill, and must not run again.
                 expected_bytes = usize::MAX;

@@ -85,7 +85,7 @@ impl Participant {
         if shard.is_held_slowly() {
             drop(shard.lock(&self.host, bid.wait).await?);
         }
-        let (_admitted, mut job) = (self.admit(shard, &bid).await?, Job::to_prepare(&bid.part, bid.goal));
+        let (_admitted, mut job) = (self.admit(&bid).await?, Job::to_prepare(&bid.part, bid.goal));
         let took = self.locker.rehearse(shard, &mut job, bid.wait.after(self.host.now() - began)).await?;
         self.holds.keep_rehearsal(bid.hold, bid.coordinator, job, self.host.now());
         Ok(Reply::Rehearsed(took))
@@ -98,7 +98,7 @@ impl Participant {
         job.has_rehearsed |= place.leads;
         // A transaction is let in once, and never while it holds a lock.
         let _admitted = match bid.wait.is_first() && !job.has_rehearsed {
-            true => self.admit(shard, &bid).await?,
+            true => self.admit(&bid).await?,
             false => Admitted::default(),
         };
         if self.would_spread_trouble(shard) {
@@ -135,9 +135,9 @@ impl Participant {
         Ok(Reply::Locked(results, term))
     }
 
-    async fn admit(&self, shard: &Shard, bid: &Bid) -> Result<Admitted, Cause> {
+    async fn admit(&self, bid: &Bid) -> Result<Admitted, Cause> {
         match bid.goal == Goal::Commit && bid.part.may_write() {
-            true => self.backpressure.admit_write(shard, bid.part.size_in_bytes()).await,
+            true => self.backpressure.admit_write(bid.part.tenant(), bid.part.size_in_bytes()).await,
             false => Ok(Admitted::default()),
         }
     }
