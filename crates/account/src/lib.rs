@@ -25,7 +25,7 @@ use std::{
     },
 };
 
-pub use pool::{Pool, Reservation};
+pub use pool::{NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
 
 /// A step is about 20 ns: one instruction of SQLite's, or copying this many bytes.
 pub const BYTES_PER_STEP: usize = 64;

@@ -1,6 +1,6 @@
 //! The memory that all of a node's statements share.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -11,7 +11,7 @@ use crate::Refusal;
 /// a second gets less, and there is always something left for a third.
 const HELD_PER_FREE_BYTE: usize = 3;
 /// About what a connection takes anyway.
-const NEGLIGIBLE_BYTES: usize = 128 << 10;
+pub const NEGLIGIBLE_BYTES: usize = 128 << 10;
 /// So that a few greedy payers cannot leave next to nothing, the last eighth of the pool is only for those
 /// who hold less than a sixty-fourth of it.
 const KEPT_FOR_THE_MODEST: usize = 8;
@@ -20,6 +20,13 @@ const MODEST: usize = 64;
 pub struct Pool {
     bytes: usize,
     held: Mutex<Held>,
+    reclaimer: Mutex<Option<Weak<dyn Reclaim>>>,
+}
+
+/// Whoever keeps memory for clients that are doing nothing. Without it, they could hold their shares for good.
+pub trait Reclaim: Send + Sync {
+    /// Gives back some memory of a payer that `is_greedy`. Returns whether there was any.
+    fn reclaim(&self, is_greedy: &dyn Fn(&str) -> bool) -> bool;
 }
 
 #[derive(Default)]
@@ -30,7 +37,19 @@ struct Held {
 
 impl Pool {
     pub fn new(bytes: usize) -> Self {
-        Self { bytes, held: Mutex::default() }
+        Self { bytes, held: Mutex::default(), reclaimer: Mutex::default() }
+    }
+
+    pub fn reclaim_from(&self, reclaimer: Weak<dyn Reclaim>) {
+        *self.reclaimer.lock() = Some(reclaimer);
+    }
+
+    /// Takes idle memory from a payer that holds over twice what another is asking to.
+    fn reclaim_for(&self, payer: &str, more_bytes: usize) -> bool {
+        let held_by = |payer: &str| self.held.lock().by_payer.get(payer).copied().unwrap_or(0);
+        let wanted = held_by(payer).saturating_add(more_bytes);
+        let reclaimer = self.reclaimer.lock().as_ref().and_then(Weak::upgrade);
+        reclaimer.is_some_and(|it| crate::uncharged(|| it.reclaim(&|other| held_by(other) / 2 > wanted)))
     }
 
     pub fn size_in_bytes(&self) -> usize {
@@ -83,9 +102,18 @@ impl Reservation {
         self.bytes
     }
 
+    pub fn payer(&self) -> &str {
+        &self.payer
+    }
+
     /// Shrinking always succeeds. After a refusal the reservation is as it was.
     pub fn resize(&mut self, bytes: usize) -> Result<(), Refusal> {
-        self.change(bytes, false)
+        loop {
+            match self.change(bytes, false) {
+                Err(_) if self.pool.reclaim_for(&self.payer, bytes - self.bytes) => {}
+                verdict => return verdict,
+            }
+        }
     }
 
     /// Whether its payer holds no more than it could have been granted.

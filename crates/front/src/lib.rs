@@ -151,6 +151,11 @@ impl Front {
         self.serve_arrival(self.arrive(None).await, stream, backend).await;
     }
 
+    /// The most that sessions hold outside the pools.
+    pub fn seated_bytes(&self) -> usize {
+        self.registry.len() * SEAT_BYTES
+    }
+
     pub fn answer(&self, inquiry: &Inquiry) -> Report {
         self.registry.answer(inquiry, &self.node)
     }

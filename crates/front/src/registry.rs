@@ -196,7 +196,11 @@ impl Registry {
     }
 
     pub fn empty_seats(&self) -> usize {
-        self.limit - self.seated.lock().lines.len()
+        self.limit - self.len()
+    }
+
+    pub fn len(&self) -> usize {
+        self.seated.lock().lines.len()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -4,8 +4,8 @@
 //! takes a third more than its size, and a segment exists as entries, as frames and as a body. With
 //! everything at its limit they come to about the whole, which leaves the allocator its quarter.
 //!
-//! The pools for tenants' work (`statements`, `transit` and `old_versions`) are usually empty, so they have
-//! no share of their own. The cache shrinks by what they hold.
+//! The pools for tenants' work (`statements` and `transit`) are usually empty, so they have no share of their
+//! own. The cache shrinks by what they hold. They are two, or requests that wait could leave none of them room to run.
 
 /// Code, stacks, connections, plans and SQLite's own memory.
 const RESERVE: usize = 160 << 20;
@@ -25,10 +25,8 @@ pub struct Budget {
     pub most_uncompacted: usize,
     /// Large requests and results, between their clients and their owners.
     pub transit: usize,
-    /// Changes that a snapshot has freed, and that a long statement or an open transaction still reads.
-    pub old_versions: usize,
-    /// What statements and open transactions hold: see [`sql::Pool`]. The least lets a small node take
-    /// an import of some 100 MB.
+    /// What statements and transactions hold, and the old versions that they keep alive: see [`sql::Pool`]. The least
+    /// lets a small node take an import of some 100 MB.
     pub statements: usize,
     /// Statements on threads of their own, each with tens of megabytes of syntax trees and plans.
     pub long_runs: usize,
@@ -45,8 +43,7 @@ impl Budget {
             compaction: bytes / 48,
             most_uncompacted: bytes / 10,
             transit: (memory_bytes / 8).max(192 << 20),
-            old_versions: (bytes / 12).max(16 << 20),
-            statements: (memory_bytes / 4).max(192 << 20),
+            statements: (memory_bytes / 3).max(192 << 20),
             long_runs: (memory_bytes >> 27).clamp(4, 32),
         }
     }

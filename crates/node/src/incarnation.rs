@@ -9,7 +9,6 @@ use bucket::Bucket;
 use host::{Admission, Host, POLL_EVERY, TICK};
 use parking_lot::RwLock;
 use protocol::{Compactor, Decisions, IncarnationId, Log, LogRecovery, Members, Resolver, Sequencer, TxnId};
-use sql::Pool;
 
 use crate::{
     admin::views::Views,
@@ -112,14 +111,8 @@ impl Incarnation {
         let turns = Turns::new(cx, &health);
         let pins = Pins::new(cx);
         let runner = Runner::new(cx, &health, &prover, &turns, &pins);
-        let snapshotter = Snapshotter::new(
-            cx,
-            &prover,
-            &pins,
-            &runner,
-            Compactor::start(host, bucket, &cx.log, tuning),
-            Arc::new(Pool::new(shared.budget.old_versions)),
-        );
+        let snapshotter =
+            Snapshotter::new(cx, &prover, &runner, Compactor::start(host, bucket, &cx.log, tuning));
         let backpressure = Backpressure::new(cx, &health, &snapshotter);
         let uploads = Uploads::new(cx, &health);
         let locker = Locker::new(cx, &runner, &uploads);
@@ -193,7 +186,7 @@ impl Incarnation {
         host.duty(self.snapshotter.clone().keep_snapshots());
         host.duty(self.backpressure.clone().serve_writers());
         host.duty(self.clone().tick(cx, handicap.is_cut_off));
-        host.duty(self.snapshotter.clone().lend_cache());
+        host.duty(self.clone().balance_memory());
         host.duty(self.placement.clone().balance());
         host.duty(self.admission.clone().serve_queues(host.clone()));
     }
@@ -231,6 +224,21 @@ impl Incarnation {
                 self.shared.metrics.log_events(&self.resolver);
                 self.pins.lapse_pins();
             }
+        }
+    }
+
+    /// Charges readers for the old versions that they keep, and keeps the cache smaller by what tenants' work holds.
+    async fn balance_memory(self: Arc<Self>) {
+        let (Shared { engine, front, pages, .. }, mut lent) = (&*self.shared, 0);
+        loop {
+            let tip_of = |id: &_| Some(self.shards.get(id)?.state.lock().history.tip_state().clone());
+            if self.pins.readers.weigh(engine.pool(), tip_of) {
+                self.pins.lapse_pins();
+            }
+            // It grows back slowly, since a cache that is emptied every few moments is no use.
+            lent = (lent - lent / 16).max(engine.pool().bytes_held() + front.transit.bytes_held());
+            pages.lend_memory(lent).await;
+            self.host.sleep(2 * TICK).await;
         }
     }
 

@@ -117,6 +117,11 @@ impl Dirty {
         found
     }
 
+    /// How many of these pages `other` does not share. Takes time in proportion to them.
+    pub fn count_missing_from(&self, other: &Dirty) -> usize {
+        self.0.count_missing_from(&other.0, 0)
+    }
+
     /// Only the pages written after `generation`. Use one `pruned` for one generation.
     pub fn after(&self, generation: Generation, pruned: &mut Pruned) -> Dirty {
         Dirty(self.0.after(generation, pruned))
@@ -150,6 +155,25 @@ impl Slot {
         let added = node.slots[way(number)].insert(shift + BITS, generation, number, content);
         node.len += usize::from(added);
         added
+    }
+
+    fn count_missing_from(&self, other: &Slot, shift: u32) -> usize {
+        match (self, other) {
+            (Slot::Branch(_, ours), Slot::Branch(_, theirs)) if Arc::ptr_eq(ours, theirs) => 0,
+            (Slot::Branch(_, ours), Slot::Branch(_, theirs)) => {
+                let pairs = ours.slots.iter().zip(&theirs.slots);
+                pairs.map(|(ours, theirs)| ours.count_missing_from(theirs, shift + BITS)).sum()
+            }
+            (Slot::Leaf(_, number, _), Slot::Branch(_, theirs)) => {
+                self.count_missing_from(&theirs.slots[(number >> shift) as usize % WIDTH], shift + BITS)
+            }
+            (Slot::Leaf(written, number, _), Slot::Leaf(then, same, _))
+                if (written, number) == (then, same) =>
+            {
+                0
+            }
+            _ => self.len(),
+        }
     }
 
     fn collect<'a>(&'a self, since: Generation, found: &mut Vec<(PageNumber, &'a Content)>) {

@@ -20,7 +20,7 @@ use crate::{
     PageError,
     delta::{self, Delta, Encoder, Patch, Patched},
     dirty::{Content, Dirty, Pruned},
-    page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, ZEROS, number_at},
+    page::{HEADER_SIZE, Header, PAGE_FOOTPRINT, PAGE_SIZE, Page, PageNumber, ZEROS, number_at},
     snapshot::{Cursor, Snapshot},
     spare,
 };
@@ -66,6 +66,11 @@ impl Image {
         self.0.page_count == 0
     }
 
+    /// Sorts an ancestor before its descendants.
+    pub fn age_order(&self) -> impl Ord + use<> {
+        self.0.generation
+    }
+
     /// The length of the file, in pages of [`PAGE_SIZE`] bytes.
     pub fn page_count(&self) -> u32 {
         self.0.page_count
@@ -96,6 +101,11 @@ impl Image {
     /// The bytes of the pages that have been written since `ancestor`. Takes time in proportion to them.
     pub fn bytes_written_since(&self, ancestor: &Image) -> usize {
         self.0.dirty.since(ancestor.0.generation).len() * PAGE_SIZE
+    }
+
+    /// The memory that keeping this image takes, when a `later` one is kept anyway.
+    pub fn bytes_kept_beside(&self, later: &Image) -> usize {
+        self.0.dirty.count_missing_from(&later.0.dirty) * PAGE_FOOTPRINT
     }
 
     /// The length of the file without its free pages, which SQLite counts in the header.

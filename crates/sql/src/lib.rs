@@ -43,7 +43,7 @@ mod system;
 mod transaction;
 mod worker;
 
-pub use account::{Pool, Reservation};
+pub use account::{NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
 pub use answer::{Answer, Column, Command, Description, Object, Row};
 pub use database::{ALWAYS_THERE, DatabaseId};
 pub use engine::{Engine, Run, RunOptions, Stop, check_syntax};

@@ -24,6 +24,8 @@ const APPLICATION_ID: usize = 68;
 pub struct Schema {
     pub catalog: Arc<Catalog>,
     pub digest: blake3::Hash,
+    /// Roughly what it takes in memory.
+    pub bytes: usize,
     pub has_deferrable_keys: bool,
     pub has_unvalidated_keys: bool,
     pub has_partial_indexes: bool,
@@ -31,7 +33,7 @@ pub struct Schema {
 }
 
 impl Schema {
-    pub fn new(catalog: Catalog, digest: blake3::Hash) -> Self {
+    pub fn new(catalog: Catalog, digest: blake3::Hash, bytes: usize) -> Self {
         let has_deferrable_keys = catalog.foreign_keys().any(|(_, key)| key.deferrable);
         let has_unvalidated_keys = catalog.foreign_keys().any(|(_, key)| !key.validated);
         let has_partial_indexes =
@@ -39,6 +41,7 @@ impl Schema {
         Self {
             catalog: Arc::new(catalog),
             digest,
+            bytes,
             has_deferrable_keys,
             has_unvalidated_keys,
             has_partial_indexes,

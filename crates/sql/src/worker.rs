@@ -9,6 +9,7 @@ use std::{
 };
 
 use account::Use;
+use host::Set;
 use pages::{Image, ReadFailure};
 use rustc_hash::FxHasher;
 use values::{Result, SqlError};
@@ -31,6 +32,8 @@ const CONNECTIONS: usize = 128;
 /// to 2 MiB, and a few hundred bytes of SQL can leave it with a prepared statement of many more.
 const CONNECTION_BYTES: isize = 16 << 20;
 const ALL_CONNECTIONS_BYTES: isize = 32 << 20;
+/// The schemas that connections keep alive, besides the one that was used last.
+const ALL_SCHEMAS_BYTES: usize = 32 << 20;
 const CACHE_BYTES: usize = 16 << 20;
 /// A catalog's rough size in memory, with its plans for writing, for each byte of its encoding.
 const BYTES_PER_CATALOG_BYTE: usize = 30;
@@ -102,7 +105,7 @@ impl Worker {
         context.counters.era = options.era;
         drop(context);
 
-        let mut defined = false;
+        let (mut defined, was_loaded) = (false, pooled.is_loaded);
         let done = pooled.ready(fingerprint, &mut self.caches).and_then(|schema| {
             // SQLite carries on if it cannot read its estimates, and would keep the plans made without them.
             pooled.is_loaded = !pooled.connection.file.is_doomed();
@@ -114,11 +117,17 @@ impl Worker {
         let mut context = pooled.connection.context();
         let (stop, cause) = (context.stop.take(), context.error.take());
         context.shelf = Shelf::default();
+        if defined {
+            context.catalog = Arc::default();
+        }
         drop(context);
         let detached = pooled.connection.file.detach();
         pooled.is_loaded &= !defined;
         if pooled.is_loaded || account::unstoppable(|| pooled.forget_definitions()).is_ok() {
             self.keep(pooled, account::attributed(Use::Sqlite) - bytes_before);
+        }
+        if !was_loaded {
+            self.drop_old_schemas();
         }
         match (detached, stop) {
             (Err(ReadFailure::Miss(miss)), _) => Err(Stop::Miss(miss)),
@@ -139,6 +148,17 @@ impl Worker {
         while growth > 0 && all_bytes(&self.connections) > ALL_CONNECTIONS_BYTES {
             self.connections.remove(0);
         }
+    }
+
+    fn drop_old_schemas(&mut self) {
+        let (mut seen, mut bytes) = (Set::default(), 0);
+        let too_many = self.connections.iter().rposition(|pooled| {
+            let schema = pooled.ready_for.as_ref().map(|(_, schema)| schema);
+            bytes +=
+                schema.filter(|schema| seen.insert(Arc::as_ptr(schema))).map_or(0, |schema| schema.bytes);
+            bytes > ALL_SCHEMAS_BYTES && seen.len() > 1
+        });
+        self.connections.drain(..too_many.map_or(0, |at| at + 1));
     }
 
     /// One that is ready for this schema, or else a new one, or else the one idle longest.
@@ -218,8 +238,8 @@ impl Caches {
         if let Some(schema) = self.schemas.get(&digest) {
             return Ok(schema);
         }
-        let schema = Arc::new(Schema::new(catalog()?, digest));
-        self.schemas.insert(digest, schema.clone(), 1024 + encoded.len() * BYTES_PER_CATALOG_BYTE);
+        let schema = Arc::new(Schema::new(catalog()?, digest, 1024 + encoded.len() * BYTES_PER_CATALOG_BYTE));
+        self.schemas.insert(digest, schema.clone(), schema.bytes);
         Ok(schema)
     }
 

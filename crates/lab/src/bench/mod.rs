@@ -40,12 +40,12 @@ use rand::{SeedableRng, rngs::SmallRng};
 
 use self::{
     ledger::Ledger,
-    pool::Pool,
+    pool::{Pool, Servers},
     report::{Report, StageReport, Tick},
     target::Target,
 };
 pub use self::{merge::merge, options::Options, workload::Kind};
-use crate::{bucket::Faults, cluster::Cluster};
+use crate::{bucket::Faults, client::Login, cluster::Cluster};
 
 /// A system with the merchants loaded. Whatever it started ends when it is dropped.
 pub struct Bench {
@@ -119,6 +119,16 @@ impl Bench {
     /// Offers one rate, or with `None` runs a closed loop, and waits for the last answer.
     pub async fn stage(&self, rate: Option<u32>, mut observe: impl FnMut(&Tick)) -> Result<StageReport> {
         stage::run(self, rate, &mut observe).await
+    }
+
+    /// The stages still to come, and the audit, log in as this role.
+    pub async fn log_in_as(&mut self, user: &str) -> Result<()> {
+        let (addresses, login) =
+            (self.target.servers.addresses.clone(), Login { user: user.into(), ..Login::default() });
+        let mut servers = Servers::discover(addresses, login, self.options.target.isolation).await?;
+        servers.reads.clone_from(&self.options.target.reads);
+        self.target.servers = Arc::new(servers);
+        Ok(())
     }
 
     /// Adds a fault to the stages still to come.

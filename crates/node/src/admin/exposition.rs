@@ -2,7 +2,7 @@
 //!
 //! Most values are kept elsewhere for other purposes, so a registry is filled afresh for each scrape.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bucket::ClassReport;
 use prometheus_client::{
@@ -39,6 +39,8 @@ impl Incarnation {
         let memory = [
             ("cache", cache.memory_bytes),
             ("changes", status.dirty_bytes as u64),
+            ("log", (self.log.uncompacted_bytes() + self.health.staging_bytes.load(Relaxed)) as u64),
+            ("sessions", shared.front.seated_bytes() as u64),
             ("statements", shared.engine.pool().bytes_held() as u64),
             ("transit", shared.front.transit.bytes_held() as u64),
         ];
@@ -94,7 +96,7 @@ impl Incarnation {
                 => counters("from", [("disk", cache.disk_reads), ("bucket", cache.bucket_reads)]);
             snapshots, "Snapshots published" => ConstCounter::new(cache.snapshots);
             disk_cache_bytes, "What the cache folder holds" => ConstGauge::new(cache.disk_bytes);
-            memory_bytes, "Cached pages, changes that await a snapshot, and what tenants' work holds"
+            memory_bytes, "What the node knows that it holds, for each use"
                 => gauges("use", memory);
             memory_budget_bytes, "The --memory setting" => ConstGauge::new(shared.config.memory_bytes);
         }

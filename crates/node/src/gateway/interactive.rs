@@ -191,8 +191,10 @@ impl Interactive {
         let Touched { shard, step_bytes, reservation, terms, .. } = &mut self.touched[index];
         let size = |it: &Statement| size_of::<Step>() + it.size_in_bytes();
         let bytes = *step_bytes + statements.iter().map(size).sum::<usize>();
-        let covered =
-            self.client.node.shared.engine.pool().cover(reservation, terms.tenant_or(&shard.0), bytes);
+        // Nothing can take these back from an idle session, so a merchant's must not keep others' statements from running.
+        let shared = &self.client.node.shared;
+        let pool = if terms.tenant.is_some() { &shared.front.transit } else { shared.engine.pool() };
+        let covered = pool.cover(reservation, terms.tenant_or(&shard.0), bytes);
         covered.map(|()| *step_bytes = bytes).map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))
     }
 

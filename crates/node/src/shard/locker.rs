@@ -176,7 +176,7 @@ impl Locker {
         }
         match ran {
             Ok(ran) => job.rehearsal = Some(Box::new((self.upload(shard, job, tip, ran).await?, era))),
-            // A snapshot needed the memory of the version that we ran on, so this race is lost.
+            // There was no room for the version that we ran on, so this race is lost.
             Err(Refusal::Retry(Cause::PinLost)) => {}
             Err(refusal) => return Err(refusal),
         }

@@ -78,13 +78,17 @@ impl Shards {
         self.slots.read().values().filter_map(open).collect()
     }
 
+    pub fn get(&self, id: &ShardId) -> Option<Arc<Shard>> {
+        if let Slot::Open(shard) = self.slots.read().get(id)? { Some(shard.clone()) } else { None }
+    }
+
     /// Only once the next lease exists. Until then a lease that names us is not a new one.
     pub fn remove(&self, shard: &ShardId) {
         self.slots.write().remove(shard);
     }
 
     pub fn is_home_of_closed(&self, id: &ShardId) -> bool {
-        !matches!(self.slots.read().get(id), Some(Slot::Open(_))) && self.router.route(id).node == self.me
+        self.get(id).is_none() && self.router.route(id).node == self.me
     }
 
     pub async fn open(

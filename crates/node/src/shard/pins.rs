@@ -2,12 +2,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use host::{Host, Instant, Map};
+use host::{Host, Instant, Map, TICK};
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::{Epoch, IncarnationId, Members, Ticket, Tip};
+use sql::{Reclaim, Reservation};
 
-use super::{readers::Readers, state::Shard, written::Written};
+use super::{
+    readers::{Reader, Readers},
+    state::Shard,
+    written::Written,
+};
 use crate::{
     proof::Proof,
     rpc::{
@@ -19,6 +24,8 @@ use crate::{
 
 /// A pin keeps old pages in memory and in the bucket, so a forgotten one must end.
 pub const PIN_TERM: Duration = Duration::from_secs(600);
+/// A transaction that has been idle for so many ticks may lose its memory to a tenant that has far less.
+const IDLE_TICKS: u32 = 10;
 
 #[derive(Clone)]
 pub struct Pin {
@@ -30,7 +37,7 @@ pub struct Pin {
     pub written: Written,
     pub basis: Basis,
     pub used_at: Instant,
-    pub readers: Arc<Readers>,
+    pub reader: Arc<Reader>,
     pub gateway: Option<IncarnationId>,
 }
 
@@ -44,16 +51,9 @@ pub enum Basis {
 }
 
 impl Pin {
-    pub fn new(
-        shard: &Shard,
-        base: Tip<Image>,
-        basis: Basis,
-        gateway: Option<IncarnationId>,
-        now: Instant,
-    ) -> Self {
-        let (overlay, readers) = (base.state.clone(), shard.join_readers(&base.state));
-        let written = Written::default();
-        Self { epoch: shard.epoch, base, overlay, depth: 0, written, basis, used_at: now, readers, gateway }
+    /// For the pages that it has written, and for the old ones that it keeps.
+    fn reservations(&self) -> [&Mutex<Option<Reservation>>; 2] {
+        [&self.written.reservation, &self.reader.reservation]
     }
 }
 
@@ -62,11 +62,22 @@ pub struct Pins {
     host: Host,
     members: Arc<Members>,
     table: Mutex<Map<Token, Pin>>,
+    pub readers: Readers,
 }
 
 impl Pins {
     pub fn new(cx: &Context) -> Arc<Self> {
-        Arc::new(Self { host: cx.host.clone(), members: cx.members.clone(), table: Mutex::default() })
+        let (table, readers) = Default::default();
+        let pins = Arc::new(Self { host: cx.host.clone(), members: cx.members.clone(), table, readers });
+        cx.shared.engine.pool().reclaim_from(Arc::<Self>::downgrade(&pins));
+        pins
+    }
+
+    /// A pin that is not in the table yet.
+    pub fn make(&self, shard: &Shard, base: Tip<Image>, basis: Basis, gateway: Option<IncarnationId>) -> Pin {
+        let (overlay, reader) = (base.state.clone(), self.readers.join(&shard.id, &base.state));
+        let (written, used_at) = (Written::default(), self.host.now());
+        Pin { epoch: shard.epoch, base, overlay, depth: 0, written, basis, used_at, reader, gateway }
     }
 
     pub fn insert(&self, token: Token, pin: Pin) {
@@ -93,9 +104,31 @@ impl Pins {
         let (now, roster) = (self.host.now(), self.members.roster());
         let has_lapsed = |pin: &Pin| {
             now - pin.used_at >= PIN_TERM
-                || pin.readers.evicted.initialized()
+                || pin.reader.evicted.initialized()
                 || pin.gateway.is_some_and(|node| roster.gone.contains(&node))
         };
         let _lapsed: Vec<_> = self.table.lock().extract_if(|_, pin| has_lapsed(pin)).collect();
+    }
+}
+
+impl Reclaim for Pins {
+    /// Ends the largest idle pin. Its transaction gets 40001.
+    fn reclaim(&self, is_greedy: &dyn Fn(&str) -> bool) -> bool {
+        let (now, mut table) = (self.host.now(), self.table.lock());
+        // A step that is running has a clone of its pin, and our caller may have locked one of the reservations.
+        let idle = table
+            .iter()
+            .filter(|(_, pin)| now - pin.used_at > IDLE_TICKS * TICK && Arc::strong_count(&pin.written.reservation) == 1);
+        let spare = |it: &Mutex<Option<Reservation>>| {
+            Some(it.try_lock()?.as_ref().filter(|it| is_greedy(it.payer()))?.bytes())
+        };
+        let sizes = idle
+            .map(|(&token, pin)| (token, pin.reservations().into_iter().filter_map(spare).sum::<usize>()));
+        let largest = sizes.filter(|(_, bytes)| *bytes > 0).max_by_key(|(_, bytes)| *bytes);
+        let Some(pin) = largest.and_then(|(token, _)| table.remove(&token)) else { return false };
+        pin.reservations().into_iter().filter_map(Mutex::try_lock).for_each(|mut it| *it = None);
+        // We may have been called from inside SQLite's allocator, which is no place to free a database's pages.
+        self.host.spawn(async move { drop(pin) });
+        true
     }
 }

@@ -1,46 +1,72 @@
 //! Those who go on reading an old version: long statements, and open transactions.
 //!
-//! A snapshot frees a shard's changed pages only if nobody still reads a version that has them. Left
-//! alone, readers could keep one snapshot's worth after another, and no budget would see it. So what
-//! they keep is counted when the snapshot is published, and if there is no room, they must let go.
+//! A version costs nothing while the tip shares its pages, and more with each write and each snapshot that replaces
+//! some. So readers are weighed a few times a second. Each pays for the pages that the next newer reader of its shard,
+//! or else the tip, does not have. One whose tenant has no room for them must let go.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
+use std::sync::{Arc, OnceLock, Weak};
 
 use pages::Image;
-use sql::Reservation;
+use parking_lot::Mutex;
+use protocol::ShardId;
+use sql::{NEGLIGIBLE_BYTES, Pool, Reservation};
 use tokio::sync::SetOnce;
 
-use super::state::Shard;
+use crate::rpc::refusal::{Cause, Refusal};
 
-/// Shared by all who began to read a shard between two of its snapshots.
 #[derive(Default)]
-pub struct Readers {
-    most_dirty_bytes: AtomicUsize,
-    reservation: OnceLock<Reservation>,
+pub struct Readers(Mutex<Vec<Weak<Reader>>>);
+
+pub struct Reader {
+    shard: ShardId,
+    image: Image,
+    /// A joint snapshot is pinned before its tenant is known. Until then its database pays.
+    pub tenant: OnceLock<Arc<str>>,
+    pub reservation: Mutex<Option<Reservation>>,
     pub evicted: SetOnce<()>,
 }
 
-impl Readers {
-    /// A snapshot has taken so many bytes off the node's books. Returns whether the readers may keep them.
-    pub fn keep(&self, freed_bytes: usize, mut reservation: Reservation) -> bool {
-        match reservation.resize(freed_bytes.min(self.most_dirty_bytes.load(Relaxed))) {
-            Ok(()) => drop(self.reservation.set(reservation)),
-            Err(_) => drop(self.evicted.set(())),
+impl Reader {
+    pub async fn unless_evicted<T>(
+        &self,
+        work: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        tokio::select! {
+            biased;
+            done = work => done,
+            _ = self.evicted.wait() => Err(Cause::PinLost.into()),
         }
-        !self.evicted.initialized()
     }
 }
 
-impl Shard {
-    /// To be held for as long as `image` is.
-    pub fn join_readers(&self, image: &Image) -> Arc<Readers> {
-        let mut state = self.state.lock();
-        let readers = state.readers.upgrade().unwrap_or_default();
-        readers.most_dirty_bytes.fetch_max(image.dirty_bytes(), Relaxed);
-        state.readers = Arc::downgrade(&readers);
-        readers
+impl Readers {
+    /// The result must be held for as long as `image` is.
+    pub fn join(&self, shard: &ShardId, image: &Image) -> Arc<Reader> {
+        let (tenant, reservation, evicted) = Default::default();
+        let reader =
+            Arc::new(Reader { shard: shard.clone(), image: image.clone(), tenant, reservation, evicted });
+        if image.dirty_bytes() > NEGLIGIBLE_BYTES {
+            self.0.lock().push(Arc::downgrade(&reader));
+        }
+        reader
+    }
+
+    /// Returns whether any was evicted.
+    pub fn weigh(&self, pool: &Arc<Pool>, tip_of: impl Fn(&ShardId) -> Option<Image>) -> bool {
+        let mut readers = Vec::new();
+        self.0.lock().retain(|reader| reader.upgrade().map(|reader| readers.push(reader)).is_some());
+        readers.sort_by_key(|reader| (reader.shard.clone(), reader.image.age_order()));
+        for of_shard in readers.chunk_by(|a, b| a.shard == b.shard) {
+            let mut newer = tip_of(&of_shard[0].shard).unwrap_or_else(Image::empty);
+            for reader in of_shard.iter().rev().filter(|reader| !reader.evicted.initialized()) {
+                let (payer, bytes) =
+                    (reader.tenant.get().unwrap_or(&reader.shard.0), reader.image.bytes_kept_beside(&newer));
+                match pool.cover(&mut reader.reservation.lock(), payer, bytes) {
+                    Ok(()) => newer = reader.image.clone(),
+                    Err(_) => drop(reader.evicted.set(())),
+                }
+            }
+        }
+        readers.iter().any(|reader| reader.evicted.initialized())
     }
 }

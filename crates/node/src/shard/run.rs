@@ -346,15 +346,21 @@ impl Runner {
                 None => Ok(self.shared.front.threads.run(tenant, run).await.ok_or(Cause::Overloaded)?),
             }
         };
-        let readers = shard.join_readers(image);
-        tokio::select! {
-            biased;
-            done = done => match done? {
-                // A thread that waits for its pages misses one only when it has waited far too long.
-                Err(Stop::Miss(_)) if self.shared.config.tuning.threads_may_block => Err(Cause::BucketSlow.into()),
-                done => Ok(done),
-            },
-            _ = readers.evicted.wait() => Err(Cause::PinLost.into()),
+        let done = match goal {
+            // The pin is a reader already, and pays for its overlay too.
+            Goal::Pin => done.await?,
+            _ => {
+                let reader = self.pins.readers.join(&shard.id, image);
+                reader.tenant.get_or_init(|| tenant.clone());
+                reader.unless_evicted(done).await?
+            }
+        };
+        match done {
+            // A thread that waits for its pages misses one only when it has waited far too long.
+            Err(Stop::Miss(_)) if self.shared.config.tuning.threads_may_block => {
+                Err(Cause::BucketSlow.into())
+            }
+            done => Ok(done),
         }
     }
 }

@@ -5,7 +5,6 @@
 
 use std::{
     collections::BTreeMap,
-    mem,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -21,7 +20,6 @@ use protocol::{Compactor, Durability, Holding, Log, ShardId, SnapshotId, Version
 use tokio::sync::{Notify, Semaphore};
 
 use super::{
-    pins::Pins,
     run::Runner,
     state::{Shard, State, Tenure},
     storage::Snapshotted,
@@ -89,11 +87,8 @@ pub struct Snapshotter {
     bucket: Bucket,
     log: Arc<Log>,
     prover: Arc<Prover>,
-    pins: Arc<Pins>,
     runner: Arc<Runner>,
     compactor: Arc<Compactor>,
-    /// The memory that [readers](super::readers) keep alive.
-    old_versions: Arc<sql::Pool>,
     pub backlog: Backlog,
 }
 
@@ -101,10 +96,8 @@ impl Snapshotter {
     pub fn new(
         cx: &Context,
         prover: &Arc<Prover>,
-        pins: &Arc<Pins>,
         runner: &Arc<Runner>,
         compactor: Arc<Compactor>,
-        old_versions: Arc<sql::Pool>,
     ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
@@ -112,24 +105,10 @@ impl Snapshotter {
             bucket: cx.bucket.clone(),
             log: cx.log.clone(),
             prover: prover.clone(),
-            pins: pins.clone(),
             runner: runner.clone(),
             compactor,
-            old_versions,
             backlog: Backlog::default(),
         })
-    }
-
-    /// Keeps the cache smaller by as much as tenants' work holds: see [`Budget`].
-    pub async fn lend_cache(self: Arc<Self>) {
-        let pools = [self.shared.engine.pool(), &self.shared.front.transit, &self.old_versions];
-        let mut lent = 0;
-        loop {
-            // It grows back slowly, since a cache that is emptied every few moments is no use.
-            lent = (lent - lent / 16).max(pools.iter().map(|pool| pool.bytes_held()).sum());
-            self.shared.pages.lend_memory(lent).await;
-            self.host.sleep(Duration::from_millis(250)).await;
-        }
     }
 
     /// Lets the log drop what the shard's newest snapshot covers, and name that snapshot to a successor.
@@ -266,14 +245,7 @@ impl Snapshotter {
             state.history.restate(|image| published.rebase(image));
             state.published = Some(published);
             let dirty_bytes = state.history.tip_state().dirty_bytes();
-            let (freed, readers) =
-                (state.dirty_bytes.saturating_sub(dirty_bytes), mem::take(&mut state.readers));
             self.backlog.account(&mut state, dirty_bytes);
-            drop(state);
-            let room = || self.old_versions.reservation(&shard.id.0);
-            if readers.upgrade().is_some_and(|readers| !readers.keep(freed, room())) {
-                self.pins.lapse_pins();
-            }
         } else {
             // What holds the memory has yet to settle, so do not come straight back.
             self.host.sleep(SETTLING).await;

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -15,7 +15,6 @@ use protocol::{Epoch, History, Outcome, ShardId, Tip, Version};
 
 use super::{
     lock::{Guard, Lock},
-    readers::Readers,
     write_rate::Debt,
 };
 use crate::rpc::{
@@ -76,7 +75,6 @@ pub struct State {
     pub snapshot_due: Option<Instant>,
     /// Our newest snapshot, until the next append, whose writer may have begun before it was published.
     pub published: Option<Published>,
-    pub readers: Weak<Readers>,
 }
 
 /// Each prepare that has uploaded its change and may yet be appended keeps a clone of this. While there is one, a
@@ -112,7 +110,6 @@ impl Shard {
             unlogged_uploads: UnloggedUploads::default(),
             snapshot_due: None,
             published: None,
-            readers: Weak::new(),
         };
         Self {
             id,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use host::Host;
 use pages::Image;
 use protocol::{Log, Outcome, Ticket, Tip};
+use sql::{NEGLIGIBLE_BYTES, Reservation};
 
 use super::{run::Change, snapshots::Snapshotter, state::Shard, uploads::Uploads};
 use crate::{
@@ -41,6 +42,7 @@ impl Writer {
         Change { image, delta, uploaded }: Change,
         prepare: Option<Outcome>,
     ) -> Result<Ticket, Cause> {
+        let kept = self.reserve_base(part, base, &image, &delta, prepare.is_some())?;
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));
         // An entry takes room in the log even if its delta is empty.
         let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
@@ -62,6 +64,38 @@ impl Writer {
             self.uploads.stage(shard, &mut state, image, delta, ticket.gate.clone());
         }
         self.snapshotter.note_change(shard, &mut state, logged_bytes);
+        if let Some(kept) = kept {
+            let (shard, ticket) = (shard.clone(), ticket.clone());
+            self.host.duty(async move {
+                ticket.wait().await;
+                shard.advance();
+                drop(kept);
+            });
+        }
         Ok(ticket)
+    }
+
+    /// Until a change settles, the pages that it replaced stay in memory. That is usually a few of them for a moment,
+    /// but a small delta can replace thousands, and behind an upload it waits for minutes.
+    fn reserve_base(
+        &self,
+        part: &Part,
+        base: &Tip<Image>,
+        image: &Image,
+        delta: &[u8],
+        is_prepare: bool,
+    ) -> Result<Option<Reservation>, Cause> {
+        let bytes = base.state.bytes_kept_beside(image);
+        if bytes <= NEGLIGIBLE_BYTES && base.deferred().is_none() {
+            return Ok(None);
+        }
+        let mut reservation = self.shared.engine.pool().reservation(part.tenant());
+        // To refuse a prepare would abort what has been built on its other parts.
+        if !is_prepare && !reservation.is_within_share() {
+            return Err(Cause::Overloaded);
+        }
+        // A large delta is counted as it is uploaded.
+        reservation.insist(bytes + if self.shared.pages.should_stage(delta.len()) { 0 } else { delta.len() });
+        Ok(Some(reservation))
     }
 }

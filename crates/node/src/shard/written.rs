@@ -17,7 +17,7 @@ pub struct Written {
     most_bytes: usize,
     /// Counting takes time in proportion to the pages, so it waits until `most_bytes` passes this.
     covered_bytes: usize,
-    reservation: Arc<Mutex<Option<Reservation>>>,
+    pub reservation: Arc<Mutex<Option<Reservation>>>,
 }
 
 impl Written {

@@ -76,12 +76,11 @@ impl Overlays {
         gateway: IncarnationId,
         reads: Reads,
     ) -> Result<Reply, Refusal> {
-        let now = self.host.now();
-        let Some(base) = shard.serve(now, |state| state.history.cut(cut))? else {
+        let Some(base) = shard.serve(self.host.now(), |state| state.history.cut(cut))? else {
             return Ok(Reply::Cut(false));
         };
         let basis = Basis::Ticket(self.prover.ticket(&base, reads));
-        self.pins.insert(token, Pin::new(shard, base, basis, Some(gateway), now));
+        self.pins.insert(token, self.pins.make(shard, base, basis, Some(gateway)));
         Ok(Reply::Cut(true))
     }
 
@@ -100,24 +99,24 @@ impl Overlays {
             let turn = self.turns.await_turn(&shard.id, &part.statements, transaction);
             has_turn = self.health.unless_canceled(cancel, turn.map(Ok)).await?;
         }
-        let now = self.host.now();
         let mut pin = match footing {
             Footing::Tip => {
                 // A count must hold on the tip when it commits, and a turn is for seeing the last holder's write.
                 let needs_tip = has_turn || part.statements.iter().all(Statement::may_write);
                 let base = if needs_tip {
-                    shard.tip(now)?
+                    shard.tip(self.host.now())?
                 } else {
                     self.joint_snapshots.version_in_effect(shard).await?
                 };
-                Pin::new(shard, base, Basis::Nothing, part.gateway, now)
+                self.pins.make(shard, base, Basis::Nothing, part.gateway)
             }
             Footing::Pinned | Footing::Overlay => self.pins.get(token, shard)?,
         };
         let image = if footing == Footing::Overlay { &pin.overlay } else { &pin.base.state };
         let mut effort = Effort::default();
+        pin.reader.tenant.get_or_init(|| part.tenant().clone());
         let run = self.runner.run_unlocked(shard, image, part, Goal::Pin, &mut effort);
-        let ran = self.health.unless_canceled(cancel, run).await?;
+        let ran = self.health.unless_canceled(cancel, pin.reader.unless_evicted(run)).await?;
         if let Some(after) = &ran.image {
             pin.written.add([&pin.base.state, image, after], self.shared.engine.pool(), part.tenant())?;
         }
@@ -136,7 +135,7 @@ impl Overlays {
                 Reply::Results(proof.covers(results.map_or_else(|results| *results, Counts::into_inner)))
             }
         };
-        pin.used_at = now;
+        pin.used_at = self.host.now();
         if let Some(after) = ran.image {
             let before = if footing == Footing::Overlay { pin.depth } else { part.depth };
             (pin.overlay, pin.depth) = (after, before + part.statements.len());

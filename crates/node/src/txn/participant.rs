@@ -24,7 +24,7 @@ use crate::{
     shard::{
         backpressure::{Admitted, Backpressure},
         locker::{Executed, Job, Locker},
-        pins::{Basis, Pin, Pins},
+        pins::{Basis, Pins},
         run::{Change, Effort, Runner},
         state::Shard,
         turns::Turns,
@@ -204,7 +204,7 @@ impl Participant {
         if let Some(pin) = pin {
             let basis =
                 Basis::Ticket(Ticket { gate: ticket.gate.clone(), depends_on: Some(outcome.clone()) });
-            self.pins.insert(pin, Pin::new(&shard, tip, basis, bid.part.gateway, self.host.now()));
+            self.pins.insert(pin, self.pins.make(&shard, tip, basis, bid.part.gateway));
         }
         self.host.duty(self.clone().await_decision(shard, outcome, pin));
 

@@ -1,8 +1,11 @@
 //! `bucketbound chaos --hostile N`: the month-end load, beside tenants who do all the harm that they can.
 //!
-//! The load runs three times on one cluster: calm, with the hostile tenants, and with them while a node
-//! is killed. [`statements`] makes up what they send, and [`tenant`] how they send it.
+//! The load runs again and again on one cluster, as the platform's role: calm, beside each of the known [`attacks`],
+//! beside tenants who improvise, and beside those while a node is killed. [`statements`] makes up what they send, and
+//! [`tenant`] how they send it.
 
+mod attacks;
+mod memory;
 mod statements;
 mod tenant;
 mod wire;
@@ -10,10 +13,16 @@ mod wire;
 use std::{collections::BTreeMap, fmt, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use self::tenant::Tenant;
+use self::{
+    attacks::{Attack, Site},
+    memory::Peaks,
+    tenant::Tenant,
+};
 use crate::{
     bench::{Bench, Kind, Options, report::StageReport},
     cluster::Cluster,
@@ -22,8 +31,10 @@ use crate::{
 
 /// How far a node's resident memory may exceed `--memory`, as `docs/security.md` states.
 pub const MEMORY_OVERHEAD: u64 = 512 << 20;
-/// Promise 5.
-const TAKEOVER_LIMIT: Duration = Duration::from_secs(30);
+/// What a node may hold beyond its ledger: code, stacks, plans, and what its allocator has yet to give back.
+const UNACCOUNTED_LIMIT: u64 = 512 << 20;
+/// Well within promise 5.
+const TAKEOVER_LIMIT: Duration = Duration::from_secs(20);
 const SLOWDOWN_BAR: f64 = 1.5;
 /// For each hostile tenant, on each node. Far more than its logins take, and far less than a line a request.
 const LOG_BYTES_PER_SECOND: f64 = 10_000.0;
@@ -32,8 +43,8 @@ const LOG_BYTES_PER_SECOND: f64 = 10_000.0;
 #[group(skip)]
 #[command(next_help_heading = "Hostile tenants")]
 pub struct Args {
-    /// Run the month-end load instead, for --duration each [default: 30s]: calm, beside this many hostile
-    /// tenants, and beside them while a node is killed
+    /// Run the month-end load instead, for --duration each [default: 30s]: calm, beside each of --attacks,
+    /// beside this many hostile tenants, and beside them while a node is killed
     #[arg(
         long,
         env = "BUCKETBOUND_HOSTILE",
@@ -44,6 +55,12 @@ pub struct Args {
     /// The connections of each hostile tenant
     #[arg(long, env = "BUCKETBOUND_HOSTILE_CONNECTIONS", default_value_t = 70, value_name = "N")]
     hostile_connections: usize,
+    /// The known attacks to make first [default: all]
+    #[arg(long, env = "BUCKETBOUND_ATTACKS", value_delimiter = ',', num_args = 0.., value_name = "NAMES")]
+    attacks: Option<Vec<Attack>>,
+    /// The connections that the largest attack tries to open
+    #[arg(long, env = "BUCKETBOUND_CROWD", default_value_t = 8000, value_name = "N")]
+    crowd: usize,
     /// Honest merchants
     #[arg(long, env = "BUCKETBOUND_MERCHANTS", default_value_t = 2000, value_name = "N")]
     merchants: u32,
@@ -64,12 +81,23 @@ pub struct Report {
     pub broken: Vec<String>,
     /// For each kind of the honest merchants' transactions: calm, and beside the hostile tenants.
     pub p99_ms: BTreeMap<Kind, [f64; 2]>,
+    pub attacks: Vec<Outcome>,
+    /// Beside the hostile tenants.
+    pub memory: Peaks,
     pub takeover_seconds: f64,
     pub peak_resident_bytes: u64,
     pub allowed_resident_bytes: u64,
     pub log_bytes: u64,
     /// How the hostile tenants' requests ended, mostly by SQLSTATE.
     pub endings: BTreeMap<String, u64>,
+}
+
+/// What one known attack did.
+#[derive(Debug, Serialize)]
+pub struct Outcome {
+    attack: Attack,
+    slowdown: f64,
+    memory: Peaks,
 }
 
 pub async fn run(chaos: &super::Args, tenants: usize) -> Result<()> {
@@ -96,7 +124,7 @@ async fn experiment(chaos: &super::Args, tenants: usize, seed: u64, dir: &Path) 
     let mut options =
         Options::from_flags(&format!("--nodes {} --merchants {}", chaos.nodes, args.merchants))?;
     let threads = args.node_threads.map_or(String::new(), |threads| format!("--threads {threads}"));
-    options.target.node_flags = Some(format!("--memory {} {threads}", args.memory));
+    options.target.node_flags = Some(format!("--memory {} --http-listen 127.0.0.1:0 {threads}", args.memory));
     (options.target.dir, options.target.latency) = (Some(dir.into()), chaos.latency);
     (options.traffic.duration, options.traffic.warm_up) = (duration, duration / 6);
     options.data.seed = Some(seed);
@@ -106,8 +134,32 @@ async fn experiment(chaos: &super::Args, tenants: usize, seed: u64, dir: &Path) 
     let hostile = (0..tenants).map(|number| Tenant::create(number, &addresses, bench.busiest_database()));
     let hostile: Vec<_> = futures::future::try_join_all(hostile).await?.into_iter().map(Arc::new).collect();
 
+    let mut busiest = bench.databases().map(|(name, _)| name.to_owned());
+    let victims = [busiest.next(), busiest.next()].map(Option::unwrap_or_default);
+    drop(busiest);
+    // The last node, since the first is to be killed.
+    let address = *addresses.last().context("there are no nodes")?;
+    let site = Arc::new(Site { address, bucket: cluster.control()?.clone(), victims, crowd: args.crowd });
+    site.prepare().await?;
+    bench.log_in_as("month_end").await?;
+    let (peaks, mut watcher) = (Arc::<Mutex<Peaks>>::default(), JoinSet::new());
+    watcher.spawn(memory::watch(nodes.clone(), peaks.clone()));
+
     eprintln!("Calm");
     let calm = bench.stage(Some(args.rate), |_| {}).await?;
+    let (mut attacks, mut stages, mut harms) = (Vec::new(), Vec::new(), Vec::new());
+    let chosen = args.attacks.as_deref().unwrap_or(Attack::value_variants());
+    for &attack in chosen {
+        eprintln!("{attack:?}");
+        let (stage, harm) =
+            tokio::join!(bench.stage(Some(args.rate), |_| {}), site.attack(attack, duration * 7 / 6));
+        let (stage, memory) = (stage?, std::mem::take(&mut *peaks.lock()));
+        attacks.push(Outcome { attack, slowdown: slowdown(&p99s(&calm, &stage)), memory });
+        harms.extend(harm.err().map(|harm| format!("{attack:?}: {harm:#}")));
+        stages.push(stage);
+    }
+
+    let cluster = bench.cluster().context("the cluster is ours")?;
     eprintln!("With {tenants} hostile tenants");
     let (logged_before, began, mut mischief) =
         (log_bytes(cluster), std::time::Instant::now(), JoinSet::new());
@@ -124,12 +176,21 @@ async fn experiment(chaos: &super::Args, tenants: usize, seed: u64, dir: &Path) 
     let mut died: Vec<_> = nodes[..1].iter().filter(|node| node.exit_status().is_some()).collect();
     eprintln!("With them, while a node is killed");
     bench.plan_fault(format!("kill@{}ms", duration.as_millis() / 3).parse().map_err(anyhow::Error::msg)?);
-    let killing = bench.stage(Some(args.rate), &mut watch).await?;
+    let killing = tokio::select! {
+        stage = bench.stage(Some(args.rate), &mut watch) => stage?,
+        () = site.half_closed(), if chosen.contains(&Attack::HalfClosed) => unreachable!("it has no end"),
+    };
     died.extend(nodes[1..].iter().filter(|node| node.exit_status().is_some()));
     mischief.shutdown().await;
 
     let mut report = Report {
-        broken: died.iter().map(|node| format!("node {} died:\n{}", node.index, node.log_tail())).collect(),
+        broken: died
+            .iter()
+            .map(|node| format!("node {} died:\n{}", node.index, node.log_tail()))
+            .chain(harms)
+            .collect(),
+        attacks,
+        memory: *peaks.lock(),
         p99_ms: p99s(&calm, &beside),
         takeover_seconds: killing.faults.first().context("no node was killed")?.outage_seconds,
         peak_resident_bytes,
@@ -141,8 +202,10 @@ async fn experiment(chaos: &super::Args, tenants: usize, seed: u64, dir: &Path) 
         *report.endings.entry(ending).or_default() += count;
     }
     let allowed_log_bytes = LOG_BYTES_PER_SECOND * began.elapsed().as_secs_f64() * tenants as f64;
-    report.judge(beside.counts.failed + killing.counts.failed, allowed_log_bytes as u64);
-    report.broken.extend(bench.finish(vec![calm, beside, killing]).await?.violations.examples);
+    stages.extend([beside, killing]);
+    report.judge(stages.iter().map(|stage| stage.counts.failed).sum(), allowed_log_bytes as u64);
+    stages.insert(0, calm);
+    report.broken.extend(bench.finish(stages).await?.violations.examples);
     Ok(report)
 }
 
@@ -150,6 +213,11 @@ fn p99s(calm: &StageReport, beside: &StageReport) -> BTreeMap<Kind, [f64; 2]> {
     let both =
         |kind: &Kind| Some((*kind, [calm.latency.get(kind)?.p99_ms, beside.latency.get(kind)?.p99_ms]));
     calm.latency.keys().filter_map(both).collect()
+}
+
+/// Of the kind that suffered most.
+fn slowdown(p99_ms: &BTreeMap<Kind, [f64; 2]>) -> f64 {
+    p99_ms.values().map(|[calm, beside]| beside / calm).fold(0.0, f64::max)
 }
 
 /// Of the node that has logged the most.
@@ -160,10 +228,15 @@ fn log_bytes(cluster: &Cluster) -> u64 {
 
 impl Report {
     fn judge(&mut self, given_up: u64, allowed_log_bytes: u64) {
+        let mut peaks = self.attacks.iter().map(|it| it.memory).chain([self.memory]);
         let checks = [
             (given_up == 0, "honest transactions did not get through in 30 s"),
-            (self.takeover_seconds < TAKEOVER_LIMIT.as_secs_f64(), "the takeover took 30 s or more"),
+            (self.takeover_seconds < TAKEOVER_LIMIT.as_secs_f64(), "the takeover took 20 s or more"),
             (self.peak_resident_bytes <= self.allowed_resident_bytes, "a node took too much memory"),
+            (
+                peaks.all(|it| it.unaccounted_bytes <= UNACCOUNTED_LIMIT),
+                "a node held memory that is not in its ledger",
+            ),
             (self.log_bytes <= allowed_log_bytes, "a node's log was flooded"),
             (
                 !self.endings.keys().any(|ending| ending.starts_with("XX")),
@@ -174,9 +247,10 @@ impl Report {
         self.broken.extend(checks.into_iter().filter(|(holds, _)| !holds).map(|(_, problem)| problem.into()));
     }
 
-    /// Of the kind that suffered most.
+    /// The worst, except where the bucket itself was slowed.
     pub fn slowdown(&self) -> f64 {
-        self.p99_ms.values().map(|[calm, beside]| beside / calm).fold(0.0, f64::max)
+        let attacks = self.attacks.iter().filter(|it| it.attack != Attack::Backlog);
+        attacks.map(|it| it.slowdown).fold(slowdown(&self.p99_ms), f64::max)
     }
 }
 
@@ -185,6 +259,15 @@ impl fmt::Display for Report {
         let endings: Vec<_> =
             self.endings.iter().map(|(ending, count)| format!("{ending} {count}")).collect();
         writeln!(f, "Hostile requests: {}\n", endings.join(", "))?;
+        writeln!(f, "Beside       Slowdown  Resident MiB  Not in the ledger")?;
+        let attacks = self.attacks.iter().map(|it| (format!("{:?}", it.attack), it.slowdown, it.memory));
+        for (name, slowdown, memory) in
+            attacks.chain([("Tenants".into(), slowdown(&self.p99_ms), self.memory)])
+        {
+            let (resident, unaccounted) = (memory.resident_bytes >> 20, memory.unaccounted_bytes >> 20);
+            writeln!(f, "{name:<12}{slowdown:>9.2}{resident:>14}{unaccounted:>19}")?;
+        }
+        writeln!(f)?;
         for (kind, [calm, beside]) in &self.p99_ms {
             writeln!(
                 f,

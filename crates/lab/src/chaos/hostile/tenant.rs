@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 use tokio::time::{sleep, timeout};
 
 use super::{
+    attacks::insist,
     statements::Generator,
     wire::{Wire, message, query},
 };
@@ -79,11 +80,7 @@ impl Tenant {
         }
         let mut administrator = Connection::connect(&addresses[0].to_string(), &Login::default()).await?;
         for sql in script {
-            while let Err(failure) = administrator.query(&sql).await {
-                if failure.code() != Some("40001") {
-                    bail!("{failure}, in: {sql}");
-                }
-            }
+            insist(&mut administrator, &sql).await?;
         }
         Ok(Self { role, databases, receipts, addresses: addresses.into(), endings: Mutex::default() })
     }
@@ -113,8 +110,7 @@ impl Tenant {
     }
 
     async fn ask(&self, wire: &mut Wire, request: &[u8]) -> io::Result<bool> {
-        wire.send(request).await?;
-        let ending = wire.ending().await?;
+        let ending = wire.ask(request).await?;
         self.count(&ending);
         Ok(ending == super::wire::SUCCESS)
     }

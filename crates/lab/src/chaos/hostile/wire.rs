@@ -31,6 +31,18 @@ impl Wire {
         self.stream.write_all(bytes).await
     }
 
+    pub async fn ask(&mut self, request: &[u8]) -> io::Result<String> {
+        self.send(request).await?;
+        self.ending().await
+    }
+
+    /// Closes the sending side after these bytes, and reads until the server closes too.
+    pub async fn send_last(mut self, bytes: &[u8]) -> io::Result<u64> {
+        self.send(bytes).await?;
+        self.stream.shutdown().await?;
+        copy(&mut self.stream, &mut sink()).await
+    }
+
     /// Reads until the server is ready or awaits a COPY. Returns the last error's SQLSTATE, or [`SUCCESS`].
     pub async fn ending(&mut self) -> io::Result<String> {
         let mut ending = SUCCESS.to_owned();
