@@ -61,7 +61,7 @@ fn faults_come_together() {
 fn tenants_are_hostile() {
     let dir = tempfile::Builder::new().prefix("bucketbound-hostile-").tempdir().unwrap().keep();
     let load = "--nodes 3 --node-threads 2 --merchants 50 --rate 100 --duration 8s --threads 2";
-    let hostile = "--hostile 3 --hostile-connections 30 --seed 7 --promises-only";
+    let hostile = "--hostile 3 --hostile-connections 30 --crowd 800 --seed 7 --promises-only";
     common::bucketbound(&format!("chaos {hostile} {load} --dir {}", dir.display()));
     std::fs::remove_dir_all(dir).unwrap();
 }

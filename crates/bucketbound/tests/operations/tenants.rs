@@ -107,7 +107,11 @@ async fn large_requests_and_unread_results_are_bounded_and_leave_room_for_others
     let unread = try_join_all((0..100).map(ask)).await?;
     let count =
         |text: &[u8]| unread.iter().filter(|(it, _)| it.windows(text.len()).any(|it| it == text)).count();
-    assert!(count(b"repeat") > 0 && count(b"C53200") > 0, "some are answered, and the rest are refused");
+    let [answered, refused, threadless] = [b"repeat", b"C53200", b"C40001"].map(|text| count(text));
+    assert!(
+        answered > 0 && refused > 0,
+        "{answered} answered, {refused} had no room, {threadless} no thread"
+    );
 
     let note: String = (0..100_000).map(|number| format!("{number:08x}")).collect();
     for connection in &mut honest {

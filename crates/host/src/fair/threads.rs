@@ -22,7 +22,7 @@ use crate::{Host, Instant, POLL_EVERY};
 
 /// Most long work is over by then, and stopping it would waste more than waiting does.
 const SHORTEST_TURN: Duration = Duration::from_millis(100);
-/// Work that has found no thread for this long is refused.
+/// Work that has found no first thread for this long is refused. What has run once is worth finishing.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct TenantThreads {
@@ -75,28 +75,27 @@ impl TenantThreads {
         // It keeps the tenant's time on record from one turn to the next.
         let _presence = self.claim(tenant, None, Arc::default());
         let work = Arc::new(work);
+        let mut thread = self.host.timeout(PATIENCE, self.reserve(tenant)).await?;
         loop {
             let work = work.clone();
-            if let Some(value) = self.reserve(tenant).await?.run(move |stop| work(stop)).await? {
+            if let Some(value) = thread.run(move |stop| work(stop)).await? {
                 return Some(value);
             }
+            thread = self.reserve(tenant).await;
         }
     }
 
-    /// Waits for a thread, for work that must not wait for one later. The result is `None` if none was to be had.
-    pub async fn reserve(self: &Arc<Self>, tenant: &Arc<str>) -> Option<Thread> {
+    /// Waits for a thread for as long as it takes, for work that must not wait for one later.
+    pub async fn reserve(self: &Arc<Self>, tenant: &Arc<str>) -> Thread {
         let (stop, (grant, mut granted)) = (StopOnDrop::default(), oneshot::channel());
         let claim = self.claim(tenant, Some(grant), stop.0.clone());
-        let deadline = self.host.now() + PATIENCE;
         while self.host.timeout(POLL_EVERY, &mut granted).await.is_none() {
-            let (now, state) = (self.host.now(), &mut *self.state.lock());
-            if now >= deadline {
-                return None;
-            } else if now - state.looked_at >= POLL_EVERY / 2 {
+            let state = &mut *self.state.lock();
+            if self.host.now() - state.looked_at >= POLL_EVERY / 2 {
                 self.share_out(state);
             }
         }
-        Some(Thread { claim, stop })
+        Thread { claim, stop }
     }
 
     /// With a `grant`, it joins the queue for a thread.

@@ -195,7 +195,7 @@ impl Locker {
         }
         let thread = match job.needs_thread() {
             // Work that has run once is worth finishing, so this wait is not held to its patience.
-            true => Some(self.runner.await_thread(job.part.tenant()).await?),
+            true => Some(self.runner.await_thread(job.part.tenant()).await),
             false => None,
         };
         let (lock, tip) = tokio::select! {
@@ -220,11 +220,11 @@ impl Locker {
         let (began, thread) = (self.host.now(), self.runner.await_thread(job.part.tenant()));
         // A bulk loader would rather be slowed than refused.
         if job.part.is_large() {
-            return thread.await;
+            return Ok(thread.await);
         }
         let thread = self.host.timeout(wait.after(job.waited).patience, thread).await;
         job.waited += self.host.now() - began;
-        thread.ok_or(Cause::Overloaded)?
+        thread.ok_or(Cause::Overloaded)
     }
 
     async fn lock(&self, shard: &Shard, job: &mut Job, wait: Wait) -> Result<(Guard, Tip<Image>), Refusal> {

@@ -116,9 +116,9 @@ impl Reclaim for Pins {
     fn reclaim(&self, is_greedy: &dyn Fn(&str) -> bool) -> bool {
         let (now, mut table) = (self.host.now(), self.table.lock());
         // A step that is running has a clone of its pin, and our caller may have locked one of the reservations.
-        let idle = table
-            .iter()
-            .filter(|(_, pin)| now - pin.used_at > IDLE_TICKS * TICK && Arc::strong_count(&pin.written.reservation) == 1);
+        let idle = table.iter().filter(|(_, pin)| {
+            now - pin.used_at > IDLE_TICKS * TICK && Arc::strong_count(&pin.written.reservation) == 1
+        });
         let spare = |it: &Mutex<Option<Reservation>>| {
             Some(it.try_lock()?.as_ref().filter(|it| is_greedy(it.payer()))?.bytes())
         };

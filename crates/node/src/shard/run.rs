@@ -78,6 +78,8 @@ pub struct Effort {
     misses: u32,
     /// Whether it needs a thread of its own.
     pub long: bool,
+    /// Once it has, it is no longer refused for want of another.
+    has_had_thread: bool,
     /// The page that stopped its last attempt.
     missed: Option<Miss>,
     /// For its next attempt on a thread.
@@ -194,8 +196,8 @@ impl Runner {
         self.conclude(shard, part, performed, effort).await
     }
 
-    pub async fn await_thread(&self, tenant: &Arc<str>) -> Result<Thread, Cause> {
-        self.shared.front.threads.reserve(tenant).await.ok_or(Cause::Overloaded)
+    pub async fn await_thread(&self, tenant: &Arc<str>) -> Thread {
+        self.shared.front.threads.reserve(tenant).await
     }
 
     pub async fn fetch(
@@ -267,6 +269,10 @@ impl Runner {
         goal: Goal,
         effort: &mut Effort,
     ) -> Result<Ran, Refusal> {
+        let thread = match mem::replace(&mut effort.has_had_thread, true) && thread.is_none() {
+            true => Some(self.await_thread(part.tenant()).await),
+            false => thread,
+        };
         // A run that waits holds its own pages, and needs the allowance that these take up.
         if self.shared.config.tuning.threads_may_block {
             effort.held = Held::default();
