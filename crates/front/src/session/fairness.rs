@@ -60,13 +60,18 @@ impl<B: Backend> Session<'_, B> {
     /// As [`Session::feed`], and cancels what is running if the client goes away meanwhile.
     pub(super) async fn feed_while_connected(&mut self, link: &mut Link<'_>) -> usize {
         let ((input, hang_up), host) = (link.due_and_hang_up(), &self.front.host);
-        let line = self.seat.line.clone();
+        let (line, debts) = (self.seat.line.clone(), &self.front.debts);
+        let is_merchant = !self.access.is_platform();
         let abandon = async {
             hang_up.await;
             // The session gets a new cancel after each error, and the input may hold more work.
             loop {
                 host.sleep(AFTER_HANG_UP).await;
                 line.cancel.lock().abandon();
+                // It would keep its seat, and its place in line, for work that nobody wants.
+                if is_merchant && debts.is_in_debt(&line.role, host.now()) {
+                    line.end("terminating connection because its client has gone");
+                }
             }
         };
         tokio::select! {
