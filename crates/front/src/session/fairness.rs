@@ -87,6 +87,11 @@ impl<B: Backend> Session<'_, B> {
         let Some(tenant) = self.access.tenant() else { return self.feed(input).await };
         Box::pin(async {
             self.await_turn().await;
+            // Thousands may be ended at once, and none has had its turn.
+            if let Some(why) = self.seat.line.ended.get() {
+                self.closed = Some(why.clone().into());
+                return 0;
+            }
             let (Front { host, debts, .. }, mut unpaid) = (self.front, Duration::ZERO);
             let used = {
                 let mut feed = pin!(self.feed(input));
@@ -167,6 +172,13 @@ impl<B: Backend> Session<'_, B> {
         done?.map_err(stopped)
     }
 
+    fn check_not_ended(&self) -> Result<()> {
+        if self.seat.line.ended.initialized() {
+            fail!(CANCELED, "canceling statement because its session is ending");
+        }
+        Ok(())
+    }
+
     /// Accounts for work that is about to be done, after giving way if the turn is over.
     pub(super) async fn spend(&mut self, work: u32) -> Result<()> {
         if self.replies.size_in_bytes() > MAX_REPLY_BYTES {
@@ -176,9 +188,7 @@ impl<B: Backend> Session<'_, B> {
                 MAX_REPLY_BYTES >> 20
             );
         }
-        if self.seat.line.ended.initialized() {
-            fail!(CANCELED, "canceling statement because its session is ending");
-        }
+        self.check_not_ended()?;
         let is_turn_over = self.spent >= TURN || self.has_overrun_its_turn();
         if is_turn_over {
             Box::pin(self.end_turn()).await;
@@ -213,6 +223,7 @@ impl<B: Backend> Session<'_, B> {
     /// Gives the statements, and the bytes that they take beyond their text and literals. A list of roles or of
     /// values takes many times its text.
     pub(super) async fn scan(&mut self, text: &str, declared: usize) -> Result<Measured> {
+        self.check_not_ended()?;
         let mut expected_bytes = 0;
         loop {
             let (scanned, bytes) = match self.scan_briefly(text, declared) {

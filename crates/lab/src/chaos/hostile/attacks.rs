@@ -58,8 +58,8 @@ impl Site {
             "CREATE USER {PLATFORM} PASSWORD '{PLATFORM}'; GRANT ALL ON ALL DATABASES TO {PLATFORM}
              CREATE USER month_end; GRANT ALL ON ALL DATABASES TO month_end; CREATE USER attacker; CREATE USER neighbour
              CREATE DATABASE lair; CREATE TABLE lair.bulk (note TEXT); CREATE TABLE lair.one AS SELECT 1 AS n
-             CREATE DATABASE archive; CREATE TABLE {busiest}.notes (note TEXT)
-             GRANT ALL ON DATABASE lair TO attacker; GRANT SELECT ON DATABASE lair TO neighbour
+             CREATE DATABASE archive; CREATE DATABASE wide; CREATE TABLE {busiest}.notes (note TEXT)
+             GRANT ALL ON DATABASE lair, wide TO attacker; GRANT SELECT ON DATABASE lair TO neighbour
              GRANT SELECT ON DATABASE {busiest}, {second} TO attacker"
         );
         let mut administrator = self.connect("postgres").await?;
@@ -222,11 +222,6 @@ impl Site {
 
     async fn schemas(&self) -> Result<()> {
         let mut owner = self.connect("attacker").await?;
-        insist(
-            &mut self.connect("postgres").await?,
-            "CREATE DATABASE wide; GRANT ALL ON DATABASE wide TO attacker",
-        )
-        .await?;
         let columns = Vec::from_iter((0..1000).map(|at| format!("c{at} INT"))).join(", ");
         let views: String = (0..150).map(|at| format!("; CREATE VIEW wide.v{at} AS TABLE wide.t")).collect();
         insist(&mut owner, &format!("CREATE TABLE wide.t ({columns}){views}")).await?;

@@ -31,8 +31,8 @@ use crate::{
 
 /// How far a node's resident memory may exceed `--memory`, as `docs/security.md` states.
 pub const MEMORY_OVERHEAD: u64 = 512 << 20;
-/// What a node may hold beyond its ledger: code, stacks, plans, and what its allocator has yet to give back.
-const UNACCOUNTED_LIMIT: u64 = 512 << 20;
+/// What a node may hold beyond its ledger for code, stacks and plans. Its allocator gets a quarter of `--memory` too.
+const UNACCOUNTED_BYTES: u64 = 256 << 20;
 /// Well within promise 5.
 const TAKEOVER_LIMIT: Duration = Duration::from_secs(20);
 const SLOWDOWN_BAR: f64 = 1.5;
@@ -87,6 +87,7 @@ pub struct Report {
     pub takeover_seconds: f64,
     pub peak_resident_bytes: u64,
     pub allowed_resident_bytes: u64,
+    pub allowed_unaccounted_bytes: u64,
     pub log_bytes: u64,
     /// How the hostile tenants' requests ended, mostly by SQLSTATE.
     pub endings: BTreeMap<String, u64>,
@@ -96,7 +97,7 @@ pub struct Report {
 #[derive(Debug, Serialize)]
 pub struct Outcome {
     attack: Attack,
-    slowdown: f64,
+    p99_ms: BTreeMap<Kind, [f64; 2]>,
     memory: Peaks,
 }
 
@@ -154,7 +155,7 @@ async fn experiment(chaos: &super::Args, tenants: usize, seed: u64, dir: &Path) 
         let (stage, harm) =
             tokio::join!(bench.stage(Some(args.rate), |_| {}), site.attack(attack, duration * 7 / 6));
         let (stage, memory) = (stage?, std::mem::take(&mut *peaks.lock()));
-        attacks.push(Outcome { attack, slowdown: slowdown(&p99s(&calm, &stage)), memory });
+        attacks.push(Outcome { attack, p99_ms: p99s(&calm, &stage), memory });
         harms.extend(harm.err().map(|harm| format!("{attack:?}: {harm:#}")));
         stages.push(stage);
     }
@@ -195,6 +196,7 @@ async fn experiment(chaos: &super::Args, tenants: usize, seed: u64, dir: &Path) 
         takeover_seconds: killing.faults.first().context("no node was killed")?.outage_seconds,
         peak_resident_bytes,
         allowed_resident_bytes: args.memory + MEMORY_OVERHEAD,
+        allowed_unaccounted_bytes: UNACCOUNTED_BYTES + args.memory / 4,
         log_bytes: log_bytes(bench.cluster().context("the cluster is ours")?) - logged_before,
         endings: BTreeMap::new(),
     };
@@ -234,7 +236,7 @@ impl Report {
             (self.takeover_seconds < TAKEOVER_LIMIT.as_secs_f64(), "the takeover took 20 s or more"),
             (self.peak_resident_bytes <= self.allowed_resident_bytes, "a node took too much memory"),
             (
-                peaks.all(|it| it.unaccounted_bytes <= UNACCOUNTED_LIMIT),
+                peaks.all(|it| it.unaccounted_bytes <= self.allowed_unaccounted_bytes),
                 "a node held memory that is not in its ledger",
             ),
             (self.log_bytes <= allowed_log_bytes, "a node's log was flooded"),
@@ -250,7 +252,7 @@ impl Report {
     /// The worst, except where the bucket itself was slowed.
     pub fn slowdown(&self) -> f64 {
         let attacks = self.attacks.iter().filter(|it| it.attack != Attack::Backlog);
-        attacks.map(|it| it.slowdown).fold(slowdown(&self.p99_ms), f64::max)
+        attacks.map(|it| slowdown(&it.p99_ms)).fold(slowdown(&self.p99_ms), f64::max)
     }
 }
 
@@ -260,7 +262,8 @@ impl fmt::Display for Report {
             self.endings.iter().map(|(ending, count)| format!("{ending} {count}")).collect();
         writeln!(f, "Hostile requests: {}\n", endings.join(", "))?;
         writeln!(f, "Beside       Slowdown  Resident MiB  Not in the ledger")?;
-        let attacks = self.attacks.iter().map(|it| (format!("{:?}", it.attack), it.slowdown, it.memory));
+        let attacks =
+            self.attacks.iter().map(|it| (format!("{:?}", it.attack), slowdown(&it.p99_ms), it.memory));
         for (name, slowdown, memory) in
             attacks.chain([("Tenants".into(), slowdown(&self.p99_ms), self.memory)])
         {
