@@ -140,7 +140,13 @@ impl<'a> Link<'a> {
     ///
     /// Returns whether the request counts as running since before `cancel` was set, if that was. A large
     /// one takes turns to read, and its client may have sent all of it, and then cancelled it, meanwhile.
-    pub async fn receive(&mut self, cancel: &Interrupt) -> Result<bool, Closed> {
+    /// It is `None` if there is more than a usual request to read, and the caller `must_wait` for its turn first.
+    pub async fn receive(
+        &mut self,
+        cancel: &Interrupt,
+        must_wait: impl Fn() -> bool,
+    ) -> Result<Option<bool>, Closed> {
+        self.read_on()?;
         self.frame()?;
         while self.due == 0 {
             // All of a message at once, or those of several connections could each wait for the others' room.
@@ -155,14 +161,23 @@ impl<'a> Link<'a> {
             if self.stream.read_buf(&mut (&mut self.input).limit(TURN_BYTES)).await? == 0 {
                 return Err(Closed::Quietly);
             }
-            // A full buffer may have cut a transaction that has a Sync after each statement.
-            while self.input.len() == self.input.capacity() && self.may_read_on() {
-                self.input.reserve(USUAL_BYTES);
-                self.stream.read_buf(&mut self.input).now_or_never().transpose()?;
+            if self.input.len() == self.input.capacity() && must_wait() {
+                self.is_under_way |= !cancel.initialized();
+                return Ok(None);
             }
+            self.read_on()?;
             self.frame()?;
         }
-        Ok(std::mem::take(&mut self.is_under_way))
+        Ok(Some(std::mem::take(&mut self.is_under_way)))
+    }
+
+    /// A full buffer may have cut a transaction that has a Sync after each statement.
+    fn read_on(&mut self) -> std::io::Result<()> {
+        while !self.input.is_empty() && self.input.len() == self.input.capacity() && self.may_read_on() {
+            self.input.reserve(USUAL_BYTES);
+            self.stream.read_buf(&mut self.input).now_or_never().transpose()?;
+        }
+        Ok(())
     }
 
     /// Whether the full buffer may double.

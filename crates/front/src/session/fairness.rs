@@ -32,6 +32,7 @@ const BYTES_PARSED_PER_WORK: u32 = 4;
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// A client may send its last request and close its end at once. Brief work is still done for it.
 const AFTER_HANG_UP: Duration = Duration::from_millis(50);
+pub const CLIENT_HAS_GONE: &str = "terminating connection because its client has gone";
 
 thread_local! {
     /// A session's own buffers would have left the processor's cache since its last request.
@@ -70,7 +71,7 @@ impl<B: Backend> Session<'_, B> {
                 line.cancel.lock().abandon();
                 // It would keep its seat, and its place in line, for work that nobody wants.
                 if is_merchant && debts.is_in_debt(&line.role, host.now()) {
-                    line.end("terminating connection because its client has gone");
+                    line.end(CLIENT_HAS_GONE);
                 }
             }
         };
@@ -132,7 +133,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Waits while the role is in debt. Neither a cancel nor a hang-up cuts that short, or either would be a way past it.
-    async fn await_turn(&mut self) {
+    pub(super) async fn await_turn(&mut self) {
         let (Front { host, debts, .. }, Some(tenant)) = (self.front, self.access.tenant()) else { return };
         tokio::select! {
             biased;

@@ -35,7 +35,7 @@ mod transaction;
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use host::Instant;
+use host::{Debts, Instant};
 use sql::{
     Arguments, Format, Formats, Statement,
     scan::{Control, Placement, Query, Scanned},
@@ -223,7 +223,9 @@ impl<'a, B: Backend> Session<'a, B> {
     async fn receive(&mut self, link: &mut Link<'_>) -> Result<(), Closed> {
         let in_transaction = self.block.is_begun() || self.copying.is_some();
         let idle_timeout = in_transaction.then(|| self.idle_limit()).flatten();
-        let idle_deadline = idle_timeout.map(|timeout| self.front.host.now() + timeout);
+        let (Front { host, debts, .. }, is_merchant) = (self.front, !self.access.is_platform());
+        let deadline_from_now = || idle_timeout.map(|timeout| host.now() + timeout);
+        let (mut idle_deadline, mut has_queued) = (deadline_from_now(), false);
         // A cancel request is void if it comes too late for one request, or too early for the next.
         // A COPY is still running while it waits for rows.
         let is_idle = self.copying.is_none();
@@ -237,9 +239,18 @@ impl<'a, B: Backend> Session<'a, B> {
                     "terminating connection because this node is shutting down, or cut off from its peers";
                 return Err(SqlError::new(SqlState::SHUTTING_DOWN, message).into());
             }
+            let role = &self.seat.line.role;
+            let must_wait = move || is_merchant && !has_queued && debts.is_in_debt(role, host.now());
             tokio::select! {
                 biased;
-                received = link.receive(&self.cancel) => break received?,
+                received = link.receive(&self.cancel, must_wait) => match received? {
+                    Some(was_under_way) => break was_under_way,
+                    None => {
+                        self.await_turn().await;
+                        self.seat.line.ended.get().cloned().map_or(Ok(()), Err)?;
+                        (idle_deadline, has_queued) = (deadline_from_now(), true);
+                    }
+                },
                 error = self.seat.line.ended.wait() => return Err(error.clone().into()),
                 () = self.seat.line.drain.notified() => {}
                 () = self.watch.until(draining.or(idle_deadline)) => if draining.is_none() {
@@ -248,6 +259,13 @@ impl<'a, B: Backend> Session<'a, B> {
                 }
             }
         };
+        // Reading is work too, and it is all that a client gets who has left the line.
+        if has_queued {
+            debts.charge(&self.seat.line.role, Debts::BRIEF, host.now());
+            if link.due_and_hang_up().1.now_or_never().is_some() {
+                return Err(SqlError::new(SqlState::SHUTTING_DOWN, fairness::CLIENT_HAS_GONE).into());
+            }
+        }
         self.block.received = None;
         if is_idle && !was_under_way {
             self.renew_cancel();
