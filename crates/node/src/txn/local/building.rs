@@ -43,7 +43,7 @@ impl LocalTransactions {
         shard: &Arc<Shard>,
         part: &Arc<Part>,
     ) -> Result<(Guard, Executed), Refusal> {
-        let thread = self.runner.await_thread(part.tenant()).await?;
+        let thread = self.runner.await_thread(part.tenant()).await;
         let lock = shard.lock(&self.host, Wait::new(Waiter::Alone).to_finish()).await?;
         lock.set_rank(Rank::SLOW);
         let mut tip = shard.tip(self.host.now())?;
@@ -98,7 +98,7 @@ impl LocalTransactions {
     ) -> Result<Tip<Image>, Refusal> {
         shard.await_write_rate(&self.host, part).await?;
         let (_admitted, image) =
-            (self.backpressure.admit_write(shard, change.delta.len()).await?, change.image.clone());
+            (self.backpressure.admit_write(part.tenant(), change.delta.len()).await?, change.image.clone());
         shard.advance();
         self.writer.append(shard, part, base, change, None)?;
         // An abort may have rewound the shard already.
