@@ -55,7 +55,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("backslash_quote", "safe_encoding", Kind::Only(&["safe_encoding"])),
     ("block_size", "4096", Kind::Fixed),
     ("bytea_output", "hex", Kind::Only(&["hex"])),
-    ("check_function_bodies", "on", Kind::Free),
+    ("check_function_bodies", "on", Kind::Special),
     ("client_min_messages", "notice", Kind::Free),
     ("default_statistics_target", "100", Kind::Free),
     ("default_table_access_method", "heap", Kind::Only(&["heap"])),
@@ -306,6 +306,11 @@ impl Settings {
             "intervalstyle" | "role" => {
                 let hint = format!("It stays at \"{}\".", self.get(name)?);
                 return Err(SqlError::unsupported(format_args!("{} = {value}", spelling(name)), hint));
+            }
+            "check_function_bodies" => {
+                let checks = boolean(name, value)?;
+                Arc::make_mut(self.for_statements.get_or_insert_default()).trusts_function_bodies = !checks;
+                on_or_off(checks).into()
             }
             "default_transaction_read_only" => {
                 self.read_only = boolean(name, value)?;

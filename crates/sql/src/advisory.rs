@@ -23,6 +23,8 @@ const MAX_CALLS: usize = 1000;
 pub enum Key {
     One(i64),
     Pair(i32, i32),
+    /// Shared by the sessions that have [temporary tables](crate::temporary).
+    Temporary,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ pub struct Change {
     pub add: Option<Hold>,
     /// The same session's hold of that key in the other mode, which is no conflict.
     pub beside: Option<Hold>,
+    /// The answer is the others who share the key of `add`.
+    pub lists_sharers: bool,
 }
 
 pub fn lost() -> SqlError {
@@ -92,12 +96,15 @@ pub(crate) fn create_table(connection: &Connection) -> Result<()> {
     ))
 }
 
-pub(crate) fn apply(connection: &Connection, statement: &Statement) -> Result<Answer> {
-    let bytes = statement.arguments.iter().next().and_then(|argument| argument.bytes);
-    let Change { check, remove, add, beside } = decode(bytes.unwrap_or_default())?;
+pub(crate) fn change_in(statement: &Statement) -> Result<Change> {
+    decode(statement.arguments.iter().next().and_then(|argument| argument.bytes).unwrap_or_default())
+}
+
+pub(crate) fn apply(connection: &Connection, change: &Change) -> Result<Answer> {
+    let &Change { ref check, ref remove, add, beside, lists_sharers } = change;
     let row = |hold: &Hold| [encode(&hold.lock.key), encode(hold)];
     let the_row = format!("FROM {LOCKS} WHERE key = ? AND hold = ?");
-    for hold in &check {
+    for hold in check {
         if !connection.prepare(&format!("SELECT 1 {the_row}"))?.exists(row(hold)).map_err(failure)? {
             return Err(lost());
         }
@@ -109,11 +116,14 @@ pub(crate) fn apply(connection: &Connection, statement: &Statement) -> Result<An
         for bytes in query.query_map([encode(&new.lock.key)], |row| row.get(0)).map_err(failure)? {
             let bytes: Vec<u8> = bytes.map_err(failure)?;
             let other: Hold = decode(&bytes)?;
-            if other != new && Some(other) != beside && !(other.lock.is_shared && new.lock.is_shared) {
+            if other != new
+                && Some(other) != beside
+                && (lists_sharers || !(other.lock.is_shared && new.lock.is_shared))
+            {
                 conflicts.push(Some(bytes));
             }
         }
-        if conflicts.is_empty() {
+        if lists_sharers || conflicts.is_empty() {
             connection.execute(&format!("INSERT OR IGNORE INTO {LOCKS} VALUES (?, ?)"), row(&new))?;
         }
     }

@@ -92,6 +92,7 @@ pub enum Command {
     Fetch,
     Move,
     Explain,
+    Refresh,
     /// One that has no count of rows to report.
     CreateTableAs,
     Create(Object),
@@ -107,6 +108,11 @@ pub enum Object {
     Index,
     View,
     Sequence,
+    MaterializedView,
+    Type,
+    Domain,
+    Function,
+    Extension,
 }
 
 impl Object {
@@ -118,6 +124,11 @@ impl Object {
             Self::Index => "INDEX",
             Self::View => "VIEW",
             Self::Sequence => "SEQUENCE",
+            Self::MaterializedView => "MATERIALIZED VIEW",
+            Self::Type => "TYPE",
+            Self::Domain => "DOMAIN",
+            Self::Function => "FUNCTION",
+            Self::Extension => "EXTENSION",
         }
     }
 }
@@ -140,6 +151,7 @@ impl Command {
             Self::SetConstraints => f.write_str("SET CONSTRAINTS"),
             Self::Comment => f.write_str("COMMENT"),
             Self::Show => f.write_str("SHOW"),
+            Self::Refresh => f.write_str("REFRESH MATERIALIZED VIEW"),
             Self::Explain => f.write_str("EXPLAIN"),
             Self::CreateTableAs => f.write_str("CREATE TABLE AS"),
             Self::Create(object) => write!(f, "CREATE {}", object.keyword()),

@@ -15,7 +15,7 @@ pub type Id = u32;
 
 /// Lower oids are PostgreSQL's own.
 const FIRST_ID: Id = 16384;
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 /// Every change of schema copies, encodes and hashes the catalog, and nothing can stop those half-way.
 pub const MAX_CATALOG_BYTES: usize = 16 << 20;
 pub const MAX_COLUMNS: usize = 1600;
@@ -29,6 +29,7 @@ pub struct Catalog {
     pub tables: Vec<Table>,
     pub views: Vec<View>,
     pub sequences: Vec<Sequence>,
+    pub defined: Vec<crate::objects::Defined>,
     pub comments: Vec<(Part, String)>,
     /// Apart from the others, because a key's constraint shares its index's oid.
     pub constraint_comments: Vec<(Id, String)>,
@@ -56,6 +57,10 @@ pub struct Table {
     pub unlogged: bool,
     /// Each is `name=value`, here and in indexes and views. They are only shown.
     pub parameters: Vec<String>,
+    /// Set if it is a materialized view.
+    pub query: Option<Box<View>>,
+    pub is_unpopulated: bool,
+    pub on_commit: Option<crate::temporary::OnCommit>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +68,8 @@ pub struct Column {
     pub name: String,
     pub ty: Type,
     pub typmod: Typmod,
+    /// If it is declared as a domain, the two above are the base type's.
+    pub domain: Option<Id>,
     pub not_null: bool,
     pub fill: Fill,
     pub dropped: bool,
@@ -99,8 +106,35 @@ pub struct Index {
     pub predicate: Option<Expression>,
     /// The columns of INCLUDE. Like USING hash, that is shown but changes nothing of how it is stored.
     pub include: Vec<usize>,
-    pub hashed: bool,
+    pub method: Method,
     pub parameters: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Method {
+    BTree,
+    Hash,
+    Gin,
+    Gist,
+    SpGist,
+    Brin,
+}
+
+impl Method {
+    pub const ALL: [Self; 6] = [Self::BTree, Self::Hash, Self::Gin, Self::Gist, Self::SpGist, Self::Brin];
+
+    pub fn name(self) -> &'static str {
+        ["btree", "hash", "gin", "gist", "spgist", "brin"][self as usize]
+    }
+
+    pub fn oid(self) -> Id {
+        [403, 405, 2742, 783, 4000, 3580][self as usize]
+    }
+
+    /// Whether SQLite has a B-tree for it. The others are only recorded.
+    pub fn is_built(self) -> bool {
+        matches!(self, Self::BTree | Self::Hash)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -245,6 +279,7 @@ impl<'a> Relation<'a> {
 
     pub fn kind(self) -> Object {
         match self {
+            Self::Table(Table { query: Some(_), .. }) => Object::MaterializedView,
             Self::Table(_) => Object::Table,
             Self::Index(..) => Object::Index,
             Self::View(_) => Object::View,
@@ -277,7 +312,9 @@ impl Catalog {
     }
 
     pub fn is_blank(&self) -> bool {
-        self.relations().next().is_none() && self.schemas.iter().all(|schema| schema.id == PUBLIC_ID)
+        self.relations().next().is_none()
+            && self.defined.is_empty()
+            && self.schemas.iter().all(|schema| schema.id == PUBLIC_ID)
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -327,6 +364,11 @@ impl Catalog {
             .chain(self.views.iter().map(Relation::View))
             .chain(self.sequences.iter().map(Relation::Sequence))
             .chain(indexes)
+    }
+
+    /// Of the views, materialized or not.
+    pub fn queries(&self) -> impl Iterator<Item = &View> {
+        self.views.iter().chain(self.tables.iter().filter_map(|table| table.query.as_deref()))
     }
 
     pub fn find_id(&self, id: Id) -> Option<Relation<'_>> {
@@ -397,11 +439,7 @@ impl Table {
 
     /// The texts of its indexes' expressions and predicates.
     pub fn indexed_expressions(&self) -> impl Iterator<Item = &str> {
-        let keys = self.indexes.iter().flat_map(|index| &index.keys).filter_map(|key| match &key.term {
-            Term::Expression(expression) => Some(expression),
-            Term::Column(_) => None,
-        });
-        keys.chain(self.indexes.iter().flat_map(|index| &index.predicate)).map(|expression| &*expression.text)
+        self.indexes.iter().flat_map(Index::expressions).map(|expression| &*expression.text)
     }
 
     pub fn constraints(&self) -> impl Iterator<Item = (Id, &str)> {
@@ -422,7 +460,16 @@ impl Table {
 
 impl Column {
     pub fn new(name: String, ty: Type, typmod: Typmod) -> Self {
-        Self { name, ty, typmod, not_null: false, fill: Fill::Null, dropped: false, collation: None }
+        Self {
+            name,
+            ty,
+            typmod,
+            domain: None,
+            not_null: false,
+            fill: Fill::Null,
+            dropped: false,
+            collation: None,
+        }
     }
 }
 
@@ -445,6 +492,15 @@ impl Action {
 }
 
 impl Index {
+    /// Those among its keys, and its predicate.
+    pub fn expressions(&self) -> impl Iterator<Item = &Expression> {
+        let keys = self
+            .keys
+            .iter()
+            .filter_map(|key| if let Term::Expression(of) = &key.term { Some(of) } else { None });
+        keys.chain(&self.predicate)
+    }
+
     pub fn is_unique(&self) -> bool {
         self.kind != IndexKind::Plain
     }

@@ -31,6 +31,7 @@ mod grammar;
 mod limits;
 mod namespace;
 mod naming;
+mod objects;
 mod plan;
 mod run;
 pub mod scan;
@@ -40,6 +41,7 @@ mod sqlite;
 mod statement;
 mod syntax;
 mod system;
+mod temporary;
 mod transaction;
 mod worker;
 

@@ -10,8 +10,10 @@ use values::{Result, fail, quote_identifier as quote};
 
 use crate::{
     PUBLIC, Statement,
+    advisory::Hold,
     catalog::{Catalog, Id, Relation, Table, no_relation},
     naming::no_schema,
+    temporary::PG_TEMP,
 };
 
 /// The oids that PostgreSQL gives these.
@@ -33,11 +35,18 @@ pub struct Namespace {
     pub id: Id,
     pub name: String,
     pub comment: Option<String>,
+    /// Set if it holds a session's [temporary tables](crate::temporary).
+    pub holder: Option<Hold>,
 }
 
 impl Namespace {
     pub fn public() -> Self {
-        Self { id: PUBLIC_ID, name: PUBLIC.into(), comment: Some("standard public schema".into()) }
+        Self {
+            id: PUBLIC_ID,
+            name: PUBLIC.into(),
+            comment: Some("standard public schema".into()),
+            holder: None,
+        }
     }
 }
 
@@ -91,7 +100,7 @@ impl Catalog {
     pub fn path(&self, statement: &Statement) -> Path {
         let settings = statement.settings.as_deref();
         let given = settings.and_then(|settings| settings.search_path.as_deref());
-        if let (None, [Namespace { id: PUBLIC_ID, name, comment: _ }]) = (given, &self.schemas[..])
+        if let (None, [Namespace { id: PUBLIC_ID, name, .. }]) = (given, &self.schemas[..])
             && name == PUBLIC
         {
             return Cow::Borrowed(STORED_PATH);
@@ -99,10 +108,14 @@ impl Catalog {
         let default: &[_] = if statement.naming.sees_schemas { &["$user", PUBLIC] } else { &[PUBLIC] };
         let names = given.map_or(default.to_vec(), |given| given.iter().map(String::as_str).collect());
         let user = settings.map_or("postgres", |settings| &settings.user);
-        let mut path = Vec::new();
-        for id in
-            names.into_iter().filter_map(|name| self.find_schema(if name == "$user" { user } else { name }))
-        {
+        let temporary = self.temporary_schema(settings);
+        let mut path = Vec::from_iter(temporary.filter(|_| !names.contains(&PG_TEMP)));
+        let find = |name| match name {
+            PG_TEMP => temporary,
+            "$user" => self.find_schema(user),
+            name => self.find_schema(name).filter(|&id| !self.is_temporary(id)),
+        };
+        for id in names.into_iter().filter_map(find) {
             path.extend((!path.contains(&id)).then_some(id));
         }
         path.into()
@@ -111,6 +124,9 @@ impl Catalog {
     /// The schemas to look for a name in, in order.
     pub fn schemas_for<'p>(&self, name: &Name, path: &'p [Id]) -> Cow<'p, [Id]> {
         match &name.schema {
+            Some(schema) if schema == PG_TEMP => {
+                path.iter().copied().filter(|&id| self.is_temporary(id)).collect()
+            }
             Some(schema) => Vec::from_iter(self.find_schema(schema)).into(),
             None => path.into(),
         }
@@ -127,7 +143,10 @@ impl Catalog {
 
     /// For a definition, which reports a missing schema as such. A query reports a missing relation.
     pub fn relation(&self, name: &Name, path: &[Id]) -> Result<Relation<'_>> {
-        name.schema.iter().try_for_each(|schema| self.schema(schema).map(drop))?;
+        name.schema
+            .iter()
+            .filter(|schema| *schema != PG_TEMP)
+            .try_for_each(|schema| self.schema(schema).map(drop))?;
         self.find(name, path).ok_or_else(|| no_relation(&name.to_string()))
     }
 

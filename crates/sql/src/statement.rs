@@ -98,10 +98,14 @@ pub struct Settings {
     /// What SET CONSTRAINTS ALL last said in this transaction. It ran on one database, but it holds for the
     /// keys of the others too, and for keys that are made later.
     pub all_deferred: Option<bool>,
+    /// `check_function_bodies` is off.
+    pub trusts_function_bodies: bool,
     /// The schemas that unqualified names are looked for in, unless they are the default ones.
     pub search_path: Option<Vec<String>>,
     /// `IntervalStyle` is `iso_8601`.
     pub iso_intervals: bool,
+    /// What the session's temporary tables in this database are held by.
+    pub temporary: Option<crate::advisory::Hold>,
 }
 
 impl Default for Settings {
@@ -111,8 +115,10 @@ impl Default for Settings {
             time_zone: "UTC".into(),
             prepared_in: None,
             all_deferred: None,
+            trusts_function_bodies: false,
             search_path: None,
             iso_intervals: false,
+            temporary: None,
         }
     }
 }

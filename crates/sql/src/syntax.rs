@@ -316,6 +316,25 @@ pub fn type_name(data_type: &DataType) -> (String, Vec<i64>) {
     (name.replace(" array", "[]"), numbers)
 }
 
+/// The name of a type that is not PostgreSQL's own, and whether an array of it is meant.
+pub fn own_type(data_type: &DataType) -> Option<(Name, bool)> {
+    let mut element = data_type;
+    while let DataType::Array(ArrayElemTypeDef::SquareBracket(inner, _)) = element {
+        element = inner;
+    }
+    let name = match element {
+        DataType::Custom(name, _) => object_name(name).ok()?,
+        // The parser knows the types of a dozen dialects.
+        _ if self::data_type(element).is_ok() => return None,
+        _ => Some(type_name(element).0).filter(|name| is_plain(name)).map(Name::plain)?,
+    };
+    let is_systems = match name.schema.as_deref() {
+        Some(schema) => ["pg_catalog", "information_schema"].contains(&schema),
+        None => values::is_builtin(&name.name),
+    };
+    (!is_systems).then_some((name, element != data_type))
+}
+
 pub fn data_type(data_type: &DataType) -> Result<(Type, Typmod)> {
     let (name, numbers) = type_name(data_type);
     let numbers = match (name.trim_end_matches("[]"), &numbers[..]) {
@@ -354,5 +373,60 @@ pub fn data_type(data_type: &DataType) -> Result<(Type, Typmod)> {
             fail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")
         }
         None => refuse(format_args!("type {name}")),
+    }
+}
+
+/// Lets these change each type and each function's name in a tree.
+pub fn each_type_and_function(
+    tree: &mut impl ast::VisitMut,
+    on_type: &dyn Fn(&mut DataType),
+    on_function: &dyn Fn(&mut ObjectName),
+) {
+    struct Walk<'a>(&'a dyn Fn(&mut DataType), &'a dyn Fn(&mut ObjectName));
+    impl ast::VisitorMut for Walk<'_> {
+        type Break = ();
+
+        fn pre_visit_expr(&mut self, expr: &mut Expr) -> std::ops::ControlFlow<()> {
+            match expr {
+                Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => {
+                    self.0(data_type)
+                }
+                Expr::Function(call) => self.1(&mut call.name),
+                _ => {}
+            }
+            std::ops::ControlFlow::Continue(())
+        }
+
+        fn pre_visit_table_factor(&mut self, factor: &mut ast::TableFactor) -> std::ops::ControlFlow<()> {
+            if let ast::TableFactor::Table { name, args: Some(_), .. }
+            | ast::TableFactor::Function { name, .. } = factor
+            {
+                self.1(name);
+            }
+            std::ops::ControlFlow::Continue(())
+        }
+    }
+    let _ = tree.visit(&mut Walk(on_type, on_function));
+}
+
+/// For the body of a function.
+pub fn check_is_one_query(text: &str) -> Result<()> {
+    let reads = |body: &ast::SetExpr| {
+        !matches!(
+            body,
+            ast::SetExpr::Insert(_)
+                | ast::SetExpr::Update(_)
+                | ast::SetExpr::Delete(_)
+                | ast::SetExpr::Merge(_)
+        )
+    };
+    match statement(text)? {
+        Tree::Parsed(statement) if matches!(&*statement, ast::Statement::Query(query) if reads(&query.body)) => {
+            Ok(())
+        }
+        _ => Err(SqlError::unsupported(
+            "a function that is more than one query, or that writes,",
+            "Send its statements from the client, together.",
+        )),
     }
 }

@@ -44,7 +44,11 @@ impl<'a> Transaction<'a> {
 
     fn explain(&self, error: SqlError, statement: &Statement) -> SqlError {
         let context = self.connection.context();
-        naming::explain(error, statement, context.is_missing.then_some(&context.database))
+        naming::explain(
+            self.schema.catalog.explain(error),
+            statement,
+            context.is_missing.then_some(&context.database),
+        )
     }
 
     /// Says that the image is only a stand-in for a database that does not exist.
@@ -114,7 +118,12 @@ impl<'a> Transaction<'a> {
             self.begin_defining()?;
             advisory::create_table(self.connection)?;
         }
-        advisory::apply(self.connection, statement)
+        let change = advisory::change_in(statement)?;
+        let answer = advisory::apply(self.connection, &change)?;
+        for clearing in crate::temporary::clearings(&self.schema.catalog, &change, statement) {
+            self.statement(&clearing)?;
+        }
+        Ok(answer)
     }
 
     fn statement(&mut self, statement: &Statement) -> Result<Answer> {
@@ -206,7 +215,7 @@ impl<'a> Transaction<'a> {
         }
         let mut values = Vec::with_capacity(wanted);
         for (argument, &ty) in statement.arguments.iter().zip(&plan.parameters) {
-            values.push(argument.decode(ty, &context.env)?);
+            context.catalog.check_labels(ty, values.push_mut(argument.decode(ty, &context.env)?))?;
         }
         if values.len() < wanted {
             fail!(UNDEFINED_PARAMETER, "there is no parameter ${wanted}");

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct SqlState(pub [u8; 5]);
 
 impl SqlState {
+    pub const NOTICE: Self = Self(*b"00000");
     pub const WARNING: Self = Self(*b"01000");
     pub const NOT_SUPPORTED: Self = Self(*b"0A000");
     pub const UNKNOWN_DATABASE: Self = Self(*b"3D000");

@@ -140,13 +140,14 @@ impl Wire {
                 continue;
             };
             match message {
-                Message::ParameterDescription(body) => {
-                    heading.push(format!("parameters {:?}", body.parameters().collect::<Vec<_>>()?))
-                }
+                Message::ParameterDescription(body) => heading.push(format!(
+                    "parameters {:?}",
+                    body.parameters().map(|oid| Ok(portable(oid))).collect::<Vec<_>>()?
+                )),
                 Message::RowDescription(body) => {
                     let columns = body.fields().map(|field| {
                         let modifier = if request.without_modifiers { 0 } else { field.type_modifier() };
-                        Ok(format!("{}:{}:{modifier}", field.name(), field.type_oid()))
+                        Ok(format!("{}:{}:{modifier}", field.name(), portable(field.type_oid())))
                     });
                     heading.push(format!("columns {}", columns.collect::<Vec<_>>()?.join(" ")));
                 }
@@ -199,6 +200,11 @@ impl Wire {
             }
         }
     }
+}
+
+/// Each server numbers a database's own types in its own way.
+fn portable(oid: u32) -> u32 {
+    oid.min(16_000)
 }
 
 /// Whether there is an ORDER BY outside all brackets.

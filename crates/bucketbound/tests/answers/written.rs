@@ -1,6 +1,7 @@
 //! The scripts in `cases/`. They hold no expected output: PostgreSQL supplies it.
 //!
 //! A line is one request, and indented lines continue it. `## title` starts again in an empty database.
+//! The search path leads to that, unless the title ends with `(connected to it)`.
 //! A request may be refused only if it starts with `?`.
 
 use std::{fs, path::Path};
@@ -15,8 +16,11 @@ use crate::{
 
 /// How many requests the case has, and what went wrong.
 async fn play(servers: &Servers, number: u64, case: &str) -> Result<(usize, Vec<String>)> {
-    let mut pair = servers.pair(number).await?;
     let (title, script) = case.split_once('\n').expect("a case has a title");
+    let mut pair = match title.ends_with("(connected to it)") {
+        true => servers.in_new_databases(number).await?,
+        false => servers.pair(number).await?,
+    };
     let script = script.replace("\n  ", " ");
     let lines: Vec<_> = script.lines().filter(|line| !line.is_empty() && !line.starts_with("-- ")).collect();
     let mut problems = Vec::new();

@@ -38,6 +38,8 @@ pub struct Locks {
     of_transaction: Vec<Lock>,
     /// Rows of ours that may be left. The next change removes them.
     released: Vec<Hold>,
+    /// What its temporary tables are held by. It is also in `holds`.
+    pub temporary: Option<Hold>,
 }
 
 impl Locks {
@@ -97,10 +99,11 @@ impl<B: Backend> Session<'_, B> {
     }
 
     fn forget_unused_holds(&mut self) {
-        let Locks { holds, of_session, of_transaction, released } = &mut self.locks;
+        let Locks { holds, of_session, of_transaction, released, temporary } = &mut self.locks;
         let of_transaction = BTreeSet::from_iter(of_transaction.iter());
-        let is_unused =
-            |lock: &Lock, _: &mut Hold| !of_session.contains_key(lock) && !of_transaction.contains(lock);
+        let is_unused = |lock: &Lock, hold: &mut Hold| {
+            *temporary != Some(*hold) && !of_session.contains_key(lock) && !of_transaction.contains(lock)
+        };
         for (_, hold) in holds.extract_if(.., is_unused) {
             self.seat.line.locks.lock().holds.remove(&hold);
             released.extend((released.len() < 2 * MAX_LOCKS).then_some(hold));
@@ -111,6 +114,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn leave_no_locks(&mut self) {
         self.locks.of_session.clear();
         self.locks.of_transaction.clear();
+        self.locks.temporary = None;
         self.forget_unused_holds();
         if !self.locks.released.is_empty() {
             self.cancel = Default::default();
@@ -121,8 +125,10 @@ impl<B: Backend> Session<'_, B> {
     /// The last statement of a commit. It also removes the rows of the locks that end with the transaction.
     pub(super) async fn check_of_locks(&mut self) -> Result<Routed> {
         let check = Vec::from_iter(self.locks.holds.values().copied());
-        let remove =
-            check.iter().filter(|hold| !self.locks.of_session.contains_key(&hold.lock)).copied().collect();
+        let lasts = |hold: &Hold| {
+            self.locks.temporary == Some(*hold) || self.locks.of_session.contains_key(&hold.lock)
+        };
+        let remove = check.iter().filter(|hold| !lasts(hold)).copied().collect();
         let statement = Change { check, remove, ..Change::default() }.statement();
         self.routed(self.own.clone(), statement).await
     }
@@ -140,15 +146,56 @@ impl<B: Backend> Session<'_, B> {
         advisory::conflicts(&outcome.answers[0])
     }
 
-    async fn take_lock(&mut self, lock: Lock, waits: bool) -> Result<bool> {
-        if self.locks.holds.len() == MAX_LOCKS {
-            fail!(OUT_OF_MEMORY, "a session may hold at most {MAX_LOCKS} advisory locks");
+    /// Before the session's first temporary table. It also clears away those of sessions that are gone.
+    pub(super) async fn hold_temporary(&mut self) -> Result<()> {
+        if self.locks.temporary.is_some() {
+            return Ok(());
         }
+        let hold = self.new_hold(Lock { key: advisory::Key::Temporary, is_shared: true });
+        let change = Change { add: Some(hold), lists_sharers: true, ..Change::default() };
+        let mut others =
+            self.change_locks(change, self.time_limit()).await.inspect_err(|_| self.forget_unused_holds())?;
+        self.locks.temporary = Some(hold);
+        if !others.is_empty() {
+            let held = self.still_held(&others).await;
+            others.retain(|other| !held.contains_key(other));
+        }
+        if !others.is_empty() {
+            self.change_locks(Change { remove: others, ..Change::default() }, self.time_limit()).await?;
+        }
+        self.begin_turn();
+        Ok(())
+    }
+
+    pub(super) async fn discard_temporary(&mut self) -> Result<()> {
+        if self.locks.temporary.is_none() {
+            return Ok(());
+        } else if self.block.is_begun() || self.block.has_written {
+            return Err(SqlError::unsupported(
+                "DISCARD TEMP inside a transaction",
+                "Drop the tables by name.",
+            ));
+        }
+        self.run_pending_in_passing().await?;
+        self.locks.temporary = None;
+        self.forget_unused_holds();
+        self.change_locks(Change::default(), self.time_limit()).await.map(drop)
+    }
+
+    fn new_hold(&mut self, lock: Lock) -> Hold {
         let (node, token) = (node_hash(&self.front.node), self.front.host.random());
         let hold = Hold { lock, node, process: self.seat.process, token };
         // Others may meet its row before we hear that it is there.
         self.seat.line.locks.lock().holds.insert(hold);
         self.locks.holds.insert(lock, hold);
+        hold
+    }
+
+    async fn take_lock(&mut self, lock: Lock, waits: bool) -> Result<bool> {
+        if self.locks.holds.len() >= MAX_LOCKS {
+            fail!(OUT_OF_MEMORY, "a session may hold at most {MAX_LOCKS} advisory locks");
+        }
+        let hold = self.new_hold(lock);
         let taken = self.add_row(hold, waits).await;
         self.seat.line.locks.lock().waits_for.clear();
         self.begin_turn();
@@ -162,7 +209,7 @@ impl<B: Backend> Session<'_, B> {
         let (began, mut gone) = (self.front.host.now(), Vec::new());
         let beside = self.locks.holds.get(&Lock { is_shared: !hold.lock.is_shared, ..hold.lock }).copied();
         loop {
-            let change = Change { remove: gone.clone(), add: Some(hold), beside, check: Vec::new() };
+            let change = Change { remove: gone.clone(), add: Some(hold), beside, ..Change::default() };
             let time_left =
                 self.time_limit().map(|limit| limit.saturating_sub(self.front.host.now() - began));
             let in_the_way = match self.change_locks(change, time_left).await {

@@ -36,6 +36,9 @@ impl<B: Backend> Session<'_, B> {
     /// Readies a client's statement for the backend, confined to the database that its role was granted.
     pub(super) async fn routed(&mut self, database: Arc<str>, statement: Statement) -> Result<Routed> {
         let mut routed = Routed { terms: self.terms(&database), database, statement };
+        if let Some(hold) = self.locks.temporary.filter(|_| routed.database == self.own) {
+            Arc::make_mut(routed.statement.settings.get_or_insert_default()).temporary = Some(hold);
+        }
         if !self.access.confine(&routed.database, &mut routed.statement)? {
             Box::pin(self.resolve_grant(&mut routed)).await?;
         }

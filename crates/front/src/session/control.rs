@@ -113,6 +113,7 @@ impl<B: Backend> Session<'_, B> {
                 "CLOSE CURSOR ALL"
             }
             Control::DiscardAll => self.discard_all().await.map(|()| "DISCARD ALL")?,
+            Control::DiscardTemporary => self.discard_temporary().boxed().await.map(|()| "DISCARD TEMP")?,
             Control::Prepare { name, types, text } => {
                 Box::pin(self.prepare(name, types, text)).await.map(|()| "PREPARE")?
             }
@@ -196,6 +197,7 @@ impl<B: Backend> Session<'_, B> {
         self.check_placement(Placement::Alone("DISCARD ALL"))?;
         self.statements.remove_all_named();
         self.portals.cursors.clear();
+        self.discard_temporary().boxed().await?;
         self.release_session_locks().boxed().await?;
         self.reset_all()?;
         self.commit_alone().await

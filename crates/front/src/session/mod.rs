@@ -483,6 +483,13 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.manages_database && !statement.read_only {
                     Box::pin(self.manage_database(&database, query)).await?;
                 }
+                if query.names.makes_temporary
+                    && !statement.read_only
+                    && self.sees_schemas()
+                    && database == self.own
+                {
+                    self.hold_temporary().boxed().await?;
+                }
                 if let Some(deferred) = query.defers_all() {
                     self.settings.change(true, |settings| settings.defer_all(deferred))?;
                 }

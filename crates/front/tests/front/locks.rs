@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use front::Config;
 
-use crate::{Server, databases::Caller, wire::Wire};
+use crate::{
+    Server,
+    databases::Caller,
+    wire::{Wire, startup},
+};
 
 async fn try_lock(wire: &mut Wire, call: &str, expected: &str) {
     wire.check(
@@ -77,4 +81,39 @@ async fn a_holder_that_was_given_up_loses_its_connection_and_commits_nothing() {
         assert!(holder.receive_until_ready(2).await.ends_with("(57P01) closed"));
         successor.check("Q SELECT a FROM m1.t", "T(a:23) C(SELECT 0) Z(I)").await;
     }
+}
+
+#[tokio::test]
+async fn temporary_tables_are_a_sessions_own_and_go_with_it() {
+    async fn to_m1(server: &Server) -> Wire {
+        let mut wire = Wire::new(server.accept().0);
+        wire.write(&startup(&["user", "postgres", "database", "m1"])).await;
+        wire.receive_until_ready(1).await;
+        wire
+    }
+    const CREATE: &str = "Q CREATE TEMP TABLE t AS SELECT 7 AS a";
+    const COUNT: &str = "Q SELECT count(*) AS a FROM pg_class WHERE relpersistence = 't'";
+    let (server, _) = Server::with_table().await;
+    let (mut first, mut second) = (to_m1(&server).await, to_m1(&server).await);
+    first.check(CREATE, "C(SELECT 1) Z(I)").await;
+    second.check("Q TABLE t", "T(a:23) C(SELECT 0) Z(I)").await;
+    second.check(CREATE, "C(SELECT 1) Z(I)").await;
+    second.check("Q DELETE FROM t", "C(DELETE 1) Z(I)").await;
+    first.check("Q TABLE t", "T(a:23) D(7) C(SELECT 1) Z(I)").await;
+    drop(second);
+    loop {
+        first.send(COUNT).await;
+        if first.receive_until_ready(1).await.contains("D(1)") {
+            break;
+        }
+    }
+
+    // A node that takes the first to be gone clears its table away. It must not write to the lasting one instead.
+    let elsewhere = Server::over(server.databases.clone(), Config::default(), Caller::Duties);
+    let mut successor = to_m1(&elsewhere).await;
+    successor.check(CREATE, "C(SELECT 1) Z(I)").await;
+    successor.check(COUNT, "T(a:20) D(1) C(SELECT 1) Z(I)").await;
+    first.send("Q INSERT INTO t VALUES (1)").await;
+    assert!(first.receive_until_ready(2).await.ends_with("(57P01) closed"));
+    successor.check("Q TABLE public.t", "T(a:23) C(SELECT 0) Z(I)").await;
 }

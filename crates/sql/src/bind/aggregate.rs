@@ -76,6 +76,13 @@ fn arguments<'e>(call: &Call<'e>) -> Result<Vec<&'e Expr>> {
 
 impl Binder<'_> {
     pub(super) fn aggregate_or_window(&mut self, call: &Call) -> Result<Typed> {
+        let value = self.aggregate_or_window_by_ranks(call)?;
+        let is_rank = matches!(value.ty, Type::Enum(_)) && ["min", "max"].contains(&&*call.name);
+        Ok(if is_rank { self.unranked(value.clone(), value.ty) } else { value })
+    }
+
+    /// The least or greatest of an enum has that type, but its SQL gives the rank.
+    fn aggregate_or_window_by_ranks(&mut self, call: &Call) -> Result<Typed> {
         match (call.over, self.scope().clause) {
             (Some(over), Clause::Outputs) => {
                 self.scope().windowed = true;
@@ -120,6 +127,12 @@ impl Binder<'_> {
             let result = values::aggregate(name, &types(&written))?.result;
             written = self.spell_aliases(written, result)?;
         }
+        let of_enum = match &mut written[..] {
+            [value @ Typed { ty: Type::Enum(_), .. }] if ["min", "max"].contains(&name) => {
+                Some(std::mem::replace(value, Typed { ty: Type::Int4, ..self.ranked(value.clone())? }).ty)
+            }
+            _ => None,
+        };
         let aggregate = values::aggregate(name, &types(&written))?;
         let alias = written.first().and_then(|value| value.alias).filter(|_| name == "array_agg");
         let collation =
@@ -133,7 +146,7 @@ impl Binder<'_> {
             order.extend(
                 arguments
                     .iter()
-                    .map(|value| SortKey::ascending(value.clone()))
+                    .map(|value| self.with_ranks(SortKey::ascending(value.clone())?))
                     .collect::<Result<Vec<_>>>()?,
             );
         }
@@ -189,7 +202,7 @@ impl Binder<'_> {
             }
             self.scope().volatile_aggregates.push(sql.clone());
         }
-        Ok(Typed { alias, collation, ..Typed::new(sql, aggregate.result) })
+        Ok(Typed { alias, collation, ..Typed::new(sql, of_enum.unwrap_or(aggregate.result)) })
     }
 
     fn windowed(&mut self, call: &Call, over: &WindowType) -> Result<Typed> {

@@ -189,6 +189,7 @@ impl<'e> Select<'e> {
 
 /// A call of any kind of function.
 pub struct Call<'e> {
+    pub schema: Option<String>,
     pub name: String,
     /// Whether the name has neither quotes nor a schema, and so may be a keyword such as COALESCE.
     pub may_be_keyword: bool,
@@ -236,8 +237,10 @@ impl<'e> Call<'e> {
                 (Form::List(args), *duplicate_treatment == Some(DuplicateTreatment::Distinct), order)
             }
         };
+        let (schema, own_name) = syntax::qualified(name)?;
         Ok(Self {
-            name: function_name(name)?,
+            schema,
+            name: own_name,
             may_be_keyword: matches!(&name.0[..], [part] if part.as_ident().is_some_and(|it| it.quote_style.is_none())),
             form,
             distinct,
@@ -256,14 +259,6 @@ impl<'e> Call<'e> {
             Form::List(list) => plain_arguments(list),
             Form::Bare | Form::Subquery(_) => refuse(format_args!("this form of {}", self.name)),
         }
-    }
-}
-
-pub fn function_name(name: &ast::ObjectName) -> Result<String> {
-    match syntax::qualified(name)? {
-        (Some(schema), name) if schema == "information_schema" && name.starts_with("_pg_") => Ok(name),
-        (Some(schema), _) if schema != "pg_catalog" => refuse(format_args!("the function {name}")),
-        (_, name) => Ok(name),
     }
 }
 

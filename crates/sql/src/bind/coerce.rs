@@ -12,8 +12,8 @@ use super::{
     Binder, SQL_BYTES_PER_STEP, Typed, collation, join, scope::Clause, string, volatile::most_volatile,
 };
 use crate::{
-    Argument, Source,
-    catalog::{self, Relation},
+    Argument, Source, catalog,
+    objects::Declared,
     plan::{Direct, Slot},
     sqlite::names,
     statement::MAX_PARAMETERS,
@@ -44,6 +44,7 @@ impl Binder<'_> {
     fn parameter(&mut self, name: &str) -> Result<Typed> {
         let index = match name.strip_prefix('$').map(str::parse::<usize>) {
             Some(Ok(number @ 1..=MAX_PARAMETERS)) if self.stored.is_none() => number - 1,
+            Some(Ok(number @ 1..)) if let Some(value) = self.function_parameter(number - 1) => return value,
             Some(Ok(_)) => fail!(UNDEFINED_PARAMETER, "there is no parameter {name}"),
             _ => fail!(SYNTAX_ERROR, "syntax error at or near \"{name}\""),
         };
@@ -101,6 +102,7 @@ impl Binder<'_> {
     fn read_constant(&mut self, text: &str, ty: Type) -> Result<Typed> {
         const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
         let value = ty.parse_text(text, &Env::default())?;
+        self.catalog.check_labels(ty, &value)?;
         if ty.element().unwrap_or(ty).category() != Category::DateTime {
             return Ok(Typed::constant(value, ty));
         }
@@ -142,11 +144,21 @@ impl Binder<'_> {
                 let name = self.builtin(alias.output(value.ty), vec![value])?;
                 self.coerce(name, ty, context)
             }
+            _ if ty.enum_oid().is_some() => {
+                let cast = self.convert(values::cast(value.ty, ty, Typmod::NONE, context)?, value);
+                self.checked_as_enum(cast)
+            }
             _ => Ok(self.convert(values::cast(value.ty, ty, Typmod::NONE, context)?, value)),
         }
     }
 
-    fn coerce_to_fit(&mut self, value: Typed, ty: Type, typmod: Typmod, context: Coercion) -> Result<Typed> {
+    pub(super) fn coerce_to_fit(
+        &mut self,
+        value: Typed,
+        ty: Type,
+        typmod: Typmod,
+        context: Coercion,
+    ) -> Result<Typed> {
         let value = self.coerce(value, ty, context)?;
         if typmod == Typmod::NONE || typmod == value.typmod {
             return Ok(Typed { typmod, alias: None, ..value });
@@ -174,13 +186,13 @@ impl Binder<'_> {
 
     /// Makes a value fit for a column.
     pub fn assign(&mut self, value: Typed, column: &catalog::Column) -> Result<Typed> {
-        let catalog::Column { name, ty, typmod, .. } = column;
+        let catalog::Column { name, ty, .. } = column;
         if !values::can_cast(value.ty, *ty, Coercion::Assignment) {
             let message = format!("column \"{name}\" is of type {ty} but expression is of type {}", value.ty);
             let error = SqlError::new(SqlState::DATATYPE_MISMATCH, message);
             return Err(error.with_hint("You will need to rewrite or cast the expression."));
         }
-        self.coerce_to_fit(value, *ty, *typmod, Coercion::Assignment)
+        self.conform(value, column.declared(), Coercion::Assignment)
     }
 
     /// For a place that takes one type only, such as WHERE or LIMIT.
@@ -223,9 +235,13 @@ impl Binder<'_> {
     pub(super) fn unify(&mut self, construct: &str, values: Vec<Typed>) -> Result<Vec<Typed>> {
         let common = vec![values::common_type(construct, &types(&values))?; values.len()];
         let collation = collation::common(&values)?;
+        let domain = values
+            .first()
+            .and_then(|first| first.domain)
+            .filter(|&id| values.iter().all(|it| it.domain == Some(id)));
         let values = self.like_aliases(values)?;
         let mut values = self.coerce_all(values, &common)?;
-        values.iter_mut().for_each(|value| value.collation = collation);
+        values.iter_mut().for_each(|value| (value.collation, value.domain) = (collation, domain));
         if values.windows(2).any(|pair| pair[0].typmod != pair[1].typmod) {
             values.iter_mut().for_each(|value| value.typmod = Typmod::NONE);
         }
@@ -258,54 +274,57 @@ impl Binder<'_> {
         values.into_iter().map(spell).collect()
     }
 
-    /// Every table's row is a type too.
-    fn data_type(&self, data_type: &DataType) -> Result<(Type, Typmod)> {
-        syntax::data_type(data_type).map_err(|error| {
-            let name = syntax::name_in(syntax::type_name(data_type).0.trim_end_matches("[]"));
-            match name.ok().and_then(|name| self.catalog.find(&name, self.path)) {
-                Some(Relation::Table(_) | Relation::View(_)) => syntax::refusal("a row as a value"),
-                _ => error,
-            }
-        })
-    }
-
+    /// Casts nest deeply, so whatever needs much of the stack is done in other frames.
     pub(super) fn cast(&mut self, expr: &Expr, data_type: &DataType) -> Result<Typed> {
-        if let Some(alias) = Alias::named(&syntax::type_name(data_type).0) {
-            let is_literal = matches!(syntax::unparenthesized(expr), Expr::Value(_));
-            let value = self.inlining(is_literal, |binder| binder.expression(expr))?;
-            return self.cast_to_alias(value, alias);
+        if let Some(done) = self.cast_of_form(expr, data_type).transpose() {
+            return done.map(|value| *value);
         }
-        if let Some(alias) = syntax::type_name(data_type).0.strip_suffix("[]").and_then(Alias::named) {
-            return self.expression(expr).and_then(|value| self.cast_to_aliases(value, alias));
-        }
-        let (ty, typmod) = self.data_type(data_type)?;
-        if let (Expr::Array(array), Type::Array(element)) = (syntax::unparenthesized(expr), ty) {
-            if array.elem.iter().any(|element| matches!(element, Expr::Array(_))) {
-                return refuse("an array of arrays");
-            }
-            let elements = self.expressions(&array.elem)?;
-            if elements.iter().any(|value| value.ty.element().is_some()) {
-                return refuse("an array of arrays");
-            }
-            let elements = elements.into_iter().map(|value| self.coerce(value, *element, Coercion::Explicit));
-            let array = match elements.collect::<Result<Vec<_>>>()? {
-                none if none.is_empty() => Typed::constant(Value::Array(Vec::new()), ty),
-                elements => self.function("array", elements)?,
-            };
-            return self.coerce_to_fit(array, ty, typmod, Coercion::Explicit);
-        }
-        let value = self.expression(expr)?;
-        let alias =
-            value.alias.filter(|alias| alias.counts_from_zero() && ty.is_array()).and(Some(Alias::FromZero));
-        Ok(Typed { alias, ..self.coerce_to_fit(value, ty, typmod, Coercion::Explicit)? })
+        self.expression(expr).and_then(|value| self.cast_value(value, data_type))
     }
 
-    pub(super) fn cast_value(&mut self, value: Typed, data_type: &DataType) -> Result<Typed> {
-        if let Some(alias) = Alias::named(&syntax::type_name(data_type).0) {
-            return self.cast_to_alias(value, alias);
+    /// `None` unless the cast decides how its operand is bound.
+    #[inline(never)]
+    fn cast_of_form(&mut self, expr: &Expr, data_type: &DataType) -> Result<Option<Box<Typed>>> {
+        let name = syntax::type_name(data_type).0;
+        if let (Some(alias), Expr::Value(_)) = (Alias::named(&name), syntax::unparenthesized(expr)) {
+            let value = self.inlining(true, |binder| binder.expression(expr))?;
+            return self.cast_to_alias(value, alias).map(|value| Some(value.into()));
+        } else if Alias::named(name.trim_end_matches("[]")).is_some() {
+            return Ok(None);
         }
-        let (ty, typmod) = self.data_type(data_type)?;
-        self.coerce_to_fit(value, ty, typmod, Coercion::Explicit)
+        let declared @ Declared { ty, .. } = self.data_type(data_type)?;
+        let (Expr::Array(array), Some(element)) = (syntax::unparenthesized(expr), ty.element()) else {
+            return Ok(None);
+        };
+        if array.elem.iter().any(|element| matches!(element, Expr::Array(_))) {
+            return refuse("an array of arrays");
+        }
+        let elements = self.expressions(&array.elem)?;
+        if elements.iter().any(|value| value.ty.element().is_some()) {
+            return refuse("an array of arrays");
+        }
+        let elements = elements.into_iter().map(|value| self.coerce(value, element, Coercion::Explicit));
+        let array = match elements.collect::<Result<Vec<_>>>()? {
+            none if none.is_empty() => Typed::constant(Value::Array(Vec::new()), ty),
+            elements => self.function("array", elements)?,
+        };
+        self.conform(array, declared, Coercion::Explicit).map(|value| Some(value.into()))
+    }
+
+    #[inline(never)]
+    pub(super) fn cast_value(&mut self, value: Typed, data_type: &DataType) -> Result<Typed> {
+        let name = syntax::type_name(data_type).0;
+        if let Some(alias) = Alias::named(&name) {
+            return self.cast_to_alias(value, alias);
+        } else if let Some(alias) = name.strip_suffix("[]").and_then(Alias::named) {
+            return self.cast_to_aliases(value, alias);
+        }
+        let declared = self.data_type(data_type)?;
+        let alias = value
+            .alias
+            .filter(|alias| alias.counts_from_zero() && declared.ty.is_array())
+            .and(Some(Alias::FromZero));
+        Ok(Typed { alias, ..self.conform(value, declared, Coercion::Explicit)? })
     }
 
     pub(super) fn cast_to_alias(&mut self, value: Typed, alias: Alias) -> Result<Typed> {
@@ -354,7 +373,7 @@ impl Binder<'_> {
             ) {
                 value.sql += &format!("/*{}*/", ty.oid());
             }
-            return Typed { ty, typmod, alias: None, collation, ..value };
+            return Typed { ty, typmod, domain: None, alias: None, collation, ..value };
         }
         // An array of them is still written as names.
         let alias = arguments

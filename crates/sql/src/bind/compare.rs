@@ -21,6 +21,8 @@ use crate::{
     syntax::{self, refuse},
 };
 
+const ORDERS: [&str; 4] = ["<", "<=", ">", ">="];
+
 impl Binder<'_> {
     pub(super) fn operator(&mut self, left: Typed, name: &str, right: Typed) -> Result<Typed> {
         let function = values::operator(name, Some(left.ty), right.ty)?;
@@ -38,6 +40,12 @@ impl Binder<'_> {
         });
         let widened = widened.collect::<Result<_>>()?;
         let cast = self.fit_arguments(widened, &function)?;
+        if function.args[0].enum_oid().is_some()
+            && ORDERS.contains(&name)
+            && self.ranks(function.args[0])?.is_some()
+        {
+            return self.operator(self.ranked(cast[0].clone())?, name, self.ranked(cast[1].clone())?);
+        }
         let mut conditions = self.bounds(name, &written, &cast);
         let value = self.apply(function, cast);
         if conditions.is_empty() {
@@ -100,10 +108,15 @@ impl Binder<'_> {
                 }
                 _ => return refuse(format_args!("the operator {name} on rows")),
             };
-            Ok((
+            let (left, right) = (
                 self.coerce(left, left_type, Coercion::Implicit)?,
                 self.coerce(right, right_type, Coercion::Implicit)?,
-            ))
+            );
+            if ORDERS.contains(&name) {
+                Ok((self.ranked(left)?, self.ranked(right)?))
+            } else {
+                Ok((left, right))
+            }
         };
         left.into_iter().zip(right).map(pair).collect()
     }
@@ -263,7 +276,7 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         let element = match array.ty {
             Type::Unknown => Type::Unknown,
-            Type::Array(element) => *element,
+            ty if let Some(element) = ty.element() => element,
             _ => fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side"),
         };
         let function = values::operator(name, Some(operand.ty), element)?;

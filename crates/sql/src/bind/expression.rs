@@ -107,7 +107,7 @@ impl Binder<'_> {
             Expr::BinaryOp { left: _, op: op @ (BinaryOperator::And | BinaryOperator::Or), right: _ } => {
                 self.connective(op, expr)
             }
-            Expr::BinaryOp { left, op, right } => self.infix(left, &operator_name(op)?, right),
+            Expr::BinaryOp { left, op, right } => self.infix(left, &self.operator_name(op)?, right),
             Expr::IsNull(operand) => self.null_test(operand, "IS"),
             Expr::IsNotNull(operand) => self.null_test(operand, "IS NOT"),
             Expr::IsTrue(operand) => self.truth_test(operand, "IS TRUE", "IS 1"),
@@ -125,10 +125,10 @@ impl Binder<'_> {
                 Ok(negate(self.membership(expr, target)?, *negated))
             }
             Expr::AnyOp { left, compare_op, right, is_some: _ } => {
-                self.quantified(left, &operator_name(compare_op)?, right, true)
+                self.quantified(left, &self.operator_name(compare_op)?, right, true)
             }
             Expr::AllOp { left, compare_op, right } => {
-                self.quantified(left, &operator_name(compare_op)?, right, false)
+                self.quantified(left, &self.operator_name(compare_op)?, right, false)
             }
 
             Expr::Case { operand, conditions, else_result, case_token: _, end_token: _ } => {
@@ -139,6 +139,22 @@ impl Binder<'_> {
             Expr::Subquery(query) => self.scalar_subquery(query),
             Expr::Function(function) => self.call(&Call::of(function)?),
             other => self.special_call(other),
+        }
+    }
+
+    fn operator_name(&self, operator: &BinaryOperator) -> Result<String> {
+        let of_citext = || self.catalog.schema_name(self.catalog.extension("citext")?.schema);
+        match operator {
+            BinaryOperator::PGCustomBinaryOperator(parts) => match &parts[..] {
+                [name] => Ok(name.clone()),
+                [schema, name]
+                    if schema.eq_ignore_ascii_case("pg_catalog") || Some(&**schema) == of_citext() =>
+                {
+                    Ok(name.clone())
+                }
+                _ => refuse(operator),
+            },
+            other => Ok(other.to_string()),
         }
     }
 
@@ -258,7 +274,7 @@ impl Binder<'_> {
             _ => return refuse("selecting a field, or more than one subscript,"),
         };
         match array.ty {
-            Type::Array(_) => {}
+            Type::Array(_) | Type::EnumArray(_) => {}
             Type::Name if let Subscript::Index { index } = subscript => {
                 let index = self.expression(index)?;
                 return self.builtin("pg_name_byte", vec![array, index]);
@@ -350,23 +366,14 @@ fn is_keyword_function(ident: &ast::Ident) -> bool {
     ident.quote_style.is_none() && keywords.iter().any(|keyword| keyword.eq_ignore_ascii_case(&ident.value))
 }
 
-fn operator_name(operator: &BinaryOperator) -> Result<String> {
-    match operator {
-        BinaryOperator::PGCustomBinaryOperator(parts) => match &parts[..] {
-            [name] => Ok(name.clone()),
-            [schema, name] if schema.eq_ignore_ascii_case("pg_catalog") => Ok(name.clone()),
-            _ => refuse(operator),
-        },
-        other => Ok(other.to_string()),
-    }
-}
-
 /// The name of an output that was given none: that of the column or function inside it, or failing
 /// that, of the outermost cast's type.
 pub fn column_name(mut expr: &Expr) -> String {
     let of_type = |data_type| match syntax::data_type(data_type) {
         Ok((ty, _)) => ty.name().to_owned(),
-        Err(_) => syntax::type_name(data_type).0,
+        Err(_) => {
+            syntax::own_type(data_type).map_or_else(|| syntax::type_name(data_type).0, |(name, _)| name.name)
+        }
     };
     let mut fallback = None;
     let name = loop {

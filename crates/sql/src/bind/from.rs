@@ -7,9 +7,10 @@ use values::{Result, Type, fail};
 
 use super::{
     Binder, Field, Place, QUERY_DEPTH, Typed,
-    clauses::{Named, foreign, function_name, plain_arguments},
+    clauses::{Named, foreign, plain_arguments},
     coerce::call_arguments,
     expression::connect,
+    inline::Callee,
     join,
     joins::{self, Stands},
     query::{Query, seen_as},
@@ -20,6 +21,7 @@ use super::{
 };
 use crate::{
     catalog::{Id, Name, Part, Relation, ViewSource, no_relation},
+    objects::Returns,
     sqlite::{layout, names},
     syntax::{self, refuse},
     system,
@@ -222,7 +224,14 @@ impl Binder<'_> {
                 let (arrays, alias) = (Vec::from_iter(array_exprs), alias.as_ref());
                 (
                     "unnest".into(),
-                    self.function_source("unnest", &arrays, *with_ordinality, alias, before, joining)?,
+                    self.function_source(
+                        &Name::plain("unnest"),
+                        &arrays,
+                        *with_ordinality,
+                        alias,
+                        before,
+                        joining,
+                    )?,
                     alias,
                 )
             }
@@ -258,14 +267,13 @@ impl Binder<'_> {
                     return Ok((source.sql, names));
                 }
                 Named { name, alias, arguments: Some(arguments), with_ordinality } => {
-                    let is_qualified = name.0.len() > 1;
-                    let (name, arguments) = (function_name(name)?, plain_arguments(arguments)?);
-                    if is_qualified && name == "unnest" && arguments.len() > 1 {
+                    let (name, arguments) = (syntax::object_name(name)?, plain_arguments(arguments)?);
+                    if name.schema.is_some() && name.name == "unnest" && arguments.len() > 1 {
                         fail!(UNDEFINED_FUNCTION, "function pg_catalog.unnest takes one array");
                     }
                     let source =
                         self.function_source(&name, &arguments, with_ordinality, alias, before, joining)?;
-                    (name, source, alias)
+                    (name.name, source, alias)
                 }
             },
         };
@@ -389,20 +397,24 @@ impl Binder<'_> {
         lateral: Namespace,
         joining: &mut Joining,
     ) -> Result<Source> {
-        let (mut query, scope) =
+        let (query, scope) =
             self.within(Scope::new(lateral, Clause::Plain("FROM")), |binder| binder.subquery(query))?;
+        Ok(self.query_source(query, scope.references > 0, joining))
+    }
+
+    fn query_source(&mut self, mut query: Query, is_lateral: bool, joining: &mut Joining) -> Source {
         let kind = query.kind;
-        if scope.references > 0 {
+        if is_lateral {
             // SQLite has no LATERAL, but the argument of a table function may look to its left.
             joining.keeps_order |= query.volatility.is_volatile();
             joining.is_lateral = true;
-            return Ok(Source { kind, ..self.shelved(&collected(&query), query.outputs, true) });
+            return Source { kind, ..self.shelved(&collected(&query), query.outputs, true) };
         }
         if query.volatility.is_volatile() {
             self.joined_draws += usize::from(joining.is_join);
             query = if joining.is_join { self.materialized(query) } else { self.fenced(query) };
         }
-        Ok(Source { kind, ..self.derived(&query) })
+        Source { kind, ..self.derived(&query) }
     }
 
     fn derived(&mut self, query: &Query) -> Source {
@@ -442,7 +454,7 @@ impl Binder<'_> {
 
     fn function_source(
         &mut self,
-        name: &str,
+        name: &Name,
         arguments: &[&Expr],
         with_ordinality: bool,
         alias: Option<&TableAlias>,
@@ -454,7 +466,18 @@ impl Binder<'_> {
         let (arguments, scope) =
             self.within(scope, |binder| binder.expressions(arguments.iter().copied()))?;
         let (is_lateral, is_volatile) = (scope.references > 0, most_volatile(&arguments).is_volatile());
-        let mut source = self.function_rows(name, arguments, with_ordinality, alias, is_lateral)?;
+        if let Some(Callee::Own(object, function)) = self.callee(name, &arguments)? {
+            syntax::refuse_any(&[(with_ordinality, "WITH ORDINALITY on a function in SQL")])?;
+            let column = alias.map_or_else(|| name.name.clone(), |alias| syntax::name(&alias.name));
+            let query = self.inline_rows(object, function, arguments, &column)?;
+            let mut source = Source { kind: Kind::Computed, ..self.query_source(query, is_lateral, joining) };
+            if let ([field], false) = (&mut source.fields[..], matches!(function.returns, Returns::RowsOf(_)))
+            {
+                field.whole = true;
+            }
+            return Ok(source);
+        }
+        let mut source = self.function_rows(&name.name, arguments, with_ordinality, alias, is_lateral)?;
         joining.keeps_order |= is_volatile && is_lateral;
         joining.is_lateral |= is_lateral;
         if is_volatile && !is_lateral {
@@ -545,7 +568,13 @@ impl Binder<'_> {
         let (handles, mut fields) = match system::builtin(name).and_then(|builtin| builtin.columns) {
             Some(columns) => (self.builtin(name, arguments)?.sql, fields(&system::columns(columns))),
             None => {
-                let value = self.named_call(name, arguments)?;
+                let is_installed = values::Extension::of_function(name)
+                    .is_some_and(|it| self.catalog.extension(it.name).is_some());
+                let value = if is_installed {
+                    self.function(name, arguments)?
+                } else {
+                    self.named_call(name, arguments)?
+                };
                 if value.volatility.is_volatile() {
                     return refuse(format_args!("{name}() in FROM"));
                 }

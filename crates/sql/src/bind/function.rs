@@ -11,11 +11,14 @@ use super::{
     aggregate::is_window_function,
     clauses::{Call, Form, plain_arguments},
     coerce::{call, call_arguments, directs, types},
-    collation, join,
+    collation,
+    inline::Callee,
+    join,
     scope::Clause,
     volatile::most_volatile,
 };
 use crate::{
+    catalog::Name,
     plan::Direct,
     sqlite::names,
     syntax::{self, refuse},
@@ -44,6 +47,9 @@ impl Binder<'_> {
         let arguments = match call.form {
             Form::Bare => return self.keyword_function(name),
             Form::Subquery(query) if call.is_keyword("array") => return self.array_of(query),
+            _ if call.schema.as_ref().is_some_and(|schema| schema != "pg_catalog") => {
+                self.expressions(call.arguments()?)?
+            }
             _ if (values::is_aggregate(name) && values::is_builtin(name))
                 || (call.over.is_some() && is_window_function(name)) =>
             {
@@ -62,7 +68,13 @@ impl Binder<'_> {
         };
         let value = match call.may_be_keyword && KEYWORDS.contains(&name) {
             true => self.keyword_call(name, arguments)?,
-            false => self.named_call(name, arguments)?,
+            false => {
+                match self.callee(&Name { schema: call.schema.clone(), name: name.into() }, &arguments)? {
+                    Some(Callee::Own(object, function)) => self.inline(object, function, arguments)?,
+                    Some(Callee::Builtin) => self.function_or_cast(name, arguments)?,
+                    None => self.named_call(name, arguments)?,
+                }
+            }
         };
         if is_special {
             fail!(WRONG_OBJECT_TYPE, "{name} is neither an aggregate nor a window function");
@@ -80,6 +92,12 @@ impl Binder<'_> {
             }
             ("greatest" | "least", [_, ..]) => {
                 let values = self.unify(&name.to_uppercase(), arguments)?;
+                if let ty @ Type::Enum(_) = values[0].ty
+                    && self.ranks(ty)?.is_some()
+                {
+                    let ranks = values.into_iter().map(|value| self.ranked(value)).collect::<Result<_>>()?;
+                    return self.function(name, ranks).map(|rank| self.unranked(rank, ty));
+                }
                 let (typmod, alias) = (values[0].typmod, values[0].alias);
                 Ok(Typed { typmod, alias, ..self.function(name, values)? })
             }
@@ -95,7 +113,7 @@ impl Binder<'_> {
             ("nullif", [left, right]) => {
                 let (left, right) = self.comparable(vec![left.clone()], "=", vec![right.clone()])?;
                 let sql = format!("nullif({}, {})", left[0].collated(), right[0].collated());
-                Ok(Typed { nullable: true, alias: None, ..left[0].moved_to(sql) })
+                Ok(Typed { nullable: true, alias: None, domain: None, ..left[0].moved_to(sql) })
             }
             ("current_timestamp" | "localtimestamp" | "localtime", [digits])
                 if let Some(Direct::Constant(Value::Int(digits))) = digits.direct =>
@@ -117,12 +135,15 @@ impl Binder<'_> {
         }
         match (name, &arguments[..]) {
             ("pg_typeof", [value]) => {
-                let oid = value.alias.and_then(Alias::oid).unwrap_or(value.ty.oid());
+                let oid = value.alias.and_then(Alias::oid).unwrap_or(value.declared().oid());
                 let oid =
                     Typed { alias: Some(Alias::Type), ..Typed::constant(i64::from(oid).into(), Type::Oid) };
                 // It is worked out all the same, for its errors, and for the rows that it groups or makes.
                 let sql = format!("iif({} IS NULL, {1}, {1})", value.sql, oid.sql);
                 Ok(if value.ty == Type::Unknown { oid } else { oid.moved_to(sql) })
+            }
+            ("enum_first" | "enum_last" | "enum_range", [Typed { ty: ty @ Type::Enum(_), .. }]) => {
+                self.about_enum(name, *ty)
             }
             ("currval" | "lastval", _) => {
                 Err(values::SqlError::unsupported(name, "Have the INSERT return the value, with RETURNING."))
@@ -154,6 +175,9 @@ impl Binder<'_> {
                 || name.starts_with("bucketbound_")
                 || name == "_pg_char_max_length") =>
             {
+                if self.catalog.find_type(&Name::plain(name), self.path_of_text()).is_some() {
+                    return refuse("a type's name as a function");
+                }
                 let given = join(arguments.iter().map(|value| value.ty.to_string()), ", ");
                 fail!(UNDEFINED_FUNCTION, "function {name}({given}) does not exist")
             }
@@ -203,7 +227,7 @@ impl Binder<'_> {
     fn function_or_cast(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         match (values::function(name, &types(&arguments)), Type::from_name(name), &arguments[..]) {
             (Err(error), Some(ty), [value])
-                if error.state == SqlState::UNDEFINED_FUNCTION
+                if (error.state == SqlState::UNDEFINED_FUNCTION || ty == Type::Citext)
                     && values::can_cast(value.ty, ty, Coercion::Explicit) =>
             {
                 self.coerce(arguments.remove(0), ty, Coercion::Explicit)
@@ -212,7 +236,7 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn function(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
+    pub fn function(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         let mut function = values::function(name, &types(&arguments))?;
         let variant = collation::variant(name, &arguments)?;
         if variant != name {
@@ -316,7 +340,7 @@ impl Binder<'_> {
         let sql = format!("coalesce((SELECT {elements} FROM ({})), {})", query.sql(), empty.sql);
         let sql = self.once(sql, runs_once);
         let volatility = if runs_once { Volatility::Stable } else { query.volatility };
-        Ok(Typed { ty: gather.result, nullable: true, volatility, ..output.moved_to(sql) })
+        Ok(Typed { ty: gather.result, nullable: true, domain: None, volatility, ..output.moved_to(sql) })
     }
 
     pub(super) fn special_call(&mut self, expr: &Expr) -> Result<Typed> {

@@ -121,7 +121,11 @@ impl Binder<'_> {
         let Some(table) = entry.table.map(|id| self.catalog.table(id)) else { return false };
         let (mut binder, place) =
             (Binder::for_definition(self.catalog, true), Place::Source(alias(&entry.sql)));
-        let mut keys = table.indexes.iter().filter_map(|index| binder.index_keys(table, index, place).ok());
+        let mut keys = table
+            .indexes
+            .iter()
+            .filter(|index| index.method.is_built())
+            .filter_map(|index| binder.index_keys(table, index, place).ok());
         keys.any(|keys| keys[0].sql == value.sql)
     }
 

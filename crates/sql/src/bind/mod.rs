@@ -16,6 +16,7 @@ mod constants;
 mod expression;
 mod from;
 mod function;
+mod inline;
 mod insert;
 mod joins;
 mod order;
@@ -25,6 +26,7 @@ mod record;
 mod scope;
 mod select;
 mod system;
+mod types;
 mod volatile;
 mod with;
 mod write;
@@ -74,6 +76,8 @@ pub struct Typed {
     pub sql: String,
     pub ty: Type,
     pub typmod: Typmod,
+    /// Set if it is a column of a domain, or has been cast to one. It is only shown, and nothing relies on it.
+    pub domain: Option<Id>,
     /// False only if it can never be NULL, which lets an index serve ORDER BY.
     pub nullable: bool,
     /// Set if its real type is one such as `regclass`.
@@ -93,6 +97,7 @@ impl Typed {
             ty,
             typmod: Typmod::NONE,
             nullable: true,
+            domain: None,
             alias: None,
             collation: None,
             direct: None,
@@ -217,6 +222,11 @@ pub struct Binder<'a> {
     pub used: Vec<Part>,
     /// The tables read so far, behind views too.
     reads: Vec<Id>,
+    /// Those of them that a VOLATILE function reads, which would see what the statement has written so far.
+    reads_afresh: Vec<Id>,
+    /// The functions whose queries are being bound, and whether the text at hand is the innermost's own.
+    calling: Vec<Id>,
+    is_in_function: bool,
     /// That of the most volatile call so far, in the innermost expression or query that is being bound.
     volatility: Volatility,
     /// How many volatile WITH members and functions in FROM rely on SQLite to keep their rows.
@@ -234,7 +244,12 @@ impl<'a> Binder<'a> {
     fn new(catalog: &'a Catalog, path: &'a [Id], arguments: &'a [Argument<'a>]) -> Result<Self> {
         let declared = |argument: &Argument| match argument.oid {
             0 => Ok(Type::Unknown),
-            oid => Type::try_from(oid),
+            oid => catalog.type_with_oid(oid).map(|declared| declared.ty).ok_or_else(|| {
+                values::SqlError::unsupported(
+                    format_args!("the type with OID {oid}"),
+                    "Send the value as text.",
+                )
+            }),
         };
         let parameters = arguments.iter().map(declared).collect::<Result<_>>()?;
         let constants = Constants::of_statement();
@@ -273,6 +288,9 @@ impl<'a> Binder<'a> {
             copied_bytes: 0,
             used: Vec::new(),
             reads: Vec::new(),
+            reads_afresh: Vec::new(),
+            calling: Vec::new(),
+            is_in_function: false,
             volatility: Volatility::Immutable,
             kept_rows: 0,
             joined_draws: 0,
@@ -286,7 +304,26 @@ impl<'a> Binder<'a> {
 
     /// The path for any name outside FROM. A definition has had those qualified before it is bound.
     fn path_of_text(&self) -> &'a [Id] {
-        if self.stored.is_some() { STORED_PATH } else { self.path }
+        if self.stored.is_some() && !self.is_in_function { STORED_PATH } else { self.path }
+    }
+
+    /// Of all that it has bound.
+    pub fn volatility(&self) -> Volatility {
+        self.volatility
+    }
+
+    /// For a query that is about to run.
+    pub fn check_populated(&self) -> Result<()> {
+        if let Some(table) =
+            self.catalog.tables.iter().find(|table| table.is_unpopulated && self.reads.contains(&table.id))
+        {
+            let error = values::SqlError::new(
+                values::SqlState::WRONG_OBJECT_STATE,
+                format!("materialized view \"{}\" has not been populated", table.name),
+            );
+            return Err(error.with_hint("Use the REFRESH MATERIALIZED VIEW command."));
+        }
+        Ok(())
     }
 
     fn nested<T>(&mut self, levels: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -379,6 +416,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         Tree::Parsed(statement) => binder.statement(schema, statement)?,
     };
 
+    binder.check_populated()?;
     let Binder { mut parameters, untyped, mut pinned, constants, writes, locks_rows, copied, .. } = binder;
     pinned.sort_by_key(|pin| pin.argument);
     if let Some(index) = untyped {

@@ -16,6 +16,8 @@ pub struct SortKey {
     pub value: Typed,
     /// The output that it is, so that SQLite works it out once.
     pub output: Option<usize>,
+    /// For an enum, the arms of the CASE that ranks it.
+    ranks: Option<String>,
     descending: bool,
     nulls_first: bool,
 }
@@ -23,7 +25,7 @@ pub struct SortKey {
 impl SortKey {
     pub fn ascending(value: Typed) -> Result<Self> {
         comparable_key(&value)?;
-        Ok(Self { value, output: None, descending: false, nulls_first: false })
+        Ok(Self { value, output: None, ranks: None, descending: false, nulls_first: false })
     }
 
     fn directed(mut self, written: &OrderByExpr) -> Result<Self> {
@@ -41,7 +43,11 @@ impl SortKey {
     }
 
     fn sql(&self) -> String {
-        let key = self.output.map_or_else(|| key_sql(&self.value), |output| (output + 1).to_string());
+        let key = match (&self.ranks, self.output) {
+            (Some(arms), _) => format!("CASE {} {arms} END", self.value.sql),
+            (None, Some(output)) => (output + 1).to_string(),
+            (None, None) => key_sql(&self.value),
+        };
         let nulls = match (self.value.nullable, self.nulls_first) {
             (false, _) => "",
             (true, true) => " NULLS FIRST",
@@ -182,14 +188,30 @@ impl Binder<'_> {
         order: &[OrderByExpr],
         outputs: &mut [Field],
     ) -> Result<Vec<SortKey>> {
-        order.iter().map(|key| self.output_key(&key.expr, outputs, "ORDER BY")?.directed(key)).collect()
+        order
+            .iter()
+            .map(|key| {
+                self.output_key(&key.expr, outputs, "ORDER BY")
+                    .and_then(|bound| self.with_ranks(bound))?
+                    .directed(key)
+            })
+            .collect()
+    }
+
+    pub(super) fn with_ranks(&self, key: SortKey) -> Result<SortKey> {
+        let ranks = self.ranks(key.value.ty)?;
+        if ranks.is_some() && key.output.is_some() && key.value.volatility.is_volatile() {
+            return Err(super::volatile::unrepeatable("in an enum that is both an output and a key"));
+        }
+        Ok(SortKey { ranks, ..key })
     }
 
     /// Keys that cannot name outputs: those of an aggregate or a window.
     pub(super) fn sort_keys(&mut self, order: &[OrderByExpr]) -> Result<Vec<SortKey>> {
         let key = |key: &OrderByExpr| {
             let value = self.expression(&key.expr)?;
-            SortKey::ascending(self.resolved(value)?)?.directed(key)
+            let bound = SortKey::ascending(self.resolved(value)?)?;
+            self.with_ranks(bound)?.directed(key)
         };
         order.iter().map(key).collect()
     }
@@ -218,7 +240,7 @@ impl Binder<'_> {
         let keys_of = |query: &Query| -> Vec<_> {
             let moved = |(at, key): (usize, &SortKey)| {
                 let value = query.outputs[key.output.unwrap_or(width + at)].value.clone();
-                SortKey { value, output: None, ..*key }
+                SortKey { value, output: None, ..key.clone() }
             };
             order.iter().enumerate().map(moved).collect()
         };

@@ -81,7 +81,13 @@ impl Place<'_> {
         };
         let typmod = column.map(|column| column.typmod).unwrap_or_default();
         let collation = column.and_then(collation::of_column);
-        Typed { typmod, collation, nullable: column.is_some_and(|column| !column.not_null), ..value }
+        Typed {
+            typmod,
+            collation,
+            domain: column.and_then(|column| column.domain),
+            nullable: column.is_some_and(|column| !column.not_null),
+            ..value
+        }
     }
 }
 
@@ -340,8 +346,10 @@ impl Binder<'_> {
         let scopes = std::mem::replace(&mut self.scopes, vec![scope]);
         let common_tables = std::mem::take(&mut self.common_tables);
         let (stored, undefined) = (self.stored, std::mem::take(&mut self.undefined));
+        let is_in_function = std::mem::take(&mut self.is_in_function);
         self.stored.get_or_insert(true);
         let bound = self.alive_if(false, bind);
+        self.is_in_function = is_in_function;
         (self.scopes, self.common_tables) = (scopes, common_tables);
         (self.stored, self.undefined) = (stored, undefined);
         bound

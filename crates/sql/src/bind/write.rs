@@ -24,6 +24,9 @@ use crate::{
     system,
 };
 
+const AFRESH: &str =
+    "calling a function that is not STABLE and that reads a table which the statement changes";
+
 /// A step, and its result's columns if it has a result.
 type Bound = (Command, Step, Option<Vec<Field>>);
 
@@ -90,6 +93,7 @@ impl<'a> Binder<'a> {
             }
             statement => self.write(schema, statement)?,
         };
+        refuse_any(&[(!members.is_empty() && !self.reads_afresh.is_empty(), AFRESH)])?;
         for (member, table) in members.iter_mut().zip(&self.common_tables) {
             member.needed = table.references > 0;
         }
@@ -151,6 +155,13 @@ impl<'a> Binder<'a> {
         let returning = fields
             .as_ref()
             .map(|fields| fields.iter().map(|field| field.value.clone().into_scalar()).collect());
+        let is_one_row =
+            matches!(&kind, WriteKind::Insert(crate::plan::NewRows::Values(rows), None) if rows.len() == 1);
+        let is_read_afterwards = fields.iter().flatten().any(|field| field.value.sql.contains("SELECT "));
+        refuse_any(&[(
+            self.reads_afresh.contains(&table.id) && (!is_one_row || is_read_afterwards),
+            AFRESH,
+        )])?;
         let streams = matches!(kind, WriteKind::Insert(_, _)) && !self.reads.contains(&table.id);
         Ok((
             command,
@@ -173,6 +184,9 @@ impl<'a> Binder<'a> {
         match self.catalog.find(&name, self.path) {
             None => Err(no_relation(&name.to_string())),
             Some(Relation::View(_)) => refuse("writing through a view"),
+            Some(Relation::Table(Table { query: Some(_), .. })) => {
+                fail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{name}\"")
+            }
             Some(_) => Ok((self.catalog.table_named(&name, self.path)?, name.name)),
         }
     }
@@ -198,7 +212,7 @@ impl<'a> Binder<'a> {
         columns: &[ast::Ident],
     ) -> Result<(Command, Work, Option<Vec<Field>>)> {
         let table = match self.catalog.find(&syntax::object_name(name)?, self.path) {
-            Some(Relation::Table(table)) => table,
+            Some(Relation::Table(table)) if table.query.is_none() => table,
             Some(_) => fail!(WRONG_OBJECT_TYPE, "cannot copy from {name}, which is not a table"),
             None => {
                 let list = if columns.is_empty() {

@@ -46,6 +46,12 @@ impl Binder<'_> {
     pub fn fill(&mut self, column: &Column) -> Result<Typed> {
         self.apart(Scope::empty(Clause::Plain("DEFAULT expressions")), |binder| {
             let value = match &column.fill {
+                Fill::Null if let Some((_, domain)) = binder.catalog.domains(column.domain).pop() => {
+                    match &domain.default {
+                        Some(text) => binder.expression(&syntax::expression(text)?)?,
+                        None => Typed::constant(Value::Null, column.ty),
+                    }
+                }
                 Fill::Null | Fill::Generated(_) => return Ok(Typed::constant(Value::Null, column.ty)),
                 Fill::Default(text) => binder.expression(&syntax::expression(text)?)?,
                 Fill::Serial(sequence) | Fill::Identity { sequence, always: _ } => binder
@@ -166,7 +172,7 @@ impl Binder<'_> {
                 let value = match action {
                     Action::Cascade => self.assign(AT_HAND.value(parent, theirs), column)?,
                     Action::SetDefault => self.fill(column)?,
-                    _ => Typed::constant(Value::Null, column.ty),
+                    _ => self.constrained(Typed::constant(Value::Null, column.ty), column.domain)?,
                 };
                 Ok(value.into_scalar())
             };

@@ -16,6 +16,7 @@ use crate::{
     Object,
     bind::Place,
     catalog::{Column, Fill, Id, IndexKind, Key, Name, Part, Relation, Table},
+    objects::Declared,
     run::Inputs,
     sqlite::layout,
     syntax::{self, refuse},
@@ -90,7 +91,7 @@ impl Definer<'_> {
     pub(super) fn alter(&mut self, kind: Object, name: &Name, alteration: &Alteration) -> Result<()> {
         let relation = self.relation(name)?;
         // For the sake of old scripts, ALTER TABLE and ALTER INDEX rename anything.
-        if matches!(kind, Object::View | Object::Sequence)
+        if matches!(kind, Object::View | Object::MaterializedView | Object::Sequence)
             && !matches!(alteration, Alteration::RenameColumn(..))
         {
             relation.of_kind(kind)?;
@@ -99,12 +100,17 @@ impl Definer<'_> {
             (Alteration::Rename(to), _) => self.rename(relation.id(), to),
             (Alteration::SetSchema(to), _) => self.set_schema(relation.id(), to),
             (Alteration::Owner, _) => Ok(()),
+            (Alteration::RenameColumn(..), Relation::Table(table)) if table.query.is_some() => {
+                refuse("renaming a column of a materialized view")
+            }
             (Alteration::RenameColumn(old, new), _) => self.rename_column(relation.id(), old, new),
             (Alteration::Sequence(options), _) => self.alter_sequence(relation.id(), options),
             (Alteration::RenameConstraint(old, new), Relation::Table(table)) => {
                 self.rename_constraint(table.id, old, new)
             }
-            (Alteration::Table(operations), Relation::Table(table)) => self.alter_table(table.id, operations),
+            (Alteration::Table(operations), Relation::Table(table)) if table.query.is_none() => {
+                self.alter_table(table.id, operations)
+            }
             (Alteration::RenameConstraint(..) | Alteration::Table(_), _) => {
                 refuse("ALTER TABLE on anything but a table")
             }
@@ -228,7 +234,10 @@ impl Definer<'_> {
         let (column, name) = (&table.columns[position], layout::table(table));
         let mut binder = self.binder();
         let generated = binder.generated(column, table, Place::Bare)?;
-        let (varies, value) = (generated.is_some(), generated.map_or_else(|| binder.fill(column), Ok)?);
+        let (varies, value) = (
+            generated.is_some() || column.domain.is_some(),
+            generated.map_or_else(|| binder.fill(column), Ok)?,
+        );
 
         // Old rows are not rewritten for a value that they all share: SQLite supplies it on reading.
         let mut shared = None;
@@ -331,7 +340,7 @@ impl Definer<'_> {
     }
 
     /// Its cells stay where they are, as in PostgreSQL.
-    fn drop_column(&mut self, id: Id, position: usize, cascade: bool) -> Result<()> {
+    pub(super) fn drop_column(&mut self, id: Id, position: usize, cascade: bool) -> Result<()> {
         let table = self.catalog.table_mut(id);
         table.columns[position].fill = Fill::Null;
         table.checks.retain(|check| !check.condition.columns.contains(&position));
@@ -348,7 +357,7 @@ impl Definer<'_> {
         }
         self.set_column_name(id, position, format!("........pg.dropped.{}........", position + 1))?;
         let column = &mut self.catalog.table_mut(id).columns[position];
-        (column.dropped, column.not_null) = (true, false);
+        (column.dropped, column.not_null, column.domain) = (true, false, None);
         Ok(())
     }
 
@@ -413,7 +422,8 @@ impl Definer<'_> {
                 )
             }
             (Retype { data_type, collation: written, using }, _) => {
-                (column.ty, column.typmod) = self.data_type(data_type)?;
+                Declared { ty: column.ty, typmod: column.typmod, domain: column.domain } =
+                    self.data_type(data_type)?;
                 column.collation = collation(written.as_ref(), column.ty)?;
                 check_column_type(&column)?;
                 let using = using.as_deref().map(|using| self.qualified(using)).transpose()?;

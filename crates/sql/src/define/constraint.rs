@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     bind::{Place, is_one_family},
-    catalog::{Action, Check, Fill, ForeignKey, Id, Index, IndexKind, Key, Table, Term},
+    catalog::{Action, Check, Fill, ForeignKey, Id, Index, IndexKind, Key, Method, Table, Term},
     run::orphan,
     sqlite::layout,
     syntax::refuse_any,
@@ -117,8 +117,8 @@ impl Definer<'_> {
             keys: columns.iter().map(|&column| Key::ascending(Term::Column(column))).collect(),
             predicate: None,
             include,
-            hashed: false,
-            parameters: parameters::checked(Holder::BTree, parameters)?,
+            method: Method::BTree,
+            parameters: parameters::checked(Holder::Index(Method::BTree), parameters)?,
         };
         let names = index_column_names(table, &index);
         index.name = match primary {
@@ -145,6 +145,7 @@ impl Definer<'_> {
             deferred,
         } = written;
         let (table, parent) = (self.catalog.table(declared.table), self.table_named(parent)?);
+        crate::catalog::Relation::Table(parent).of_kind(crate::Object::Table)?;
         check_durability(table, parent)?;
         let columns = table.positions(columns)?;
         check_width(columns.len())?;

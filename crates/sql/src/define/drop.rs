@@ -78,6 +78,7 @@ impl Definer<'_> {
         for table in self.catalog.tables.iter_mut().filter(|table| doomed.contains(&table.id)) {
             table.columns.iter_mut().for_each(|column| column.fill = Fill::Null);
             table.checks.clear();
+            table.query = None;
         }
         self.drop_what_names(|part| doomed.contains(&part.relation), cascade)?;
         for id in doomed {
@@ -93,7 +94,7 @@ impl Definer<'_> {
                 Some(Relation::View(_)) | None => {}
             }
         }
-        pending
+        self.drop_stray_functions(cascade).and(pending)
     }
 
     /// Indexes, views and sequences go with other things in many ways, so their comments are swept up after.
@@ -111,10 +112,12 @@ impl Definer<'_> {
 
     /// The views, sequences and comments that go with some relation or column.
     pub(super) fn drop_dependents(&mut self, goes: &dyn Fn(&Part) -> bool, cascade: bool) -> Result<()> {
-        while let Some(view) = self.catalog.views.iter().find(|view| view.uses.iter().any(goes)) {
-            may_go(cascade, format_args!("view {}", view.name))?;
-            let views = self.views_over(view.id);
-            self.catalog.views.retain(|view| !views.contains(&view.id));
+        let dependent = |catalog: &crate::catalog::Catalog| {
+            catalog.queries().find(|view| view.uses.iter().any(goes)).map(|view| (view.id, view.name.clone()))
+        };
+        while let Some((id, name)) = dependent(&self.catalog) {
+            may_go(cascade, format_args!("view {name}"))?;
+            self.drop_view(id)?;
         }
         while let Some(sequence) =
             self.catalog.sequences.iter().find(|sequence| sequence.owner.as_ref().is_some_and(goes))
@@ -125,6 +128,15 @@ impl Definer<'_> {
         }
         self.catalog.comments.retain(|(part, _)| !goes(part));
         Ok(())
+    }
+
+    /// A view of either kind, with all that read it.
+    fn drop_view(&mut self, id: Id) -> Result<()> {
+        let views = self.views_over(id);
+        self.catalog.views.retain(|view| !views.contains(&view.id));
+        let materialized =
+            Vec::from_iter(self.catalog.tables.extract_if(.., |table| views.contains(&table.id)));
+        materialized.iter().try_for_each(|table| self.sqlite(&format!("DROP TABLE {}", layout::table(table))))
     }
 
     pub(super) fn drop_foreign_keys(
@@ -149,6 +161,7 @@ impl Definer<'_> {
         let dropped = indexes.extract_if(.., |index| index.id == id).next().expect("the table has the index");
         match dropped.kind {
             IndexKind::PrimaryKey => self.rebuild(table, None),
+            _ if !dropped.method.is_built() => Ok(()),
             _ => self.sqlite(&format!("DROP INDEX {}", layout::index(id))),
         }
     }
@@ -172,7 +185,7 @@ impl Definer<'_> {
 
     pub(super) fn truncate(&mut self, names: &[Name], restarts: bool, cascade: bool) -> Result<()> {
         let id = |name: &Name| {
-            let id = self.table_named(name)?.id;
+            let id = self.relation(name)?.of_kind(Object::Table)?.id();
             self.check_nothing_pending(id, "TRUNCATE").map(|()| id)
         };
         let mut tables = names.iter().map(id).collect::<Result<Vec<_>>>()?;

@@ -10,9 +10,9 @@ use super::{
 };
 use crate::{
     bind::{Place, Typed},
-    catalog::{Id, Index, IndexKind, Key, Table, Term},
+    catalog::{Id, Index, IndexKind, Key, Method, Table, Term},
     sqlite::layout,
-    syntax::{refuse, refuse_any},
+    syntax::refuse,
     system::index_column_names,
 };
 
@@ -43,26 +43,33 @@ fn operator_class(written: Option<&str>, ty: Type) -> Result<Option<String>> {
 
 impl Definer<'_> {
     pub(super) fn create_index(&mut self, written: &NewIndex) -> Result<()> {
-        let NewIndex { name, if_not_exists, table, unique, hashed, keys, include, parameters, predicate } =
+        let NewIndex { name, if_not_exists, table, unique, method, keys, include, parameters, predicate } =
             written;
         let table = self.table_named(table)?;
         let predicate =
             predicate.as_ref().map(|expr| self.row_expression(expr, table.id, Purpose::Predicate));
         let width = keys.len() + include.len();
         check_width(width)?;
-        refuse_any(&[(
-            *hashed && (*unique || width > 1),
-            "a hash index that is unique, or has several columns,",
-        )])?;
+        let takes_one_key = matches!(method, Method::Hash | Method::SpGist);
+        let includes = matches!(method, Method::BTree | Method::Gist | Method::SpGist);
+        if (*unique && *method != Method::BTree)
+            || (takes_one_key && keys.len() > 1)
+            || (!includes && !include.is_empty())
+        {
+            return refuse(format_args!(
+                "an index USING {} that is unique, or has these columns,",
+                method.name()
+            ));
+        }
         let mut index = Index {
             id: 0,
             name: String::new(),
             kind: if *unique { IndexKind::Unique } else { IndexKind::Plain },
             predicate: predicate.transpose()?,
-            parameters: parameters::checked(if *hashed { Holder::Hash } else { Holder::BTree }, parameters)?,
-            keys: keys.iter().map(|key| self.key(table, key)).collect::<Result<_>>()?,
+            parameters: parameters::checked(Holder::Index(*method), parameters)?,
+            keys: keys.iter().map(|key| self.key(table, *method, key)).collect::<Result<_>>()?,
             include: table.positions(include)?,
-            hashed: *hashed,
+            method: *method,
         };
         self.check_nothing_pending(table.id, "CREATE INDEX")?;
         let name = name.clone().unwrap_or_else(|| {
@@ -75,15 +82,25 @@ impl Definer<'_> {
         };
         (index.id, index.name) = (self.catalog.new_id(), name);
         self.store_index(self.catalog.table(table), &index)?;
+        if !method.is_built() {
+            let message =
+                format!("index \"{}\" is recorded, but not built: queries will not use it", index.name);
+            self.notice = Some(
+                SqlError::new(SqlState::NOTICE, message).with_hint("Only B-tree and hash indexes are built."),
+            );
+        }
         self.catalog.table_mut(table).indexes.push(index);
         Ok(())
     }
 
-    fn key(&self, table: &Table, key: &IndexKey) -> Result<Key> {
+    fn key(&self, table: &Table, method: Method, key: &IndexKey) -> Result<Key> {
         let IndexKey { expr, collation: written, operator_class: class, descending, nulls_first } = key;
         let expression = self.row_expression(expr, table.id, Purpose::Key)?;
         let value = self.binder().stored(&expression, table, STORED)?;
-        check_ordered(value.ty)?;
+        let operator_class = match method.is_built() {
+            true => check_ordered(value.ty).and_then(|()| operator_class(class.as_deref(), value.ty))?,
+            false => self.unbuilt_class(method, class.as_deref(), value.ty)?,
+        };
         let is_just = |position| {
             let column = STORED.value(table, position);
             (&column.sql, column.ty, column.typmod) == (&value.sql, value.ty, value.typmod)
@@ -97,7 +114,7 @@ impl Definer<'_> {
             descending: *descending,
             nulls_first: *nulls_first,
             collation: collation(written.as_ref(), value.ty)?,
-            operator_class: operator_class(class.as_deref(), value.ty)?,
+            operator_class,
         })
     }
 
@@ -110,6 +127,12 @@ impl Definer<'_> {
     pub(super) fn store_index(&self, table: &Table, index: &Index) -> Result<()> {
         let mut binder = self.binder();
         let keys = binder.index_keys(table, index, Place::Bare)?;
+        if !index.method.is_built() {
+            let mut keys = keys.iter().zip(&index.keys);
+            return keys.try_for_each(|(value, key)| {
+                self.unbuilt_class(index.method, key.operator_class.as_deref(), value.ty).map(drop)
+            });
+        }
         for (value, key) in keys.iter().zip(&index.keys) {
             check_ordered(value.ty)?;
             operator_class(key.operator_class.as_deref(), value.ty)?;

@@ -6,7 +6,11 @@
 mod alter;
 mod constraint;
 mod drop;
+mod function;
 mod index;
+mod materialized;
+mod method;
+mod objects;
 mod parameters;
 pub mod read;
 mod regclass;
@@ -15,7 +19,9 @@ mod retype;
 mod schema;
 mod sequence;
 mod table;
+mod temporary;
 pub mod tree;
+mod types;
 mod view;
 
 use std::sync::Arc;
@@ -23,8 +29,11 @@ use std::sync::Arc;
 use sqlparser::ast::{self, Expr};
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type, Volatility, Zone, fail};
 
-pub use self::regclass::{each_name, relations_in};
 use self::tree::{Commented, Definition};
+pub use self::{
+    objects::objects_in,
+    regclass::{each_name, relations_in, rename_objects},
+};
 use crate::{
     Answer,
     bind::{Binder, STORED, finish},
@@ -57,13 +66,26 @@ impl<'a> Definer<'a> {
     /// Returns an answer only if it is not the usual one.
     pub fn define(&mut self, tree: &Tree) -> Result<Option<Answer>> {
         let Tree::Definition(definition) = tree else { unreachable!("only a definition is planned as one") };
-        match &**definition {
+        self.make_temporary_schema(definition)?;
+        let answer = self.apply(definition)?;
+        self.check_temporary().map(|()| answer)
+    }
+
+    fn apply(&mut self, definition: &Definition) -> Result<Option<Answer>> {
+        match definition {
             Definition::CreateTable(table, columns, constraints) => {
                 self.create_table(table, columns, constraints)
             }
             Definition::CreateTableAs { table, columns, query, with_data } => {
                 return self.create_table_as(table, columns, query, *with_data);
             }
+            Definition::CreateMaterialized { table, columns, query, with_data } => {
+                return self.create_materialized(table, columns, query, *with_data);
+            }
+            Definition::Refresh { name, concurrently, with_data } => {
+                self.refresh(name, *concurrently, *with_data)
+            }
+            Definition::About(about) => self.about(about),
             Definition::CreateIndex(index) => self.create_index(index),
             Definition::CreateView(view) => self.create_view(view),
             Definition::CreateSchema { name, if_not_exists } => {
@@ -115,7 +137,13 @@ impl<'a> Definer<'a> {
 
     /// The schema in which something of this name is created.
     fn home(&self, name: &Name) -> Result<Id> {
-        let id = match (&name.schema, self.path.first()) {
+        let id = match (&name.schema, self.path.iter().find(|&&id| !self.catalog.is_temporary(id))) {
+            (Some(schema), _) if schema == crate::temporary::PG_TEMP => {
+                match self.catalog.schemas_for(name, &self.path).first() {
+                    Some(id) => *id,
+                    None => return refuse("this use of pg_temp"),
+                }
+            }
             (Some(schema), _) => self.catalog.schema(schema)?,
             (None, Some(first)) => *first,
             (None, None) => fail!(UNKNOWN_SCHEMA, "no schema has been selected to create in"),
@@ -183,6 +211,9 @@ impl<'a> Definer<'a> {
         }
         if crate::system::table(&Name::plain(&*name), &[]).is_some() {
             return refuse(format_args!("a relation with the name of the system table {name}"));
+        }
+        if self.catalog.find_type(&Name::plain(&name), &[schema]).is_some() {
+            fail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
         if self.catalog.relations().count() >= MAX_RELATIONS {
             fail!(

@@ -4,13 +4,12 @@
 use values::{Result, Type, fail};
 
 use super::tree::Parameter;
-use crate::syntax::refuse;
+use crate::{catalog::Method, syntax::refuse};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Holder {
     Table,
-    BTree,
-    Hash,
+    Index(Method),
     View,
 }
 
@@ -22,10 +21,16 @@ enum Takes {
 }
 
 fn takes(holder: Holder, name: &str) -> Option<Takes> {
-    use Holder::*;
+    use {Holder::*, Method::*};
     Some(match (holder, name.strip_prefix("autovacuum_").ok_or(name)) {
-        (Table | BTree | Hash, Err("fillfactor")) => Takes::Percentage,
-        (Table, Ok("enabled") | Err("vacuum_truncate")) | (BTree, Err("deduplicate_items")) => Takes::Boolean,
+        (Index(Gin), Err("fastupdate")) | (Index(Brin), Err("autosummarize")) => Takes::Boolean,
+        (Index(Gin), Err("gin_pending_list_limit")) | (Index(Brin), Err("pages_per_range")) => {
+            Takes::Integer(i32::MAX)
+        }
+        (Table | Index(BTree | Hash | Gist | SpGist), Err("fillfactor")) => Takes::Percentage,
+        (Table, Ok("enabled") | Err("vacuum_truncate")) | (Index(BTree), Err("deduplicate_items")) => {
+            Takes::Boolean
+        }
         (View, Err("security_barrier" | "security_invoker")) => Takes::Boolean,
         (Table, Ok("vacuum_threshold" | "analyze_threshold")) => Takes::Integer(i32::MAX),
         (Table, Err("parallel_workers")) => Takes::Integer(1024),

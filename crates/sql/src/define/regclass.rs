@@ -9,9 +9,11 @@ use std::{borrow::Cow, ops::ControlFlow};
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Visit, VisitMut};
 use values::Result;
 
-use super::{Definer, drop::may_go};
+use super::{Definer, drop::may_go, rename::expressions};
 use crate::{
-    catalog::{Catalog, Fill, Id, Part, Relation, STORED_PATH, Table, no_relation},
+    Object,
+    catalog::{Catalog, Column, Fill, Id, Name, Part, Relation, STORED_PATH, Table, no_relation},
+    objects::{Body, Defined},
     syntax::{self, refuse},
     system::{self, Alias},
 };
@@ -56,11 +58,14 @@ fn relation_argument(call: &mut ast::Function) -> Option<&mut Expr> {
 
 /// A table's defaults and checks. Its other expressions are immutable, and so cannot look a name up.
 fn texts(table: &mut Table) -> impl Iterator<Item = &mut String> {
-    let defaults = table.columns.iter_mut().filter_map(|column| match &mut column.fill {
+    defaults(&mut table.columns).chain(table.checks.iter_mut().map(|check| &mut check.condition.text))
+}
+
+fn defaults(columns: &mut [Column]) -> impl Iterator<Item = &mut String> {
+    columns.iter_mut().filter_map(|column| match &mut column.fill {
         Fill::Default(text) => Some(text),
         _ => None,
-    });
-    defaults.chain(table.checks.iter_mut().map(|check| &mut check.condition.text))
+    })
 }
 
 /// The relations that a stored expression names.
@@ -81,6 +86,16 @@ fn class(catalog: &Catalog, name: &str) -> Option<Id> {
 
 /// Rewrites the names that `old` finds by `path`, as the stored definitions of `new` spell them.
 fn requalify(tree: &mut impl VisitMut, old: &Catalog, path: &[Id], new: &Catalog) -> Result<()> {
+    rename_objects(tree, old, path, &|object, name| {
+        let Some(object) = new.object(object.id) else { return name.into() };
+        // An extension's functions keep their own names.
+        let mut name = new
+            .stored_name(object.schema, if object.kind() == Object::Extension { name } else { &object.name });
+        if values::is_builtin(&name.name) {
+            name.schema = new.schema_name(object.schema).map(String::from);
+        }
+        name.quoted()
+    });
     let mut outcome = Ok(());
     each_name(tree, |literal, text| {
         let Ok(name) = syntax::name_in(text) else { return };
@@ -96,6 +111,51 @@ fn requalify(tree: &mut impl VisitMut, old: &Catalog, path: &[Id], new: &Catalog
         }
     });
     outcome
+}
+
+/// Rewrites the names of the types and functions that `old` finds by `path`. `spell` is given each, with the name that found it.
+pub fn rename_objects(
+    tree: &mut impl VisitMut,
+    old: &Catalog,
+    path: &[Id],
+    spell: &dyn Fn(&Defined, &str) -> String,
+) {
+    let names = Requalifier { old, path, spell };
+    syntax::each_type_and_function(tree, &|written| names.data_type(written), &|written| {
+        names.function(written)
+    });
+}
+
+struct Requalifier<'a> {
+    old: &'a Catalog,
+    path: &'a [Id],
+    spell: &'a dyn Fn(&Defined, &str) -> String,
+}
+
+impl Requalifier<'_> {
+    fn name(&self, found: Option<&Defined>, written: &Name) -> Option<ast::ObjectName> {
+        syntax::parse(&(self.spell)(found?, &written.name), |parser| parser.parse_object_name(false)).ok()
+    }
+
+    fn function(&self, written: &mut ast::ObjectName) {
+        if let Ok(name) = syntax::object_name(written)
+            && (name.schema.is_some() || !values::is_builtin(&name.name))
+            && let Some(new) = self.name(self.old.callables(&name, self.path).first().copied(), &name)
+        {
+            *written = new;
+        }
+    }
+
+    fn data_type(&self, written: &mut ast::DataType) {
+        if let Some((name, is_array)) = syntax::own_type(written)
+            && let Some(new) = self.name(self.old.find_type(&name, self.path), &name)
+            && let Ok(new) = syntax::parse(&format!("{new}{}", if is_array { "[]" } else { "" }), |parser| {
+                parser.parse_data_type()
+            })
+        {
+            *written = new;
+        }
+    }
 }
 
 /// Stops at an expression that is too deep to be copied, which recurses.
@@ -151,18 +211,40 @@ impl Definer<'_> {
 
     /// Has the stored definitions name what they named `before`.
     pub(super) fn follow_renames(&mut self, before: &Catalog) -> Result<()> {
-        let (mut tables, mut views) = (self.catalog.tables.clone(), self.catalog.views.clone());
-        for text in tables.iter_mut().flat_map(texts) {
+        let mut catalog = self.catalog.clone();
+        let follow = |text: &mut String| {
             let mut tree = syntax::expression(text)?;
             requalify(&mut tree, before, STORED_PATH, &self.catalog)?;
-            *text = syntax::stored(&tree, syntax::expression)?;
+            syntax::stored(&tree, syntax::expression).map(|new| *text = new)
+        };
+        for table in &mut catalog.tables {
+            defaults(&mut table.columns).try_for_each(follow)?;
+            expressions(table).into_iter().try_for_each(|expression| follow(&mut expression.text))?;
         }
-        for view in &mut views {
+        for object in &mut catalog.defined {
+            match &mut object.body {
+                Body::Domain(domain) => domain
+                    .checks
+                    .iter_mut()
+                    .map(|check| &mut check.condition.text)
+                    .chain(&mut domain.default)
+                    .try_for_each(follow)?,
+                Body::Function(function) => {
+                    function.parameters.iter_mut().flat_map(|it| &mut it.default).try_for_each(follow)?
+                }
+                Body::Enum(_) | Body::Extension => {}
+            }
+        }
+        for view in catalog
+            .views
+            .iter_mut()
+            .chain(catalog.tables.iter_mut().filter_map(|table| table.query.as_deref_mut()))
+        {
             let mut tree = syntax::query(&view.query)?;
             requalify(&mut tree, before, STORED_PATH, &self.catalog)?;
             view.query = syntax::stored(&tree, syntax::query)?;
         }
-        (self.catalog.tables, self.catalog.views) = (tables, views);
+        self.catalog = catalog;
         Ok(())
     }
 

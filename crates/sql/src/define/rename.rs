@@ -22,7 +22,7 @@ use crate::{
 
 impl Definer<'_> {
     pub(super) fn refuse_if_viewed(&self, part: Part) -> Result<()> {
-        let found = self.catalog.views.iter().find(|view| view.uses.contains(&part));
+        let found = self.catalog.queries().find(|view| view.uses.contains(&part));
         found.map_or(Ok(()), |found| Err(view::in_the_way(found)))
     }
 
@@ -35,6 +35,11 @@ impl Definer<'_> {
             if old != new {
                 self.sqlite(&format!("ALTER TABLE {old} RENAME TO {OLD_TABLE}"))?;
                 self.sqlite(&format!("ALTER TABLE {OLD_TABLE} RENAME TO {new}"))?;
+            }
+        }
+        for table in &mut self.catalog.tables {
+            if let Some(view) = &mut table.query {
+                (view.schema, view.name) = (table.schema, table.name.clone());
             }
         }
         self.follow_renames(&before)

@@ -27,7 +27,7 @@ impl Definer<'_> {
         let (mut binder, old) = (self.binder(), STORED.value(table, position));
         using.into_iter().try_for_each(|using| refuse_subquery(using, "USING"))?;
         let value = using.map_or(Ok(old.clone()), |using| {
-            binder.over_row(using, table, STORED, "transform expressions")
+            binder.over_row(&*self.qualified(using)?, table, STORED, "transform expressions")
         })?;
         let value = binder.assign(value, &column).map_err(|error| match error.state {
             SqlState::DATATYPE_MISMATCH => SqlError::new(

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Names are looked up by walking the list.
-const MAX_SCHEMAS: usize = 1000;
+pub(super) const MAX_SCHEMAS: usize = 1000;
 
 impl Definer<'_> {
     /// To a client of `postgres` a schema is a database, which these statements must not be taken to mean.
@@ -25,7 +25,9 @@ impl Definer<'_> {
     pub(super) fn own_schema(&mut self, name: &str) -> Result<&mut Namespace> {
         self.check_sees_schemas()?;
         let id = self.catalog.schema(name)?;
-        match self.catalog.schemas.iter_mut().find(|schema| schema.id == id) {
+        let own = self.runner.connection.context().settings.as_ref().and_then(|settings| settings.temporary);
+        let may_change = |schema: &Namespace| schema.holder.is_none() || schema.holder == own;
+        match self.catalog.schemas.iter_mut().find(|schema| schema.id == id && may_change(schema)) {
             Some(schema) => Ok(schema),
             None => refuse(format_args!("changing the schema {name}")),
         }
@@ -53,7 +55,7 @@ impl Definer<'_> {
         // Dropping `public` and making it again is the usual way to start afresh, and leaves a database like any other.
         let is_public = name == PUBLIC && self.catalog.schema_name(PUBLIC_ID).is_none();
         let id = if is_public { PUBLIC_ID } else { self.catalog.new_id() };
-        self.catalog.schemas.push(Namespace { id, name, comment: None });
+        self.catalog.schemas.push(Namespace { id, name, comment: None, holder: None });
         Ok(())
     }
 
@@ -81,6 +83,10 @@ impl Definer<'_> {
             doomed.extend((!matches!(relation, Relation::Index(..))).then_some(relation.id()));
         }
         self.drop_relations(doomed, cascade)?;
+        let objects =
+            Vec::from_iter(self.catalog.objects().filter(|object| schemas.contains(&object.schema)));
+        objects.iter().try_for_each(|object| may_go(cascade, format_args!("{}", object.name)))?;
+        self.drop_objects(objects.iter().map(|object| object.id).collect(), cascade)?;
         self.catalog.schemas.retain(|schema| !schemas.contains(&schema.id));
         Ok(())
     }
@@ -98,6 +104,9 @@ impl Definer<'_> {
             return refuse("moving an index, or a sequence that a column owns,");
         };
         let to = self.home(&Name { schema: Some(to.into()), name: first.name().into() })?;
+        if self.catalog.is_temporary(to) || self.catalog.is_temporary(first.schema()) {
+            return refuse("moving an object into or out of a temporary schema");
+        }
         for relation in moving.iter().filter(|relation| relation.schema() != to) {
             self.free(to, relation.name().into())?;
         }

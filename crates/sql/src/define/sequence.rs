@@ -116,7 +116,7 @@ impl Definer<'_> {
             fail!(SYNTAX_ERROR, "invalid sequence option SEQUENCE NAME");
         }
         if let Some(data_type) = data_type {
-            retype(sequence, self.data_type(data_type)?.0)?;
+            retype(sequence, self.data_type(data_type)?.ty)?;
         }
         sequence.increment = increment.unwrap_or(sequence.increment);
         sequence.cycle = cycle.unwrap_or(sequence.cycle);

@@ -15,6 +15,7 @@ use crate::{
     Answer, Command,
     bind::check_collation,
     catalog::{Column, Fill, Id, MAX_COLUMNS, Part, Relation, STORED_PATH, SYSTEM_COLUMNS, Table},
+    objects::Declared,
     sqlite::layout,
     syntax::{self, refuse, refuse_any},
 };
@@ -42,7 +43,7 @@ pub fn check_column_name(table: &Table, name: &str) -> Result<()> {
 impl Definer<'_> {
     /// Adds a table without columns to the catalog. `None` if its name is taken and that was expected.
     fn declare_table(&mut self, table: &NewTable) -> Result<Option<Id>> {
-        let NewTable { name, if_not_exists, unlogged, parameters } = table;
+        let NewTable { name, if_not_exists, unlogged, on_commit, parameters } = table;
         let schema = self.home(name)?;
         let Some(name) = self.claim(schema, &name.name, *if_not_exists)? else { return Ok(None) };
         let (id, parameters) = (self.catalog.new_id(), parameters::checked(Holder::Table, parameters)?);
@@ -51,6 +52,7 @@ impl Definer<'_> {
             schema,
             name,
             unlogged: *unlogged,
+            on_commit: *on_commit,
             parameters,
             ..Table::default()
         });
@@ -92,7 +94,9 @@ impl Definer<'_> {
         query: &Query,
         with_data: bool,
     ) -> Result<Option<Answer>> {
-        let query = self.binder().subquery(&*self.qualified(query)?)?;
+        let mut binder = self.binder();
+        let query = binder.subquery(&*self.qualified(query)?)?;
+        binder.check_populated().or_else(|error| if with_data { Err(error) } else { Ok(()) })?;
         let Some(id) = self.declare_table(table)? else { return Ok(None) };
         if names.len() > query.outputs.len() {
             fail!(SYNTAX_ERROR, "too many column names were specified");
@@ -106,7 +110,7 @@ impl Definer<'_> {
         ])?;
         for (at, field) in query.outputs.iter().enumerate() {
             let name = names.get(at).unwrap_or(&field.name).clone();
-            self.push_column(id, Column::new(name, field.value.ty, field.value.typmod))?;
+            self.push_column(id, field.value.declared().column(name))?;
         }
         self.store_table(id)?;
         if !with_data {
@@ -132,17 +136,8 @@ impl Definer<'_> {
         Ok(table.columns.len() - 1)
     }
 
-    /// In PostgreSQL each table and view is a type as well.
-    pub(super) fn data_type(&self, written: &DataType) -> Result<(Type, Typmod)> {
-        match (
-            syntax::data_type(written),
-            syntax::name_in(syntax::type_name(written).0.trim_end_matches("[]"))
-                .ok()
-                .and_then(|name| self.find(&name)),
-        ) {
-            (Err(_), Some(Relation::Table(_) | Relation::View(_))) => refuse("a row as a value"),
-            (found, _) => found,
-        }
+    pub(super) fn data_type(&self, written: &DataType) -> Result<Declared> {
+        self.catalog.data_type(written, &self.path)
     }
 
     /// Adds a column with all but the source of its values, and returns its position.
@@ -155,12 +150,14 @@ impl Definer<'_> {
             "bigserial" | "serial8" => Some(Type::Int8),
             _ => None,
         };
-        let (ty, typmod) =
-            serial.map_or_else(|| self.data_type(data_type), |ty| Ok((ty, ty.typmod(&modifiers)?)))?;
+        let declared = serial.map_or_else(
+            || self.data_type(data_type),
+            |ty| ty.typmod(&modifiers).map(|_| Declared::plain(ty)),
+        )?;
         let column = Column {
             not_null: not_null.unwrap_or(serial.is_some()),
-            collation: collation(written.as_ref(), ty)?,
-            ..Column::new(name.clone(), ty, typmod)
+            collation: collation(written.as_ref(), declared.ty)?,
+            ..declared.column(name)
         };
         let position = self.push_column(table, column)?;
         if serial.is_some() {
@@ -224,7 +221,7 @@ impl Definer<'_> {
         match named.and_then(|name| self.catalog.find(&name, STORED_PATH)) {
             Some(Relation::Sequence(sequence)) => Ok(Fill::Serial(sequence.id)),
             // PostgreSQL forgets this default, unless it has wrapped it in a cast to the column's length.
-            _ if text == "NULL" && column.typmod == Typmod::NONE => Ok(Fill::Null),
+            _ if text == "NULL" && column.typmod == Typmod::NONE && column.domain.is_none() => Ok(Fill::Null),
             _ => Ok(Fill::Default(text)),
         }
     }

@@ -3,11 +3,11 @@
 //! A clause that is read and then ignored is a wrong answer. Here that cannot go unnoticed: `read` must
 //! put a clause in a field or refuse it, and the compiler reports a field that nothing looks at.
 
-use sqlparser::ast::{DataType, Expr, ObjectName, Query};
+use sqlparser::ast::{self, DataType, Expr, Query};
 
 use crate::{
     Command, Object,
-    catalog::{Action, IndexKind, Name},
+    catalog::{Action, IndexKind, Method, Name},
 };
 
 pub enum Definition {
@@ -18,6 +18,18 @@ pub enum Definition {
         query: Box<Query>,
         with_data: bool,
     },
+    CreateMaterialized {
+        table: NewTable,
+        columns: Vec<String>,
+        query: Box<Query>,
+        with_data: bool,
+    },
+    Refresh {
+        name: Name,
+        concurrently: bool,
+        with_data: bool,
+    },
+    About(About),
     CreateIndex(NewIndex),
     CreateView(NewView),
     /// Without a name, it is called after the session's role.
@@ -66,6 +78,9 @@ impl Definition {
         match self {
             Self::CreateTable(..) => Command::Create(Object::Table),
             Self::CreateTableAs { .. } => Command::CreateTableAs,
+            Self::CreateMaterialized { .. } => Command::Create(Object::MaterializedView),
+            Self::Refresh { .. } => Command::Refresh,
+            Self::About(about) => about.command(),
             Self::CreateIndex(_) => Command::Create(Object::Index),
             Self::CreateView(_) => Command::Create(Object::View),
             Self::CreateSchema { .. } => Command::Create(Object::Schema),
@@ -102,6 +117,7 @@ pub struct NewTable {
     pub name: Name,
     pub if_not_exists: bool,
     pub unlogged: bool,
+    pub on_commit: Option<crate::temporary::OnCommit>,
     pub parameters: Vec<Parameter>,
 }
 
@@ -109,7 +125,7 @@ pub struct NewTable {
 pub struct ColumnDefinition {
     pub name: String,
     pub data_type: DataType,
-    pub collation: Option<ObjectName>,
+    pub collation: Option<ast::ObjectName>,
     /// Whether it was declared NOT NULL or NULL, if either.
     pub not_null: Option<bool>,
     pub source: Option<Source>,
@@ -163,7 +179,7 @@ pub struct NewIndex {
     pub if_not_exists: bool,
     pub table: Name,
     pub unique: bool,
-    pub hashed: bool,
+    pub method: Method,
     pub keys: Vec<IndexKey>,
     pub include: Vec<String>,
     pub parameters: Vec<Parameter>,
@@ -172,7 +188,7 @@ pub struct NewIndex {
 
 pub struct IndexKey {
     pub expr: Expr,
-    pub collation: Option<ObjectName>,
+    pub collation: Option<ast::ObjectName>,
     pub operator_class: Option<String>,
     pub descending: bool,
     pub nulls_first: bool,
@@ -259,7 +275,7 @@ pub enum ColumnChange {
     SetIdentity { always: Option<bool>, options: Box<SequenceOptions> },
     DropIdentity { if_exists: bool },
     DropExpression { if_exists: bool },
-    Retype { data_type: DataType, collation: Option<ObjectName>, using: Option<Box<Expr>> },
+    Retype { data_type: DataType, collation: Option<ast::ObjectName>, using: Option<Box<Expr>> },
 }
 
 pub enum Commented {
@@ -267,4 +283,103 @@ pub enum Commented {
     Relation(Object, Name),
     Column(Name, String),
     Constraint(Name, String),
+}
+
+/// A statement about an enum, a domain, a function or an extension.
+pub enum About {
+    CreateEnum(Name, Vec<String>),
+    CreateDomain(NewDomain),
+    CreateFunction(NewFunction),
+    /// The name's schema is the one to install it in.
+    CreateExtension {
+        name: Name,
+        version: Option<String>,
+        if_not_exists: bool,
+    },
+    Change(ObjectName, ObjectChange),
+    Drop {
+        names: Vec<ObjectName>,
+        if_exists: bool,
+        cascade: bool,
+    },
+}
+
+impl About {
+    fn command(&self) -> Command {
+        match self {
+            Self::CreateEnum(..) => Command::Create(Object::Type),
+            Self::CreateDomain(_) => Command::Create(Object::Domain),
+            Self::CreateFunction(_) => Command::Create(Object::Function),
+            Self::CreateExtension { .. } => Command::Create(Object::Extension),
+            Self::Change(_, ObjectChange::Comment(_)) => Command::Comment,
+            Self::Change(name, _) => Command::Alter(name.kind),
+            Self::Drop { names, if_exists: _, cascade: _ } => Command::Drop(names[0].kind),
+        }
+    }
+}
+
+pub struct ObjectName {
+    pub kind: Object,
+    pub name: Name,
+    pub parameters: Option<Vec<NewParameter>>,
+}
+
+pub enum ObjectChange {
+    Rename(String),
+    SetSchema(String),
+    Owner,
+    Comment(Option<String>),
+    /// `beside` is another label, and whether the new one comes after it.
+    AddLabel {
+        label: String,
+        if_not_exists: bool,
+        beside: Option<(String, bool)>,
+    },
+    RenameLabel(String, String),
+    Rule(DomainRule),
+    Validate(String),
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+    },
+}
+
+pub struct NewDomain {
+    pub name: Name,
+    pub base: DataType,
+    pub rules: Vec<DomainRule>,
+}
+
+pub enum DomainRule {
+    NotNull(bool),
+    Default(Option<Box<Expr>>),
+    Check { name: Option<String>, condition: Box<Expr>, not_valid: bool },
+}
+
+/// As [`Function`](crate::objects::Function).
+pub struct NewFunction {
+    pub name: Name,
+    pub or_replace: bool,
+    pub parameters: Vec<NewParameter>,
+    pub returns: NewReturns,
+    pub query: Option<String>,
+    pub volatility: char,
+    pub is_strict: bool,
+    pub path: Option<Vec<String>>,
+    pub is_security_definer: bool,
+    pub parallel: char,
+    pub cost: Option<f32>,
+    pub rows: Option<f32>,
+}
+
+pub struct NewParameter {
+    pub name: String,
+    pub data_type: DataType,
+    pub default: Option<Box<Expr>>,
+}
+
+pub enum NewReturns {
+    One(DataType),
+    SetOf(DataType),
+    Table(Vec<NewParameter>),
 }

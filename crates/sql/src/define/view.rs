@@ -31,7 +31,7 @@ pub fn in_the_way(view: &View) -> SqlError {
 
 impl Definer<'_> {
     /// A view's outputs, all that it uses, and what its names stand for unless they are among `sources`.
-    fn bind_view(
+    pub(super) fn bind_view(
         &self,
         query: &str,
         sources: &[ViewSource],
@@ -53,12 +53,7 @@ impl Definer<'_> {
         let has_changed = |view: &&View| {
             !self.bind_view(&view.query, &view.sources).is_ok_and(|(_, uses, _)| uses == view.uses)
         };
-        self.catalog
-            .views
-            .iter()
-            .filter(reads_it)
-            .find(has_changed)
-            .map_or(Ok(()), |view| Err(in_the_way(view)))
+        self.catalog.queries().filter(reads_it).find(has_changed).map_or(Ok(()), |view| Err(in_the_way(view)))
     }
 
     pub(super) fn create_view(&mut self, written: &NewView) -> Result<()> {
@@ -77,7 +72,7 @@ impl Definer<'_> {
             if columns.iter().any(|column| column.name == name) {
                 fail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
             }
-            check_column_type(columns.push_mut(Column::new(name, field.value.ty, field.value.typmod)))?;
+            check_column_type(columns.push_mut(field.value.declared().column(name)))?;
         }
         let schema = self.home(name)?;
         let (name, parameters) = (name.name.clone(), parameters::checked(Holder::View, parameters)?);
@@ -115,7 +110,7 @@ impl Definer<'_> {
         let reads = |view: &View, found: &[Id]| {
             !found.contains(&view.id) && view.uses.iter().any(|part| found.contains(&part.relation))
         };
-        while let Some(view) = self.catalog.views.iter().find(|view| reads(view, &found)) {
+        while let Some(view) = self.catalog.queries().find(|view| reads(view, &found)) {
             found.push(view.id);
         }
         found

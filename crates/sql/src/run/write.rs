@@ -227,7 +227,8 @@ impl Changer<'_> {
                 for (field, &ty) in
                     self.fields.into_iter().flat_map(Arguments::iter).zip(runner.types.iter().cycle())
                 {
-                    values.push(field.decode(ty, &runner.connection.context().env)?);
+                    let value = values.push_mut(field.decode(ty, &runner.connection.context().env)?);
+                    self.schema.catalog.check_labels(ty, value)?;
                     if values.len() == runner.types.len() {
                         insert(self, runner.values(row, Inputs::of(&values))?)?;
                         values.clear();

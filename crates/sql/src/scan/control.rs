@@ -47,6 +47,7 @@ pub enum Control {
     },
     Show(String),
     DiscardAll,
+    DiscardTemporary,
     Prepare {
         name: String,
         types: Vec<u32>,
@@ -145,7 +146,7 @@ pub fn parse(cursor: &mut Cursor, sees_schemas: bool) -> Result<Option<Control>>
     } else if cursor.eat("discard sequences") {
         Control::Nothing("DISCARD SEQUENCES")
     } else if cursor.eat_any(&["discard temp", "discard temporary"]) {
-        Control::Nothing("DISCARD TEMP")
+        Control::DiscardTemporary
     } else if cursor.eat("unlisten") {
         if !cursor.eat("*") {
             cursor.name()?;

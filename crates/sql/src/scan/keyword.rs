@@ -110,7 +110,7 @@ impl Keyword {
             b"currval" | b"to_regclass" | b"pg_get_serial_sequence" => Self::ReadsNamed,
             b"regclass" => Self::Regclass,
             b"current_database" | b"current_catalog" | b"lastval" | b"format_type" | b"obj_description"
-            | b"col_description" => Self::OfDatabase,
+            | b"col_description" | b"regtype" | b"to_regtype" => Self::OfDatabase,
             b"current_schema" | b"current_schemas" => Self::CurrentSchema,
             b"current_setting" => Self::CurrentSetting,
             b"pg_backend_pid" => Self::BackendPid,

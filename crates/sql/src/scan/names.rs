@@ -42,6 +42,8 @@ pub struct Names {
     pub asks_own_process: bool,
     /// It reads some table other than `pg_stat_activity`.
     pub other_tables: bool,
+    /// It may create a temporary table, view or sequence.
+    pub makes_temporary: bool,
     /// What a query of the catalog asks about.
     pub subject: Subject,
 }
@@ -78,7 +80,9 @@ impl Names {
             |schema| matches!(schema, "pg_catalog" | "information_schema" | "pg_temp" | "pg_toast");
         match second {
             // No schema may be called `pg_cluster` or the like, so those are databases on any connection.
-            None if sees_schemas && !is_systems(first) && !first.starts_with("pg_") => {
+            None if sees_schemas
+                && (first == "pg_temp" || !is_systems(first) && !first.starts_with("pg_")) =>
+            {
                 self.public = true;
                 Ok(0)
             }
@@ -261,7 +265,10 @@ impl Walk {
         let qualifiers = match wanted {
             Wanted::Nothing => {
                 self.function(tokens[index + length - 1].kind);
-                parts.saturating_sub(2)
+                match !self.frame.is_query || parts > 1 {
+                    true if self.is_type_or_function(text, tokens, index, is_call && parts > 1) => parts - 1,
+                    _ => parts.saturating_sub(2),
+                }
             }
             Wanted::CommonTable => {
                 if self.common_tables.len() >= MAX_COMMON_TABLES {
@@ -323,6 +330,39 @@ impl Walk {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whether the name at `index` stands where that of one of a database's own types or functions may.
+    fn is_type_or_function(&mut self, text: &str, tokens: &[Token], index: usize, is_call: bool) -> bool {
+        let kind = |back: usize| kind_at(tokens, index.checked_sub(back));
+        let is_any = |at: Option<usize>, words: &[&str]| {
+            at.is_some_and(|at| words.iter().any(|it| tokens[at].text(text).eq_ignore_ascii_case(it)))
+        };
+        let is_dotted = kind_at(tokens, Some(index + 1)) == Some(Kind::Dot);
+        if !is_dotted {
+            // What a definition is about decides its database, whatever else it names.
+            self.names.unqualified |= index <= 4
+                && self.outer.is_empty()
+                && is_any(index.checked_sub(1), &["type", "domain", "function"])
+                && !is_any(Some(index), &["if"]);
+            return false;
+        }
+        let follows_column = || {
+            matches!(kind(1), Some(Kind::Word(Keyword::None) | Kind::QuotedName))
+                && (matches!(kind(2), Some(Kind::Open | Kind::Comma))
+                    || is_any(index.checked_sub(2), &["add", "column", "exists"]))
+        };
+        let is_in_definition = || {
+            is_any(index.checked_sub(1), &["type", "domain", "function", "returns", "setof"])
+                || (tokens[0].kind == Kind::Word(Keyword::Drop))
+                || follows_column()
+        };
+        (is_call
+            || matches!(kind(1), Some(Kind::Cast | Kind::Word(Keyword::As)))
+            || (!self.frame.is_query && is_in_definition()))
+            && !is_any(Some(index), &["pg_catalog", "information_schema"])
+// Without its qualifier, such a name would mean PostgreSQL's own.
+&& !(tokens.get(index + 2).is_some_and(|name| name.is_name() && values::is_builtin(&cursor::name(text, name))))
     }
 
     fn function(&mut self, name: Kind) {

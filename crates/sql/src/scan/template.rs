@@ -48,7 +48,13 @@ pub fn query(
     let first = tokens[0].kind;
     let is_data =
         matches!(first, Kind::Open | Kind::Word(Select | Values | Table | With | Insert | Update | Delete));
-    let parameters = count_parameters(text, tokens)?.max(declared);
+    let parameters = match !is_data
+        && tokens.iter().take(4).any(|token| token.text(text).eq_ignore_ascii_case("function"))
+    {
+        // Those in a function's definition are the function's own.
+        true => declared,
+        false => count_parameters(text, tokens)?.max(declared),
+    };
     let mut arguments = parameters;
     let mut literals = Arguments::default();
     walk.restart();
@@ -108,13 +114,21 @@ pub fn query(
 
     let mut names = std::mem::take(&mut walk.names);
     if names.qualifier.is_none() && !names.public && !names.unqualified {
-        names.unqualified = casts_to_stranger(text, tokens);
+        names.unqualified = !names.concern_only_sessions() && !names.catalog && names_stranger(text, tokens);
     }
     if names.catalog && (!walk.writes || names.lists_databases) {
         names.subject = Subject::of(Cursor::new(text, tokens));
     }
     // A definition always concerns some database, even if we saw no name in it.
     names.catalog |= !is_data;
+    let says_temporary = |token: &Token| {
+        ["temp", "temporary", "pg_temp"].iter().any(|word| token.text(text).eq_ignore_ascii_case(word))
+    };
+    names.makes_temporary = first == Kind::Word(Keyword::Create)
+        && (tokens.windows(2).take(7)).any(|pair| {
+            says_temporary(&pair[0])
+                && matches!(pair[1].kind, Kind::Dot | Kind::Word(Keyword::Table | Keyword::Relation))
+        });
     let effect = match first {
         Kind::Word(Keyword::Create) if walk.manages_database => Effect::CreateDatabase,
         _ if walk.sets_sequence => Effect::SetSequence,
@@ -148,17 +162,41 @@ fn lift(text: &str, token: &Token, literals: &mut Arguments) -> bool {
     true
 }
 
-/// Whether it casts to a type that is not PostgreSQL's own. Only a database can say if that is a table's row.
-fn casts_to_stranger(text: &str, tokens: &[Token]) -> bool {
+/// Whether it names a type or a function that is not PostgreSQL's own. Only a database can say what that is.
+fn names_stranger(text: &str, tokens: &[Token]) -> bool {
     let is_stranger = |at: usize| {
         let name = cursor::name(text, &tokens[at]);
         tokens.get(at + 1).is_none_or(|next| next.kind != Kind::Dot)
-            && !matches!(&*name, "double" | "national")
-            && Type::from_name(&name).is_none()
+            && !matches!(
+                &*name,
+                "double"
+                    | "over"
+                    | "filter"
+                    | "materialized"
+                    | "by"
+                    | "escape"
+                    | "zone"
+                    | "operator"
+                    | "varying"
+            )
+            && (tokens[at].kind == Kind::QuotedName || values::quote_identifier(&name) == name)
+            && Type::from_name(&name).is_none_or(|ty| ty == Type::Citext)
             && !values::is_builtin(name.trim_start_matches('_'))
     };
+    let has_cast = tokens.iter().any(|token| token.text(text).eq_ignore_ascii_case("cast"));
+    let may_be_one = |at: usize| match (tokens[at - 1].kind, tokens.get(at + 1).map(|next| next.kind)) {
+        (Kind::Cast, _) => true,
+        (Kind::Word(Keyword::As), Some(Kind::Close | Kind::OpenBracket)) => has_cast,
+        // An alias, with the names of its columns.
+        (Kind::Close | Kind::Word(Keyword::As | Keyword::With | Keyword::Recursive), _) => false,
+        // One letter before a string is its prefix, as in `X'1f'`.
+        (_, Some(Kind::String)) => tokens[at].text(text).len() > 1,
+        (_, next) => next == Some(Kind::Open),
+    };
     (1..tokens.len()).any(|at| {
-        tokens[at - 1].kind == Kind::Cast && tokens[at].kind == Kind::Word(Keyword::None) && is_stranger(at)
+        matches!(tokens[at].kind, Kind::Word(Keyword::None) | Kind::QuotedName)
+            && may_be_one(at)
+            && is_stranger(at)
     })
 }
 

@@ -89,14 +89,30 @@ impl Context {
             name.0.remove(0);
             return syntax::object_name(&name);
         }
-        let name = syntax::object_name(&name)?;
-        Ok(Name { schema: name.schema.filter(|schema| !self.is_called(schema)), ..name })
+        syntax::object_name(&name).map(|name| self.localized(name))
+    }
+
+    pub fn localized(&self, name: Name) -> Name {
+        Name { schema: name.schema.filter(|schema| !self.is_called(schema)), ..name }
+    }
+
+    pub fn temporary_schema(&self) -> Option<Id> {
+        self.catalog.temporary_schema(self.settings.as_deref())
+    }
+
+    pub fn is_others_temporary(&self, schema: Id) -> bool {
+        self.catalog.is_temporary(schema) && self.temporary_schema() != Some(schema)
     }
 
     /// The entries of the search path that exist.
     pub fn search_path(&self) -> Vec<&str> {
         match &self.naming.session {
-            _ if self.naming.sees_schemas => self.path.iter().map(|&id| self.schema_parts(id).1).collect(),
+            _ if self.naming.sees_schemas => self
+                .path
+                .iter()
+                .filter(|&&id| !self.catalog.is_temporary(id))
+                .map(|&id| self.schema_parts(id).1)
+                .collect(),
             None => vec![self.as_schema()],
             Some(session) => (session.path.iter().map(String::as_str))
                 .filter(|name| !self.is_missing || *name != self.database)

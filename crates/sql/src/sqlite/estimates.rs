@@ -24,7 +24,7 @@ pub fn is_category(table: &Table, position: usize) -> bool {
     let is_listed = table.checks.iter().map(|check| &check.condition).any(|condition| {
         condition.columns == [position] && [" IN (", "= ANY"].iter().any(|it| condition.text.contains(it))
     });
-    column.ty == Type::Bool
+    matches!(column.ty, Type::Bool | Type::Enum(_))
         || is_listed
         || (is_text
             && matches!(&column.fill, Fill::Default(text) if text.starts_with('\'') && !text.starts_with("''")))
@@ -74,7 +74,7 @@ fn estimate(table: &Table, index: &Index) -> Option<String> {
 /// Rows of `sqlite_stat1`: a table, an index and its estimate.
 fn estimates(catalog: &Catalog) -> impl Iterator<Item = [String; 3]> {
     catalog.tables.iter().flat_map(|table| {
-        table.indexes.iter().filter_map(move |index| {
+        table.indexes.iter().filter(|index| index.method.is_built()).filter_map(move |index| {
             let estimate = estimate(table, index)?;
             let name = layout::table(table);
             let is_table = table.primary_key().is_some_and(|key| key.id == index.id);

@@ -104,10 +104,13 @@ pub const BUILTINS: &[Builtin] = &[
         let own = context.catalog.find_id(id(oid)).map(|relation| context.visible_name(relation));
         Ok(written(oid, own.or_else(system)))
     }),
-    define("regtypein", &[Text], Oid, |_, name| read(name, type_named)).gives(Alias::Type),
-    define("to_regtype", &[Text], Oid, |_, name| Ok(type_named(name[0].text()).ok().datum()))
+    define("regtypein", &[Text], Oid, |context, name| read(name, |name| type_named(context, name)))
         .gives(Alias::Type),
-    define("regtypeout", &[Oid], Text, |_, oid| Ok(written(oid, postgres::type_name(id(oid))))),
+    define("to_regtype", &[Text], Oid, |context, name| Ok(type_named(context, name[0].text()).ok().datum()))
+        .gives(Alias::Type),
+    define("regtypeout", &[Oid], Text, |context, oid| {
+        Ok(written(oid, postgres::type_name(id(oid)).or_else(|| context.own_type_with_oid(id(oid)))))
+    }),
     define("regnamespacein", &[Text], Oid, |context, name| read(name, |name| schema_named(context, name)))
         .gives(Alias::Namespace),
     define("to_regnamespace", &[Text], Oid, |context, name| {
@@ -117,13 +120,30 @@ pub const BUILTINS: &[Builtin] = &[
     define("regnamespaceout", &[Oid], Text, |context, oid| {
         Ok(written(oid, context.catalog.schema_name(id(oid)).map(|_| quote(&context.schema(id(oid))))))
     }),
-    define("regprocin", &[Text], Oid, |_, name| read(name, function_named)).gives(Alias::Proc),
-    define("regprocout", &[Oid], Text, |_, oid| {
-        Ok(written(oid, function(id(oid)).map(|record| quote(record[1]))))
+    define("regprocin", &[Text], Oid, |context, name| {
+        read(name, |name| own_function(context, name, |_| true).map_or_else(|| function_named(name), Ok))
+    })
+    .gives(Alias::Proc),
+    define("regprocout", &[Oid], Text, |context, oid| {
+        let own = context
+            .catalog
+            .object(id(oid))
+            .filter(|it| it.as_function().is_some())
+            .map(|it| context.object_name(it, &it.name));
+        Ok(written(oid, own.or_else(|| function(id(oid)).map(|record| quote(record[1])))))
     }),
-    define("regprocedurein", &[Text], Oid, |_, name| {
+    define("regprocedurein", &[Text], Oid, |context, name| {
         read(name, |text| {
-            let found = function_named(text.split('(').next().unwrap_or_default())?;
+            let (name, types) = text.split_once('(').unwrap_or((text, ""));
+            let has_types = |id| {
+                context
+                    .own_signature(id)
+                    .is_some_and(|own| own.ends_with(&format!("({}", types.replace(", ", ","))))
+            };
+            if let Some(own) = own_function(context, name, has_types) {
+                return Ok(own);
+            }
+            let found = function_named(name)?;
             let is_whole = signature(found).is_some_and(|own| text.replace(", ", ",").ends_with(&own));
             if is_whole {
                 Ok(found)
@@ -133,7 +153,9 @@ pub const BUILTINS: &[Builtin] = &[
         })
     })
     .gives(Alias::Procedure),
-    define("regprocedureout", &[Oid], Text, |_, oid| Ok(written(oid, signature(id(oid))))),
+    define("regprocedureout", &[Oid], Text, |context, oid| {
+        Ok(written(oid, signature(id(oid)).or_else(|| context.own_signature(id(oid)))))
+    }),
     define("regrolein", &[Text], Oid, |context, name| {
         read(name, |name| session::known_role(context, &syntax::name_in(name)?.to_string()))
     })
@@ -183,7 +205,7 @@ fn schema_named(context: &Context, text: &str) -> Result<Id> {
     context.find_schema(&name).map_or_else(|| no_schema(&name), Ok)
 }
 
-fn type_named(text: &str) -> Result<Id> {
+fn type_named(context: &Context, text: &str) -> Result<Id> {
     let written = syntax::parse(text, |parser| parser.parse_data_type())?;
     // In quotes, a name is always the catalog's own.
     if let Some(name) = syntax::name_in(text).ok().filter(|_| text.ends_with('"'))
@@ -194,7 +216,15 @@ fn type_named(text: &str) -> Result<Id> {
     {
         return Ok(found);
     }
-    let ours = syntax::data_type(&written).map(|(ty, _)| ty.oid());
+    let ours = context.catalog.data_type(&written, &context.path).map(|declared| declared.oid());
+    // On a connection to `postgres`, the database's own name may stand before it.
+    let local =
+        syntax::own_type(&written).filter(|(_, is_array)| !is_array).map(|(name, _)| context.localized(name));
+    let ours = ours.or_else(|error| {
+        local
+            .and_then(|name| Some(context.catalog.find_type(&name, &context.path)?.as_type()?.oid()))
+            .ok_or(error)
+    });
     ours.or_else(|error| postgres::type_named(&syntax::type_name(&written).0).ok_or(error))
 }
 
@@ -206,6 +236,13 @@ fn signature(id: Id) -> Option<String> {
     let record = function(id)?;
     let types: Option<Vec<_>> = record[4..].iter().map(|ty| postgres::type_name(postgres::oid(ty))).collect();
     Some(format!("{}({})", record[1], types?.join(",")))
+}
+
+/// The database's own function of this name that `fits`, if there is just one.
+fn own_function(context: &Context, text: &str, fits: impl Fn(Id) -> bool) -> Option<Id> {
+    let mut found = context.catalog.callables(&context.name_in(text).ok()?, &context.path);
+    found.retain(|object| object.as_function().is_some() && fits(object.id));
+    found.pop().filter(|_| found.is_empty()).map(|object| object.id)
 }
 
 fn function_named(text: &str) -> Result<Id> {

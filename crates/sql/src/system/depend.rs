@@ -39,7 +39,8 @@ pub fn rows(context: &Context) -> Vec<Row> {
         let kind = if catalog.is_identity(sequence) { "i" } else { "a" };
         sequence.owner.into_iter().for_each(|owner| add(whole(sequence.id), part(owner), kind));
     }
-    for view in &catalog.views {
+    super::objects::dependencies(catalog, &mut add);
+    for view in catalog.queries() {
         let rule = ("pg_rewrite", view.id, 0);
         add(rule, whole(view.id), "i");
         add(rule, whole(view.id), "n");
@@ -48,6 +49,9 @@ pub fn rows(context: &Context) -> Vec<Row> {
                 || view.uses.iter().any(|other| other.relation == used.relation && other.column.is_some());
             match catalog.find_id(used.relation) {
                 Some(Relation::Index(..)) => add(rule, ("pg_constraint", used.relation, 0), "n"),
+                None if let Some(object) = catalog.object(used.relation) => {
+                    add(rule, super::objects::address(object), "n")
+                }
                 _ if used.column.is_none() && is_by_column() => {}
                 _ => add(rule, part(used), "n"),
             }

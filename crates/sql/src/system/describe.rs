@@ -52,12 +52,15 @@ impl<'a> Describer<'a> {
         Self { context, pretty: false }
     }
 
-    fn style(self) -> Style<'a> {
+    pub(super) fn style(self) -> Style<'a> {
         Style { pretty: self.pretty, env: &self.context.env, names: Some(self.context) }
     }
 
     /// Has the strings that name relations name them for the client's search path.
     pub fn rename_for_client(self, tree: &mut impl VisitMut) {
+        define::rename_objects(tree, &self.context.catalog, STORED_PATH, &|object, name| {
+            self.context.object_name(object, name)
+        });
         define::each_name(tree, |literal, name| {
             if let Some(relation) =
                 syntax::name_in(name).ok().and_then(|name| self.context.catalog.find(&name, STORED_PATH))
@@ -67,7 +70,7 @@ impl<'a> Describer<'a> {
         });
     }
 
-    fn as_written(self, text: &str) -> String {
+    pub(super) fn as_written(self, text: &str) -> String {
         let Ok(mut tree) = syntax::expression(text) else { return text.into() };
         self.rename_for_client(&mut tree);
         format!("({})", syntax::unparenthesized(&tree))
@@ -100,7 +103,7 @@ impl<'a> Describer<'a> {
         match term {
             Term::Column(position) => (quote(&table.columns[*position].name), true),
             Term::Expression(Expression { text, .. }) => {
-                spell::key(self.style(), table, text).unwrap_or_else(|| (text.clone(), false))
+                spell::key(self.style(), table, text).unwrap_or_else(|| (self.as_written(text), false))
             }
         }
     }
@@ -124,7 +127,16 @@ impl<'a> Describer<'a> {
                     .filter(|own| Some(*own) != inherited)
                     .map(|name| format!(" COLLATE {}", quote(name))),
             );
-            text.extend(key.operator_class.iter().map(|name| format!(" {name}")));
+            let class = |name: &String| match self
+                .context
+                .catalog
+                .extension("pg_trgm")
+                .filter(|_| name.contains("trgm"))
+            {
+                Some(extension) => self.context.object_name(extension, name),
+                None => name.clone(),
+            };
+            text.extend(key.operator_class.iter().map(|name| format!(" {}", class(name))));
             text + direction(key.descending, key.nulls_first)
         };
         let keys: Vec<_> =
@@ -133,8 +145,7 @@ impl<'a> Describer<'a> {
             true => self.context.visible_name(Relation::Table(table)),
             false => self.context.qualified_name(table.schema, &table.name),
         };
-        let (unique, method) =
-            (if index.is_unique() { "UNIQUE " } else { "" }, if index.hashed { "hash" } else { "btree" });
+        let (unique, method) = (if index.is_unique() { "UNIQUE " } else { "" }, index.method.name());
         let mut text = format!(
             "CREATE {unique}INDEX {} ON {on} USING {method} ({})",
             quote(&index.name),
@@ -203,7 +214,7 @@ fn included(table: &Table, index: &Index) -> String {
     }
 }
 
-fn flags(flags: &[(bool, &str)]) -> String {
+pub fn flags(flags: &[(bool, &str)]) -> String {
     flags.iter().filter_map(|&(is_set, words)| is_set.then_some(words)).collect()
 }
 

@@ -84,7 +84,10 @@ impl Builtin {
 }
 
 pub fn builtin(name: &str) -> Option<&'static Builtin> {
-    [BUILTINS, alias::BUILTINS, session::BUILTINS].into_iter().flatten().find(|builtin| builtin.name == name)
+    [BUILTINS, super::objects::BUILTINS, alias::BUILTINS, session::BUILTINS]
+        .into_iter()
+        .flatten()
+        .find(|builtin| builtin.name == name)
 }
 
 pub(super) const fn define(name: &'static str, args: &'static [Type], result: Type, body: Body) -> Builtin {
@@ -133,6 +136,11 @@ const BUILTINS: &[Builtin] = &[
             "Give generate_series a step of 1.",
         )),
     }),
+    define("pg_enum_input", &[Int8, Text], Text, |context, arguments| {
+        let ty = Type::try_from(id(arguments))?;
+        context.catalog.check_labels(ty, &ty.parse_text(arguments[1].text(), &context.env)?)?;
+        Ok(arguments[1].clone())
+    }),
     define("pg_moment_bound", &[Int8, Bool, Bool, Bool], Int8, bounds::moment),
     define("pg_prefix_bound", &[Text, Bool], Text, bounds::prefix),
     define("nextval", &[Oid], Int8, sequence::nextval).draws(),
@@ -154,7 +162,10 @@ const BUILTINS: &[Builtin] = &[
         crate::advisory::call("pg_advisory_unlock_all", context, &[])
     })
     .has_effects(),
-    define("format_type", &[Oid, Int4], Text, |_, arguments| {
+    define("format_type", &[Oid, Int4], Text, |context, arguments| {
+if let Some(name) = Some(&arguments[0]).filter(|oid| !oid.is_null()).and_then(|_| context.own_type_with_oid(id(arguments))) {
+    return Ok(name.into());
+}
         let typmod =
             if let Value::Int(typmod @ 0..) = arguments[1] { Typmod(typmod as i32) } else { Typmod::NONE };
         let name = || {
@@ -169,14 +180,14 @@ const BUILTINS: &[Builtin] = &[
         let system = || table::ALL.iter().find(|table| table.oid == id(oid)).map(|table| context.is_on_path(table.schema));
         Ok(context.catalog.find_id(id(oid)).map(|relation| context.is_visible(relation)).or_else(system).into())
     }),
-    define("pg_type_is_visible", &[Oid], Bool, |_, oid| Ok(postgres::type_name(id(oid)).map(|_| true).into())),
     define("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
     define("pg_get_expr", &[Text, Oid, Bool], Text, |_, arguments| {
         Ok(describe::read_tree(arguments[0].text(), is_pretty(arguments, 2)).datum())
     })
     .optional(1),
     define("pg_get_constraintdef", &[Oid, Bool], Text, |context, arguments| {
-        Ok(Describer { context, pretty: is_pretty(arguments, 1) }.constraint(id(arguments)).into())
+        let describer = Describer { context, pretty: is_pretty(arguments, 1) };
+Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constraint(describer, id(arguments))).into())
     })
     .optional(1),
     define("pg_get_indexdef", &[Oid, Int4, Bool], Text, |context, arguments| {
@@ -196,7 +207,7 @@ const BUILTINS: &[Builtin] = &[
     })
     .optional(2),
     define("pg_get_viewdef", &[Oid, Bool], Text, |context, arguments| {
-        let Some(Relation::View(view)) = context.catalog.find_id(id(arguments)) else {
+        let Some(view) = context.catalog.queries().inspect(|_| account::charge(1)).find(|view| view.id == id(arguments)) else {
             return Ok(Value::Null);
         };
         Describer { context, pretty: is_pretty(arguments, 1) }.view(view).map(Value::from)
@@ -222,7 +233,7 @@ const BUILTINS: &[Builtin] = &[
     define("pg_index_column_has_property", &[Oid, Int4, Text], Bool, |context, arguments| {
         let Some(Relation::Index(_, index)) = context.catalog.find_id(id(arguments)) else { return Ok(Value::Null) };
         let Some(key) = index.keys.get((arguments[1].int() - 1) as usize) else { return Ok(Value::Null) };
-        let is_ordered = pg_catalog::access_method(index) == pg_catalog::BTREE;
+        let is_ordered = index.method == crate::catalog::Method::BTree;
         Ok(match &*arguments[2].text().to_ascii_lowercase() {
             "asc" => is_ordered && !key.descending,
             "desc" => is_ordered && key.descending,
@@ -335,7 +346,6 @@ const BUILTINS: &[Builtin] = &[
     })
     .with_columns(KEYWORD_COLUMNS),
     define("pg_tablespace_location", &[Oid], Text, |_, _| Ok("".into())),
-    define("pg_function_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
     define("pg_operator_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
     define("pg_opclass_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
     define("pg_opfamily_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
@@ -351,8 +361,8 @@ const BUILTINS: &[Builtin] = &[
     define("pg_get_ruledef", &[Oid, Bool], Text, |_, _| syntax::refuse("a view as a rule")).optional(1),
     define("pg_get_statisticsobjdef", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_get_partition_constraintdef", &[Oid], Text, |_, _| Ok(Value::Null)),
-    define("pg_my_temp_schema", &[], Oid, |_, _| Ok(0.into())),
-    define("pg_is_other_temp_schema", &[Oid], Bool, |_, _| Ok(false.into())),
+    define("pg_my_temp_schema", &[], Oid, |context, _| Ok(context.temporary_schema().unwrap_or(0).datum())),
+    define("pg_is_other_temp_schema", &[Oid], Bool, |context, schema| Ok(context.is_others_temporary(id(schema)).into())),
     define("pg_get_partkeydef", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_get_statisticsobjdef_columns", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_relation_is_publishable", &[Oid], Bool, |_, _| Ok(false.into())).of_relation(),

@@ -2,9 +2,10 @@
 
 use values::{Type, Typmod};
 
-use super::{Row, Table, describe::Describer, row, updatable};
+use super::{Row, Table, describe::Describer, objects, row, updatable};
 use crate::{
     catalog::{self, Column, Fill, IndexKind, Relation},
+    objects::Declared,
     sqlite::context::Context,
 };
 
@@ -23,16 +24,18 @@ pub const TABLES: &[Table] = &[
         columns: "is_typed=NO",
         rows: |context| {
             let of = |relation: Relation| {
-                let kind = if let Relation::Table(_) = relation { "BASE TABLE" } else { "VIEW" };
+                let kind = match relation {
+                    _ if context.catalog.is_temporary(relation.schema()) => "LOCAL TEMPORARY",
+                    Relation::Table(_) => "BASE TABLE",
+                    _ => "VIEW",
+                };
                 of_table(
                     context,
                     relation,
                     row![table_type: kind, is_insertable_into: yes(is_writable(context, relation))],
                 )
             };
-            context
-                .catalog
-                .relations()
+            relations(context)
                 .filter(|it| matches!(it, Relation::Table(_) | Relation::View(_)))
                 .map(of)
                 .collect()
@@ -69,7 +72,7 @@ pub const TABLES: &[Table] = &[
                 };
                 live.map(|column| of_table(context, relation, of_column(column))).collect::<Vec<_>>()
             };
-            context.catalog.relations().flat_map(of).collect()
+            relations(context).flat_map(of).collect()
         },
     },
     Table {
@@ -170,7 +173,16 @@ pub const TABLES: &[Table] = &[
         name: "check_constraints",
         columns: "",
         rows: |context| {
-            let mut rows = Vec::new();
+            let of_domain = |own: Row| {
+                let get = |column| own.iter().find(|(name, _)| *name == column).map(|(_, value)| value);
+                let clause = super::describe::read_tree(get("conbin")?.text(), false)?;
+                Some(
+                    row![constraint_catalog: context.connected_to(), constraint_schema: context.schema(get("connamespace")?.int() as u32),
+        constraint_name: get("conname")?.text(), check_clause: format!("({clause})")],
+                )
+            };
+            let mut rows =
+                Vec::from_iter(objects::constraint_rows(context).into_iter().filter_map(of_domain));
             for table in &context.catalog.tables {
                 let checks = table.checks.iter().map(|check| {
                     (
@@ -211,16 +223,16 @@ pub const TABLES: &[Table] = &[
             let of = |relation: Relation| {
                 let live = relation.columns().iter().enumerate().filter(|(_, own)| !own.dropped);
                 let of_column = |(at, own): (usize, &Column)| {
-                    let element = own.ty.element()?;
+                    let element =
+                        type_columns(context, Declared::plain(own.ty.element()?)).into_iter().take(4);
                     Some(
                         row![object_catalog: context.connected_to(), object_schema: context.schema(relation.schema()), object_name: relation.name(),
-                        collection_type_identifier: (at + 1).to_string(), dtd_identifier: format!("a{}", at + 1), data_type: element.to_string(),
-                        udt_catalog: context.connected_to(), udt_name: element.name()],
+                        collection_type_identifier: (at + 1).to_string(), dtd_identifier: format!("a{}", at + 1)].into_iter().chain(element).collect(),
                     )
                 };
                 live.filter_map(of_column).collect::<Vec<_>>()
             };
-            context.catalog.relations().flat_map(of).collect()
+            relations(context).flat_map(of).collect()
         },
     },
     // Rights are granted on whole databases, so these list only the owner's.
@@ -238,9 +250,7 @@ pub const TABLES: &[Table] = &[
                     )
                 })
             };
-            context
-                .catalog
-                .relations()
+            relations(context)
                 .filter(|it| matches!(it, Relation::Table(_) | Relation::View(_)))
                 .flat_map(of)
                 .collect()
@@ -259,7 +269,7 @@ pub const TABLES: &[Table] = &[
                 };
                 relation.columns().iter().filter(|own| !own.dropped).flat_map(of_column).collect::<Vec<_>>()
             };
-            context.catalog.relations().flat_map(of).collect()
+            relations(context).flat_map(of).collect()
         },
     },
     Table {
@@ -294,7 +304,15 @@ fn view_usage(context: &Context, of_columns: bool) -> Vec<Row> {
         .collect()
 }
 
-fn yes(truth: bool) -> &'static str {
+/// The standard has no materialized views.
+fn relations(context: &Context) -> impl Iterator<Item = Relation<'_>> {
+    let is_shown = |it: &Relation| {
+        it.kind() != crate::Object::MaterializedView && !context.is_others_temporary(it.schema())
+    };
+    context.catalog.relations().filter(is_shown)
+}
+
+pub fn yes(truth: bool) -> &'static str {
     if truth { "YES" } else { "NO" }
 }
 
@@ -308,14 +326,15 @@ fn of_table(context: &Context, relation: Relation, rest: Row) -> Row {
 }
 
 fn column(context: &Context, relation: Relation, position: usize, column: &Column) -> Row {
-    let Column { name, ty, typmod, not_null, fill, collation, dropped: _ } = column;
-    let modifier = Some(*typmod).filter(|typmod| *typmod != Typmod::NONE);
+    let Column { name, ty, typmod: _, not_null, fill, collation, dropped: _, domain } = column;
+    let chain = context.catalog.domains(*domain);
+    let not_null = *not_null || chain.last().is_some_and(|(_, domain)| domain.not_null);
     let table = if let Relation::Table(table) = relation { Some(table) } else { None };
     let default = table.and_then(|table| Describer::plain(context).default(table, column));
     let mut row = row![column_name: name, ordinal_position: position + 1, is_nullable: yes(!not_null),
-        data_type: if ty.is_array() { "ARRAY".into() } else { ty.to_string() }, udt_catalog: context.connected_to(),
-        udt_name: format!("{}{}", if ty.is_array() { "_" } else { "" }, ty.name()),
         dtd_identifier: (position + 1).to_string()];
+    row.extend(chain.last().into_iter().flat_map(|(object, _)| objects::of_domain(context, object)));
+    row.extend(type_columns(context, chain.last().map_or(column.declared(), |(_, domain)| domain.base)));
     if let Some(name) = collation.as_deref().or((*ty == Type::Name).then_some("C")) {
         row.extend(row![collation_catalog: context.connected_to(), collation_schema: "pg_catalog", collation_name: name]);
     }
@@ -328,8 +347,19 @@ fn column(context: &Context, relation: Relation, position: usize, column: &Colum
         Fill::Generated(_) => row![is_generated: "ALWAYS", generation_expression: default],
         _ => row![column_default: default],
     });
-    row.extend(match ty {
-        Type::Text | Type::Varchar | Type::Bpchar => {
+    row
+}
+
+/// What describes a type, wherever one is listed.
+pub fn type_columns(context: &Context, declared: Declared) -> Row {
+    let Declared { ty, typmod, domain } = &declared;
+    let (modifier, own) =
+        (Some(*typmod).filter(|typmod| *typmod != Typmod::NONE), context.catalog.definer_of(declared));
+    let prefix = if ty.is_array() && domain.is_none() { "_" } else { "" };
+    let mut row = row![data_type: objects::data_type(context, declared), udt_catalog: context.connected_to(),
+        udt_schema: own.map_or("pg_catalog".into(), |own| context.schema(own.schema)),
+        udt_name: format!("{prefix}{}", own.map_or(ty.name(), |own| &own.name))];
+    row.extend(match ty { _ if own.is_some() => Row::new(), Type::Text | Type::Varchar | Type::Bpchar => {
             let length = modifier.map(Typmod::length);
             row![character_maximum_length: length, character_octet_length: length.map_or(1 << 30, |letters| 4 * letters)]
         }

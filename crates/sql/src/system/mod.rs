@@ -9,6 +9,7 @@ mod depend;
 mod describe;
 mod functions;
 mod information_schema;
+mod objects;
 mod pg_catalog;
 mod postgres;
 mod session;

@@ -6,6 +6,7 @@ use values::{Category, Type};
 use super::{
     ADMINISTRATOR, Datum, Row, Table, depend,
     describe::{self, Describer},
+    objects,
     postgres::{self, OPERATOR_CLASSES},
     row,
     session::DATABASE_OWNER,
@@ -13,22 +14,13 @@ use super::{
 };
 use crate::{
     bind::{Binder, STORED},
-    catalog::{self, Action, Catalog, Column, Fill, Id, IndexKind, PUBLIC_ID, Relation, Term},
+    catalog::{self, Action, Catalog, Column, Fill, Id, IndexKind, Method, PUBLIC_ID, Relation, Term},
     namespace::INFORMATION_SCHEMA_ID,
     sqlite::context::Context,
 };
 
 const HEAP: Id = 2;
-pub const BTREE: Id = 403;
-const ACCESS_METHODS: [(Id, &str); 7] = [
-    (HEAP, "heap"),
-    (BTREE, "btree"),
-    (405, "hash"),
-    (783, "gist"),
-    (2742, "gin"),
-    (4000, "spgist"),
-    (3580, "brin"),
-];
+
 const COLLATIONS: [(&str, Id); 4] = [("default", 100), ("C", 950), ("POSIX", 951), ("ucs_basic", 12_340)];
 
 pub const TABLES: &[Table] = &[
@@ -88,7 +80,13 @@ pub const TABLES: &[Table] = &[
     Table {
         name: "pg_type",
         columns: "typnamespace=11 typowner=10 typisdefined=t typdelim=, typtypmod=-1",
-        rows: |_| postgres::TYPES.iter().flat_map(|record| system_type(record)).collect(),
+        rows: |context| {
+            postgres::TYPES
+                .iter()
+                .flat_map(|record| system_type(record))
+                .chain(objects::type_rows(context))
+                .collect()
+        },
     },
     Table {
         name: "pg_index",
@@ -98,7 +96,15 @@ pub const TABLES: &[Table] = &[
     Table {
         name: "pg_constraint",
         columns: "convalidated=t conislocal=t",
-        rows: |context| context.catalog.tables.iter().flat_map(|table| constraints(context, table)).collect(),
+        rows: |context| {
+            context
+                .catalog
+                .tables
+                .iter()
+                .flat_map(|table| constraints(context, table))
+                .chain(objects::constraint_rows(context))
+                .collect()
+        },
     },
     Table {
         name: "pg_sequence",
@@ -115,9 +121,7 @@ pub const TABLES: &[Table] = &[
     Table {
         name: "pg_rewrite",
         columns: "rulename=_RETURN ev_type=1 ev_enabled=O is_instead=t",
-        rows: |context| {
-            context.catalog.views.iter().map(|view| row![oid: view.id, ev_class: view.id]).collect()
-        },
+        rows: |context| context.catalog.queries().map(|view| row![oid: view.id, ev_class: view.id]).collect(),
     },
     Table {
         name: "pg_description",
@@ -131,18 +135,19 @@ pub const TABLES: &[Table] = &[
         name: "pg_am",
         columns: "",
         rows: |_| {
-            ACCESS_METHODS
-                .map(|(oid, name)| row![oid: oid, amname: name, amtype: if oid == HEAP { "t" } else { "i" }])
-                .into()
+            let indexes =
+                Method::ALL.map(|method| row![oid: method.oid(), amname: method.name(), amtype: "i"]);
+            [&[row![oid: HEAP, amname: "heap", amtype: "t"]][..], &indexes].concat()
         },
     },
     Table {
         name: "pg_opclass",
         columns: "opcnamespace=11 opcowner=10",
-        rows: |_| {
+        rows: |context| {
             OPERATOR_CLASSES
                 .iter()
                 .map(|record| recorded("oid opcname opcmethod opcfamily opcintype opcdefault", record))
+                .chain(objects::operator_class_rows(context))
                 .collect()
         },
     },
@@ -160,7 +165,7 @@ pub const TABLES: &[Table] = &[
     Table {
         name: "pg_proc",
         columns: "pronamespace=11 proowner=10 prolang=12 procost=1 prokind=f proisstrict=t proparallel=s",
-        rows: |_| {
+        rows: |context| {
             let of = |record: &Vec<&str>| {
                 let types = Vec::from_iter(record[4..].iter().map(|ty| postgres::oid(ty)));
                 [
@@ -169,7 +174,7 @@ pub const TABLES: &[Table] = &[
                 ]
                 .concat()
             };
-            postgres::FUNCTIONS.iter().map(of).collect()
+            postgres::FUNCTIONS.iter().map(of).chain(objects::function_rows(context)).collect()
         },
     },
     Table {
@@ -214,12 +219,9 @@ pub fn comments(catalog: &Catalog) -> impl Iterator<Item = (&'static str, Id, us
         .schemas
         .iter()
         .filter_map(|schema| Some(("pg_namespace", schema.id, 0, schema.comment.as_deref()?)));
-    relations.chain(constraints).chain(schemas).inspect(|_| account::charge(1))
-}
-
-pub fn access_method(index: &catalog::Index) -> Id {
-    let name = if index.hashed { "hash" } else { "btree" };
-    ACCESS_METHODS.iter().find(|(_, own)| *own == name).map_or(0, |(oid, _)| *oid)
+    let objects =
+        catalog.objects().filter_map(|it| Some((objects::address(it).0, it.id, 0, it.comment.as_deref()?)));
+    relations.chain(constraints).chain(schemas).chain(objects).inspect(|_| account::charge(1))
 }
 
 /// The class that was named, or else the default for the type or for those that it is indexed as.
@@ -227,18 +229,24 @@ fn operator_class(index: &catalog::Index, key: &catalog::Key, ty: Type) -> Id {
     const ANY_ARRAY: Id = 2277;
     const ANY_ENUM: Id = 3500;
     let indexed_as = match ty {
-        Type::Varchar => Type::Text.oid(),
+        Type::Varchar | Type::Citext => Type::Text.oid(),
+        Type::Cidr => Type::Inet.oid(),
         _ if ty.is_array() => ANY_ARRAY,
         _ if ty.category() as u8 == b'E' => ANY_ENUM,
         _ => ty.oid(),
     };
-    let mut classes =
-        OPERATOR_CLASSES.iter().filter(|record| postgres::oid(record[2]) == access_method(index));
+    let mut classes = OPERATOR_CLASSES.iter().filter(|record| postgres::oid(record[2]) == index.method.oid());
     let fits = |record: &&Vec<&str>| match &key.operator_class {
         Some(name) => record[1] == name,
         None => postgres::oid(record[4]) == indexed_as && record[5] == "t",
     };
-    classes.find(fits).map_or(0, |record| postgres::oid(record[0]))
+    let of_trigrams =
+        objects::TRIGRAM_CLASSES.iter().find(|class| key.operator_class.as_deref() == Some(class.1));
+    classes
+        .find(fits)
+        .map(|record| postgres::oid(record[0]))
+        .or(of_trigrams.map(|class| class.0))
+        .unwrap_or(0)
 }
 
 pub fn indexes(context: &Context) -> impl Iterator<Item = (&catalog::Table, &catalog::Index)> {
@@ -253,12 +261,13 @@ pub fn is_linked(context: &Context, table: &catalog::Table) -> bool {
 fn class(context: &Context, relation: Relation) -> Row {
     let (unlogged, parameters, own) = match relation {
         Relation::Table(table) => {
-            let own = row![relkind: "r", relam: HEAP, relnatts: table.columns.len(), relhasindex: !table.indexes.is_empty(),
+            let own = row![relkind: if table.query.is_some() { "m" } else { "r" }, relispopulated: !table.is_unpopulated, relhasrules: table.query.is_some(),
+                relam: HEAP, relnatts: table.columns.len(), relhasindex: !table.indexes.is_empty(),
                 relchecks: table.checks.len(), relhastriggers: is_linked(context, table), relreplident: "d"];
             (table.unlogged, &table.parameters[..], own)
         }
         Relation::Index(table, index) => {
-            let own = row![relkind: "i", relam: access_method(index), relnatts: index.keys.len() + index.include.len()];
+            let own = row![relkind: "i", relam: index.method.oid(), relnatts: index.keys.len() + index.include.len()];
             (table.unlogged, &index.parameters[..], own)
         }
         Relation::View(view) => (
@@ -271,12 +280,12 @@ fn class(context: &Context, relation: Relation) -> Row {
         }
     };
     let common = row![oid: relation.id(), relname: relation.name(), relnamespace: relation.schema(), relfilenode: relation.id(),
-        relpersistence: if unlogged { "u" } else { "p" },
+        relpersistence: if context.catalog.is_temporary(relation.schema()) { "t" } else if unlogged { "u" } else { "p" },
         reloptions: (!parameters.is_empty()).then(|| parameters.to_vec())];
     [common, own].concat()
 }
 
-fn collation(ty: Type, chosen: Option<&str>) -> Id {
+pub fn collation(ty: Type, chosen: Option<&str>) -> Id {
     let name = match ty.element().unwrap_or(ty) {
         Type::Name => chosen.unwrap_or("C"),
         ty if ty.category() == Category::String => chosen.unwrap_or("default"),
@@ -285,7 +294,7 @@ fn collation(ty: Type, chosen: Option<&str>) -> Id {
     COLLATIONS.iter().find(|(own, _)| *own == name).map_or(0, |(_, oid)| *oid)
 }
 
-fn storage(ty: Type) -> &'static str {
+pub fn storage(ty: Type) -> &'static str {
     match ty {
         Type::Numeric => "m",
         _ if ty.length() == -1 => "x",
@@ -295,13 +304,13 @@ fn storage(ty: Type) -> &'static str {
 
 fn attributes(context: &Context, relation: Relation) -> Vec<Row> {
     let of = |(at, column): (usize, &Column)| {
-        let Column { name, ty, typmod, not_null, fill, dropped, collation: chosen } = column;
+        let Column { name, ty, typmod, not_null, fill, dropped, collation: chosen, domain } = column;
         let identity = match fill {
             Fill::Identity { always, .. } => ["d", "a"][usize::from(*always)],
             _ => "",
         };
-        row![attrelid: relation.id(), attname: name, atttypid: if *dropped { 0 } else { ty.oid() }, attlen: i32::from(ty.length()),
-             attnum: at + 1, attndims: i32::from(ty.is_array()), atttypmod: typmod.0, attstorage: storage(*ty), attbyval: (1..=8).contains(&ty.length()),
+        row![attrelid: relation.id(), attname: name, atttypid: if *dropped { 0 } else { column.declared().oid() }, attlen: i32::from(ty.length()),
+             attnum: at + 1, attndims: i32::from(ty.is_array()), atttypmod: domain.map_or(typmod.0, |_| -1), attstorage: storage(*ty), attbyval: (1..=8).contains(&ty.length()),
              attalign: postgres::TYPES.iter().find(|it| postgres::oid(it[0]) == ty.oid()).map_or("i", |it| it[6]), attnotnull: *not_null,
              atthasdef: !matches!(fill, Fill::Null | Fill::Identity { .. }), attidentity: identity,
              attgenerated: if matches!(fill, Fill::Generated(_)) { "s" } else { "" }, attisdropped: *dropped, attcollation: collation(*ty, chosen.as_deref())]

@@ -93,7 +93,11 @@ pub const BUILTINS: &[Builtin] = &[
     define("current_schemas", &[Bool], Type::Array(&Name), |context, implicit| {
         let path = of_session(context)?.search_path();
         let system = (implicit[0].bool() && !path.contains(&"pg_catalog")).then_some("pg_catalog");
-        Ok(system.into_iter().chain(path).collect::<Vec<_>>().datum())
+        let temporary = context
+            .temporary_schema()
+            .filter(|_| implicit[0].bool())
+            .and_then(|id| context.catalog.schema_name(id));
+        Ok(temporary.into_iter().chain(system).chain(path).collect::<Vec<_>>().datum())
     }),
     define("current_user", &[], Name, |context, _| Ok(context.user().into())),
     define("pg_get_userbyid", &[Oid], Name, |context, role| {

@@ -14,17 +14,17 @@ use crate::{
 /// These would list things that we have none of, or only the system's own. Any other that has no rows of ours is
 /// refused, since its being empty would be a wrong answer.
 const EMPTY: &str = "pg_aggregate pg_amop pg_amproc pg_auth_members pg_cast pg_conversion pg_db_role_setting \
-    pg_default_acl pg_enum pg_event_trigger pg_extension pg_foreign_data_wrapper pg_foreign_server pg_foreign_table \
-    pg_group pg_inherits pg_largeobject pg_largeobject_metadata pg_matviews pg_operator pg_opfamily \
+    pg_default_acl pg_event_trigger pg_foreign_data_wrapper pg_foreign_server pg_foreign_table \
+    pg_group pg_inherits pg_largeobject pg_largeobject_metadata pg_operator pg_opfamily \
     pg_parameter_acl pg_partitioned_table pg_policies pg_policy pg_prepared_xacts pg_publication \
     pg_publication_namespace pg_publication_rel pg_publication_tables pg_range pg_replication_origin \
     pg_replication_slots pg_rules pg_seclabel pg_seclabels pg_shdepend pg_shdescription pg_shseclabel \
     pg_stat_replication pg_stat_subscription pg_stat_wal_receiver pg_statistic pg_statistic_ext \
     pg_statistic_ext_data pg_stats pg_stats_ext pg_subscription pg_subscription_rel pg_transform pg_trigger \
     pg_ts_config pg_ts_config_map pg_ts_dict pg_ts_parser pg_ts_template pg_user_mapping pg_user_mappings \
-    administrable_role_authorizations applicable_roles attributes column_domain_usage column_options \
-    domain_constraints domain_udt_usage domains foreign_data_wrapper_options foreign_data_wrappers \
-    foreign_server_options foreign_servers foreign_table_options foreign_tables parameters routines transforms \
+    administrable_role_authorizations applicable_roles attributes column_options \
+    foreign_data_wrapper_options foreign_data_wrappers \
+    foreign_server_options foreign_servers foreign_table_options foreign_tables transforms \
     triggered_update_columns triggers user_defined_types user_mapping_options user_mappings";
 
 pub struct SystemTable {
@@ -109,9 +109,15 @@ impl SystemTable {
 pub static ALL: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     account::unstoppable(|| {
         let ours = || {
-            [pg_catalog::TABLES, views::TABLES, session::TABLES, information_schema::TABLES]
-                .into_iter()
-                .flatten()
+            [
+                pg_catalog::TABLES,
+                super::objects::TABLES,
+                views::TABLES,
+                session::TABLES,
+                information_schema::TABLES,
+            ]
+            .into_iter()
+            .flatten()
         };
         let of_postgres = |record: &Vec<&'static str>| {
             let schema = if record[0] == "pg_catalog" { PG_CATALOG_ID } else { INFORMATION_SCHEMA_ID };

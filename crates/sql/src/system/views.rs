@@ -18,7 +18,7 @@ pub const TABLES: &[Table] = &[
                 row![schemaname: context.schema(table.schema), tablename: &table.name,
                 hasindexes: !table.indexes.is_empty(), hastriggers: is_linked(context, table)]
             };
-            context.catalog.tables.iter().map(of).collect()
+            context.catalog.tables.iter().filter(|table| table.query.is_none()).map(of).collect()
         },
     },
     Table {

@@ -67,6 +67,18 @@ pub fn add(table: &mut Scalars) {
         .takes_nulls();
 
     table
+        .add(
+            "array_replace(anycompatiblearray, anycompatible, anycompatible) -> anycompatiblearray",
+            |call| {
+                let Value::Array(items) = &call[0] else { return Ok(Value::Null) };
+                let element = ordered_element(call)?;
+                Value::gather(items.iter().map(|item| {
+                    if element.compare(item, &call[1]).is_eq() { call[2].copy() } else { item.copy() }
+                }))
+            },
+        )
+        .takes_nulls();
+    table
         .add("array_to_string(anyarray, text[, text]) -> text", |call| {
             let (Value::Array(items), Value::Text(separator)) = (&call[0], &call[1]) else {
                 return Ok(Value::Null);

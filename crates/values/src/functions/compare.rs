@@ -32,6 +32,19 @@ pub fn add(table: &mut Scalars) {
         .add("greatest(anycompatible...) -> anycompatible", |call| extreme(call, Ordering::Greater))
         .takes_nulls();
     table.add("least(anycompatible...) -> anycompatible", |call| extreme(call, Ordering::Less)).takes_nulls();
+    // From a domain's name, and that of the check that failed or NULL for its NOT NULL.
+    table
+        .add("domain_violation(text, text) -> bool", |call| match (&call[0], &call[1]) {
+            (Value::Text(domain), Value::Text(check)) => {
+                let message = format!("value for domain {domain} violates check constraint \"{check}\"");
+                Err(SqlError::new(crate::SqlState::CHECK_VIOLATION, message).with_constraint(check))
+            }
+            (Value::Text(domain), _) => {
+                fail!(NOT_NULL_VIOLATION, "domain {domain} does not allow null values")
+            }
+            _ => Ok(Value::Null),
+        })
+        .takes_nulls();
     table.add("num_nulls(any...) -> int4", |call| Ok(count(call, true))).takes_nulls();
     table.add("num_nonnulls(any...) -> int4", |call| Ok(count(call, false))).takes_nulls();
 }

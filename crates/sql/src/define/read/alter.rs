@@ -37,7 +37,7 @@ impl Reader<'_, '_> {
             Alteration::Rename(self.name()?)
         } else if kind == Object::Table && self.eat("rename constraint") {
             self.old_and_new(Alteration::RenameConstraint)?
-        } else if matches!(kind, Object::Table | Object::View)
+        } else if matches!(kind, Object::Table | Object::View | Object::MaterializedView)
             && self.eat_any("rename column, rename").is_some()
         {
             self.old_and_new(Alteration::RenameColumn)?

@@ -6,37 +6,60 @@ use values::{Result, fail};
 use super::Reader;
 use crate::{
     Object,
+    catalog::Method,
+    catalog::Name,
     define::tree::{Definition, IndexKey, NewIndex, NewTable, NewView},
     syntax::{self, refuse, syntax_error},
+    temporary::{OnCommit, PG_TEMP},
 };
 
 impl Reader<'_, '_> {
     pub(super) fn create(&mut self) -> Result<Definition> {
         let or_replace = self.eat("or replace");
-        if self
+        let temporary = self
             .eat_any("temp, temporary, local temp, local temporary, global temp, global temporary")
-            .is_some()
-        {
-            let kind = self.kind("CREATE TEMPORARY")?;
-            return refuse(format_args!("a temporary {}", kind.keyword().to_lowercase()));
-        }
-        let (unlogged, unique) = (self.eat("unlogged"), self.eat("unique"));
+            .is_some();
+        let (unlogged, unique) = (!temporary && self.eat("unlogged"), !temporary && self.eat("unique"));
         match (self.kind("CREATE")?, or_replace, unlogged, unique) {
-            (Object::Table, false, _, false) => self.create_table(unlogged),
-            (Object::Index, false, false, _) => self.create_index(unique).map(Definition::CreateIndex),
-            (Object::View, _, false, false) => self.create_view(or_replace).map(Definition::CreateView),
+            (Object::Table, false, _, false) => self.create_table(unlogged, temporary),
+            (Object::MaterializedView, false, false, false) if !temporary => {
+                match self.create_table(false, false)? {
+                    Definition::CreateTableAs { table, columns, query, with_data } => {
+                        Ok(Definition::CreateMaterialized { table, columns, query, with_data })
+                    }
+                    _ => Err(self.unexpected()),
+                }
+            }
+            (Object::Index, false, false, _) if !temporary => {
+                self.create_index(unique).map(Definition::CreateIndex)
+            }
+            (Object::View, _, false, false) => {
+                self.create_view(or_replace, temporary).map(Definition::CreateView)
+            }
             (Object::Sequence, false, true, false) => refuse("an unlogged sequence"),
             (Object::Sequence, false, false, false) => Ok(Definition::CreateSequence {
                 if_not_exists: self.eat("if not exists"),
-                name: self.relation()?,
+                name: self.new_relation(temporary)?,
                 options: self.sequence_options()?,
             }),
             (kind, ..) => fail!(SYNTAX_ERROR, "syntax error at or near \"{}\"", kind.keyword()),
         }
     }
 
-    fn create_table(&mut self, unlogged: bool) -> Result<Definition> {
-        let (if_not_exists, name) = (self.eat("if not exists"), self.relation()?);
+    fn new_relation(&mut self, temporary: bool) -> Result<Name> {
+        let mut name = self.relation()?;
+        if temporary && name.schema.get_or_insert_with(|| PG_TEMP.into()) != PG_TEMP {
+            fail!(INVALID_TABLE_DEFINITION, "cannot create temporary relation in non-temporary schema");
+        }
+        Ok(name)
+    }
+
+    fn create_table(&mut self, unlogged: bool, temporary: bool) -> Result<Definition> {
+        let (if_not_exists, name) = (self.eat("if not exists"), self.new_relation(temporary)?);
+        let temporary = name.schema.as_deref() == Some(PG_TEMP);
+        if temporary && unlogged {
+            fail!(INVALID_TABLE_DEFINITION, "only temporary relations may be created in temporary schemas");
+        }
         self.refuse_any("CREATE TABLE ...", "of, partition of")?;
         let is_name_alone = |sign| self.0.peek_nth_token_ref(2).token.to_string() == sign;
         let lists_elements = self.sees("( )") || self.sees("(") && !is_name_alone(",") && !is_name_alone(")");
@@ -49,18 +72,23 @@ impl Reader<'_, '_> {
             self.refuse_any("CREATE TABLE ...", "using")?;
         }
         let parameters = if self.eat("without oids") { Vec::new() } else { self.with_parameters()? };
-        if self.eat("on commit") {
-            fail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
-        }
+        let on_commit = match self.eat_any("on commit drop, on commit delete rows, on commit preserve rows") {
+            Some(_) if !temporary => {
+                fail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables")
+            }
+            Some("on commit drop") => Some(OnCommit::Drop),
+            Some("on commit delete rows") => Some(OnCommit::DeleteRows),
+            _ => None,
+        };
         self.tablespace("tablespace")?;
-        let table = NewTable { name, if_not_exists, unlogged, parameters };
+        let table = NewTable { name, if_not_exists, unlogged, on_commit, parameters };
         if let Some((columns, constraints)) = elements {
             return Ok(Definition::CreateTable(table, columns, constraints));
         }
         self.expect("as")?;
         self.refuse_any("CREATE TABLE AS", "execute")?;
         let query = self.query()?;
-        let with_data = self.eat_any("with no data, with data") != Some("with no data");
+        let with_data = self.with_data();
         Ok(Definition::CreateTableAs { table, columns, query, with_data })
     }
 
@@ -71,12 +99,11 @@ impl Reader<'_, '_> {
         let name = (if_not_exists || !self.sees("on")).then(|| self.name()).transpose()?;
         self.expect("on")?;
         let table = self.relation_and_heirs()?;
-        let hashed = match self.after("using", Self::name)?.as_deref() {
-            None | Some("btree") => false,
-            Some("hash") => true,
-            Some(method) => return refuse(format_args!("an index USING {method}")),
+        let name_of_method = self.after("using", Self::name)?.unwrap_or_else(|| "btree".into());
+        let Some(method) = Method::ALL.into_iter().find(|method| method.name() == name_of_method) else {
+            return refuse(format_args!("an index USING {name_of_method}"));
         };
-        let keys = self.bracketed(|reader| reader.list(|reader| reader.index_key(hashed)))?;
+        let keys = self.bracketed(|reader| reader.list(|reader| reader.index_key(method)))?;
         let included = |reader: &mut Self| match reader.name() {
             Ok(name) if reader.sees(",") || reader.sees(")") => Ok(name),
             _ => refuse("anything but a column after INCLUDE"),
@@ -86,11 +113,11 @@ impl Reader<'_, '_> {
         let parameters = self.with_parameters()?;
         self.tablespace("tablespace")?;
         let (include, predicate) = (include.unwrap_or_default(), self.after("where", Self::expression)?);
-        Ok(NewIndex { name, if_not_exists, table, unique, hashed, keys, include, parameters, predicate })
+        Ok(NewIndex { name, if_not_exists, table, unique, method, keys, include, parameters, predicate })
     }
 
     /// A column, a call, or any expression in brackets.
-    fn index_key(&mut self, hashed: bool) -> Result<IndexKey> {
+    fn index_key(&mut self, method: Method) -> Result<IndexKey> {
         let is_call = matches!(&*self.0.peek_nth_token_ref(1).token.to_string(), "(" | ".");
         let expr = if self.sees("(") {
             *self.bracketed(Self::expression)?
@@ -104,24 +131,26 @@ impl Reader<'_, '_> {
             _ => (expr, None),
         };
         let collation = self.after("collate", Self::dotted_name)?.or(inner_collation);
-        self.eat("pg_catalog .");
+
         let has_class =
             ![",", ")", "asc", "desc", "nulls first", "nulls last"].iter().any(|next| self.sees(next));
-        let operator_class = has_class.then(|| self.name()).transpose()?;
+        let operator_class =
+            has_class.then(|| syntax::qualified(&self.dotted_name()?)).transpose()?.map(|(_, name)| name);
         if has_class && self.sees("(") {
             return refuse("a parameter of an operator class");
         }
         let (order, nulls) = (self.eat_any("asc, desc"), self.eat_any("nulls first, nulls last"));
-        if hashed && order.or(nulls).is_some() {
-            return refuse("an order in a hash index");
+        if method != Method::BTree && order.or(nulls).is_some() {
+            return refuse(format_args!("an order in an index USING {}", method.name()));
         }
         let descending = order == Some("desc");
         let nulls_first = nulls.map_or(descending, |nulls| nulls == "nulls first");
         Ok(IndexKey { expr, collation, operator_class, descending, nulls_first })
     }
 
-    fn create_view(&mut self, or_replace: bool) -> Result<NewView> {
-        let (name, columns, parameters) = (self.relation()?, self.names_if_any()?, self.with_parameters()?);
+    fn create_view(&mut self, or_replace: bool, temporary: bool) -> Result<NewView> {
+        let (name, columns, parameters) =
+            (self.new_relation(temporary)?, self.names_if_any()?, self.with_parameters()?);
         self.expect("as")?;
         let query = self.query()?;
         self.refuse_any("a view", "with check option, with local check option, with cascaded check option")?;

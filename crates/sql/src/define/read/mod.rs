@@ -8,6 +8,7 @@
 mod alter;
 mod create;
 mod database;
+mod objects;
 mod schema;
 mod table;
 
@@ -29,14 +30,14 @@ use crate::{
 
 /// PostgreSQL's statements that we lack.
 const OTHER_VERBS: &str = "call, cluster, do, import foreign schema, listen, load, \
-    merge, notify, reassign owned, refresh materialized view, reindex, security label";
+    merge, notify, reassign owned, reindex, security label";
 /// The kinds of object that we lack.
 const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constraint trigger, conversion, \
-    database, default conversion, default privileges, domain, event trigger, extension, foreign data wrapper, \
-    foreign table, function, group, language, large object, materialized view, operator class, \
+    database, default conversion, default privileges, event trigger, foreign data wrapper, \
+    foreign table, group, language, large object, operator class, \
     operator family, operator, owned, policy, procedural language, procedure, publication, recursive view, \
     routine, rule, server, statistics, subscription, system, tablespace, text search, transform, \
-    trigger, trusted, type, user mapping";
+    trigger, trusted, user mapping";
 /// Those that the library reads, apart from the ones in brackets.
 const DATA_VERBS: [&str; 8] = ["select", "values", "table", "with", "insert", "update", "delete", "copy"];
 
@@ -45,6 +46,14 @@ pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
     let mut reader = Reader(parser);
     let definition = if let Some(definition) = reader.about_schema()? {
         definition
+    } else if let Some(about) = reader.about_object()? {
+        Definition::About(about)
+    } else if reader.eat("refresh materialized view") {
+        Definition::Refresh {
+            concurrently: reader.eat("concurrently"),
+            name: reader.relation()?,
+            with_data: reader.with_data(),
+        }
     } else if reader.eat("create") {
         reader.create()?
     } else if reader.eat("alter") {
@@ -237,6 +246,10 @@ impl Reader<'_, '_> {
         self.number().or_else(|| self.string()).map_or_else(|| self.name(), Ok)
     }
 
+    fn with_data(&mut self) -> bool {
+        self.eat_any("with no data, with data") != Some("with no data")
+    }
+
     fn cascade(&mut self) -> bool {
         self.eat_any("cascade, restrict") == Some("cascade")
     }
@@ -246,7 +259,7 @@ impl Reader<'_, '_> {
 impl Reader<'_, '_> {
     fn kind(&mut self, verb: &str) -> Result<Object> {
         self.refuse_any(verb, OTHER_OBJECTS)?;
-        let kinds = [Object::Table, Object::Index, Object::View, Object::Sequence];
+        let kinds = [Object::Table, Object::Index, Object::View, Object::Sequence, Object::MaterializedView];
         kinds.into_iter().find(|kind| self.eat(kind.keyword())).ok_or_else(|| self.unexpected())
     }
 

@@ -86,7 +86,7 @@ impl Reader<'_, '_> {
     }
 
     /// Beside a column, a default ends before anything as loose as IS, so that `NOT NULL` can follow it.
-    fn default(&mut self) -> Result<Expr> {
+    pub(super) fn default(&mut self) -> Result<Expr> {
         self.0.parse_subexpr(PostgreSqlDialect {}.prec_value(Precedence::Is)).map_err(syntax_error)
     }
 

@@ -5,10 +5,10 @@ use sqlparser::ast::{
 };
 use values::{Type, Typmod, quote_identifier as quote};
 
-use super::{Shape, Speller, Spelt, list, type_name};
+use super::{Shape, Speller, Spelt, list};
 use crate::{
     bind::{plain_arguments, special_name},
-    catalog::STORED_PATH,
+    catalog::{Name, STORED_PATH},
     syntax,
 };
 
@@ -114,7 +114,16 @@ impl Speller<'_> {
     }
 
     fn written_cast(&mut self, operand: &Expr, data_type: &DataType) -> Option<Spelt> {
-        let (ty, typmod) = syntax::data_type(data_type).ok()?;
+        let own = || {
+            self.style
+                .names?
+                .catalog
+                .data_type(data_type, STORED_PATH)
+                .ok()
+                .filter(|own| own.domain.is_none())
+        };
+        let (ty, typmod) =
+            syntax::data_type(data_type).ok().or_else(|| own().map(|own| (own.ty, own.typmod)))?;
         // The cast of a written array goes to each of its elements.
         let (Expr::Array(array), Some(element)) = (syntax::unparenthesized(operand), ty.element()) else {
             return self.expression(operand).and_then(|value| self.cast(value, ty, typmod));
@@ -122,7 +131,7 @@ impl Speller<'_> {
         let elements =
             self.expressions(&array.elem)?.into_iter().map(|value| self.cast(value, element, typmod));
         let text = match &elements.collect::<Option<Vec<_>>>()?[..] {
-            [] => format!("ARRAY[]::{}", type_name(ty, Typmod::NONE)),
+            [] => format!("ARRAY[]::{}", self.type_name(ty, Typmod::NONE)),
             elements => format!("ARRAY[{}]", list(elements)),
         };
         Some(Spelt { typmod, ..Spelt::new(text, ty, Shape::Atom) })
@@ -152,6 +161,15 @@ impl Speller<'_> {
             return Some(Spelt::new("count(*)".into(), Type::Int8, Shape::Atom));
         }
         let operands = plain_arguments(&given.args).ok()?;
+        let written = syntax::object_name(&function.name).ok()?;
+        if (written.schema.is_some() || !values::is_builtin(&name))
+            && self
+                .style
+                .names
+                .is_some_and(|names| !names.catalog.callables(&written, STORED_PATH).is_empty())
+        {
+            return self.own_call(&written, &operands);
+        }
         let (values, ty) = match (&*name, &operands[..]) {
             ("coalesce" | "greatest" | "least", _) => {
                 let values = self.expressions(operands).and_then(|values| self.unify(values))?;
@@ -216,6 +234,30 @@ impl Speller<'_> {
         let function = values::function(name, &types(&values)).ok()?;
         let values = self.fit(values, &function.args, function.untyped_from)?;
         Some(Spelt::new(format!("{}({})", quote(name), list(&values)), function.result, Shape::Call))
+    }
+
+    /// Of one of the database's own functions, or an extension's.
+    fn own_call(&mut self, written: &Name, operands: &[&Expr]) -> Option<Spelt> {
+        let context = self.style.names?;
+        let [object] = context.catalog.callables(written, STORED_PATH)[..] else { return None };
+        let values = self.expressions(operands.iter().copied())?;
+        let (wanted, result) = match object.as_function() {
+            None => values::function(&written.name, &types(&values)).ok().map(|it| (it.args, it.result))?,
+            Some(function) => {
+                let crate::objects::Returns::One(result) = function.returns else { return None };
+                let plain = function
+                    .parameters
+                    .iter()
+                    .map(|it| Some(it.declared.ty).filter(|_| it.declared.domain.is_none()));
+                (plain.collect::<Option<_>>()?, result.ty)
+            }
+        };
+        let values = self.fit(values, &wanted, wanted.len())?;
+        Some(Spelt::new(
+            format!("{}({})", context.object_name(object, &written.name), list(&values)),
+            result,
+            Shape::Call,
+        ))
     }
 
     /// A call in the standard's syntax, with these words before its operands. It does not show their casts.

@@ -59,15 +59,21 @@ struct Spelt {
     shape: Shape,
     /// If it is a constant. A string's type may still be unknown.
     constant: Option<Value>,
+    /// Any use of it shows a cast to the base type.
+    is_of_domain: bool,
 }
 
 impl Spelt {
     fn new(text: String, ty: Type, shape: Shape) -> Self {
-        Self { text, ty, typmod: Typmod::NONE, shape, constant: None }
+        Self { text, ty, typmod: Typmod::NONE, shape, constant: None, is_of_domain: false }
     }
 
     fn column(text: String, column: &Column) -> Self {
-        Self { typmod: column.typmod, ..Self::new(text, column.ty, Shape::Atom) }
+        Self {
+            typmod: column.typmod,
+            is_of_domain: column.domain.is_some(),
+            ..Self::new(text, column.ty, Shape::Atom)
+        }
     }
 }
 
@@ -88,6 +94,18 @@ fn over_row<T>(style: Style, table: &Table, spell: impl FnOnce(&mut Speller) -> 
 /// A check or a predicate.
 pub fn condition(style: Style, table: &Table, text: &str) -> Option<String> {
     over_row(style, table, |speller| Some(speller.typed(&syntax::expression(text).ok()?, Type::Bool)?.text))
+}
+
+/// A domain's check.
+pub fn domain_condition(style: Style, base: crate::objects::Declared, text: &str) -> Option<String> {
+    let columns = |parts: &[Ident]| {
+        (syntax::name(parts.last()?) == "value").then(|| Spelt::column("VALUE".into(), &base.column("")))
+    };
+    Some(
+        Speller { style, columns: &columns, depth: 0 }
+            .typed(&syntax::expression(text).ok()?, Type::Bool)?
+            .text,
+    )
 }
 
 /// An index's key, and whether it looks like a call, and so needs no brackets of its own.
@@ -124,11 +142,33 @@ pub fn type_name(ty: Type, typmod: Typmod) -> String {
     }
 }
 
+fn bare_name(operator: &BinaryOperator) -> String {
+    match operator {
+        BinaryOperator::PGCustomBinaryOperator(parts) => parts.last().cloned().unwrap_or_default(),
+        other => other.to_string(),
+    }
+}
+
 fn list(values: &[Spelt]) -> String {
     values.iter().map(|value| &*value.text).collect::<Vec<_>>().join(", ")
 }
 
 impl Speller<'_> {
+    fn type_name(&self, ty: Type, typmod: Typmod) -> String {
+        let own =
+            self.style.names.and_then(|context| context.own_type_name(crate::objects::Declared::plain(ty)));
+        own.unwrap_or_else(|| type_name(ty, typmod))
+    }
+
+    /// Those of `citext` are in its extension's schema. Without that, the ones for `text` would be found.
+    fn operator_name(&self, name: &str, left: Type) -> String {
+        let qualified = self.type_name(left, Typmod::NONE);
+        match qualified.strip_suffix(".citext") {
+            Some(schema) => format!("OPERATOR({schema}.{name})"),
+            None => name.into(),
+        }
+    }
+
     fn expression(&mut self, expr: &Expr) -> Option<Spelt> {
         self.depth += 1;
         let spelt = if self.depth > MAX_DEPTH { None } else { self.form(syntax::unparenthesized(expr)) };
@@ -160,7 +200,7 @@ impl Speller<'_> {
             Expr::Value(value) => self.literal(&value.value, ""),
             Expr::UnaryOp { op, expr } => self.prefix(op, expr),
             Expr::BinaryOp { op: op @ (And | Or), .. } => self.connective(op, expr),
-            Expr::BinaryOp { left, op, right } => self.infix(left, &op.to_string(), right),
+            Expr::BinaryOp { left, op, right } => self.infix(left, &bare_name(op), right),
             Expr::Like { negated, any: false, expr, pattern, escape_char: None } => {
                 self.infix(expr, if *negated { "!~~" } else { "~~" }, pattern)
             }
@@ -189,11 +229,11 @@ impl Speller<'_> {
             }
             Expr::AnyOp { left, compare_op, right, .. } => {
                 let (left, right) = (self.expression(left)?, self.expression(right)?);
-                self.quantified(left, &compare_op.to_string(), "ANY", right)
+                self.quantified(left, &bare_name(compare_op), "ANY", right)
             }
             Expr::AllOp { left, compare_op, right } => {
                 let (left, right) = (self.expression(left)?, self.expression(right)?);
-                self.quantified(left, &compare_op.to_string(), "ALL", right)
+                self.quantified(left, &bare_name(compare_op), "ALL", right)
             }
             other => self.call(other),
         }
@@ -217,7 +257,7 @@ impl Speller<'_> {
     fn constant(&self, value: Value, ty: Type) -> Spelt {
         let (mut text, is_plain) = self.bare(&value, ty);
         if !is_plain && ty != Type::Unknown {
-            text += &format!("::{}", type_name(ty, Typmod::NONE));
+            text += &format!("::{}", self.type_name(ty, Typmod::NONE));
         }
         Spelt { constant: Some(value), ..Spelt::new(text, ty, Shape::Atom) }
     }
@@ -238,7 +278,7 @@ impl Speller<'_> {
     }
 
     fn coerce(&self, value: Spelt, ty: Type) -> Option<Spelt> {
-        if value.ty == ty { Some(value) } else { self.cast(value, ty, Typmod::NONE) }
+        if value.ty == ty && !value.is_of_domain { Some(value) } else { self.cast(value, ty, Typmod::NONE) }
     }
 
     fn cast(&self, mut value: Spelt, ty: Type, typmod: Typmod) -> Option<Spelt> {
@@ -249,7 +289,7 @@ impl Speller<'_> {
                 text => self.constant(ty.parse_text(text.text(), &Env::default()).ok()?, ty),
             };
         }
-        if (value.ty, value.typmod) == (ty, typmod) {
+        if (value.ty, value.typmod) == (ty, typmod) && !value.is_of_domain {
             return Some(value);
         }
         let operand = match &value.constant {
@@ -266,7 +306,7 @@ impl Speller<'_> {
         } else {
             Shape::Loose
         };
-        Some(Spelt { typmod, ..Spelt::new(format!("{operand}::{}", type_name(ty, typmod)), ty, shape) })
+        Some(Spelt { typmod, ..Spelt::new(format!("{operand}::{}", self.type_name(ty, typmod)), ty, shape) })
     }
 
     /// Gives the branches of a CASE, the members of an array or the like one type.
@@ -354,7 +394,7 @@ impl Speller<'_> {
         };
         let left = self.operand(&self.coerce(left, left_type)?, on_left);
         let right = self.operand(&self.coerce(right, right_type)?, on_right);
-        Some(self.compound(format!("{left} {name} {right}"), result, shape))
+        Some(self.compound(format!("{left} {} {right}", self.operator_name(name, left_type)), result, shape))
     }
 
     fn test(&mut self, operand: &Expr, what: &str) -> Option<Spelt> {
@@ -395,6 +435,10 @@ impl Speller<'_> {
         let [left_type, element, _] = Self::signature(left.ty, name, array.ty.element().unwrap_or(array.ty))?;
         let left = self.operand(&self.coerce(left, left_type)?, &[]);
         let array = self.operand(&self.coerce(array, element.array()?)?, &[]);
-        Some(self.compound(format!("{left} {name} {quantifier} ({array})"), Type::Bool, Shape::Loose))
+        Some(self.compound(
+            format!("{left} {} {quantifier} ({array})", self.operator_name(name, left_type)),
+            Type::Bool,
+            Shape::Loose,
+        ))
     }
 }

@@ -1,0 +1,297 @@
+//! Calls of functions in `LANGUAGE sql`. The function's query takes the place of the call, with the arguments in
+//! the places of its parameters. Where that would evaluate something more or less often than a call does, and it could
+//! show, the call is refused.
+
+use sqlparser::ast::{self, SelectItem, SetExpr};
+use values::{Coercion, Result, SqlError, SqlState, Type, Value, Volatility, fail};
+
+use super::{
+    Binder, Field, QUERY_DEPTH, Typed,
+    clauses::{Clauses, Select},
+    join,
+    query::Query,
+    scope::{Clause, Kind, Namespace, Scope},
+    volatile::{most_volatile, unrepeatable},
+};
+use crate::{
+    catalog::{Column, Id, Name, Part},
+    objects::{Declared, Defined, Function, Returns},
+    sqlite::names,
+    syntax::{self, refuse},
+};
+
+/// What a call's name and arguments lead to.
+pub enum Callee<'a> {
+    /// PostgreSQL's own, or an extension's.
+    Builtin,
+    Own(&'a Defined, &'a Function),
+}
+
+/// The expression of a query that is nothing but `SELECT expression`.
+fn only_expression(query: &ast::Query) -> Option<&ast::Expr> {
+    let SetExpr::Select(select) = Clauses::of(query).ok().filter(Clauses::is_bare)?.body else { return None };
+    match Select::of(select).ok()? {
+        Select {
+            outputs: [SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, alias: _ }],
+            from: [],
+            filter: None,
+            group_by: [],
+            having: None,
+            windows: [],
+            distinct: false,
+            distinct_on: [],
+        } => Some(expr),
+        _ => None,
+    }
+}
+
+fn mismatch(function: &Defined) -> SqlError {
+    SqlError::new(
+        SqlState::INVALID_FUNCTION_DEFINITION,
+        format!("return type mismatch in function {}", function.name),
+    )
+}
+
+impl<'a> Binder<'a> {
+    /// `None` if the database defines nothing of that name. No function of its own has a name of PostgreSQL's.
+    pub(super) fn callee(&mut self, name: &Name, arguments: &[Typed]) -> Result<Option<Callee<'a>>> {
+        let is_systems =
+            name.schema.as_deref().map_or(values::is_builtin(&name.name), |schema| schema == "pg_catalog");
+        let found = if is_systems { Vec::new() } else { self.catalog.callables(name, self.path_of_text()) };
+        let call = || format!("{name}({})", join(arguments.iter().map(|value| value.ty.to_string()), ", "));
+        match (found.first(), name.schema.as_deref()) {
+            (Some(extension), _) if extension.as_function().is_none() => {
+                self.used.push(Part { relation: extension.id, column: None });
+                return Ok(Some(Callee::Builtin));
+            }
+            (None, None | Some("pg_catalog")) => return Ok(None),
+            (None, Some("information_schema")) if name.name.starts_with("_pg_") => return Ok(None),
+            (None, Some("information_schema")) => return refuse(format_args!("the function {name}")),
+            (None, Some(schema)) => drop(self.catalog.schema(schema)?),
+            _ => {}
+        }
+        let mut fitting = Vec::new();
+        for (object, function) in found.into_iter().filter_map(|object| Some((object, object.as_function()?)))
+        {
+            let pairs =
+                || arguments.iter().zip(function.parameters.iter().map(|parameter| parameter.declared));
+            if function
+                .parameters
+                .get(arguments.len()..)
+                .is_some_and(|rest| rest.iter().all(|it| it.default.is_some()))
+                && pairs().all(|(value, to)| values::can_cast(value.ty, to.ty, Coercion::Implicit))
+            {
+                fitting.push((
+                    pairs().all(|(value, to)| value.declared().oid() == to.oid()),
+                    object,
+                    function,
+                ));
+            }
+        }
+        if fitting.iter().any(|(is_exact, ..)| *is_exact) {
+            fitting.retain(|(is_exact, ..)| *is_exact);
+        }
+        match fitting[..] {
+            [] => fail!(UNDEFINED_FUNCTION, "function {} does not exist", call()),
+            [(_, object, function)] => Ok(Some(Callee::Own(object, function))),
+            _ => Err(SqlError::unsupported(
+                format_args!("choosing among the overloads of {}", call()),
+                "Cast each argument to its parameter's type.",
+            )),
+        }
+    }
+
+    /// A value for each parameter, of its type.
+    fn pass(&mut self, function: &Function, given: Vec<Typed>) -> Result<Vec<Typed>> {
+        let (mut given, mut arguments) = (given.into_iter(), Vec::new());
+        for parameter in &function.parameters {
+            let value = match (given.next(), &parameter.default) {
+                (None, Some(text)) => {
+                    let scope = Scope::empty(Clause::Plain("DEFAULT expressions"));
+                    self.apart(scope, |binder| binder.expression(&syntax::expression(text)?))?
+                }
+                (value, _) => value.expect("the function was picked because it fits"),
+            };
+            arguments.push(self.conform(value, parameter.declared, Coercion::Assignment)?);
+        }
+        if most_volatile(&arguments).is_volatile() {
+            return Err(unrepeatable("as an argument of a function in SQL"));
+        }
+        Ok(arguments)
+    }
+
+    /// Binds a function's query, which sees its parameters and none of the statement's names.
+    fn inside<T>(
+        &mut self,
+        (object, function): (&Defined, &'a Function),
+        arguments: &[Typed],
+        bind: impl FnOnce(&mut Self, &ast::Query) -> Result<T>,
+    ) -> Result<(T, Volatility)> {
+        if self.calling.contains(&object.id) {
+            return refuse("a function that calls itself");
+        }
+        let fields = function
+            .parameters
+            .iter()
+            .zip(arguments)
+            .map(|(own, value)| Field::new(&own.name, value.clone()));
+        let scope = Scope::new(
+            Namespace::of(object.name.clone(), Kind::Computed, fields.collect()),
+            Clause::Plain("a function"),
+        );
+        let (query, used, named, reads) =
+            (syntax::query(&function.query)?, self.used.len(), self.named.len(), self.reads.len());
+        let (path, view_sources) = (self.path, std::mem::take(&mut self.view_sources));
+        self.path = function.path.as_deref().unwrap_or(path);
+        self.calling.push(object.id);
+        let bound = self.apart(scope, |binder| {
+            binder.is_in_function = true;
+            binder.tracking(|binder| binder.nested(QUERY_DEPTH, |binder| bind(binder, &query)))
+        });
+        self.calling.pop();
+        (self.path, self.view_sources) = (path, view_sources);
+        self.named.truncate(named);
+        self.used.truncate(used);
+        self.used.push(Part { relation: object.id, column: None });
+        self.reads_afresh.extend(self.reads[reads..].iter().filter(|_| function.volatility == 'v'));
+        // PostgreSQL too looks into a function that is one expression, and goes by what it finds there.
+        let is_opaque =
+            only_expression(&query).is_none() || function.is_security_definer || function.path.is_some();
+        self.note(if function.volatility != 'i' && is_opaque {
+            Volatility::Stable
+        } else {
+            Volatility::Immutable
+        });
+        bound
+    }
+
+    /// `$n` in a function's query.
+    pub(super) fn function_parameter(&mut self, index: usize) -> Option<Result<Typed>> {
+        let field = self.scopes[0].names.visible.get(index).filter(|_| self.is_in_function)?.clone();
+        Some(self.refer(0, field))
+    }
+
+    fn returned(&mut self, object: &Defined, value: Typed, to: Declared) -> Result<Typed> {
+        let value = self.resolved(value)?;
+        if !values::can_cast(value.ty, to.ty, Coercion::Assignment) {
+            return Err(mismatch(object));
+        }
+        self.conform(value, to, Coercion::Assignment)
+    }
+
+    pub(super) fn inline(
+        &mut self,
+        object: &Defined,
+        function: &'a Function,
+        given: Vec<Typed>,
+    ) -> Result<Typed> {
+        let Returns::One(result) = function.returns else {
+            return refuse("a set-returning function in SQL outside FROM");
+        };
+        let arguments = self.pass(function, given)?;
+        let keeps_rows = |value: &Typed| value.sql.contains(names::KEPT);
+        let (value, volatility) = self.inside((object, function), &arguments, |binder, query| {
+            // An aggregate or a set needs a query around it, and so fails here.
+            let value = match only_expression(query).map(|expr| binder.expression(expr)) {
+                Some(Ok(value)) => value,
+                Some(Err(error))
+                    if ![SqlState::GROUPING_ERROR, SqlState::WINDOWING_ERROR, SqlState::NOT_SUPPORTED]
+                        .contains(&error.state) =>
+                {
+                    return Err(error);
+                }
+                _ => {
+                    let query = binder.subquery(query)?;
+                    let [output] = &query.values()[..] else { return Err(mismatch(object)) };
+                    if query.volatility.is_volatile() {
+                        return Err(unrepeatable("in a function whose query is more than one expression"));
+                    }
+                    Typed { nullable: true, ..output.moved_to(format!("({})", query.sql())) }
+                }
+            };
+            if keeps_rows(&value) && value.sql.contains("(SELECT ") {
+                return Err(unrepeatable("in a subquery of a function"));
+            }
+            binder.returned(object, value, result)
+        })?;
+        // Inside a subquery, SQLite would take it for an aggregate of the subquery's own rows.
+        let is_aggregate = |argument: &Typed| {
+            ["count(", "min(", "max(", names::FOLD, " OVER ("].iter().any(|it| argument.sql.contains(it))
+        };
+        if value.sql.contains("SELECT ") && arguments.iter().any(is_aggregate) {
+            return refuse("an aggregate as an argument of a function that has a query in it");
+        } else if function.volatility == 'i' && volatility != Volatility::Immutable && self.is_stored_value()
+        {
+            return refuse(
+                "a function that is declared IMMUTABLE and is not, in an index or a generated column,",
+            );
+        }
+        let sql = match function.is_strict && !arguments.is_empty() {
+            true => format!("(CASE WHEN {} THEN NULL ELSE {} END)", any_null(&arguments), value.sql),
+            false if value.direct.is_some() => return Ok(Typed { volatility, ..value }),
+            // In brackets, so that nothing takes it for a plain column.
+            false => format!("({})", value.sql),
+        };
+        Ok(Typed { nullable: true, volatility, ..value.moved_to(sql) })
+    }
+
+    fn is_stored_value(&mut self) -> bool {
+        matches!(self.scope().clause, Clause::Plain(place) if place.starts_with("index") || place.starts_with("column generation"))
+    }
+
+    /// The rows of a call in FROM. `name` is for the column of a function that returns only one.
+    pub(super) fn inline_rows(
+        &mut self,
+        object: &Defined,
+        function: &'a Function,
+        given: Vec<Typed>,
+        name: &str,
+    ) -> Result<Query> {
+        let columns: Vec<Column> = match &function.returns {
+            Returns::One(_) => {
+                let value = self.inline(object, function, given)?;
+                return Ok(Query {
+                    volatility: value.volatility,
+                    ..Query::new(vec![Field::new(name, value)], String::new())
+                });
+            }
+            Returns::SetOf(result) => vec![result.column(name)],
+            Returns::Table(columns) => {
+                columns.iter().map(|column| column.declared.column(&column.name)).collect()
+            }
+            Returns::RowsOf(id) => self.columns_of(*id),
+        };
+        let arguments = self.pass(function, given)?;
+        let (mut query, volatility) = self.inside((object, function), &arguments, |binder, query| {
+            let query = binder.subquery(query)?;
+            let mut query = binder.wrap(query);
+            if query.outputs.len() != columns.len() {
+                return Err(mismatch(object));
+            }
+            for (field, column) in query.outputs.iter_mut().zip(&columns) {
+                (field.value, field.name) =
+                    (binder.returned(object, field.value.clone(), column.declared())?, column.name.clone());
+            }
+            Ok(query)
+        })?;
+        if function.is_strict && !arguments.is_empty() {
+            query.rest += &format!(" WHERE NOT ({})", any_null(&arguments));
+        }
+        Ok(Query { volatility, ..query })
+    }
+
+    fn columns_of(&self, relation: Id) -> Vec<Column> {
+        let columns = self.catalog.find_id(relation).into_iter().flat_map(|relation| relation.columns());
+        columns.filter(|column| !column.dropped).cloned().collect()
+    }
+
+    /// Binds a call with NULL for each argument, for the errors in the function's query.
+    pub fn check_function(&mut self, object: &Defined, function: &'a Function) -> Result<()> {
+        let nulls = function.parameters.iter().map(|_| Typed::constant(Value::Null, Type::Unknown));
+        self.inline_rows(object, function, nulls.collect(), "").map(drop)
+    }
+}
+
+fn any_null(values: &[Typed]) -> String {
+    join(values.iter().map(|value| format!("{} IS NULL", value.sql)), " OR ")
+}

@@ -1,0 +1,143 @@
+//! Enums and domains.
+//!
+//! An enum's cell is its label, so SQLite can test it for equality as it is. Whatever needs its order is given its
+//! rank instead. A domain is its base type, with its constraints written around each value that is cast to it.
+
+use sqlparser::ast::{DataType, Expr};
+use values::{Coercion, Result, Type, Value};
+
+use super::{
+    Binder, Field, MAX_SQL_BYTES, SQL_BYTES_PER_STEP, Typed, join,
+    scope::{Clause, Kind, Namespace, Scope},
+    string,
+};
+use crate::{
+    catalog::{Id, Part},
+    objects::Declared,
+    sqlite::names,
+    syntax::{self, refuse},
+};
+
+impl Typed {
+    pub fn declared(&self) -> Declared {
+        Declared { ty: self.ty, typmod: self.typmod, domain: self.domain }
+    }
+
+    /// The same kind of value, computed from this one.
+    fn within(&self, sql: String) -> Self {
+        Self { volatility: self.volatility, ..self.moved_to(sql) }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn data_type(&mut self, written: &DataType) -> Result<Declared> {
+        let declared = self.catalog.data_type(written, self.path_of_text())?;
+        self.used.extend(
+            self.catalog.definer_of(declared).map(|object| Part { relation: object.id, column: None }),
+        );
+        Ok(declared)
+    }
+
+    /// The arms of a CASE that give an enum's ranks. None for any other type.
+    pub(super) fn ranks(&self, ty: Type) -> Result<Option<String>> {
+        if let Type::EnumArray(_) = ty {
+            return refuse("ordering arrays of an enum");
+        }
+        let labels = self.catalog.labels(ty).iter().enumerate();
+        account::spend(4 * labels.len())?;
+        let arms = join(labels.map(|(rank, label)| format!("WHEN {} THEN {rank}", string(&label.text))), " ");
+        Ok(Some(arms).filter(|arms| !arms.is_empty()))
+    }
+
+    /// What orders as the value does.
+    pub(super) fn ranked(&self, value: Typed) -> Result<Typed> {
+        let Some(arms) = self.ranks(value.ty)? else { return Ok(value) };
+        Ok(Typed { ty: Type::Int4, domain: None, ..value.within(format!("(CASE {} {arms} END)", value.sql)) })
+    }
+
+    /// The value of an enum that has this rank.
+    pub(super) fn unranked(&self, rank: Typed, ty: Type) -> Typed {
+        let labels = self.catalog.labels(ty).iter().enumerate();
+        let arms = join(labels.map(|(rank, label)| format!("WHEN {rank} THEN {} ", string(&label.text))), "");
+        Typed { ty, ..rank.within(format!("(CASE {} {arms}WHEN NULL THEN NULL END)", rank.sql)) }
+    }
+
+    /// Has text that was cast to an enum checked against its labels.
+    pub(super) fn checked_as_enum(&mut self, value: Typed) -> Result<Typed> {
+        let cell = Typed { ty: Type::Text, ..value.within(value.sql.clone()) };
+        let checked = self.builtin(
+            "pg_enum_input",
+            vec![Typed::constant(i64::from(value.ty.oid()).into(), Type::Int8), cell],
+        )?;
+        Ok(Typed { volatility: checked.volatility, ..value.moved_to(checked.sql) })
+    }
+
+    /// `enum_first`, `enum_last` and `enum_range`, which look only at their argument's type.
+    pub(super) fn about_enum(&mut self, name: &str, ty: Type) -> Result<Typed> {
+        let mut labels = self.catalog.labels(ty).iter().map(|label| Value::from(&*label.text));
+        self.note(values::Volatility::Stable);
+        let (value, ty) = match name {
+            "enum_first" => (labels.next(), ty),
+            "enum_last" => (labels.next_back(), ty),
+            _ => (Some(Value::Array(labels.collect())), Type::EnumArray(ty.oid())),
+        };
+        value.map_or_else(
+            || refuse(format_args!("{name} of an empty enum")),
+            |value| Ok(Typed::constant(value, ty)),
+        )
+    }
+
+    /// A domain's check, on this value.
+    pub fn domain_check(&mut self, condition: &Expr, value: &Typed) -> Result<Typed> {
+        let names = Namespace::of(String::new(), Kind::Computed, vec![Field::new("value", value.clone())]);
+        self.apart(Scope::new(names, Clause::Plain("check constraints")), |binder| {
+            let holds = binder.expression(condition)?;
+            binder.require(holds, Type::Bool, "CHECK")
+        })
+    }
+
+    /// Makes a value of a domain's base type fail unless it meets the constraints.
+    pub(super) fn constrained(&mut self, value: Typed, domain: Option<Id>) -> Result<Typed> {
+        let chain = self.catalog.domains(domain);
+        let Some((outermost, _)) = chain.last() else { return Ok(Typed { domain: None, ..value }) };
+        let (mut arms, mut steady, used) = (String::new(), value.clone(), self.used.len());
+        if value.volatility.is_volatile() {
+            // It is worked out once, and kept for the tests.
+            let key = string(&self.new_source());
+            arms = format!("WHEN {}({key}, {}) IS NULL THEN NULL ", names::KEEP, value.sql);
+            steady = value.moved_to(format!("{}({}({key}), 0)", names::CELL, names::KEPT));
+        }
+        let (unchecked, mut failures) = (arms.len(), Vec::new());
+        if chain.iter().any(|(_, domain)| domain.not_null) {
+            failures.push((format!("{} IS NULL", steady.sql), Value::Null));
+        }
+        for check in chain.iter().flat_map(|(_, domain)| &domain.checks) {
+            let holds = self.nested(1, |binder| {
+                binder.domain_check(&syntax::expression(&check.condition.text)?, &steady)
+            })?;
+            failures.push((format!("NOT {}", holds.sql), Value::from(&*check.name)));
+        }
+        self.used.truncate(used);
+        for (test, constraint) in failures {
+            let names =
+                [Value::from(&*outermost.name), constraint].map(|name| Typed::constant(name, Type::Text));
+            arms += &format!("WHEN {test} THEN {} ", self.function("domain_violation", names.into())?.sql);
+            account::spend(test.len() / SQL_BYTES_PER_STEP)?;
+            if arms.len() > MAX_SQL_BYTES {
+                return Err(syntax::too_deep());
+            }
+        }
+        let checked = if arms.len() == unchecked {
+            value
+        } else {
+            value.within(format!("(CASE {arms}ELSE {} END)", steady.sql))
+        };
+        Ok(Typed { domain, ..checked })
+    }
+
+    /// Casts a value to a type, its modifier and its domain.
+    pub(super) fn conform(&mut self, value: Typed, to: Declared, context: Coercion) -> Result<Typed> {
+        let value = self.coerce_to_fit(value, to.ty, to.typmod, context)?;
+        self.constrained(value, to.domain)
+    }
+}

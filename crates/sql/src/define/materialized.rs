@@ -1,0 +1,84 @@
+//! Materialized views. Each is a table that remembers its query, and that only REFRESH writes.
+
+use sqlparser::ast::Query;
+use values::{Result, fail};
+
+use super::{Definer, index::duplicated, tree::NewTable};
+use crate::{
+    Answer, Command,
+    catalog::{Id, Name, View},
+    sqlite::layout,
+    syntax,
+};
+
+impl Definer<'_> {
+    pub(super) fn create_materialized(
+        &mut self,
+        table: &NewTable,
+        names: &[String],
+        query: &Query,
+        with_data: bool,
+    ) -> Result<Option<Answer>> {
+        let existing = self.catalog.tables.len();
+        self.create_table_as(table, names, query, false)?;
+        let Some(table) = self.catalog.tables.get(existing) else { return Ok(None) };
+        let query = syntax::stored(&Box::new(self.qualified(query)?.into_owned()), syntax::query)?;
+        let (_, uses, sources) = self.bind_view(&query, &[])?;
+        let (id, schema, name) = (table.id, table.schema, table.name.clone());
+        let view = View {
+            id,
+            schema,
+            name,
+            query,
+            columns: table.columns.clone(),
+            uses,
+            sources,
+            parameters: Vec::new(),
+        };
+        self.catalog.table_mut(id).query = Some(Box::new(view));
+        let count = self.populate(id, with_data)?;
+        Ok(with_data.then(|| Answer::counted(Command::Select, count)))
+    }
+
+    pub(super) fn refresh(&mut self, name: &Name, concurrently: bool, with_data: bool) -> Result<()> {
+        let table = self.table_named(name)?;
+        let has_key = table
+            .indexes
+            .iter()
+            .any(|index| index.is_unique() && index.predicate.is_none() && index.columns().is_some());
+        if table.query.is_none() || (concurrently && table.is_unpopulated) {
+            return syntax::refuse(format_args!(
+                "refreshing \"{name}\", which is no materialized view or has no rows yet,"
+            ));
+        } else if concurrently && !with_data {
+            fail!(SYNTAX_ERROR, "CONCURRENTLY and WITH NO DATA options cannot be used together");
+        } else if concurrently && !has_key {
+            fail!(
+                WRONG_OBJECT_STATE,
+                "cannot refresh materialized view \"{name}\" concurrently without a unique index"
+            );
+        }
+        self.populate(table.id, with_data).map(drop)
+    }
+
+    /// Readers see the old rows until the transaction commits, so every refresh is a concurrent one.
+    fn populate(&mut self, id: Id, with_data: bool) -> Result<u64> {
+        self.catalog.table_mut(id).is_unpopulated = !with_data;
+        let table = self.catalog.table(id);
+        self.sqlite(&format!("DELETE FROM {}", layout::table(table)))?;
+        let Some(view) = table.query.as_ref().filter(|_| with_data) else { return Ok(0) };
+        let mut binder = self.binder();
+        binder.view_sources = &view.sources;
+        let query = binder.subquery(&*syntax::query(&view.query)?)?;
+        binder.check_populated()?;
+        self.run(&format!("INSERT INTO {} {}", layout::table(table), query.sql())).map_err(|error| {
+            table
+                .indexes
+                .iter()
+                .filter(|index| index.is_unique())
+                .take(1)
+                .fold(error, |error, index| duplicated(error, table, index))
+        })?;
+        Ok(self.runner.connection.sqlite().changes())
+    }
+}

@@ -1,0 +1,379 @@
+//! What enums, domains, functions and extensions have in common: naming, changing and dropping them.
+//!
+//! Nothing records which stored expressions use one. To find out, they are bound again.
+
+use values::{Extension, Result, SqlError, Type, fail};
+
+use super::{
+    Definer, STORED,
+    drop::may_go,
+    tree::{About, ObjectChange, ObjectName},
+};
+use crate::{
+    Object,
+    bind::{Binder, Typed},
+    catalog::{Catalog, Column, Expression, Fill, Id, Index, Name, Part, Relation, Table},
+    naming,
+    objects::{Body, Declared, Defined, Returns},
+    sqlite::layout,
+    syntax::{self, refuse},
+};
+
+/// They are looked up by walking the list.
+const MAX_OBJECTS: usize = 5000;
+
+/// The oids of what stored text names. `table` has the columns that it may read.
+pub fn objects_in(catalog: &Catalog, text: &str, table: &Table) -> Vec<Id> {
+    let mut binder = Binder::for_definition(catalog, true);
+    // It can fail only in a function's query, on which nothing depends.
+    binder.stored(&Expression { text: text.into(), columns: Vec::new() }, table, STORED).ok();
+    binder.used.iter().filter(|part| part.column.is_none()).map(|part| part.relation).collect()
+}
+
+impl Definer<'_> {
+    pub(super) fn about(&mut self, about: &About) -> Result<()> {
+        match about {
+            About::CreateEnum(name, labels) => self.create_enum(name, labels),
+            About::CreateDomain(domain) => self.create_domain(domain),
+            About::CreateFunction(function) => self.create_function(function),
+            About::CreateExtension { name, version, if_not_exists } => {
+                self.create_extension(name, version.as_deref(), *if_not_exists)
+            }
+            About::Change(name, change) => {
+                let id = self.object(name)?.id;
+                self.keeping_indexes(|definer| definer.change(id, change))
+            }
+            About::Drop { names, if_exists, cascade } => {
+                let mut doomed = Vec::new();
+                for name in names {
+                    match self.object(name) {
+                        Err(error) if *if_exists && error.message.ends_with("does not exist") => {
+                            self.check_absent(&name.name)?
+                        }
+                        found => doomed.push(found?.id),
+                    }
+                }
+                self.drop_objects(doomed, *cascade)
+            }
+        }
+    }
+
+    pub(super) fn add_object(&mut self, id: Id, schema: Id, name: &str, body: Body) -> Result<()> {
+        let context = self.runner.connection.context();
+        if context.is_missing {
+            return naming::no_schema(&context.database);
+        } else if self.catalog.defined.len() >= MAX_OBJECTS {
+            fail!(LIMIT_EXCEEDED, "a database can have at most {MAX_OBJECTS} types and functions");
+        }
+        self.catalog.defined.push(Defined { id, schema, name: name.into(), comment: None, body });
+        Ok(())
+    }
+
+    /// Each table and view is a type as well.
+    pub(super) fn check_type_name(&self, schema: Id, name: &str) -> Result<()> {
+        if self.catalog.find_type(&Name::plain(name), &[schema]).is_some()
+            || matches!(self.catalog.find_in(schema, name), Some(Relation::Table(_) | Relation::View(_)))
+        {
+            fail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
+        }
+        Ok(())
+    }
+
+    fn create_extension(&mut self, name: &Name, version: Option<&str>, if_not_exists: bool) -> Result<()> {
+        let Some(extension) =
+            Extension::named(&name.name).filter(|it| version.is_none_or(|version| version == it.version))
+        else {
+            let all =
+                Vec::from_iter(values::EXTENSIONS.iter().map(|it| format!("{} {}", it.name, it.version)));
+            return Err(SqlError::unsupported(
+                format_args!("the extension \"{}\"", name.name),
+                format!("There are {}.", all.join(", ")),
+            ));
+        };
+        // Every database has this one in PostgreSQL, and old dumps ask for it.
+        if extension.name == "plpgsql" || self.catalog.extension(extension.name).is_some() {
+            return if if_not_exists {
+                Ok(())
+            } else {
+                fail!(DUPLICATE_OBJECT, "extension \"{}\" already exists", name.name)
+            };
+        }
+        let name = self.runner.connection.context().localized(name.clone());
+        let schema = match name.schema.as_deref() {
+            Some("pg_catalog") => return refuse("an extension in pg_catalog"),
+            _ => self.home(&name)?,
+        };
+        if extension.name == Type::Citext.name() {
+            self.check_type_name(schema, extension.name)?;
+        }
+        let id = self.catalog.new_id();
+        self.add_object(id, schema, extension.name, Body::Extension)?;
+        self.object_mut(id).comment = Some(extension.comment.into());
+        Ok(())
+    }
+
+    fn object(&self, ObjectName { kind, name, parameters }: &ObjectName) -> Result<&Defined> {
+        name.schema.iter().try_for_each(|schema| self.catalog.schema(schema).map(drop))?;
+        let is_builtin = name.schema.is_none() && values::is_builtin(&name.name);
+        let found = match kind {
+            Object::Function if !is_builtin => return self.function(name, parameters.as_deref()),
+            Object::Extension if name.name != "plpgsql" => self.catalog.extension(&name.name),
+            Object::Type | Object::Domain if !is_builtin => self.catalog.find_type(name, &self.path),
+            _ => return refuse(format_args!("changing PostgreSQL's own {name}")),
+        };
+        match found {
+            Some(object)
+                if object.kind() == *kind || (*kind, object.kind()) == (Object::Type, Object::Domain) =>
+            {
+                Ok(object)
+            }
+            Some(object) if object.kind() == Object::Type => {
+                fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a domain")
+            }
+            None if *kind == Object::Extension || self.find(name).is_none() => {
+                fail!(
+                    UNDEFINED_OBJECT,
+                    "{} \"{name}\" does not exist",
+                    if *kind == Object::Extension { "extension" } else { "type" }
+                )
+            }
+            _ => refuse("changing the type of a relation or of an extension"),
+        }
+    }
+
+    pub(super) fn object_mut(&mut self, id: Id) -> &mut Defined {
+        self.catalog.defined.iter_mut().find(|object| object.id == id).expect("it was just looked up")
+    }
+
+    fn change(&mut self, id: Id, change: &ObjectChange) -> Result<()> {
+        let Defined { schema, name, id: _, comment: _, body: _ } = self.object_mut(id).clone();
+        match change {
+            ObjectChange::Owner => Ok(()),
+            ObjectChange::Comment(text) => {
+                self.object_mut(id).comment = text.clone().filter(|text| !text.is_empty());
+                Ok(())
+            }
+            ObjectChange::Rename(to) => self.move_object(id, schema, to),
+            ObjectChange::SetSchema(to) => {
+                match self.home(&Name { schema: Some(to.clone()), name: name.clone() })? {
+                    to if to == schema => Ok(()),
+                    to => self.move_object(id, to, &name),
+                }
+            }
+            ObjectChange::AddLabel { label, if_not_exists, beside } => {
+                self.add_label(id, label, *if_not_exists, beside.as_ref())
+            }
+            ObjectChange::RenameLabel(old, new) => self.rename_label(id, old, new),
+            ObjectChange::Rule(rule) => self.apply_rule(id, rule),
+            ObjectChange::Validate(name) => self.validate_domain(id, name),
+            ObjectChange::DropConstraint { name, if_exists } => self.drop_domain_check(id, name, *if_exists),
+        }
+    }
+
+    fn move_object(&mut self, id: Id, schema: Id, name: &str) -> Result<()> {
+        let object = self.object_mut(id).clone();
+        let namesakes = |schema: Id, name: &str| self.catalog.callables(&Name::plain(name), &[schema]).len();
+        if object.as_type().is_some() {
+            self.check_type_name(schema, name)?;
+        } else if object.as_function().is_some()
+            && namesakes(object.schema, &object.name) + namesakes(schema, name) > 1
+        {
+            // Stored calls are rewritten by their names alone.
+            return refuse("renaming or moving a function that has or would have overloads");
+        } else if object.as_function().is_some() {
+            super::function::check_name(name)?;
+        }
+        self.renaming(|definer| {
+            let object = definer.object_mut(id);
+            (object.schema, object.name) = (schema, name.into());
+            Ok(())
+        })
+    }
+
+    /// An index holds the ranks of enums and the queries of functions as they were, so a change to one may call for a new index.
+    pub(super) fn keeping_indexes(&mut self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let computed = |catalog: &Catalog| {
+            let mut found = Vec::new();
+            for table in &catalog.tables {
+                for index in table
+                    .indexes
+                    .iter()
+                    .filter(|it| it.method.is_built() && (it.predicate.is_some() || it.columns().is_none()))
+                {
+                    let mut binder = Binder::for_definition(catalog, true);
+                    let keys =
+                        Vec::from_iter(binder.index_keys(table, index, STORED)?.iter().map(Typed::collated));
+                    found.push((
+                        index.id,
+                        keys,
+                        binder.index_filter(table, index, STORED)?,
+                        binder.volatility(),
+                    ));
+                }
+            }
+            Ok::<_, SqlError>(found)
+        };
+        let before = computed(&self.catalog)?;
+        change(self)?;
+        for (old, new) in before.into_iter().zip(computed(&self.catalog)?).filter(|(old, new)| old != new) {
+            let Some(Relation::Index(table, index)) = self.catalog.find_id(old.0) else { continue };
+            if new.3 != values::Volatility::Immutable {
+                return refuse(format_args!(
+                    "a change that leaves index \"{}\" with a function that is not immutable",
+                    index.name
+                ));
+            }
+            self.sqlite(&format!("DROP INDEX {}", layout::index(index.id)))?;
+            self.store_index(table, index)?;
+        }
+        Ok(())
+    }
+
+    fn names_any(&self, text: &str, table: &Table, objects: &[Id]) -> bool {
+        objects_in(&self.catalog, text, table).iter().any(|id| objects.contains(id))
+    }
+
+    fn is_any(&self, declared: Declared, objects: &[Id]) -> bool {
+        self.catalog.definer_of(declared).is_some_and(|object| objects.contains(&object.id))
+    }
+
+    fn depends_on_any(&self, object: &Defined, objects: &[Id]) -> bool {
+        let in_default = |text: &Option<String>| {
+            text.as_ref().is_some_and(|text| self.names_any(text, &Table::default(), objects))
+        };
+        match &object.body {
+            Body::Domain(domain) => self.is_any(domain.base, objects) || in_default(&domain.default),
+            Body::Function(function) => {
+                let in_result = match &function.returns {
+                    Returns::One(result) | Returns::SetOf(result) => self.is_any(*result, objects),
+                    Returns::Table(columns) => {
+                        columns.iter().any(|column| self.is_any(column.declared, objects))
+                    }
+                    Returns::RowsOf(relation) => objects.contains(relation),
+                };
+                in_result
+                    || function
+                        .parameters
+                        .iter()
+                        .any(|it| self.is_any(it.declared, objects) || in_default(&it.default))
+            }
+            Body::Enum(_) | Body::Extension => false,
+        }
+    }
+
+    fn index_needs_any(&self, table: &Table, index: &Index, objects: &[Id]) -> bool {
+        index.expressions().any(|expression| self.names_any(&expression.text, table, objects))
+            || self.extensions_of(table, index).iter().any(|extension| objects.contains(extension))
+    }
+
+    /// Drops the functions that return the rows of relations that have gone.
+    pub(super) fn drop_stray_functions(&mut self, cascade: bool) -> Result<()> {
+        let is_stray = |object: &&Defined| {
+            object.as_function().is_some_and(
+                |it| matches!(it.returns, Returns::RowsOf(id) if self.catalog.find_id(id).is_none()),
+            )
+        };
+        let stray = Vec::from_iter(self.catalog.objects().filter(is_stray));
+        stray.iter().try_for_each(|object| may_go(cascade, format_args!("function {}", object.name)))?;
+        self.drop_objects(stray.iter().map(|object| object.id).collect(), cascade)
+    }
+
+    pub(super) fn drop_objects(&mut self, mut doomed: Vec<Id>, cascade: bool) -> Result<()> {
+        if doomed.is_empty() {
+            return Ok(());
+        }
+        while let Some(object) =
+            self.catalog.objects().find(|it| !doomed.contains(&it.id) && self.depends_on_any(it, &doomed))
+        {
+            may_go(cascade, format_args!("{} {}", object.kind().keyword().to_lowercase(), object.name))?;
+            doomed.push(object.id);
+        }
+        self.drop_dependents(&|part: &Part| doomed.contains(&part.relation), cascade)?;
+        for id in Vec::from_iter(self.catalog.tables.iter().map(|table| table.id)) {
+            self.drop_uses_in_table(id, &doomed, cascade)?;
+        }
+        let mut defined = self.catalog.defined.clone();
+        defined.retain(|object| !doomed.contains(&object.id));
+        for object in &mut defined {
+            if let Body::Domain(domain) = &mut object.body {
+                let value = Table { columns: vec![domain.base.column("value")], ..Table::default() };
+                let mut going = domain
+                    .checks
+                    .extract_if(.., |check| self.names_any(&check.condition.text, &value, &doomed));
+                going.try_for_each(|check| may_go(cascade, format_args!("constraint {}", check.name)))?;
+            }
+        }
+        self.catalog.defined = defined;
+        self.drop_stray_functions(cascade)
+    }
+
+    fn drop_uses_in_table(&mut self, id: Id, doomed: &[Id], cascade: bool) -> Result<()> {
+        // A materialized view may have gone with an earlier table's column.
+        while let Some(Relation::Table(table)) = self.catalog.find_id(id) {
+            account::spend(1)?;
+            let names_one = |text: &str| self.names_any(text, table, doomed);
+            let goes = |(_, column): &(usize, &Column)| {
+                self.is_any(column.declared(), doomed)
+                    || matches!(&column.fill, Fill::Generated(from) if names_one(&from.text))
+            };
+            let loses_default = |(_, column): &(usize, &Column)| matches!(&column.fill, Fill::Default(text) if names_one(text));
+            let (going, losing) = (table.live_columns().find(goes), table.live_columns().find(loses_default));
+            if let Some((position, column)) = going {
+                may_go(cascade, format_args!("column {} of table {}", column.name, table.name))?;
+                match table.query {
+                    Some(_) => self.drop_relations(vec![id], cascade)?,
+                    None => self.drop_column(id, position, cascade)?,
+                }
+            } else if let Some((position, column)) = losing {
+                may_go(cascade, format_args!("the default of column {}", column.name))?;
+                self.catalog.table_mut(id).columns[position].fill = Fill::Null;
+            } else if let Some(at) = table.checks.iter().position(|check| names_one(&check.condition.text)) {
+                may_go(
+                    cascade,
+                    format_args!("constraint {} on table {}", table.checks[at].name, table.name),
+                )?;
+                self.catalog.table_mut(id).checks.remove(at);
+            } else if let Some(index) =
+                table.indexes.iter().find(|index| self.index_needs_any(table, index, doomed))
+            {
+                may_go(cascade, format_args!("index {}", index.name))?;
+                self.drop_index(id, index.id, cascade)?;
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if stored text no longer binds.
+    pub(super) fn check_all_texts(&self) -> Result<()> {
+        for table in &self.catalog.tables {
+            self.check_fills(table.id)?;
+            self.binder().writer(table)?;
+            for text in table.indexed_expressions() {
+                self.binder().over_row(&syntax::expression(text)?, table, STORED, "a definition")?;
+            }
+        }
+        for view in self.catalog.queries() {
+            self.bind_view(&view.query, &view.sources)?;
+        }
+        for object in self.catalog.objects() {
+            match &object.body {
+                Body::Domain(_) => {
+                    drop(self.binder().fill(&object.as_type().expect("it is a type").column(""))?)
+                }
+                Body::Function(function) => function
+                    .parameters
+                    .iter()
+                    .try_for_each(|it| self.check_default(it.default.as_deref(), it.declared))?,
+                Body::Enum(_) | Body::Extension => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_default(&self, text: Option<&str>, declared: Declared) -> Result<()> {
+        let fill = text.map_or(Fill::Null, |text| Fill::Default(text.into()));
+        self.binder().fill(&Column { fill, ..declared.column("value") }).map(drop)
+    }
+}

@@ -1,0 +1,279 @@
+//! What a database defines besides relations: enums, domains, functions and extensions.
+
+use serde::{Deserialize, Serialize};
+use sqlparser::ast::DataType;
+use values::{Extension, Result, SqlError, SqlState, Type, Typmod, Value, fail};
+
+use crate::{
+    Object,
+    catalog::{Catalog, Check, Column, Id, Name, Relation},
+    syntax,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Defined {
+    /// An enum's is the oid of its [`Type`].
+    pub id: Id,
+    pub schema: Id,
+    pub name: String,
+    pub comment: Option<String>,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// In their order. A cell holds its label, so a new one changes no row.
+    Enum(Vec<Label>),
+    Domain(Domain),
+    Function(Function),
+    Extension,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Label {
+    pub id: Id,
+    pub text: String,
+    /// Only for `pg_enum` to show.
+    pub order: f32,
+}
+
+/// A type as it is declared for a column, a parameter or a cast. A domain's values are those of its base type.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Declared {
+    pub ty: Type,
+    pub typmod: Typmod,
+    pub domain: Option<Id>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Domain {
+    pub base: Declared,
+    pub not_null: bool,
+    pub default: Option<String>,
+    /// Over a column called `value`, and in the order of their names.
+    pub checks: Vec<Check>,
+}
+
+/// One in `LANGUAGE sql`. Each call binds its query afresh, as each use of a view does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Function {
+    pub parameters: Vec<Parameter>,
+    pub returns: Returns,
+    pub query: String,
+    /// `i`, `s` or `v`, as it was declared.
+    pub volatility: char,
+    pub is_strict: bool,
+    /// Its own `search_path`.
+    pub path: Option<Vec<Id>>,
+    /// The rest is only shown.
+    pub is_security_definer: bool,
+    pub parallel: char,
+    pub cost: Option<f32>,
+    pub rows: Option<f32>,
+}
+
+/// Also a column of RETURNS TABLE.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parameter {
+    /// Empty if it has none.
+    pub name: String,
+    pub declared: Declared,
+    pub default: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Returns {
+    One(Declared),
+    SetOf(Declared),
+    Table(Vec<Parameter>),
+    /// `SETOF` a table or a view.
+    RowsOf(Id),
+}
+
+impl Declared {
+    pub fn plain(ty: Type) -> Self {
+        Self { ty, typmod: Typmod::NONE, domain: None }
+    }
+
+    pub fn oid(self) -> Id {
+        self.domain.unwrap_or(self.ty.oid())
+    }
+
+    pub fn column(self, name: impl Into<String>) -> Column {
+        Column { domain: self.domain, ..Column::new(name.into(), self.ty, self.typmod) }
+    }
+}
+
+impl Column {
+    pub fn declared(&self) -> Declared {
+        Declared { ty: self.ty, typmod: self.typmod, domain: self.domain }
+    }
+}
+
+impl Defined {
+    pub fn kind(&self) -> Object {
+        match self.body {
+            Body::Enum(_) => Object::Type,
+            Body::Domain(_) => Object::Domain,
+            Body::Function(_) => Object::Function,
+            Body::Extension => Object::Extension,
+        }
+    }
+
+    /// An extension's only type has its name.
+    pub fn as_type(&self) -> Option<Declared> {
+        match &self.body {
+            Body::Enum(_) => Some(Declared::plain(Type::Enum(self.id))),
+            Body::Domain(domain) => Some(Declared { domain: Some(self.id), ..domain.base }),
+            Body::Extension if self.name == "citext" => Some(Declared::plain(Type::Citext)),
+            Body::Extension | Body::Function(_) => None,
+        }
+    }
+
+    pub fn as_function(&self) -> Option<&Function> {
+        if let Body::Function(function) = &self.body { Some(function) } else { None }
+    }
+
+    /// Whether it is a function of this name, or an extension that has one.
+    fn answers_to(&self, name: &str) -> bool {
+        match self.body {
+            Body::Function(_) => self.name == name,
+            Body::Extension => {
+                Extension::of_function(name).is_some_and(|extension| extension.name == self.name)
+            }
+            Body::Enum(_) | Body::Domain(_) => false,
+        }
+    }
+}
+
+impl Catalog {
+    pub fn objects(&self) -> impl Iterator<Item = &Defined> {
+        self.defined.iter().inspect(|_| account::charge(1))
+    }
+
+    pub fn object(&self, id: Id) -> Option<&Defined> {
+        self.objects().find(|object| object.id == id)
+    }
+
+    pub fn extension(&self, name: &str) -> Option<&Defined> {
+        self.objects().find(|object| object.kind() == Object::Extension && object.name == name)
+    }
+
+    pub fn find_type(&self, name: &Name, path: &[Id]) -> Option<&Defined> {
+        let is_it = |object: &Defined, schema| {
+            object.schema == schema && object.name == name.name && object.as_type().is_some()
+        };
+        self.schemas_for(name, path)
+            .iter()
+            .find_map(|&schema| self.objects().find(|object| is_it(object, schema)))
+    }
+
+    /// The functions that a call of this name may mean, or the extension that has them, in the order of the path.
+    pub fn callables(&self, name: &Name, path: &[Id]) -> Vec<&Defined> {
+        let of_schema =
+            |&schema| self.objects().filter(move |it| it.schema == schema && it.answers_to(&name.name));
+        self.schemas_for(name, path).iter().flat_map(of_schema).collect()
+    }
+
+    /// What defines a type, or the type of an array's elements, unless PostgreSQL has it.
+    pub fn definer_of(&self, declared: Declared) -> Option<&Defined> {
+        match declared.domain.or(declared.ty.enum_oid()) {
+            Some(id) => self.object(id),
+            None => self.extension(declared.ty.name()),
+        }
+    }
+
+    pub fn type_with_oid(&self, oid: Id) -> Option<Declared> {
+        match Type::from_oid(oid).map(Declared::plain) {
+            Some(own) if own.ty.enum_oid().is_none() && own.ty.name() != "citext" => Some(own),
+            Some(defined) => self.definer_of(defined).map(|_| defined),
+            None => self.object(oid).filter(|object| object.kind() == Object::Domain)?.as_type(),
+        }
+    }
+
+    /// PostgreSQL's own types come first.
+    pub fn data_type(&self, written: &DataType, path: &[Id]) -> Result<Declared> {
+        let error = match syntax::data_type(written) {
+            Ok((ty, typmod)) => return Ok(Declared { ty, typmod, domain: None }),
+            Err(error) => error,
+        };
+        let Some((name, is_array)) = syntax::own_type(written) else { return Err(error) };
+        let Some(declared) = self.find_type(&name, path).and_then(Defined::as_type) else {
+            name.schema.iter().try_for_each(|schema| self.schema(schema).map(drop))?;
+            // Every table's row is a type too.
+            let is_row = matches!(self.find(&name, path), Some(Relation::Table(_) | Relation::View(_)));
+            return if is_row { syntax::refuse("a row as a value") } else { Err(error) };
+        };
+        if !syntax::type_name(written).1.is_empty() {
+            fail!(SYNTAX_ERROR, "type modifier is not allowed for type \"{name}\"");
+        }
+        match (is_array, declared.ty.array().filter(|_| declared.domain.is_none())) {
+            (false, _) => Ok(declared),
+            (true, Some(array)) => Ok(Declared::plain(array)),
+            (true, None) => syntax::refuse("an array of a domain"),
+        }
+    }
+
+    /// A domain and those that it is based on, from the innermost outwards.
+    pub fn domains(&self, mut id: Option<Id>) -> Vec<(&Defined, &Domain)> {
+        let mut chain = Vec::new();
+        while let Some(object @ Defined { body: Body::Domain(domain), .. }) =
+            id.and_then(|id| self.object(id))
+        {
+            chain.insert(0, (object, domain));
+            id = domain.base.domain;
+        }
+        chain
+    }
+
+    /// None unless it is an enum, or an array of one.
+    pub fn labels(&self, ty: Type) -> &[Label] {
+        match ty.enum_oid().and_then(|id| self.object(id)) {
+            Some(Defined { body: Body::Enum(labels), .. }) => labels,
+            _ => &[],
+        }
+    }
+
+    /// The part of reading a value that only the catalog can do.
+    #[inline]
+    pub fn check_labels(&self, ty: Type, value: &Value) -> Result<()> {
+        let (Some(id), false) = (ty.enum_oid(), value.is_null()) else { return Ok(()) };
+        let (labels, items) =
+            (self.labels(ty), if ty.is_array() { value.array() } else { std::slice::from_ref(value) });
+        for item in items.iter().filter(|item| !item.is_null()) {
+            account::spend(1 + labels.len() / 4)?;
+            if !labels.iter().any(|label| label.text == item.text()) {
+                let name = self.object(id).map_or("", |object| &object.name);
+                fail!(
+                    INVALID_TEXT,
+                    "invalid input value for enum {}: \"{}\"",
+                    values::quote_identifier(name),
+                    item.text()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts names in the place of what a [`Type`] writes for an enum.
+    pub fn with_enum_names(&self, text: &str, name: impl Fn(&Defined) -> String) -> String {
+        let mut pieces = text.split("enum#");
+        let mut named = String::from(pieces.next().unwrap_or_default());
+        for piece in pieces {
+            let rest = piece.trim_start_matches(|letter: char| letter.is_ascii_digit());
+            match piece[..piece.len() - rest.len()].parse().ok().and_then(|id| self.object(id)) {
+                Some(object) => named.extend([&name(object), rest]),
+                None => named.extend(["enum#", piece]),
+            }
+        }
+        named
+    }
+
+    pub fn explain(&self, mut error: SqlError) -> SqlError {
+        if error.state != SqlState::INVALID_TEXT && error.message.contains("enum#") {
+            error.message =
+                self.with_enum_names(&error.message, |object| values::quote_identifier(&object.name));
+        }
+        error
+    }
+}
