@@ -316,13 +316,13 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | A cancelled `INSERT; BEGIN; ...; COMMIT; BEGIN` left the session idle, so the next query committed alone | A cancellation leaves a failed block if a BEGIN was among the statements sent together |
 | Wide payments among equally busy databases jammed, and were refused their locks with no fault | [The order may change under a transaction](lock-order.md#wide-payments-among-equals-jammed) |
 
-
 ## An attack on the new core
 
 [attacking-the-core.md](attacking-the-core.md) has what was tried, and what held.
 
 | Bug | Fix | Story or test |
 |---|---|---|
+| **An index of a large database, built and then rolled back to a savepoint, made the database unreadable after the next restart,** or ended the node. COMMIT repeats undone steps and then starts over. The repeat spilled, so the commit's delta described pages that had changed since. It was in the tree for under an hour | A transaction that has undone steps does not spill, and a run that goes back behind a spill panics | `a_build_that_was_rolled_back_to_a_savepoint_leaves_nothing` |
 | **A node that nobody could dial kept its databases for ever,** and only its own clients could use them. A firewall or a wrong `--advertise` does that. Its own calls were answered, so it saw nothing wrong, and every cut in our tests stopped those too | The answer to a ping says whether the peer can call back. If not, the link counts as slow, and is judged as such | `nobody_can_dial_an_owner` |
 | **A node whose links took 1.25 to 2.5 s each way kept taking its databases back.** It gave them up as cut off, and its next incarnation took a new connection's greeting for the end of the cut. That repeated every 5 s, and nobody could reach those databases | It stays cordoned until most peers answer its pings | `one_nodes_links_carry_only_greetings` |
 | **A payment that wrote over 64 KB on a node with 300 to 400 ms to the bucket never committed.** The node was too prompt to be replaced, and its upload and its log write together missed every vote deadline | What counts as a prompt upload allows for latency, so such a prepare uploads before it is appended | `a_large_payment_reaches_a_node_that_is_a_little_slow` |

@@ -1,5 +1,6 @@
 //! What an operator relies on, on real processes.
 
+mod building;
 #[path = "../common/mod.rs"]
 mod common;
 mod door;

@@ -78,6 +78,7 @@ impl Spill {
     }
 
     pub(super) fn is_for(&self, image: &Image) -> bool {
+        assert!(image.0.generation >= self.committed.0.generation, "a run that has spilled cannot go back");
         self.committed.0.generation == image.0.generation
     }
 

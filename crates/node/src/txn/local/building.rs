@@ -33,6 +33,8 @@ impl LocalTransactions {
     pub(super) fn should_spill(&self, shard: &Shard, part: &Part, goal: Goal) -> bool {
         part.all_statements().all(|statement| statement.may_build())
             && goal == Goal::Commit
+            // After ROLLBACK TO, a run repeats the undone steps and then starts over, which one that has spilled cannot.
+            && part.depth == part.earlier.len()
             && self.shared.config.tuning.threads_may_block
             && shard.state.lock().history.tip_state().bytes_in_use() > LARGE_BYTES
     }

@@ -1,0 +1,31 @@
+//! Indexes of a database that is large enough for them to be built by spilling.
+
+use anyhow::Result;
+use lab::cluster::{Cache, Cluster};
+
+use crate::support::*;
+
+/// COMMIT runs the undone statement again, and then starts over from the version that it began with.
+#[tokio::test]
+async fn a_build_that_was_rolled_back_to_a_savepoint_leaves_nothing() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let client = &mut connect(&cluster, 0).await?;
+    let rows = |count| format!("SELECT n, repeat(md5(n::text), 28) AS v FROM generate_series(1, {count}) n");
+    insist(client, &format!("CREATE DATABASE m; CREATE TABLE m.t AS {}", rows(40_000))).await?;
+    // A spill also writes to free pages, which later changes are then compared with.
+    insist(client, &format!("CREATE TABLE m.dropped AS {}", rows(10_000))).await?;
+    insist(client, "DROP TABLE m.dropped").await?;
+    for rest in ["", "ALTER TABLE m.t ADD w int;"] {
+        client.query("BEGIN; SAVEPOINT s; CREATE INDEX by_v ON m.t (v)").await?;
+        client.query(&format!("ROLLBACK TO s; RELEASE s; {rest} COMMIT")).await?;
+    }
+    insist(client, "INSERT INTO m.t SELECT n, 'x' FROM generate_series(1, 3000) n").await?;
+
+    cluster.node(0).restart(Cache::Empty).await?;
+    assert_eq!(
+        ask(&mut connect(&cluster, 0).await?, "SELECT count(v) FROM m.t WHERE w IS NULL").await,
+        "43000"
+    );
+    Ok(())
+}
