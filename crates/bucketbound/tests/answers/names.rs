@@ -19,6 +19,11 @@ async fn the_catalogs_say_what_postgres_says() -> Result<()> {
     play(include_str!("in_a_database/catalogs.sql")).await
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn views_are_spelt_as_postgres_spells_them() -> Result<()> {
+    play(include_str!("in_a_database/views.sql")).await
+}
+
 async fn play(script: &str) -> Result<()> {
     let servers = Servers::start().await?;
     let mut pair = servers.in_new_databases(0).await?;

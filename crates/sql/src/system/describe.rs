@@ -2,7 +2,7 @@
 //! put in PostgreSQL's words comes back as the client wrote it.
 
 use sqlparser::ast::{self, VisitMut};
-use values::{Result, quote_identifier as quote};
+use values::{Result, SqlError, quote_identifier as quote};
 
 use super::spell::{self, Style};
 use crate::{
@@ -77,7 +77,17 @@ impl<'a> Describer<'a> {
     }
 
     pub fn view(self, view: &View) -> Result<String> {
-        spell::view(self.context, self.pretty, view).map_or_else(|| spell::view_as_written(self, view), Ok)
+        match spell::view(self.context, self.pretty, view) {
+            Some(text) => Ok(text),
+            // Whoever empties the search path wants text that means the same anywhere, as pg_dump does, and has no
+            // use for a refusal.
+            None if self.context.search_path().is_empty() => spell::view_as_written(self, view),
+            None => {
+                let what = format_args!("spelling view \"{}\" as PostgreSQL does", view.name);
+                Err(SqlError::unsupported(what, "The detail has its query as it was written.")
+                    .with_detail(&view.query))
+            }
+        }
     }
 
     pub fn default(self, table: &Table, column: &Column) -> Option<String> {

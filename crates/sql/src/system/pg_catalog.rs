@@ -296,7 +296,7 @@ pub fn collation(ty: Type, chosen: Option<&str>) -> Id {
 
 pub fn storage(ty: Type) -> &'static str {
     match ty {
-        Type::Numeric => "m",
+        Type::Numeric | Type::Inet | Type::Cidr => "m",
         _ if ty.length() == -1 => "x",
         _ => "p",
     }

@@ -113,7 +113,7 @@ CREATE VIEW plain AS SELECT status, sum(cents) FROM t GROUP BY status
 SELECT * FROM pg_views WHERE schemaname = current_schema()
 CREATE VIEW compound AS SELECT 1 UNION SELECT 2
 SELECT viewname FROM pg_views WHERE schemaname = current_schema()
-SELECT pg_get_viewdef('compound') ~ 'UNION'
+SELECT pg_get_viewdef('compound')
 CREATE VIEW simple AS SELECT cents, cents + 1 AS more FROM t; CREATE VIEW above AS SELECT more FROM simple
 SELECT * FROM information_schema.tables WHERE table_schema = current_schema()
 SELECT table_name, column_name, is_updatable FROM information_schema.columns WHERE table_schema = current_schema()

@@ -33,7 +33,14 @@ COMMENT ON CONSTRAINT positive ON invoices IS 'Refunds are separate';
 COMMENT ON INDEX unpaid IS 'For reminders';
 CREATE VIEW owed AS SELECT c.id, c.email, sum(i.total) FROM customers c JOIN invoices i ON i.customer = c.id GROUP BY c.id;
 CREATE VIEW audit.a_large AS SELECT * FROM owed WHERE sum > 10;
+CREATE TYPE audit.cadence AS ENUM ('monthly', 'yearly');
+CREATE DOMAIN cents AS bigint CHECK (VALUE >= 0);
+CREATE FUNCTION with_tax(amount numeric) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT amount * 1.2';
+CREATE TABLE plans (cadence audit.cadence DEFAULT 'monthly' CHECK (cadence <> 'yearly'), price cents, origin inet, features jsonb);
+CREATE INDEX by_feature ON plans USING gin (features);
+CREATE MATERIALIZED VIEW monthly AS SELECT with_tax(sum(price)) AS total FROM plans WHERE cadence = 'monthly';
 
+INSERT INTO plans (price, origin) VALUES (1999, '10.0.0.1');
 INSERT INTO customers (email, tags, details) VALUES ('a@example.com', '{new,"a b"}', '{"plan": "gold"}'), (E'b@\t\\', NULL, NULL);
 INSERT INTO invoices (customer, total, scan) SELECT 1 + n % 2, n * 1.01, '\x00ff' FROM generate_series(1, 20) n;
 INSERT INTO audit.invoices VALUES (7, '2027-01-31 12:00:00.123', 0.1, 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'), (99, NULL, 'NaN', NULL);

@@ -6,7 +6,8 @@ CREATE VIEW public.ranked AS
     WITH sums AS (SELECT customer, sum(total) AS total FROM public.invoices GROUP BY 1)
     SELECT customer, rank() OVER (ORDER BY total), CASE WHEN total > 100 THEN 'large' END AS size FROM sums;
 CREATE VIEW public.both_kinds AS SELECT invoice FROM invoices UNION SELECT id FROM public.invoices WHERE EXISTS (SELECT 1 FROM customers);
-CREATE VIEW public.renamed (code) AS SELECT rates.currency FROM rates UNION ALL SELECT 'USD';
-CREATE VIEW public.grown AS SELECT * FROM (SELECT * FROM rates) r ORDER BY 1;
+-- These two we cannot spell as PostgreSQL does.
+CREATE VIEW public.renamed (code) AS SELECT rates.currency FROM rates NATURAL JOIN (SELECT 1.1 AS rate) one;
+CREATE VIEW public.grown AS SELECT * FROM rates FULL JOIN (VALUES ('USD')) other (currency) USING (currency) ORDER BY 1;
 ALTER TABLE rates ADD since date;
 ALTER TABLE rates RENAME TO exchange_rates;

@@ -5,7 +5,7 @@ use sqlparser::ast::{
 };
 use values::{Type, Typmod, quote_identifier as quote};
 
-use super::{Shape, Speller, Spelt, list};
+use super::{Shape, Speller, Spelt, indented, list};
 use crate::{
     bind::{plain_arguments, special_name},
     catalog::{Name, STORED_PATH},
@@ -61,8 +61,8 @@ impl Speller<'_> {
                 let (array, index) = (self.expression(root)?, self.typed(index, Type::Int4)?);
                 Some(Spelt::new(format!("{}[{}]", array.text, index.text), array.ty.element()?, Shape::Atom))
             }
-            Expr::Case { operand: None, conditions, else_result, .. } => {
-                self.case(conditions, else_result.as_deref())
+            Expr::Case { operand, conditions, else_result, .. } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())
             }
             Expr::Collate { expr: operand, collation } => {
                 let (operand, name) = (self.resolved(operand)?, syntax::qualified(collation).ok()?.1);
@@ -137,28 +137,44 @@ impl Speller<'_> {
         Some(Spelt { typmod, ..Spelt::new(text, ty, Shape::Atom) })
     }
 
-    fn case(&mut self, arms: &[ast::CaseWhen], otherwise: Option<&Expr>) -> Option<Spelt> {
+    fn case(
+        &mut self,
+        subject: Option<&Expr>,
+        arms: &[ast::CaseWhen],
+        otherwise: Option<&Expr>,
+    ) -> Option<Spelt> {
         let null = Expr::value(ast::Value::Null);
         let results = [otherwise.unwrap_or(&null)].into_iter().chain(arms.iter().map(|arm| &arm.result));
         let results = self.expressions(results).and_then(|results| self.unify(results))?;
-        let mut text = String::from("\nCASE");
+        let subject = subject.map_or(Some(None), |subject| self.resolved(subject).map(Some))?;
+        let mut text = subject.as_ref().map_or(String::new(), |subject| format!(" {}", subject.text));
         for (arm, result) in arms.iter().zip(&results[1..]) {
-            text +=
-                &format!("\n    WHEN {} THEN {}", self.typed(&arm.condition, Type::Bool)?.text, result.text);
+            let test = match (&subject, self.expression(&arm.condition)?) {
+                (None, test) => self.coerce(test, Type::Bool)?,
+                // Only a literal shows the type that it is compared as.
+                (Some(subject), test) if test.ty == Type::Unknown => {
+                    self.coerce(test, Self::signature(subject.ty, "=", Type::Unknown)?[1])?
+                }
+                (Some(_), test) => test,
+            };
+            text += &format!("\nWHEN {} THEN {}", test.text, result.text);
         }
-        text += &format!("\n    ELSE {}\nEND", results[0].text);
-        // One inside another is indented further.
-        (text.matches("\nCASE").count() == 1).then(|| Spelt::new(text, results[0].ty, Shape::Atom))
+        text += &format!("\nELSE {}", results[0].text);
+        Some(Spelt::new(format!("\nCASE{}\nEND", indented(&text, 4)), results[0].ty, Shape::Atom))
     }
 
     fn function(&mut self, function: &ast::Function) -> Option<Spelt> {
         let name = syntax::qualified(&function.name).ok()?.1;
-        let FunctionArguments::List(given) = &function.args else { return keyword(&name) };
-        if function.over.is_some() || function.filter.is_some() || !given.clauses.is_empty() {
-            return None;
-        }
-        if name == "count" && given.to_string() == "*" {
-            return Some(Spelt::new("count(*)".into(), Type::Int8, Shape::Atom));
+        let given = match &function.args {
+            FunctionArguments::None => return keyword(&name),
+            FunctionArguments::Subquery(query) => {
+                let (text, element) = self.subquery(query).filter(|_| name == "array")?;
+                return Some(Spelt::new(format!("ARRAY({text})"), element?.ty.array()?, Shape::Operator));
+            }
+            FunctionArguments::List(given) => given,
+        };
+        if values::is_aggregate(&name) || function.over.is_some() {
+            return self.aggregate(&name, function, given);
         }
         let operands = plain_arguments(&given.args).ok()?;
         let written = syntax::object_name(&function.name).ok()?;
@@ -203,28 +219,14 @@ impl Speller<'_> {
                     Shape::Call,
                 ));
             }
-            _ if values::is_aggregate(&name) => {
-                let values = self.expressions(operands)?;
-                let aggregate = values::aggregate(&name, &types(&values)).ok()?;
-                let values = self.fit(values, &aggregate.args, aggregate.untyped_from)?;
-                let distinct = if given.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct) {
-                    "DISTINCT "
-                } else {
-                    ""
-                };
-                return Some(Spelt::new(
-                    format!("{name}({distinct}{})", list(&values)),
-                    aggregate.result,
-                    Shape::Atom,
-                ));
-            }
+            _ if values::is_set_function(&name) => return self.set_call(&name, &operands),
             _ => return self.plain_call(&name, &operands),
         };
         Some(Spelt::new(format!("{}({})", name.to_uppercase(), list(&values)), ty, Shape::Call))
     }
 
     /// From `untyped_from` on, a function takes its arguments as they come.
-    fn fit(&self, values: Vec<Spelt>, types: &[Type], untyped_from: usize) -> Option<Vec<Spelt>> {
+    pub(super) fn fit(&self, values: Vec<Spelt>, types: &[Type], untyped_from: usize) -> Option<Vec<Spelt>> {
         let fit = |(at, (value, &ty))| if at < untyped_from { self.coerce(value, ty) } else { Some(value) };
         values.into_iter().zip(types).enumerate().map(fit).collect()
     }

@@ -5,7 +5,9 @@
 //! rules as `bind`, and print each cast that typing adds. Anything that we do not know how PostgreSQL
 //! would print gives `None`. The text has been through `bind` already, so there are no errors to report.
 
+mod aggregate;
 mod call;
+mod from;
 mod view;
 mod written;
 
@@ -80,6 +82,8 @@ impl Spelt {
 struct Speller<'a> {
     style: Style<'a>,
     columns: &'a dyn Fn(&[Ident]) -> Option<Spelt>,
+    /// Inside a view.
+    scope: Option<&'a from::Scope<'a>>,
     depth: usize,
 }
 
@@ -88,7 +92,7 @@ fn over_row<T>(style: Style, table: &Table, spell: impl FnOnce(&mut Speller) -> 
         let column = &table.columns[table.position(&syntax::name(parts.last()?)).ok()?];
         Some(Spelt::column(quote(&column.name), column))
     };
-    spell(&mut Speller { style, columns: &columns, depth: 0 })
+    spell(&mut Speller { style, columns: &columns, scope: None, depth: 0 })
 }
 
 /// A check or a predicate.
@@ -102,7 +106,7 @@ pub fn domain_condition(style: Style, base: crate::objects::Declared, text: &str
         (syntax::name(parts.last()?) == "value").then(|| Spelt::column("VALUE".into(), &base.column("")))
     };
     Some(
-        Speller { style, columns: &columns, depth: 0 }
+        Speller { style, columns: &columns, scope: None, depth: 0 }
             .typed(&syntax::expression(text).ok()?, Type::Bool)?
             .text,
     )
@@ -149,6 +153,27 @@ fn bare_name(operator: &BinaryOperator) -> String {
     }
 }
 
+/// Moves each line after the first to the right, and takes the spaces off the end of each. A line break between quotes
+/// is part of a string or a name.
+fn indented(text: &str, by: usize) -> String {
+    let (mut moved, mut quote) = (String::with_capacity(text.len()), None);
+    account::charge(text.len() / 16);
+    for letter in text.chars() {
+        match (letter, quote) {
+            ('\n', None) => {
+                moved.truncate(moved.trim_end_matches(' ').len());
+                moved += &format!("\n{:by$}", "");
+                continue;
+            }
+            ('\'' | '"', None) => quote = Some(letter),
+            _ if quote == Some(letter) => quote = None,
+            _ => {}
+        }
+        moved.push(letter);
+    }
+    moved
+}
+
 fn list(values: &[Spelt]) -> String {
     values.iter().map(|value| &*value.text).collect::<Vec<_>>().join(", ")
 }
@@ -173,7 +198,12 @@ impl Speller<'_> {
         self.depth += 1;
         let spelt = if self.depth > MAX_DEPTH { None } else { self.form(syntax::unparenthesized(expr)) };
         self.depth -= 1;
-        spelt.filter(|spelt| spelt.text.len() <= MAX_BYTES)
+        let spelt = spelt.filter(|spelt| spelt.text.len() <= MAX_BYTES && account::spend(1).is_ok())?;
+        Some(if spelt.text.contains(" \n") {
+            Spelt { text: indented(&spelt.text, 0), ..spelt }
+        } else {
+            spelt
+        })
     }
 
     fn expressions<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Option<Vec<Spelt>> {
@@ -226,6 +256,19 @@ impl Speller<'_> {
             }
             Expr::In { expr, target: InTarget::List(members), negated, .. } => {
                 self.membership(expr, members, *negated)
+            }
+            Expr::Subquery(query) => self.scalar_subquery(query),
+            Expr::Exists { subquery, negated } => {
+                self.exists(subquery).map(|test| if *negated { self.not(&test) } else { test })
+            }
+            Expr::In { expr, target: InTarget::Subquery(query), negated, .. } => self
+                .against_subquery(expr, "=", "ANY", query)
+                .map(|test| if *negated { self.not(&test) } else { test }),
+            Expr::AnyOp { left, compare_op, right, .. } if let Expr::Subquery(query) = &**right => {
+                self.against_subquery(left, &bare_name(compare_op), "ANY", query)
+            }
+            Expr::AllOp { left, compare_op, right } if let Expr::Subquery(query) = &**right => {
+                self.against_subquery(left, &bare_name(compare_op), "ALL", query)
             }
             Expr::AnyOp { left, compare_op, right, .. } => {
                 let (left, right) = (self.expression(left)?, self.expression(right)?);
@@ -424,7 +467,7 @@ impl Speller<'_> {
             return self.infix(subject, name, only);
         }
         let subject = self.expression(subject)?;
-        let members = Speller { columns: &|_| None, ..*self }.expressions(members)?;
+        let members = Speller { columns: &|_| None, scope: None, ..*self }.expressions(members)?;
         let members = self.unify([vec![subject.clone()], members].concat())?;
         let array =
             Spelt::new(format!("ARRAY[{}]", list(&members[1..])), members[0].ty.array()?, Shape::Atom);
