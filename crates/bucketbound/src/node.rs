@@ -22,6 +22,7 @@ use crate::{
 const AMPLE_MEMORY: u64 = 4 << 30;
 /// For logins, monitors, peers and the bucket together.
 const OTHER_FILES: usize = 3072;
+const FEWEST_SEATS: usize = 1024;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -57,7 +58,7 @@ pub struct Args {
     /// The certificate's private key, as PEM
     #[arg(long, env = "BUCKETBOUND_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
-    /// Clients beyond this many are refused [default: 8192 for each GiB of --memory, up to 20000, if the
+    /// Clients beyond this many are refused [default: 8192 for each GiB of --memory, from 1024 to 20000, if the
     /// limit on open files allows]
     #[arg(long, env = "BUCKETBOUND_MAX_CONNECTIONS", value_name = "N")]
     max_connections: Option<usize>,
@@ -176,7 +177,7 @@ fn node_id(cache_dir: Option<&Path>, address: &str) -> NodeId {
 fn seats(asked: Option<usize>, memory_bytes: usize) -> usize {
     let files = rlimit::Resource::NOFILE.get().map_or(usize::MAX, |(soft, _)| soft as usize);
     let most = files - (files / 2).min(OTHER_FILES);
-    let usual = front::DEFAULT_MAX_CONNECTIONS.min(memory_bytes / 2 / front::SEAT_BYTES);
+    let usual = (memory_bytes / 2 / front::SEAT_BYTES).clamp(FEWEST_SEATS, front::DEFAULT_MAX_CONNECTIONS);
     let seats = asked.unwrap_or(most.min(usual));
     if most < asked.unwrap_or(usual) {
         tracing::info!(files, seats, "the limit on open files is low for this many clients");
