@@ -116,6 +116,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [An account for every statement](an-account-for-every-statement.md)
 - [Sharing a node among tenants](sharing-a-node.md)
 - [Attacking the limits, and counting what a session keeps](attacking-the-limits.md)
+- [One line for each tenant, and memory charged to whoever keeps it](one-line-for-each-tenant.md)
 - [The deadline travels with the work, and cancelling follows the calls](deadlines-travel.md)
 - [One deadline for a request, and one check for a link](one-deadline.md). It replaces [a bounded life for every request](overdue-requests.md)
 - [TLS between nodes, with one raw key in the bucket](tls-between-nodes.md)
