@@ -197,6 +197,17 @@ A read-only login was enough for all but the idle limit. [The entry](attacking-t
 | Qualified names escaped a database's limit on idling | Every test connected to the database | The strictest database that was used counts | `a_databases_limit_on_idling_binds_whoever_has_used_it` |
 | Describing a statement had no timeout and ignored a cancel | Descriptions were always quick | It takes the session's cancel | `a_description_is_timed_out_like_a_statement` |
 
+A second review found these. [The entry](one-line-for-each-tenant.md) has the figures, and each test is a scene of `chaos --hostile`.
+
+| Bug | Why our tests missed it | Fix | Test |
+|---|---|---|---|
+| **A role with thousands of sessions stalled a node, and a takeover** | Each session waited after its work, and a hang-up ended the wait. Our hostile tenants had 70 connections | One line for each tenant, before the work | `half-closed`, `crowd` |
+| **Old versions, unsettled versions, old schemas and idle sessions each took gigabytes** | Memory was counted where it was used, and the test looked only at the total | Whoever keeps it pays, and the ledger is compared with the process | `versions`, `backlog`, `schemas`, `crowd` |
+| Two thirds of an honest pool's logins were closed | Our clients log in 32 at a time | Logins may wait in empty seats | `platform` |
+| An idle transaction kept its share of memory from everyone | Hostile tenants hang up within 30 s | It is taken back | `idler` |
+| One role kept others from `pg_stat_activity` | All roles shared four turns | Each has its own | `listing` |
+| Passwords inside DO, EXPLAIN or a typo were shown | We hid what the scanner recognised | The word hides the statement | `a_password_is_not_shown_wherever_it_stands` |
+
 ## In flow control
 
 None of these lost or changed an answer. The stories are in `sim/src/stories/staging.rs`.
