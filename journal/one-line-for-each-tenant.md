@@ -77,4 +77,5 @@ Measured once each, with `--memory 512MiB`, on a machine with two or three times
 | `backlog` | 2,233 MiB | 427 MiB |
 
 `crowd` ends with 2,000 connections closing at once, which takes the node 0.15 s of processor time and is charged to nobody. **We could not reproduce the review's twentyfold fall
-with `readers`,** so the one place that such roles now get in a lock's queue is not shown to be its cure. With six times the connections, old and new nodes both ran out of processor.
+with `readers`,** so the one place that such roles now get in a lock's queue is not shown to be its cure. With six times the connections (`--crowd 48000 --memory 2GiB --merchants 50 --rate 1000`), the p99 was 7.9 times the
+calm one before, and 8.9, 11.8 and 5.2 times after. A probe showed pauses of 0.3 s as they connected and left, and the victim's writes waiting for their decisions.
