@@ -22,6 +22,9 @@ log in before the fault. A wait runs from a watcher's first try until one commit
 No check was loosened. One was too kind: a single fault could fall on a node that had just been replaced and owned nothing, so that "a pause past the lease" took
 0.2 s and tested nothing. The victim must now own a database.
 
+The new checks can fail. A build whose successors do not wait for a read lease gave 12 stale reads in three takeovers, and the real one none. With rights
+by name, `succession.py --doctor` sees 882 leaks in 20 s. `--doctor` forges an outage, a stall and a fault that missed.
+
 Not checked: a clock that stops under a leased read, the 4 s and 30 s bounds on a revoke, new logins while the roles are out (they are refused), limits, and month-end's load.
 
 ## What it found
