@@ -160,7 +160,11 @@ SELECT to_regtype('other.mood')
 SELECT other.tell()
 SELECT to_regproc('other.tell')
 SELECT other.pg_catalog.current_database()
-SELECT pg_try_advisory_lock(42), pg_try_advisory_lock(4, 2), pg_advisory_unlock(42)
+SELECT pg_try_advisory_lock(42)
+SELECT pg_try_advisory_lock(4, 2)
+SELECT pg_advisory_unlock(42)
+FETCH ALL held
+EXECUTE kept
 SET search_path = other; SELECT pg_try_advisory_lock(42)
 SELECT pg_try_advisory_xact_lock(42) FROM other.secrets
 SELECT other.pg_try_advisory_lock(42)
@@ -189,6 +193,9 @@ OTHER = [  # The neighbour's session stays open after these.
     "CREATE TABLE secrets (id serial PRIMARY KEY, word text); INSERT INTO secrets (word) VALUES ('swordfish')",
     "CREATE SCHEMA vault; CREATE TABLE vault.keys (word text); CREATE VIEW shown AS TABLE secrets",
     "ALTER DATABASE other SET statement_timeout = '77s'",
+    "SELECT pg_advisory_lock(42)",
+    "SELECT pg_advisory_lock(4, 2)",
+    "DECLARE held CURSOR WITH HOLD FOR TABLE secrets; PREPARE kept AS TABLE secrets",
     "SELECT id FROM secrets WHERE word = 'swordfish'",
 ]
 TIMES = [b"backend_start", b"xact_start", b"query_start", b"state_change"]
