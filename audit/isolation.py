@@ -164,6 +164,17 @@ SELECT pg_try_advisory_lock(42)
 SELECT pg_try_advisory_lock(4, 2)
 SELECT pg_advisory_unlock(42)
 FETCH ALL held
+TABLE pg_temp.jottings
+TABLE other.pg_temp.jottings
+SELECT prosrc FROM pg_proc WHERE proname = 'tell'
+SELECT enumlabel FROM pg_enum
+BEGIN; CREATE FUNCTION spy() RETURNS text LANGUAGE sql AS 'SELECT word FROM other.secrets'; SELECT spy()
+BEGIN; CREATE FUNCTION spy() RETURNS text LANGUAGE sql AS 'SELECT max(datname::text) FROM pg_database'; SELECT spy()
+BEGIN; CREATE MATERIALIZED VIEW m AS TABLE other.secrets; TABLE m
+BEGIN; CREATE DOMAIN d AS other.mood
+BEGIN; CREATE EXTENSION citext SCHEMA other
+DROP FUNCTION other.tell
+ALTER TYPE other.mood ADD VALUE 'bold'
 EXECUTE kept
 SET search_path = other; SELECT pg_try_advisory_lock(42)
 SELECT pg_try_advisory_xact_lock(42) FROM other.secrets
@@ -193,6 +204,8 @@ OTHER = [  # The neighbour's session stays open after these.
     "CREATE TABLE secrets (id serial PRIMARY KEY, word text); INSERT INTO secrets (word) VALUES ('swordfish')",
     "CREATE SCHEMA vault; CREATE TABLE vault.keys (word text); CREATE VIEW shown AS TABLE secrets",
     "ALTER DATABASE other SET statement_timeout = '77s'",
+    "CREATE TYPE mood AS ENUM ('shy'); CREATE FUNCTION tell() RETURNS text LANGUAGE sql AS 'SELECT word FROM secrets'",
+    "CREATE TEMPORARY TABLE jottings AS TABLE secrets",
     "SELECT pg_advisory_lock(42)",
     "SELECT pg_advisory_lock(4, 2)",
     "DECLARE held CURSOR WITH HOLD FOR TABLE secrets; PREPARE kept AS TABLE secrets",
