@@ -31,3 +31,20 @@ At first all of a payment's messages were urgent, and a payment cost 480 µs aga
 or while its votes travel. Its verdict can wait too, in a cluster small enough that [all hear what each record lists](chains-of-verdicts.md). That
 leaves two urgent messages of six. It saved about 2% of all CPU, which is near [our noise](cpu-per-transaction.md), for 3-5 ms of p99.
 We kept it because near the ceiling CPU is scarce and the p99 has 60 ms to spare. A quiet link adds no delay.
+
+## Replies come in crowds anyway
+
+A reply, a vote, a proposal and a decision are all released by a log write, a hundred at a time, so the beat only delayed them. Now only the call that begins
+a transaction waits for it. The writer of a link lets the other ready tasks run first, and so still sends a crowd in one write. That deleted the rules for replies and notices.
+
+We switched the variants in one running cluster, between stages of 5 s, on a 32-core EPYC without LTO: `bench --nodes 8 --rate 60000,60000,...`, and `--interactive --rate 10000,...`.
+Its host was busy, so only the later stages at 60,000 are given. Measured:
+
+| | Payments' p50 / p99 at 60,000 (ms) | Node CPU (µs) | Interactive payments' p50 / p99 | Their CPU (µs) |
+|---|---|---|---|---|
+| All wait for the beat, but for locks | 132 / 175, 133 / 173 | 286, 283 | 248 / 316, 253 / 322 | 1,122, 1,145 |
+| Replies wait for the crowd, and locks for nothing | 130 / 172 | 293 | 249 / 320, 248 / 317 | 1,134, 1,109 |
+| **Everything waits for the crowd** | 132 / 174 | 293 | 243 / 314, 242 / 311 | 1,066, 1,066 |
+| The second, with a beat of 6 ms | 132 / 176, 136 / 179 | 273, 290 | | |
+
+We expected 6 ms off every payment. At month-end the difference is within the noise, and so it was at 105,000 tx/s. We kept the third for being the least code, and for the interactive mix.

@@ -6,7 +6,8 @@
 //!
 //! Waking a thread in another process costs more than running a transaction's SQL. A whole
 //! transaction is about to wait for the log's batch window anyway, so on a busy link it waits a
-//! fraction of that for others to share the cost.
+//! fraction of that for others to share the cost. Replies need no such wait, because a log write releases them
+//! in a crowd. It is enough that the rest of the crowd runs before we write.
 
 use std::{io, time::Duration};
 
@@ -62,7 +63,7 @@ pub enum Frame {
     Piece(Bytes),
 }
 
-/// Whether a frame may wait a moment for company. It may not while a lock or a thinking client waits for it.
+/// Whether a frame may wait a moment for company. Only the call that begins a whole transaction may.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Haste {
     Urgent,
@@ -74,15 +75,6 @@ impl Haste {
         match request {
             Request::Owner { task: Task::Run(..) | Task::Coordinate(..), .. } => Self::Patient,
             Request::Owner { task: Task::Lock(bid, _), .. } if bid.wait.is_first() => Self::Patient,
-            _ => Self::Urgent,
-        }
-    }
-
-    pub fn of_return(request: &Request) -> Self {
-        match request {
-            Request::Owner { task: Task::Run(..) | Task::Coordinate(..), .. } | Request::Prepare { .. } => {
-                Self::Patient
-            }
             _ => Self::Urgent,
         }
     }
@@ -181,6 +173,7 @@ impl Outbox {
                 host.timeout(next_beat - now, self.filled.notified()).await;
                 now = host.now();
             }
+            host::give_way().await;
             let had_piece = {
                 let mut gathered = self.gathered.lock();
                 std::mem::swap(&mut writing, &mut gathered.bytes);

@@ -17,7 +17,7 @@ use protocol::IncarnationId;
 use tokio::sync::{Notify, oneshot};
 
 use super::{
-    channel::{Frame, Haste, Inbox, Outbox},
+    channel::{Frame, Inbox, Outbox},
     large::{Assembly, Large},
     message::{Request, Response},
     peers::{CallError, Peers},
@@ -149,12 +149,8 @@ impl Link {
     }
 
     pub fn send(&self, frame: &Frame) {
-        self.send_with(Haste::Urgent, frame);
-    }
-
-    pub fn send_with(&self, haste: Haste, frame: &Frame) {
         let outbox = self.state.lock().connection.as_ref().map(|connection| connection.outbox.clone());
-        outbox.inspect(|outbox| outbox.send_with(haste, frame));
+        outbox.inspect(|outbox| outbox.send(frame));
     }
 
     pub async fn call(

@@ -9,10 +9,10 @@ use std::{
 use front::Cancel;
 use host::{Host, Instant, POLL_EVERY};
 use parking_lot::{Mutex, RwLock};
-use protocol::{Decision, Decisions, IncarnationId, Log, Members};
+use protocol::{Decisions, IncarnationId, Log, Members};
 
 use super::{
-    channel::{Card, Frame, Haste},
+    channel::{Card, Frame},
     incoming::Incoming,
     link::{HANG_UP_AFTER, LEAST_PATIENCE, Link, Ping, SILENT_AFTER_PATIENCES},
     message::{Handler, Notice, Reply, Request, Response},
@@ -95,11 +95,7 @@ impl Peers {
             }
             return;
         }
-        let haste = match notice {
-            Notice::Decided(_, Decision::Commit) | Notice::Propose(_) => Haste::Patient,
-            _ => Haste::Urgent,
-        };
-        self.links.read().get(&node).inspect(|link| link.send_with(haste, &Frame::Notice(notice)));
+        self.links.read().get(&node).inspect(|link| link.send(&Frame::Notice(notice)));
     }
 
     pub fn silent_for(&self, node: IncarnationId, now: Instant) -> Duration {

@@ -126,10 +126,9 @@ impl Server {
         cancel: Cancel,
     ) {
         cancel.allow(&self.host, time_left);
-        let haste = Haste::of_return(&request);
         let tenant = request.tenant().cloned();
         let response = self.handler.handle(request, Some(cancel)).await;
-        outbox.send_for(&self.host, id, tenant, haste, Frame::Return(id, response));
+        outbox.send_for(&self.host, id, tenant, Haste::Urgent, Frame::Return(id, response));
     }
 
     pub(super) async fn serve_large_call(
