@@ -19,6 +19,7 @@ mod scram;
 mod session;
 mod settings;
 mod startup;
+mod statistics;
 mod tally;
 mod tls;
 mod watch;

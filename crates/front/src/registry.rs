@@ -33,6 +33,7 @@ pub struct Registry {
     /// When sessions inside a transaction have had their time, in nanoseconds. Zero unless draining.
     draining: AtomicU64,
     left: Notify,
+    pub statistics: crate::statistics::Statistics,
 }
 
 #[derive(Default)]
@@ -50,7 +51,7 @@ pub struct Line {
     pub secret: u32,
     pub role: Arc<str>,
     /// The role's, when it logged in.
-    identity: String,
+    pub identity: String,
     pub database: Arc<str>,
     pub address: Option<SocketAddr>,
     pub cancel: Mutex<Cancel>,
@@ -87,6 +88,7 @@ pub enum Inquiry {
     List { role: Option<RoleId> },
     Signal { role: Option<RoleId>, signals: Vec<(u32, Signal)> },
     Locks { database: String, holds: Vec<Hold> },
+    Usage { role: Option<RoleId>, resets: bool },
 }
 
 /// The answer to an [`Inquiry`], with only the part that it asked for.
@@ -95,6 +97,7 @@ pub struct Report {
     pub of_role: usize,
     pub in_database: usize,
     pub sessions: Vec<Activity>,
+    pub usage: Vec<sql::Usage>,
     /// Those that were taken on this node. With each that is still held comes what its session waits for.
     pub holds: Vec<(Hold, Option<Vec<Hold>>)>,
 }
@@ -126,7 +129,13 @@ impl Line {
 
 impl Registry {
     pub fn new(limit: usize) -> Self {
-        Self { limit, seated: Mutex::default(), draining: AtomicU64::new(0), left: Notify::new() }
+        Self {
+            limit,
+            seated: Mutex::default(),
+            draining: AtomicU64::new(0),
+            left: Notify::new(),
+            statistics: Default::default(),
+        }
     }
 
     pub fn check_open(&self) -> Result<()> {
@@ -248,6 +257,13 @@ impl Registry {
                     activity
                 };
                 report.sessions = lines.into_iter().map(describe).collect();
+            }
+            Inquiry::Usage { role, resets } => {
+                drop(seated);
+                match resets {
+                    true => self.statistics.reset(role),
+                    false => report.usage = self.statistics.list(role),
+                }
             }
             Inquiry::Locks { database, holds } => {
                 for &hold in holds.iter().filter(|hold| hold.node == node_hash(node)) {

@@ -56,6 +56,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("block_size", "4096", Kind::Fixed),
     ("bytea_output", "hex", Kind::Only(&["hex"])),
     ("check_function_bodies", "on", Kind::Special),
+    ("pg_stat_statements.track", "none", Kind::Special),
     ("client_min_messages", "notice", Kind::Free),
     ("default_statistics_target", "100", Kind::Free),
     ("default_table_access_method", "heap", Kind::Only(&["heap"])),
@@ -155,6 +156,7 @@ pub struct Settings {
     pub limits: Amounts,
     pub read_only: bool,
     pub reads: Reads,
+    pub tracks_statements: bool,
     pub for_statements: Option<Arc<sql::Settings>>,
 }
 
@@ -172,6 +174,7 @@ impl Settings {
             database: None,
             limits: Amounts::default(),
             read_only: false,
+            tracks_statements: false,
             reads: Reads::default(),
             for_statements: (!is_administrator)
                 .then(|| Arc::new(sql::Settings { user: user.into(), ..sql::Settings::default() })),
@@ -320,6 +323,11 @@ impl Settings {
                 self.reads = value.parse().map_err(|hint: &str| invalid(name, value).with_hint(hint))?;
                 self.reads.name().into()
             }
+            "pg_stat_statements.track" if is_one_of(value, &["none", "top", "all"]) => {
+                self.tracks_statements = !is_one_of(value, &["none"]);
+                value.to_ascii_lowercase()
+            }
+            "pg_stat_statements.track" => return Err(invalid(name, value)),
             "default_transaction_deferrable" => on_or_off(boolean(name, value)?).into(),
             "default_transaction_isolation" => isolation(name, value)?.into(),
             _ => unreachable!("every special setting has its rule"),

@@ -89,6 +89,8 @@ pub struct Shelf {
     pub id: u64,
     /// How often a run has lacked a page, which is how the prefetcher tells who is busiest.
     pub misses: AtomicU64,
+    /// The pages that those misses brought, and the microseconds that they took.
+    pub fetched: [AtomicU64; 2],
     /// What the prefetcher has set aside on the disk for this shard.
     pub reserved_bytes: AtomicU64,
     pub newest: Mutex<Weak<Snapshot>>,
@@ -99,8 +101,8 @@ pub struct Shelf {
 
 impl Shelf {
     pub fn new(store: Arc<PageStore>, prefix: &str, id: u64) -> Self {
-        let (misses, reserved_bytes, newest, held) = Default::default();
-        Self { store, prefix: prefix.into(), id, misses, reserved_bytes, newest, held }
+        let (misses, fetched, reserved_bytes, newest, held) = Default::default();
+        Self { store, prefix: prefix.into(), id, misses, fetched, reserved_bytes, newest, held }
     }
 
     pub fn newest(&self) -> Option<Arc<Snapshot>> {

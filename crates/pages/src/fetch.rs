@@ -67,6 +67,13 @@ impl Image {
         Ok(())
     }
 
+    /// The pages that runs on this shard have had to fetch since it was opened, and how long they waited.
+    pub fn fetched_so_far(&self) -> (u64, std::time::Duration) {
+        let Some(base) = &self.0.base else { return Default::default() };
+        let [pages, micros] = base.shelf.fetched.each_ref().map(|count| count.load(Relaxed));
+        (pages, std::time::Duration::from_micros(micros))
+    }
+
     /// Blocks this thread while the host fetches.
     pub(crate) fn fetch_blocking(&self, miss: Miss, held: &mut Held) -> Result<Page, ReadFailure> {
         // A run that waits never goes back, so it needs only its last few read-aheads.
@@ -102,6 +109,7 @@ impl Image {
         store.count(|totals| totals.misses += 1);
         base.shelf.misses.fetch_add(1, Relaxed);
         held.misses += 1;
+        let began = store.host.now();
 
         let mut alongside = std::mem::take(&mut miss.scouted);
         let (mut wanted, urgency) = self.guess(miss, held.misses);
@@ -143,6 +151,8 @@ impl Image {
             Ok(way)
         };
         let (pages, way) = futures::try_join!(pages, way)?;
+        base.shelf.fetched[0].fetch_add(pages.len() as u64, Relaxed);
+        base.shelf.fetched[1].fetch_add((store.host.now() - began).as_micros() as u64, Relaxed);
         held.add(base.shelf.hold(way), None);
         let stored = pages.iter().find(|(key, _)| key.1 == page).expect("it was demanded").1.clone();
         let entries = pages.into_iter().map(|(key, page)| (key, Cached::Page(page))).collect();

@@ -28,6 +28,8 @@ pub struct Answer {
     pub may_be_outdated: bool,
     /// For the client to hear before the answer.
     pub notice: Option<Box<SqlError>>,
+    /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
+    pub fetched: Option<Box<(u64, std::time::Duration)>>,
     /// Each row is its length as a big-endian u32, then its fields.
     pub(crate) rows: Bytes,
 }
@@ -85,6 +87,7 @@ pub enum Command {
     Truncate,
     Vacuum,
     Analyze,
+    Reindex,
     Lock,
     Comment,
     SetConstraints,
@@ -147,6 +150,7 @@ impl Command {
             Self::Truncate => f.write_str("TRUNCATE TABLE"),
             Self::Vacuum => f.write_str("VACUUM"),
             Self::Analyze => f.write_str("ANALYZE"),
+            Self::Reindex => f.write_str("REINDEX"),
             Self::Lock => f.write_str("LOCK TABLE"),
             Self::SetConstraints => f.write_str("SET CONSTRAINTS"),
             Self::Comment => f.write_str("COMMENT"),
@@ -192,6 +196,7 @@ impl Answer {
             parameters: Box::default(),
             may_be_outdated: false,
             notice: None,
+            fetched: None,
             rows: Bytes::new(),
         }
     }
@@ -211,6 +216,7 @@ impl Answer {
             parameters: Box::default(),
             may_be_outdated: false,
             notice: None,
+            fetched: None,
             rows,
         }
     }

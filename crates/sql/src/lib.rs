@@ -54,4 +54,4 @@ pub use naming::{Naming, PUBLIC, Reached, SessionNames};
 pub use schema::schema_fingerprint;
 pub use sequence::{Drawn, Shortage};
 pub use statement::{Argument, Arguments, Effect, Format, Formats, Settings, Source, Statement};
-pub use system::{Activity, SessionState, Sessions, Signal};
+pub use system::{Activity, SessionState, Sessions, Signal, usage::Usage};

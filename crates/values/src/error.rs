@@ -36,6 +36,7 @@ impl SqlState {
     pub const INTERVAL_FIELD_OVERFLOW: Self = Self(*b"22015");
     pub const INVALID_LOGARITHM: Self = Self(*b"2201E");
     pub const INVALID_POWER: Self = Self(*b"2201F");
+    pub const INVALID_BUCKETS: Self = Self(*b"2201G");
     pub const INVALID_LIMIT: Self = Self(*b"2201W");
     pub const INVALID_OFFSET: Self = Self(*b"2201X");
     pub const INVALID_ENCODING: Self = Self(*b"22021");

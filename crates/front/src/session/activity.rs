@@ -10,6 +10,7 @@ use sql::{
 use values::{Result, SqlError, SqlState};
 
 use super::{Session, pending::Reply, transaction::Status};
+use crate::statistics::Sent;
 use crate::{
     Backend,
     registry::{Inquiry, shown},
@@ -56,6 +57,25 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
+    pub(super) fn track(&mut self, statements: &[crate::Routed]) {
+        let statements =
+            statements.iter().map(|it| (it.database.clone(), it.statement.template.clone())).collect();
+        self.pending.tracked = Some(Box::new(Sent { at: self.front.host.now(), statements }));
+    }
+
+    /// Statements that went together share the time equally, since only their owners could tell them apart.
+    pub(super) fn record_usage(&self, sent: Sent, answers: &[sql::Answer]) {
+        let (line, time) =
+            (&self.seat.line, (self.front.host.now() - sent.at) / sent.statements.len().max(1) as u32);
+        for ((database, template), answer) in sent.statements.into_iter().zip(answers) {
+            // The others are our own, about roles and the like.
+            if !database.starts_with("pg_") {
+                let role = (line.role.clone(), line.identity.clone());
+                self.front.registry.statistics.record(role, database, &template, time, answer.count);
+            }
+        }
+    }
+
     /// Runs a query of sessions here, with the advisory locks that it takes, and then sends its signals.
     pub(super) async fn consult_sessions(
         &mut self,
@@ -69,7 +89,7 @@ impl<B: Backend> Session<'_, B> {
         let (front, role) = (self.front, self.access.only_role());
         // A list may be of megabytes, so each role has one at a time. It keeps nobody else waiting.
         let (own_role, mut turn) = (self.access.role.clone(), None);
-        if role.is_some() && query.names.lists_sessions {
+        if role.is_some() && (query.names.lists_sessions || query.names.lists_usage) {
             let (limit, cancel) = (self.time_limit(), self.cancel.clone());
             let waiting = std::pin::pin!(async {
                 tokio::select! {
@@ -90,13 +110,33 @@ impl<B: Backend> Session<'_, B> {
             }
             visible.sort_by_key(|session| session.process);
         }
+        let mut usage = Vec::new();
+        if query.names.lists_usage {
+            for report in
+                front.inquire(&mut self.backend, Inquiry::Usage { role: role.clone(), resets: false }).await
+            {
+                match report {
+                    Some(report) => usage.extend(report.usage),
+                    None => self.warn_of_silence(),
+                }
+            }
+            sql::Usage::merge(&mut usage);
+            if usage.is_empty() && !self.settings.current.tracks_statements {
+                self.warn(
+                    SqlState::WARNING,
+                    "statements are counted only where pg_stat_statements.track is set to top",
+                );
+            }
+        }
         // A slow query of a short list must not keep the role from finding it and cancelling it.
-        turn.take_if(|_| visible.len() < LONG_LIST);
+        turn.take_if(|_| visible.len() + usage.len() < LONG_LIST);
         let sessions = Arc::new(Sessions {
             process: self.seat.process,
             are_all: role.is_none(),
             visible,
             signals: Default::default(),
+            usage,
+            resets_usage: Default::default(),
             lock_calls: Default::default(),
         });
         statement.sessions = Some(sessions.clone());
@@ -108,6 +148,9 @@ impl<B: Backend> Session<'_, B> {
             sessions.lock_calls.lock().results.push(result);
         };
 
+        if *sessions.resets_usage.lock() {
+            front.inquire(&mut self.backend, Inquiry::Usage { role: role.clone(), resets: true }).await;
+        }
         let signals = Vec::from_iter(std::mem::take(&mut *sessions.signals.lock()));
         for &(process, signal) in &signals {
             let action = if signal == Signal::Cancel { "cancel" } else { "terminate" };

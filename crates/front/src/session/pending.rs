@@ -109,6 +109,8 @@ pub struct Pending {
     pub spares_portals: PortalId,
     /// The one that has just failed, if its answer was to give it its types.
     pub left_untyped: Option<Arc<Prepared>>,
+    /// Those that are with the backend, if `pg_stat_statements.track` is on.
+    pub tracked: Option<Box<crate::statistics::Sent>>,
 }
 
 impl Pending {
@@ -256,6 +258,9 @@ impl<B: Backend> Session<'_, B> {
         if answer.command == sql::Command::Explain
             && let Some(sent) = self.block.analyzing_since.take()
         {
+            let (pages, waited) = answer.fetched.as_deref().copied().unwrap_or_default();
+            answer.push_line(format!("Pages Fetched: {pages}"));
+            answer.push_line(format!("Bucket Wait: {:.3} ms", waited.as_secs_f64() * 1000.0));
             answer.push_line(format!(
                 "Execution Time: {:.3} ms",
                 (self.front.host.now() - sent).as_secs_f64() * 1000.0

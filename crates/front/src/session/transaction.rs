@@ -155,6 +155,9 @@ impl<B: Backend> Session<'_, B> {
         }
         batch.time = self.block.sent_time.and(batch.time.limit());
         self.block.sent_time = batch.time;
+        if self.settings.current.tracks_statements {
+            self.track(&batch.statements);
+        }
         batch
     }
 
@@ -285,6 +288,9 @@ impl<B: Backend> Session<'_, B> {
         // A cancel request that came too late for this call still stops the rest of the client's request.
         if outcome.error.is_some() || self.cancel.has_timed_out() {
             self.renew_cancel();
+        }
+        if let Some(sent) = self.pending.tracked.take() {
+            self.record_usage(*sent, &outcome.answers);
         }
         let filled = self.fill_gaps(outcome);
         self.count_replies();

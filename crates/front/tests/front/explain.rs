@@ -14,8 +14,31 @@ async fn a_plan_is_told_in_the_clients_names_and_run_only_with_analyze() {
     wire.send("Q EXPLAIN ANALYZE INSERT INTO t VALUES (2), (3)").await;
     let reply = wire.receive_until_ready(1).await;
     assert!(
-        reply.starts_with("T(QUERY PLAN:25) D(Insert on t (actual rows=2)) D(Execution Time: "),
+        reply.starts_with("T(QUERY PLAN:25) D(Insert on t (actual rows=2)) D(Pages Fetched: "),
         "{reply}"
     );
     wire.check("Q SELECT a FROM t", "T(a:23) D(2) D(3) C(SELECT 2) Z(I)").await;
+}
+
+#[tokio::test]
+async fn tracked_statements_are_counted_by_their_templates_and_only_so_many() {
+    const USAGE: &str =
+        "Q SELECT query AS q, calls AS c, rows AS r FROM pg_stat_statements ORDER BY 2 DESC LIMIT 1";
+    let (_server, mut wire) = Server::with_table().await;
+    wire.check("Q INSERT INTO t VALUES (1)", "C(INSERT 0 1) Z(I)").await;
+    wire.check("Q SET pg_stat_statements.track = top", "C(SET) Z(I)").await;
+    for a in [2, 3] {
+        wire.check(&format!("Q INSERT INTO t VALUES ({a})"), "C(INSERT 0 1) Z(I)").await;
+    }
+    let flood = String::from_iter((0..600).map(|alias| format!("DELETE FROM t t{alias} WHERE a = 0;")));
+    wire.send(&format!("Q {flood}")).await;
+    wire.receive_until_ready(1).await;
+    wire.send(USAGE).await;
+    let reply = wire.receive_until_ready(1).await;
+    assert!(reply.contains("D(INSERT INTO t VALUES ($1),2,2)"), "{reply}");
+    let count =
+        "Q SELECT count(*) BETWEEN 400 AND 500 AS a FROM pg_stat_statements WHERE mean_exec_time >= 0";
+    wire.check(count, "T(a:16) D(t) C(SELECT 1) Z(I)").await;
+    wire.check("Q SELECT pg_stat_statements_reset() AS a", "T(a:2278) D() C(SELECT 1) Z(I)").await;
+    wire.check(count, "T(a:16) D(f) C(SELECT 1) Z(I)").await;
 }

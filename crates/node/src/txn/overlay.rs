@@ -115,8 +115,14 @@ impl Overlays {
         let image = if footing == Footing::Overlay { &pin.overlay } else { &pin.base.state };
         let mut effort = Effort::default();
         pin.reader.tenant.get_or_init(|| part.tenant().clone());
+        let before = image.fetched_so_far();
         let run = self.runner.run_unlocked(shard, image, part, Goal::Pin, &mut effort);
-        let ran = self.health.unless_canceled(cancel, pin.reader.unless_evicted(run)).await?;
+        let mut ran = self.health.unless_canceled(cancel, pin.reader.unless_evicted(run)).await?;
+        if let Some(answer) = ran.results.answers.last_mut().filter(|it| it.command == sql::Command::Explain)
+        {
+            let after = image.fetched_so_far();
+            answer.fetched = Some(Box::new((after.0 - before.0, after.1 - before.1)));
+        }
         if let Some(after) = &ran.image {
             pin.written.add([&pin.base.state, image, after], self.shared.engine.pool(), part.tenant())?;
         }

@@ -113,9 +113,26 @@ impl Binder<'_> {
     }
 
     fn aggregate(&mut self, call: &Call, window: Option<&Window>) -> Result<Typed> {
+        let references = self.scope().references;
         let (mut written, is_of_rows) = self.arguments_or_rows(&call.name, arguments(call)?)?;
+        let ordered = format!("ordered_{}", call.name);
+        if call.within_group {
+            let varies = self.scope().references > references || most_volatile(&written).is_volatile();
+            syntax::refuse_any(&[(
+                varies || written.iter().any(|it| it.ty.is_array()),
+                "a fraction that is a column or an array",
+            )])?;
+            let value = self.expression(&call.order[0].expr)?;
+            written.insert(0, self.resolved(value)?);
+        }
         syntax::refuse_any(&[(is_of_rows && call.distinct, "DISTINCT on whole rows")])?;
-        let name = if is_of_rows && call.name == "json_agg" { "json_rows" } else { &*call.name };
+        let name = if is_of_rows && call.name == "json_agg" {
+            "json_rows"
+        } else if call.within_group {
+            &*ordered
+        } else {
+            &*call.name
+        };
         let mut order = self.sort_keys(call.order)?;
         if call.distinct && !order.iter().all(|key| written.iter().any(|value| value.sql == key.value.sql)) {
             fail!(

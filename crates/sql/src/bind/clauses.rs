@@ -195,6 +195,8 @@ pub struct Call<'e> {
     pub may_be_keyword: bool,
     pub form: Form<'e>,
     pub distinct: bool,
+    /// Whether `order` was written after the brackets, in `WITHIN GROUP`.
+    pub within_group: bool,
     pub order: &'e [OrderByExpr],
     pub filter: Option<&'e Expr>,
     pub over: Option<&'e WindowType>,
@@ -224,7 +226,7 @@ impl<'e> Call<'e> {
         else {
             return foreign();
         };
-        refuse_any(&[(!within_group.is_empty(), "WITHIN GROUP")])?;
+
         let (form, distinct, order) = match args {
             FunctionArguments::None => (Form::Bare, false, &[][..]),
             FunctionArguments::Subquery(query) => (Form::Subquery(query), false, &[][..]),
@@ -238,13 +240,19 @@ impl<'e> Call<'e> {
             }
         };
         let (schema, own_name) = syntax::qualified(name)?;
+        let is_known = ["mode", "percentile_cont", "percentile_disc"].contains(&&*own_name)
+            && within_group.len() == 1
+            && schema.as_deref().is_none_or(|schema| schema == "pg_catalog");
+        let is_odd = !is_known || distinct || !order.is_empty() || over.is_some();
+        refuse_any(&[(!within_group.is_empty() && is_odd, "this use of WITHIN GROUP")])?;
         Ok(Self {
             schema,
             name: own_name,
             may_be_keyword: matches!(&name.0[..], [part] if part.as_ident().is_some_and(|it| it.quote_style.is_none())),
             form,
             distinct,
-            order,
+            within_group: !within_group.is_empty(),
+            order: if within_group.is_empty() { order } else { within_group },
             filter: filter.as_deref(),
             over: over.as_ref(),
         })

@@ -65,6 +65,8 @@ impl Binder<'_> {
         let scope = self.scope();
         if scope.keys.contains(&value.sql) {
             scope.ungrouped.truncate(ungrouped);
+        } else if !scope.absent_keys.is_empty() {
+            self.blank_if_absent(&mut value, ungrouped);
         }
         Ok(value)
     }

@@ -50,7 +50,9 @@ impl Binder<'_> {
             _ if call.schema.as_ref().is_some_and(|schema| schema != "pg_catalog") => {
                 self.expressions(call.arguments()?)?
             }
-            _ if (values::is_aggregate(name) && values::is_builtin(name))
+            _ if call.is_keyword("grouping") && !is_special => return self.grouping(&call.arguments()?),
+            _ if call.within_group
+                || (values::is_aggregate(name) && values::is_builtin(name))
                 || (call.over.is_some() && is_window_function(name)) =>
             {
                 return self.aggregate_or_window(call);

@@ -25,6 +25,7 @@ mod query;
 mod record;
 mod scope;
 mod select;
+mod sets;
 mod system;
 mod types;
 mod volatile;
@@ -477,6 +478,10 @@ fn deferrable(catalog: &Catalog, path: &[Id], names: &[Name], deferred: bool) ->
 fn check_upkeep(catalog: &Catalog, path: &[Id], Upkeep { command, targets }: &Upkeep) -> Result<Command> {
     for (name, columns) in targets.iter().filter(|(name, _)| crate::system::table(name, path).is_none()) {
         match catalog.relation(name, path)? {
+            relation if *command == Command::Reindex => match (relation, columns.is_empty()) {
+                (Relation::Table(_), true) | (Relation::Index(..), false) => {}
+                _ => fail!(WRONG_OBJECT_TYPE, "\"{name}\" cannot be reindexed so"),
+            },
             Relation::Table(table) => drop(write::targets(table, columns)?),
             Relation::Index(..) | Relation::Sequence(_) if *command == Command::Lock => {
                 fail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{name}\"")

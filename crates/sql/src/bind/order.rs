@@ -28,7 +28,7 @@ impl SortKey {
         Ok(Self { value, output: None, ranks: None, descending: false, nulls_first: false })
     }
 
-    fn directed(mut self, written: &OrderByExpr) -> Result<Self> {
+    pub(super) fn directed(mut self, written: &OrderByExpr) -> Result<Self> {
         let OrderByExpr { expr: _, options: OrderByOptions { sort, nulls_first }, with_fill: None } = written
         else {
             return foreign();

@@ -281,6 +281,8 @@ pub struct Scope {
     pub references: usize,
     /// The SQL of each GROUP BY key.
     pub keys: Vec<String>,
+    /// Those that only other [grouping sets](super::sets) have.
+    pub absent_keys: Vec<String>,
     /// Columns that were read after grouping but outside any key: a mistake, if the query groups.
     pub ungrouped: Vec<Field>,
     pub aggregated: bool,
@@ -298,6 +300,7 @@ impl Scope {
             names,
             clause,
             references: 0,
+            absent_keys: Vec::new(),
             keys: Vec::new(),
             ungrouped: Vec::new(),
             aggregated: false,

@@ -84,6 +84,13 @@ impl Binder<'_> {
         locks: &[Option<&ObjectName>],
     ) -> Result<Query> {
         let select = Select::of(select)?;
+        if super::sets::has_sets(select.group_by) {
+            return if locks.is_empty() {
+                self.select_by_sets(&select, order)
+            } else {
+                Err(nothing_to_lock())
+            };
+        }
         let (earlier_reads, outer_joins) = (self.reads.len(), std::mem::take(&mut self.joins));
         let (from, names) = self.sources(select.from, None, Namespace::default())?;
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
@@ -110,7 +117,7 @@ impl Binder<'_> {
         Ok(Query { kind, ..query })
     }
 
-    fn select_from(
+    pub(super) fn select_from(
         &mut self,
         mut from: Vec<String>,
         select: &Select,

@@ -8,6 +8,7 @@ mod constraint;
 mod drop;
 mod function;
 mod index;
+mod like;
 mod materialized;
 mod method;
 mod objects;
@@ -73,8 +74,8 @@ impl<'a> Definer<'a> {
 
     fn apply(&mut self, definition: &Definition) -> Result<Option<Answer>> {
         match definition {
-            Definition::CreateTable(table, columns, constraints) => {
-                self.create_table(table, columns, constraints)
+            Definition::CreateTable(table, columns, constraints, likes) => {
+                self.create_table(table, columns, constraints, likes)
             }
             Definition::CreateTableAs { table, columns, query, with_data } => {
                 return self.create_table_as(table, columns, query, *with_data);

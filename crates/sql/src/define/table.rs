@@ -64,16 +64,25 @@ impl Definer<'_> {
         table: &NewTable,
         columns: &[ColumnDefinition],
         constraints: &[Constraint],
+        likes: &[super::tree::Like],
     ) -> Result<()> {
         let Some(id) = self.declare_table(table)? else { return Ok(()) };
-        refuse_any(&[(columns.is_empty(), "a table without columns")])?;
+        let (mut positions, mut sources) = (Vec::new(), Vec::new());
+        for at in 0..=columns.len() {
+            for like in likes[sources.len()..].iter().take_while(|like| like.after == at) {
+                sources.push(self.copy_columns(id, like)?);
+            }
+            positions.extend(columns.get(at).map(|column| self.declare_column(id, column)).transpose()?);
+        }
+        refuse_any(&[(self.catalog.table(id).columns.is_empty(), "a table without columns")])?;
         // Expressions come second, because they may speak of columns that follow.
-        columns.iter().try_for_each(|column| self.declare_column(id, column).map(drop))?;
-        columns
-            .iter()
-            .enumerate()
+        positions
+            .into_iter()
+            .zip(columns)
             .try_for_each(|(position, column)| self.declare_source(id, position, column))?;
-        self.check_fills(id)?;
+        if likes.is_empty() {
+            self.check_fills(id)?;
+        }
         let is_check = |constraint: &&Constraint| matches!(constraint.rule, Rule::Check { .. });
         let is_foreign = |constraint: &&Constraint| matches!(constraint.rule, Rule::Foreign(_));
         let keys = without_repeats(constraints)?;
@@ -81,6 +90,12 @@ impl Definer<'_> {
             constraints.iter().filter(is_check).chain(&keys).chain(constraints.iter().filter(is_foreign))
         {
             self.declare_constraint(id, constraint, true)?;
+        }
+        for (source, like) in sources.into_iter().zip(likes) {
+            self.copy_constraints(id, source, like)?;
+        }
+        if !likes.is_empty() {
+            self.check_fills(id)?;
         }
         self.check_names(id)?;
         self.store_table(id)?;
@@ -125,7 +140,7 @@ impl Definer<'_> {
         self.sqlite(&layout::create_table(self.catalog.table(id)))
     }
 
-    fn push_column(&mut self, table: Id, column: Column) -> Result<usize> {
+    pub(super) fn push_column(&mut self, table: Id, column: Column) -> Result<usize> {
         let table = self.catalog.table_mut(table);
         check_column_name(table, &column.name)?;
         if table.columns.len() >= MAX_COLUMNS {

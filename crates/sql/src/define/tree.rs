@@ -11,7 +11,7 @@ use crate::{
 };
 
 pub enum Definition {
-    CreateTable(NewTable, Vec<ColumnDefinition>, Vec<Constraint>),
+    CreateTable(NewTable, Vec<ColumnDefinition>, Vec<Constraint>, Vec<Like>),
     CreateTableAs {
         table: NewTable,
         columns: Vec<String>,
@@ -119,6 +119,19 @@ pub struct NewTable {
     pub unlogged: bool,
     pub on_commit: Option<crate::temporary::OnCommit>,
     pub parameters: Vec<Parameter>,
+}
+
+pub struct Like {
+    pub source: Name,
+    /// How many of the table's own columns are written before it.
+    pub after: usize,
+    pub including: Vec<&'static str>,
+}
+
+impl Like {
+    pub fn has(&self, option: &str) -> bool {
+        self.including.contains(&option)
+    }
 }
 
 /// A column without its constraints, which are listed as if they had been written for the table.

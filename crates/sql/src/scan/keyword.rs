@@ -54,6 +54,7 @@ pub enum Keyword {
     /// `current_schema` or `current_schemas`.
     CurrentSchema,
     CurrentSetting,
+    /// `pg_backend_pid`, or another function that only the session's node can answer.
     BackendPid,
     /// A function that cancels or ends a session.
     Signals,
@@ -113,7 +114,7 @@ impl Keyword {
             | b"col_description" | b"regtype" | b"to_regtype" => Self::OfDatabase,
             b"current_schema" | b"current_schemas" => Self::CurrentSchema,
             b"current_setting" => Self::CurrentSetting,
-            b"pg_backend_pid" => Self::BackendPid,
+            b"pg_backend_pid" | b"pg_stat_statements_reset" => Self::BackendPid,
             b"pg_cancel_backend" | b"pg_terminate_backend" => Self::Signals,
             [b'p', b'g', b'_', ..] if Self::of_long(word) == Self::Advisory => Self::Advisory,
             [b'p', b'g', b'_', ..] | [b'h', b'a', b's', b'_', .., b'l', b'e', b'g', b'e'] => Self::OfDatabase,

@@ -38,6 +38,8 @@ pub struct Names {
     pub lists_search_path: bool,
     /// It reads `pg_stat_activity`, or signals a session.
     pub lists_sessions: bool,
+    /// It reads `pg_stat_statements`.
+    pub lists_usage: bool,
     /// It asks for its session's process, or takes or releases an advisory lock.
     pub asks_own_process: bool,
     /// It reads some table other than `pg_stat_activity`.
@@ -51,7 +53,7 @@ pub struct Names {
 impl Names {
     /// Whether it needs to know of sessions, and of nothing in any database.
     pub fn concern_only_sessions(&self) -> bool {
-        (self.lists_sessions || self.asks_own_process) && !self.other_tables
+        (self.lists_sessions || self.lists_usage || self.asks_own_process) && !self.other_tables
     }
 
     /// The one database, given the connection's own and the search path's. `None` if the statement
@@ -316,7 +318,8 @@ impl Walk {
         self.names.lists_roles |= table == "pg_roles" || table == "pg_user";
         self.names.reads_settings |= table == "pg_settings";
         self.names.lists_sessions |= table == "pg_stat_activity";
-        self.names.other_tables |= table != "pg_stat_activity" && !shadowed;
+        self.names.lists_usage |= table == "pg_stat_statements";
+        self.names.other_tables |= !matches!(table, "pg_stat_activity" | "pg_stat_statements") && !shadowed;
         match (qualified, shadowed) {
             (false, false) if table.starts_with("pg_") => self.names.catalog = true,
             (false, false) => self.names.unqualified = true,

@@ -20,6 +20,8 @@ impl Placement {
             Self::Alone("CREATE INDEX CONCURRENTLY")
         } else if cursor.eat("drop index concurrently") {
             Self::Alone("DROP INDEX CONCURRENTLY")
+        } else if cursor.eat_any(&["reindex table concurrently", "reindex index concurrently"]) {
+            Self::Alone("REINDEX CONCURRENTLY")
         } else if cursor.eat("vacuum") {
             Self::Alone("VACUUM")
         } else if cursor.eat("lock") {

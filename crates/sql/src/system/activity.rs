@@ -53,6 +53,9 @@ pub struct Sessions {
     pub are_all: bool,
     /// In the order of their processes.
     pub visible: Vec<Activity>,
+    pub usage: Vec<super::usage::Usage>,
+    /// It has called `pg_stat_statements_reset`.
+    pub resets_usage: Mutex<bool>,
     pub signals: Mutex<std::collections::BTreeSet<(u32, Signal)>>,
     pub lock_calls: Mutex<crate::advisory::Calls>,
 }
@@ -86,7 +89,7 @@ fn describe(session: &Activity) -> Row {
 pub fn sessions(context: &Context) -> Result<&Sessions> {
     context.sessions.as_deref().ok_or_else(|| {
         SqlError::unsupported(
-            "using pg_stat_activity or its functions together with another table",
+            "using pg_stat_activity, pg_stat_statements or their functions together with another table",
             "Use them in a query of their own.",
         )
     })

@@ -16,6 +16,7 @@ mod session;
 pub mod spell;
 mod table;
 mod updatable;
+pub mod usage;
 mod views;
 
 use std::borrow::Cow;

@@ -65,6 +65,7 @@ pub const TABLES: &[Table] = &[
         rows: |context| settings(context).unwrap_or_default().iter().map(setting).collect(),
     },
     activity::TABLE,
+    super::usage::TABLE,
 ];
 
 pub const BUILTINS: &[Builtin] = &[
@@ -84,6 +85,11 @@ pub const BUILTINS: &[Builtin] = &[
     .has_effects(),
     define("pg_terminate_backend", &[Int4], Bool, |context, it| {
         activity::signal(context, &it[0], Signal::Terminate)
+    })
+    .has_effects(),
+    define("pg_stat_statements_reset", &[], Type::Void, |context, _| {
+        *activity::sessions(context)?.resets_usage.lock() = true;
+        Ok("".into())
     })
     .has_effects(),
     define("current_database", &[], Name, |context, _| Ok(of_session(context)?.connected_to().into())),

@@ -1,6 +1,7 @@
 //! Aggregates, over groups and over moving window frames.
 
 mod numbers;
+mod ordered;
 mod values;
 
 use std::{collections::VecDeque, sync::LazyLock};
@@ -22,7 +23,7 @@ type Aggregates = Table<Start>;
 pub type Aggregate = Routine<Start>;
 
 pub(crate) static AGGREGATES: LazyLock<Aggregates> =
-    LazyLock::new(|| Table::build(&[numbers::add, values::add]));
+    LazyLock::new(|| Table::build(&[numbers::add, ordered::add, values::add]));
 
 fn start<State: Fold + Default + 'static>() -> Box<dyn Fold> {
     Box::<State>::default()

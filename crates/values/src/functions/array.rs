@@ -98,6 +98,14 @@ pub fn add(table: &mut Scalars) {
 pub fn add_generators(table: &mut Generators) {
     table.add("unnest(anyarray) -> anyelement", |call| Ok(rows(call[0].array().to_vec())));
     table.refuse("unnest(foreign) -> text");
+    table
+        .add("string_to_table(text, text[, text]) -> text", |call| {
+            Ok(rows(match string_to_array(call)? {
+                Value::Array(parts) => parts,
+                _ => Vec::new(),
+            }))
+        })
+        .takes_nulls();
     table.add("generate_subscripts(anyarray, int4) -> int4", |call| Ok(rows(1..=extent(call).unwrap_or(0))));
     table.refuse("generate_subscripts(anyarray, int4, bool) -> int4");
     // psql asks this of every table with a foreign key. No table is a partition.

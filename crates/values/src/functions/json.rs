@@ -108,6 +108,19 @@ pub fn add_generators(table: &mut Generators) {
                 ))
             });
         }
+        // The objects that `json_to_record` and `json_to_recordset` make rows of.
+        table
+            .add(&format!("{ty}_to_record_object({ty}) -> {ty}"), |call| objects(vec![call[0].clone()]))
+            .takes_nulls();
+        table.add(&format!("{ty}_to_recordset_object({ty}) -> {ty}"), |call| {
+            objects(
+                items(call)?
+                    .into_iter()
+                    .metered()
+                    .map(|item| output(call.result, Some(item)))
+                    .collect::<Result<_>>()?,
+            )
+        });
         // The two columns of `json_each` and its kin.
         for (suffix, result) in [("", ty), ("_text", "text")] {
             table.add(&format!("{ty}_each{suffix}_key({ty}) -> text"), |call| {
@@ -130,6 +143,13 @@ fn members<'a>(call: &'a Call) -> Result<Vec<(String, &'a str)>> {
         Level::Object(members) => Ok(members),
         _ => fail!(INVALID_PARAMETER, "only an object has keys"),
     }
+}
+
+fn objects(all: Vec<Value>) -> Result<crate::Rows> {
+    if !all.iter().all(|it| it.is_null() || it.text().trim_start().starts_with('{')) {
+        fail!(INVALID_PARAMETER, "only an object can be made into a row");
+    }
+    Ok(rows(all))
 }
 
 fn parse(call: &Call, at: usize) -> Result<Json> {

@@ -67,8 +67,14 @@ pub(crate) static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
         time::add,
     ])
 });
-static GENERATORS: LazyLock<Generators> =
-    LazyLock::new(|| Table::build(&[array::add_generators, json::add_generators, series::add_generators]));
+static GENERATORS: LazyLock<Generators> = LazyLock::new(|| {
+    Table::build(&[
+        array::add_generators,
+        json::add_generators,
+        pattern::add_generators,
+        series::add_generators,
+    ])
+});
 
 fn rows(values: impl IntoIterator<Item: Into<Value>, IntoIter: Send + 'static>) -> Rows {
     Box::new(values.into_iter().map(|value| Ok(value.into())))

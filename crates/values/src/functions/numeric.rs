@@ -30,11 +30,37 @@ pub fn add(table: &mut Scalars) {
     table.refuse("trunc(foreign) -> foreign");
     table.add("floor(numeric) -> numeric", |call| unary(call, |x| x.map(Decimal::floor)));
     table.add("ceil ceiling(numeric) -> numeric", |call| unary(call, |x| x.map(|x| -&(-x).floor())));
+    table.add("width_bucket(numeric, numeric, numeric, int4) -> int4", width_bucket);
+    table.refuse("width_bucket(float8, float8, float8, int4) -> int4");
+    table.refuse("width_bucket(anyelement, anyarray) -> int4");
     table.add("trim_scale(numeric) -> numeric", |call| unary(call, |x| x.map(Decimal::trim)));
     table.add("scale(numeric) -> int4", |call| Ok(call[0].numeric().finite().map(Decimal::scale).into()));
     table.add("min_scale(numeric) -> int4", |call| {
         Ok(call[0].numeric().finite().map(|x| x.trim().scale()).into())
     });
+}
+
+fn width_bucket(call: &Call) -> Result<Value> {
+    let ([value, from, to], count) = ([0, 1, 2].map(|at| call[at].numeric()), call[3].int());
+    let direction = from.compare(to);
+    if count <= 0 || direction.is_eq() || [value, from, to].iter().any(|it| it.likeness().is_nan()) {
+        crate::fail!(
+            INVALID_BUCKETS,
+            "width_bucket needs a count above zero, bounds that differ, and no NaN"
+        );
+    } else if from.finite().and(to.finite()).is_none() {
+        crate::fail!(INVALID_BUCKETS, "lower and upper bounds must be finite");
+    }
+    let bucket = if value.compare(from) == direction {
+        0
+    } else if value.compare(to) != direction {
+        count + 1
+    } else {
+        let share = value.subtract(from)?.multiply(&count.into())?.divide(&to.subtract(from)?)?;
+        let whole = Value::from(share.map(Decimal::floor)?);
+        crate::cast::convert(&whole, crate::Type::Numeric, crate::Type::Int8, call.env)?.int() + 1
+    };
+    super::integer::fit(crate::Type::Int4, Some(bucket))
 }
 
 fn unary(call: &Call, operation: fn(&Numeric) -> Result<Numeric>) -> Result<Value> {

@@ -2,7 +2,7 @@
 
 use account::Metered;
 
-use super::{Scalars, regex::Pattern, text::lower};
+use super::{Generators, Scalars, automaton::Groups, regex::Pattern, rows, text::lower};
 use crate::{
     Result, SqlError, Type, Value,
     error::{check_size, make_room},
@@ -45,6 +45,77 @@ pub fn add(table: &mut Scalars) {
     table.add("regexp_replace(text, text, text[, text]) -> text", replace);
     table.refuse("substring(text, text, text) -> text");
     table.refuse("regexp_replace(text, text, text, int4[, int4][, text]) -> text");
+    table.add("regexp_split_to_array(text, text[, text]) -> text[]", |call| split(call).map(Value::Array));
+    table.add("regexp_count(text, text) -> int4", |call| {
+        let mut count = 0;
+        each_match(call, "", |_| {
+            count += 1;
+            Ok(())
+        })?;
+        Ok(Value::Int(count))
+    });
+    table.refuse("regexp_count(text, text, int4[, text]) -> int4");
+    table.add("regexp_substr(text, text) -> text", |call| {
+        let (text, pattern) = (call[0].text(), Pattern::compile(call[1].text(), "")?);
+        Ok(pattern
+            .find(&mut pattern.search(text)?, 0)?
+            .and_then(|groups| groups[0].clone())
+            .map(|range| &text[range])
+            .into())
+    });
+    table.refuse("regexp_substr(text, text, int4[, int4][, text][, int4]) -> text");
+}
+
+pub fn add_generators(table: &mut Generators) {
+    table.add("regexp_split_to_table(text, text[, text]) -> text", |call| split(call).map(rows));
+    table.add("regexp_matches(text, text[, text]) -> text[]", |call| {
+        let flags = flags(call, 2);
+        if !flags.contains('g') {
+            return Ok(rows(first_groups(call, flags)?));
+        }
+        let (mut all, mut bytes) = (Vec::new(), 0);
+        each_match(call, &flags.replace('g', ""), |groups| {
+            bytes += all.push_mut(Value::Array(captured(call[0].text(), groups)?)).size();
+            check_size(bytes)
+        })?;
+        Ok(rows(all))
+    });
+}
+
+fn each_match(call: &Call, flags: &str, mut visit: impl FnMut(&Groups) -> Result<()>) -> Result<()> {
+    let (text, pattern) = (call[0].text(), Pattern::compile(call[1].text(), flags)?);
+    let (mut search, mut from) = (pattern.search(text)?, 0);
+    while from <= text.len()
+        && let Some(groups) = pattern.find(&mut search, from)?
+    {
+        visit(&groups)?;
+        let whole = groups[0].clone().expect("group 0 is the match");
+        from = whole.end
+            + if whole.is_empty() { text[whole.end..].chars().next().map_or(1, char::len_utf8) } else { 0 };
+    }
+    Ok(())
+}
+
+/// A match of nothing splits nothing at either end of the text, nor just after another match.
+fn split(call: &Call) -> Result<Vec<Value>> {
+    let (text, mut parts, mut rest) = (call[0].text(), Vec::new(), 0);
+    each_match(call, flags(call, 2), |groups| {
+        let whole = groups[0].clone().expect("group 0 is the match");
+        if whole.start < text.len() && whole.end > rest {
+            parts.push(text[rest..whole.start].into());
+            rest = whole.end;
+        }
+        check_size(rest + parts.len() * size_of::<Value>())
+    })?;
+    parts.push(text[rest..].into());
+    Ok(parts)
+}
+
+/// The groups of a match, or the match itself if the pattern has none.
+fn captured(text: &str, groups: &Groups) -> Result<Vec<Value>> {
+    let wanted = &groups[usize::from(groups.len() > 1)..];
+    make_room(wanted.iter().flatten().map(|range| range.len()).sum())?;
+    Ok(wanted.iter().map(|group| group.clone().map(|range| &text[range]).into()).collect())
 }
 
 /// Goes back only to the latest `%`, so the time is at most the product of the lengths.
@@ -147,14 +218,10 @@ fn is_match(call: &Call, flags: &str) -> Result<bool> {
     Pattern::compile(call[1].text(), flags)?.is_match(subject(call)?)
 }
 
-/// The groups of the first match, or the match itself if the pattern has none.
 fn first_groups(call: &Call, flags: &str) -> Result<Option<Vec<Value>>> {
     let text = call[0].text();
     let pattern = Pattern::compile(call[1].text(), flags)?;
-    let Some(groups) = pattern.find(&mut pattern.search(text)?, 0)? else { return Ok(None) };
-    let wanted = &groups[usize::from(groups.len() > 1)..];
-    make_room(wanted.iter().flatten().map(|range| range.len()).sum())?;
-    Ok(Some(wanted.iter().map(|group| group.clone().map(|range| &text[range]).into()).collect()))
+    pattern.find(&mut pattern.search(text)?, 0)?.map(|groups| captured(text, &groups)).transpose()
 }
 
 fn replace(call: &Call) -> Result<Value> {

@@ -377,3 +377,60 @@ TABLE u
 CREATE TEMP TABLE u AS TABLE kept
 DISCARD ALL
 SELECT count(*) FROM pg_class WHERE relpersistence = 't'
+
+## grouping sets, percentiles, and rows from JSON and patterns
+CREATE TABLE s (id int PRIMARY KEY, region text, day date NOT NULL, amount numeric(8, 2), n int)
+SELECT region, count(*), sum(amount) FROM s GROUP BY ROLLUP (region)
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY n), mode() WITHIN GROUP (ORDER BY n) FROM s
+INSERT INTO s VALUES (1, 'a', '2026-01-01', 1.5, 3), (2, 'a', '2026-02-01', 2, 3), (3, NULL, '2026-02-03', 7, 1), (4, 'b', '2026-01-09', NULL, 1), (5, 'b', '2026-01-01', 4, NULL)
+SELECT region, day, sum(amount), grouping(region, day) FROM s GROUP BY ROLLUP (region, day) ORDER BY 4, 1, 2
+SELECT coalesce(s.region, 'all') AS r, to_char(day, 'YYYY-MM') AS m, count(region), 'x' FROM s WHERE region <> 'c' GROUP BY CUBE (region, m) ORDER BY grouping(region), r, m
+SELECT region, n, max(n) FILTER (WHERE region = 'a') FROM s GROUP BY GROUPING SETS ((region), (n), (), ()) HAVING region IS NULL OR count(*) > 1
+SELECT region, n + 1, amount FROM s GROUP BY amount, ROLLUP ((1, n)) ORDER BY sum(id) DESC, 1, 2 LIMIT 3
+SELECT region FROM s GROUP BY ROLLUP (region)
+SELECT region IS NULL, region IN ('a', 'b'), region || 'x', n BETWEEN 1 AND 2, (region, n) = ('a', 3), CASE region WHEN 'a' THEN 1 END, region LIKE 'a%' FROM s GROUP BY CUBE (region, n)
+SELECT * FROM (SELECT region, sum(n) AS total FROM s WHERE id > $1 GROUP BY ROLLUP (1)) t WHERE region IS NULL \bind 1
+SELECT id, region FROM s GROUP BY ROLLUP (id)
+SELECT grouping(n) FROM s GROUP BY ROLLUP (region)
+SELECT region, grouping(region) FROM s GROUP BY region
+? SELECT day FROM s GROUP BY ROLLUP (day + 1, day)
+SELECT region, percentile_cont(0.5) WITHIN GROUP (ORDER BY amount), percentile_disc(0.5) WITHIN GROUP (ORDER BY day DESC), mode() WITHIN GROUP (ORDER BY n) FROM s GROUP BY 1
+SELECT percentile_cont($1) WITHIN GROUP (ORDER BY amount DESC) FILTER (WHERE id > 1), percentile_disc(0) WITHIN GROUP (ORDER BY region), mode() WITHIN GROUP (ORDER BY n DESC) FROM s \bind 0.95
+SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY n) FROM s
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY region) FROM s
+SELECT * FROM jsonb_to_recordset($1) AS t (a int, b varchar(3), c jsonb, d numeric(4, 1), e bool) \bind [{"a": 1, "b": "x", "c": "s", "d": 1.25, "e": true}, {"a": "2", "c": null, "z": 1}]
+SELECT id, t.* FROM s, json_to_record(json_build_object('r', region, 'o', json_build_array(n))) t (r text, o json)
+SELECT * FROM jsonb_to_recordset('[{"b": "long"}]') AS t (b varchar(3))
+SELECT * FROM jsonb_to_recordset('[1]') AS t (a int)
+SELECT * FROM jsonb_to_recordset('{}') AS t (a int)
+SELECT * FROM jsonb_to_record('[]') AS t (a int)
+SELECT * FROM jsonb_to_record('{}') AS t
+SELECT * FROM jsonb_to_record(NULL) AS t (a int)
+SELECT * FROM jsonb_to_recordset(NULL) AS t (a int)
+SELECT regexp_matches('a1 b22 c', '([a-z])(\d*)', 'g'), regexp_split_to_table('a, b,c', ',\s*')
+SELECT regexp_split_to_array('the quick', '\s*'), regexp_count('banana', 'an'), regexp_substr('banana', 'n(a)'), width_bucket(5.35, 0.024, 10.06, 5)
+SELECT * FROM string_to_table('a,b,,c', ',', '')
+CREATE TABLE l (LIKE s INCLUDING ALL); REINDEX INDEX l_pkey; REINDEX TABLE l
+
+## a table that is like another (connected to it)
+CREATE TABLE a (gone int, id int GENERATED ALWAYS AS IDENTITY (START 5) PRIMARY KEY, n serial UNIQUE, note text DEFAULT 'x' CHECK (note <> ''), twice int GENERATED ALWAYS AS (n * 2) STORED, up int REFERENCES a)
+ALTER TABLE a DROP gone; CREATE UNIQUE INDEX ON a (lower(note)) INCLUDE (up) WHERE n > 0; COMMENT ON COLUMN a.note IS 'said'; COMMENT ON CONSTRAINT a_note_check ON a IS 'so'
+CREATE TABLE b (LIKE a)
+CREATE TEMP TABLE c (first int DEFAULT 1, second int, LIKE a INCLUDING ALL, last bool CHECK (last OR n > 0))
+CREATE TABLE d (LIKE a INCLUDING ALL EXCLUDING INDEXES EXCLUDING IDENTITY, PRIMARY KEY (n))
+CREATE TABLE e (id int, LIKE a)
+CREATE TABLE e (k int PRIMARY KEY, LIKE a INCLUDING INDEXES)
+CREATE TABLE e (LIKE nosuch)
+CREATE TABLE e (LIKE a_n_seq)
+INSERT INTO c DEFAULT VALUES RETURNING *
+INSERT INTO c (note) VALUES ('X')
+INSERT INTO c (note) VALUES ('')
+INSERT INTO b (id) VALUES (1)
+ALTER TABLE c DROP second; ALTER TABLE c RENAME note TO remark; INSERT INTO c (remark) VALUES ('y') RETURNING *
+SELECT table_name, column_name, column_default, is_nullable, is_identity, generation_expression FROM information_schema.columns WHERE table_name IN ('b', 'c', 'd')
+SELECT conname, conkey, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conrelid IN ('b'::regclass, 'c'::regclass, 'd'::regclass)
+SELECT indexname, col_description('c'::regclass, 5) FROM pg_indexes WHERE tablename IN ('b', 'c', 'd')
+REINDEX TABLE a; REINDEX INDEX a_pkey
+REINDEX INDEX a
+REINDEX TABLE nosuch
+BEGIN; REINDEX TABLE CONCURRENTLY a

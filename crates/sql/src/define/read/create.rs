@@ -82,8 +82,8 @@ impl Reader<'_, '_> {
         };
         self.tablespace("tablespace")?;
         let table = NewTable { name, if_not_exists, unlogged, on_commit, parameters };
-        if let Some((columns, constraints)) = elements {
-            return Ok(Definition::CreateTable(table, columns, constraints));
+        if let Some((columns, constraints, likes)) = elements {
+            return Ok(Definition::CreateTable(table, columns, constraints, likes));
         }
         self.expect("as")?;
         self.refuse_any("CREATE TABLE AS", "execute")?;

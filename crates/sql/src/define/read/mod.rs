@@ -30,7 +30,7 @@ use crate::{
 
 /// PostgreSQL's statements that we lack.
 const OTHER_VERBS: &str = "call, cluster, do, import foreign schema, listen, load, \
-    merge, notify, reassign owned, reindex, security label";
+    merge, notify, reassign owned, reindex (, reindex database, reindex schema, reindex system, security label";
 /// The kinds of object that we lack.
 const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constraint trigger, conversion, \
     database, default conversion, default privileges, event trigger, foreign data wrapper, \
@@ -371,20 +371,30 @@ impl Reader<'_, '_> {
     fn upkeep(&mut self) -> Result<Option<Upkeep>> {
         const MODES: &str = "access share, row share, row exclusive, share update exclusive, \
             share row exclusive, share, exclusive, access exclusive";
-        let command = match self.eat_any("vacuum, analyze, analyse, lock table, lock") {
-            None => return Ok(None),
-            Some("vacuum") => Command::Vacuum,
-            Some("analyze" | "analyse") => Command::Analyze,
-            Some(_) => {
-                let targets = self.list(|reader| Ok((reader.relation_and_heirs()?, Vec::new())))?;
-                if self.eat("in") {
-                    self.eat_any(MODES).ok_or_else(|| self.unexpected())?;
-                    self.expect("mode")?;
+        let command =
+            match self.eat_any("vacuum, analyze, analyse, lock table, lock, reindex table, reindex index") {
+                None => return Ok(None),
+                Some(words @ ("reindex table" | "reindex index")) => {
+                    self.eat("concurrently");
+                    // An index is told from a table by having a column listed.
+                    let columns = Vec::from_iter((words == "reindex index").then(String::new));
+                    return Ok(Some(Upkeep {
+                        command: Command::Reindex,
+                        targets: vec![(self.relation()?, columns)],
+                    }));
                 }
-                self.eat("nowait");
-                return Ok(Some(Upkeep { command: Command::Lock, targets }));
-            }
-        };
+                Some("vacuum") => Command::Vacuum,
+                Some("analyze" | "analyse") => Command::Analyze,
+                Some(_) => {
+                    let targets = self.list(|reader| Ok((reader.relation_and_heirs()?, Vec::new())))?;
+                    if self.eat("in") {
+                        self.eat_any(MODES).ok_or_else(|| self.unexpected())?;
+                        self.expect("mode")?;
+                    }
+                    self.eat("nowait");
+                    return Ok(Some(Upkeep { command: Command::Lock, targets }));
+                }
+            };
         let known: &[_] = match command {
             Command::Vacuum => &["full", "freeze", "verbose", "analyze", "analyse"],
             _ => &["verbose"],

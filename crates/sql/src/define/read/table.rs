@@ -9,24 +9,36 @@ use values::{Result, fail};
 use super::Reader;
 use crate::{
     catalog::{Action, IndexKind},
-    define::tree::{ColumnDefinition, Constraint, Identity, Reference, Rule, Source, UniqueKey},
+    define::tree::{ColumnDefinition, Constraint, Identity, Like, Reference, Rule, Source, UniqueKey},
     syntax::{refuse, syntax_error},
 };
 
 impl Reader<'_, '_> {
-    pub(super) fn table_elements(&mut self) -> Result<(Vec<ColumnDefinition>, Vec<Constraint>)> {
-        let (mut columns, mut constraints) = (Vec::new(), Vec::new());
+    pub(super) fn table_elements(&mut self) -> Result<(Vec<ColumnDefinition>, Vec<Constraint>, Vec<Like>)> {
+        let (mut columns, mut constraints, mut likes) = (Vec::new(), Vec::new(), Vec::new());
         if !self.sees(")") {
             self.list(|reader| {
-                reader.refuse_any("CREATE TABLE ...", "like")?;
                 match reader.sees_constraint() {
+                    _ if reader.eat("like") => likes.push(reader.like(columns.len())?),
                     true => constraints.push(reader.table_constraint()?),
                     false => columns.push(reader.column(&mut constraints)?),
                 }
                 Ok(())
             })?;
         }
-        Ok((columns, constraints))
+        Ok((columns, constraints, likes))
+    }
+
+    fn like(&mut self, after: usize) -> Result<Like> {
+        const OPTIONS: &str = "all, comments, compression, constraints, defaults, generated, identity, indexes, statistics, storage";
+        let mut like = Like { source: self.relation()?, after, including: Vec::new() };
+        while let Some(verb) = self.eat_any("including, excluding") {
+            let option = self.eat_any(OPTIONS).ok_or_else(|| self.unexpected())?;
+            let is_meant = |own: &&str| option == "all" || *own == option;
+            like.including.retain(|own| !is_meant(own));
+            like.including.extend(OPTIONS.split(", ").filter(is_meant).filter(|_| verb == "including"));
+        }
+        Ok(like)
     }
 
     pub(super) fn sees_constraint(&self) -> bool {

@@ -1,0 +1,229 @@
+//! ROLLUP, CUBE and GROUPING SETS: the query once for each set, with NULL for the keys that the set lacks.
+
+use std::ops::ControlFlow;
+
+use sqlparser::ast::{self, Expr, OrderByExpr, SelectItem};
+use values::{Result, Type, fail};
+
+use super::{
+    Binder, MAX_SQL_BYTES, Typed,
+    clauses::Select,
+    expression::column_name,
+    query::{Query, seen_as},
+    scope::{Clause, Kind, Namespace, Scope, only},
+};
+use crate::syntax::{self, refuse, refuse_any};
+
+/// Each reads the tables again.
+const MAX_SETS: usize = 64;
+
+pub fn has_sets(keys: &[Expr]) -> bool {
+    keys.iter().any(|key| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_)))
+}
+
+fn expand(keys: &[Expr]) -> Result<Vec<Vec<Expr>>> {
+    let mut sets = vec![Vec::new()];
+    for key in keys {
+        let count = match key {
+            Expr::Rollup(parts) => parts.len() + 1,
+            Expr::Cube(parts) => 1 << parts.len().min(16),
+            Expr::GroupingSets(choices) => choices.len(),
+            _ => 1,
+        };
+        refuse_any(&[(sets.len() * count > MAX_SETS, "a query with more than 64 grouping sets")])?;
+        let choice = |at: usize| match key {
+            Expr::Rollup(parts) => parts[..parts.len() - at].concat(),
+            Expr::Cube(parts) => parts
+                .iter()
+                .enumerate()
+                .filter(|(bit, _)| at >> bit & 1 == 0)
+                .flat_map(|(_, part)| part.clone())
+                .collect(),
+            Expr::GroupingSets(choices) => choices[at].clone(),
+            Expr::Tuple(keys) => keys.clone(),
+            key => vec![key.clone()],
+        };
+        account::spend(sets.len() * count * sets[0].len())?;
+        sets = sets.iter().flat_map(|set| (0..count).map(|at| [set.clone(), choice(at)].concat())).collect();
+    }
+    Ok(sets)
+}
+
+/// Whether it is free of subqueries, and shallow enough to be copied.
+fn is_plain(tree: &impl ast::Visit) -> bool {
+    struct Finder(usize);
+    impl ast::Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            ControlFlow::Break(())
+        }
+
+        fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+            self.0 += 1;
+            if self.0 > 40 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+
+        fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+            self.0 -= 1;
+            ControlFlow::Continue(())
+        }
+    }
+    tree.visit(&mut Finder(0)).is_continue()
+}
+
+impl Binder<'_> {
+    #[inline(never)]
+    pub(super) fn select_by_sets(&mut self, select: &Select, order: &[OrderByExpr]) -> Result<Query> {
+        let is_plain = select.outputs.iter().all(is_plain)
+            && select.group_by.iter().chain(select.having).all(is_plain)
+            && order.iter().all(is_plain);
+        refuse_any(&[
+            (!is_plain, "a subquery, or a long expression, beside grouping sets"),
+            (select.distinct || !select.distinct_on.is_empty(), "DISTINCT beside grouping sets"),
+        ])?;
+        let mut written = Vec::new();
+        for item in select.outputs {
+            written.push(match item {
+                SelectItem::UnnamedExpr(expr) => (column_name(expr), expr),
+                SelectItem::ExprWithAlias { expr, alias } => (syntax::name(alias), expr),
+                _ => return refuse("* beside grouping sets"),
+            });
+        }
+        // What is only sorted by must come out of each set too.
+        let (mut outputs, mut sorted_by) = (select.outputs.to_vec(), Vec::new());
+        for key in order {
+            let at = self.output_written(&key.expr, &written, "ORDER BY")?.unwrap_or(outputs.len());
+            outputs.extend((at == outputs.len()).then(|| SelectItem::UnnamedExpr(key.expr.clone())));
+            sorted_by.push(at);
+        }
+        let (sets, mut arms) = (expand(select.group_by)?, Vec::new());
+        for (at, set) in sets.iter().enumerate() {
+            let outer_joins = std::mem::take(&mut self.joins);
+            let (from, names) = self.sources(select.from, None, Namespace::default())?;
+            let select = Select { outputs: &outputs, group_by: set, ..*select };
+            let bind = |binder: &mut Self| {
+                binder.leave_out(&sets, at, &written)?;
+                binder.select_from(from, &select, &[])
+            };
+            let (arm, scope) =
+                self.within(Scope::new(names, Clause::GROUP_BY), |binder| binder.inlining(true, bind))?;
+            self.joins = outer_joins;
+            let is_odd = scope.windowed || scope.names.has(Kind::Recursion) || self.volatility.is_volatile();
+            refuse_any(&[(is_odd, "a window, a recursion or a volatile function beside grouping sets")])?;
+            let mut arm = self.open(arm);
+            for field in arm.outputs.iter_mut().filter(|field| field.value.ty == Type::Unknown) {
+                field.value = self.resolved(field.value.clone())?;
+            }
+            if arms.push_mut((arm.sql(), arm)).0.len() * sets.len() > MAX_SQL_BYTES {
+                return Err(syntax::too_deep());
+            }
+        }
+        let (source, all) = (self.new_source(), super::join(arms.iter().map(|(sql, _)| sql), " UNION ALL "));
+        let mut fields = seen_as(&source, &arms[0].1.outputs);
+        for (at, field) in fields.iter_mut().enumerate() {
+            field.value.nullable = true;
+            field.copied_bytes = arms.iter().map(|(_, arm)| arm.outputs[at].value.sql.len()).sum();
+        }
+        let mut keys = Vec::new();
+        for (key, at) in order.iter().zip(sorted_by) {
+            keys.push(
+                self.with_ranks(super::order::SortKey::ascending(fields[at].value.clone())?)?
+                    .directed(key)?,
+            );
+        }
+        fields.truncate(written.len());
+        let query = self.arrange(Query::new(fields, format!(" FROM ({all}) {source}")), Vec::new(), keys)?;
+        Ok(Query { kind: Kind::Merged, ..query })
+    }
+
+    /// The output that a key names, by its name or number.
+    fn output_written(
+        &mut self,
+        key: &Expr,
+        outputs: &[(String, &Expr)],
+        clause: &str,
+    ) -> Result<Option<usize>> {
+        let Expr::Identifier(name) = syntax::unparenthesized(key) else {
+            return self.position(key, outputs.len(), clause);
+        };
+        let name = syntax::name(name);
+        let at = outputs.iter().position(|(own, _)| *own == name);
+        let differs =
+            |(own, expr): &(String, &Expr)| *own == name && at.is_some_and(|at| *expr != outputs[at].1);
+        refuse_any(&[(outputs.iter().any(differs), "a name of two outputs beside grouping sets")])
+            .map(|()| at)
+    }
+
+    /// Notes the keys that other sets have and this one lacks.
+    fn leave_out(&mut self, sets: &[Vec<Expr>], own: usize, outputs: &[(String, &Expr)]) -> Result<()> {
+        let (mut present, mut all) = (Vec::new(), Vec::new());
+        for (at, key) in sets.iter().enumerate().flat_map(|(at, set)| set.iter().map(move |key| (at, key))) {
+            let is_column = match syntax::unparenthesized(key) {
+                Expr::Identifier(name) => only(&self.scope().names.visible, &syntax::name(name))?.is_some(),
+                _ => false,
+            };
+            let output = if is_column { None } else { self.output_written(key, outputs, "GROUP BY")? };
+            let references = self.scope().references;
+            let sql = self.expression(output.map_or(key, |at| outputs[at].1))?.sql;
+            refuse_any(&[(
+                self.scope().references == references,
+                "a grouping set's key that reads no column",
+            )])?;
+            present.extend((at == own).then(|| sql.clone()));
+            all.push(sql);
+        }
+        all.sort_unstable();
+        all.dedup();
+        all.retain(|key| !present.contains(key));
+        account::spend(all.len() * present.iter().chain(&all).map(String::len).sum::<usize>())?;
+        // The outer of two such keys could no longer be recognized, once the inner was NULL.
+        let is_within = |inner: &String, outer: &String| {
+            let ends_there = |(at, _): (usize, _)| {
+                !outer[at + inner.len()..].starts_with(|next: char| next.is_alphanumeric() || next == '_')
+            };
+            inner != outer && outer.match_indices(&**inner).any(ends_there)
+        };
+        if all.iter().any(|inner| present.iter().chain(&all).any(|outer| is_within(inner, outer))) {
+            return refuse("a grouping set's key that is a part of another");
+        }
+        (self.scope().absent_keys, self.scope().aggregated) = (all, true);
+        Ok(())
+    }
+
+    /// NULL in place of a key that this set lacks, unless it is read before the rows are grouped.
+    #[inline(never)]
+    pub(super) fn blank_if_absent(&mut self, value: &mut Typed, ungrouped: usize) {
+        let scope = self.scope();
+        if matches!(scope.clause, Clause::Outputs | Clause::Grouped("HAVING"))
+            && scope.absent_keys.contains(&value.sql)
+        {
+            scope.ungrouped.truncate(ungrouped);
+            *value = Typed { nullable: true, ..value.moved_to("NULL".into()) };
+        }
+    }
+
+    /// `GROUPING(a, b)` has a bit for each key that this set lacks.
+    #[inline(never)]
+    pub(super) fn grouping(&mut self, keys: &[&Expr]) -> Result<Typed> {
+        let is_placed = matches!(self.scope().clause, Clause::Outputs | Clause::Grouped("HAVING"));
+        refuse_any(&[(
+            !is_placed || self.scope().keys.len() + self.scope().absent_keys.len() == 0 || keys.len() > 31,
+            "this use of GROUPING",
+        )])?;
+        let mut bits = 0;
+        for key in keys {
+            let sql = self.in_clause(Clause::GROUP_BY, |binder| binder.expression(key))?.sql;
+            let is_absent = self.scope().absent_keys.contains(&sql);
+            if !is_absent && !self.scope().keys.contains(&sql) {
+                fail!(
+                    GROUPING_ERROR,
+                    "arguments to GROUPING must be grouping expressions of the associated query level"
+                );
+            }
+            bits = 2 * bits + i64::from(is_absent);
+        }
+        // Not a constant, which would be folded, and so could fail even if there is no row.
+        Ok(Typed::new(format!("({bits} + 0)"), Type::Int4))
+    }
+}
