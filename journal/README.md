@@ -82,6 +82,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [`nextval` and `setval` are never rolled back](sequences-outside-transactions.md)
 - [A second look at connections, sequences and types](a-second-look-at-the-edges.md)
 - [Enums, domains, functions and temporary tables, made of what was there](made-of-what-was-there.md)
+- [Joins in a form that SQLite can index](joins-that-sqlite-can-index.md)
 - [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md)
 - [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md)
 - [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md)

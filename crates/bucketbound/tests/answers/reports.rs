@@ -28,7 +28,8 @@ const TABLES: &str = "
     CREATE TABLE kept AS SELECT * FROM invoices;
     ANALYZE";
 
-const SHAPES: [(&str, &str); 14] = [
+const SHAPES: [(&str, &str); 15] = [
+    ("a lookup, which is the least cost", "SELECT region FROM customers WHERE id = 17"),
     ("a join on expressions", "SELECT count(*), sum(c.id) FROM customers c JOIN invoices i ON lower(i.email) = lower(c.email)"),
     ("a left join on an expression", "SELECT count(*), count(i.id) FROM customers c LEFT JOIN invoices i ON lower(i.email) = c.email AND i.id > 9"),
     (

@@ -147,6 +147,7 @@ impl Binder<'_> {
             ("enum_first" | "enum_last" | "enum_range", [Typed { ty: ty @ Type::Enum(_), .. }]) => {
                 self.about_enum(name, *ty)
             }
+            ("pg_stat_statements_reset", []) => self.builtin(name, arguments),
             ("currval" | "lastval", _) => {
                 Err(values::SqlError::unsupported(name, "Have the INSERT return the value, with RETURNING."))
             }
