@@ -45,6 +45,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [How many takeovers at once](many-takeovers-at-once.md)
 - [A slow recovery must not make more work](recovering-on-a-weak-bucket.md)
 - [A node is judged by its work, and by its peers](judged-by-its-work.md). It replaces the patience of the entry above
+- [A second for bystanders, with room to spare](bystanders.md)
+- [What the core could lose, and what it could not](a-smaller-core.md)
 - [Two nodes that are cut from each other talk through a third](detours.md)
 - [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md)
 

@@ -245,6 +245,8 @@ Each was first put to PostgreSQL 15. The tests are in `front/tests/front/cancels
 | `a_coordinator_killed_after_its_record_leaves_payments_whole` and its twin, in 3 and 6 of 30 runs at `34e8c1e` | They left it to the workload to have a suitable payment in flight at a kill, and sometimes it had none | They send payments of their own, watch the bucket for the prepares and the record, and demand the outcome of each: [tests-that-passed-by-luck.md](tests-that-passed-by-luck.md) |
 | `every_acknowledged_row_of_a_load_outlives_its_nodes_and_their_caches`: "loader 0 never got through" | It killed nodes after any twelve commits. On that link a loader of two databases commits a quarter as often as the others, and the first twelve come as soon as its first | Every loader must commit before each of the three kills. That took 5 to 18 s in nine rounds, on a busy machine |
 | `a_few_sick_keys_do_not_stop_the_others` | It had no heartbeat, which no node lacks, so nothing showed that the keys were sick and not the bucket. Its first replacement beat twenty times a second | It beats every 4 s, as a node does. On an otherwise idle node, 100 hung keys do stall their class until the next beat |
+| `a_successor_collects_what_it_replayed`, in every seed | It took 100 kB to fit in a manifest, which held until manifests were made small | It sets the old size |
+| `a_participant_cannot_read_a_term` caught its deliberate mistake in 4 seeds of 100 | It needed a placement that 1 seed in 12 had, and otherwise went astray | It chooses its databases from twelve |
 | Five others, found by running the tests over and over on crowded cores | Each took a placement, a speed or a random draw for granted | Listed in the same entry |
 
 ## After the flow control
@@ -299,6 +301,10 @@ are from its first transaction. So `verify` prints the names for which it finds 
 | A node at 400 ms was content with itself as sequencer. Its peers sealed each of its terms, and it opened the next | The sequencer of a sealed term is passed over | None. It was one seed of 1,000 in `storm_of_lasting_faults`, and `one_nodes_bucket_is_a_little_slow` passes without the fix |
 | When a squeezed link came back, three nodes lost their leases. Each had timed a request before the recovery, and its peer after | A peer must do better twice, 4 s apart | `the_bucket_recovers_for_everyone` |
 | On a bucket that was slow for all, no write was let in while any log position was over a second old, which was always | A few are always let in | `every_nodes_bucket_is_slow` |
+| A node that came back from a pause or a cut stalled others a second time, for up to 1.25 s | [Four rules](bystanders.md) | `the_stall_is_short_whichever_node_fails` |
+| With a cache of 1 MB, the allowance for reading ahead was less than the least that is worth a request. A cold write of 512 kB fetched its pages one at a time, for over 10 s | The allowance is at least one neighbourhood | `storm_on_a_finite_bucket`, in 1 seed of 240 |
+| In the same run, writers went on fetching for 10 s after their database had been handed over | A fetch is refused once the shard has left | The same |
+| A run that was held up before its first statement began was bound only by the sum of its statements' timeouts, and kept its lock meanwhile | That time counts against the first | `a_deadline_outlives_its_node` |
 
 ## Volatile calls
 

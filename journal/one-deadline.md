@@ -31,7 +31,7 @@ a request relies on each of its waits having a bound, as all that we know of do.
 ## Patience
 
 It starts at 200 ms and follows twice the time that pings take. One answer can at most double it, so a pause teaches little, and it never passes 1 s. It changes only when a peer
-*answers*, so the failure that we are waiting out cannot lengthen the wait.
+*answers*, so the failure that we are waiting out cannot lengthen the wait. (Even that doubling [proved too much](bystanders.md).)
 
 | Who waits | For |
 |---|---|
