@@ -69,3 +69,17 @@ One slot sends twenty requests a second, and each class has several in reserve. 
 - Segments and manifests are not cut into pieces.
 - After a sudden cut, small repeats still open about 45 connections a node, and a database can wait out the whole of a 20 s squeeze, as it did before.
 - The slow start and the slow path have been tested on one scheduler, and not on 200 nodes. Month-end with a slow tail has not been measured again.
+
+## Why a database can wait out a squeeze
+
+We sampled `bucketbound status` through `scale squeeze --duration 40s`, and logged every large batch. In the half second before a node notices the cut, its writers fill one batch of 90-175 kB. That
+batch has one connection of about 60, so it moves at 4-7 kB/s. Until it lands, the node's log can go no further, and the node refuses everything. Its peers do no better at a trial, so it is not replaced.
+Half of those connections are copies of segments.
+
+| Tried, one run each on a crowded machine | Longest outage |
+|---|---:|
+| Nothing | 33 s |
+| At most two copies of a transfer in flight | 33 s |
+| Closing the window of uploads once the log is 1.5 s behind, as TCP does after a timeout | 41 s |
+
+We kept neither. The second came from a wrong guess, that the batch is formed when the log first catches up. The cure is probably to cut a large batch into several positions, which we have not built.
