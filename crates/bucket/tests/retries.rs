@@ -145,6 +145,16 @@ async fn a_request_that_is_only_slow_finishes() {
     assert!(host.timeout(millis(21_000), bucket.put("key", BODY)).await.is_some());
 }
 
+/// The link is too narrow for any upload to be prompt. They must not take turns at the class's one probe.
+#[tokio::test(start_paused = true)]
+async fn lost_uploads_are_all_repeated_once_a_later_one_has_ended() {
+    let (host, bucket, _) =
+        scripted(|number, _| if number < 5 { Cue::Hang } else { Cue::Delay(millis(900)) });
+    let (bucket, body) = (bucket.for_class(Class::Bulk), Bytes::from(vec![0; 400_000]));
+    let uploads = join_all((0..5).map(|_| bucket.put("key", body.clone())));
+    assert!(host.timeout(millis(8_000), uploads).await.is_some());
+}
+
 /// How long 5,000 reads take, and the longest queue that they make.
 async fn recover(per_second: u32) -> (Duration, Duration) {
     let queue = Arc::new(parking_lot::Mutex::new((host::Instant::default(), Duration::ZERO)));

@@ -86,6 +86,13 @@ impl Repeats {
         (evidence[0], evidence[size_class(request)])
     }
 
+    /// Whether a later transfer of about this size or more has ended, however slowly. Transfers share a link
+    /// evenly, so the link cannot be why this one has not.
+    fn is_outrun(&self, Flight { request, last_sent, .. }: &Flight) -> bool {
+        let evidence = self.evidence[request.kind().direction as usize].get(size_class(request) + 1);
+        evidence.is_some_and(|evidence| evidence.newest_sent > *last_sent)
+    }
+
     /// Whether a request has had twice its time, although a later one was answered promptly. Then it is slow
     /// for a reason of its own. The bar is not the round trip, which a slow sixth of the keys would raise.
     pub fn is_straggler(&self, flight: &Flight, timing: &Timing, now: Instant) -> bool {
@@ -124,7 +131,7 @@ impl Repeats {
         } else if !request.is_transfer() {
             is_lost && is_overtaken
                 || (is_lost || may_hedge) && is_silent && self.may_probe(request, gap, now)
-        } else if alike.newest_prompt > flight.last_sent {
+        } else if alike.newest_prompt > flight.last_sent || self.is_outrun(flight) {
             is_lost
         } else {
             // We cannot see a transfer move, and on a narrow link each copy slows the rest. So these probes back off.
