@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use host::{Host, Map, Set, TICK};
+use host::{Host, Map, TICK};
 use parking_lot::Mutex;
 use protocol::{Decisions, IncarnationId, LogRecovery, Members, RecoveryPeers, Rights, TxnId};
 use tokio::sync::oneshot;
@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use crate::{
     health::Health,
     rpc::{
+        link::HANG_UP_AFTER,
         message::{Reply, Request},
         peers::Peers,
         refusal::{Cause, Refusal},
@@ -72,9 +73,8 @@ impl Recovery {
         self.requested.lock().contains_key(&dead)
     }
 
-    /// Returns once `node` has gone silent, or the work has been left to us.
-    async fn lose_patience(&self, dead: IncarnationId, node: IncarnationId) {
-        while !self.peers.is_silent(node) && !self.is_requested(dead) {
+    async fn left_to_us(&self, dead: IncarnationId) {
+        while !self.is_requested(dead) {
             self.host.sleep(TICK).await;
         }
     }
@@ -82,23 +82,23 @@ impl Recovery {
 
 impl RecoveryPeers for Recovery {
     async fn delegate(&self, dead: IncarnationId) -> Option<u64> {
-        let mut passed_over = Set::default();
         loop {
             let roster = self.members.roster();
             // A node that is no longer listed had its log recovered long ago.
             let is_theirs =
                 |&node: &_| node != self.me && !self.is_requested(dead) && roster.gone.contains(&dead);
-            let node = roster.recovery_owner(dead, |node| !passed_over.contains(&node)).filter(is_theirs)?;
+            // One that is only late, as many are when a cluster starts, would read the log as well as we.
+            let is_in_reach = |node| self.peers.silent_for(node, self.host.now()) < HANG_UP_AFTER;
+            let node = roster.recovery_owner(dead, is_in_reach).filter(is_theirs)?;
             tokio::select! {
                 biased;
                 response = self.peers.call(node, Request::RecoverLog(dead)) => match response.map(|it| it.result) {
                     Ok(Ok(Reply::LogRecovered { point })) => return Some(point),
                     Ok(Ok(_)) => return None,
-                    _ => {}
+                    _ => self.host.sleep(TICK).await,
                 },
-                () = self.lose_patience(dead, node) => {}
+                () = self.left_to_us(dead) => {}
             }
-            passed_over.insert(node);
         }
     }
 
