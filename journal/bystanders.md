@@ -27,6 +27,9 @@ The longest stall in each seed, in simulated milliseconds. `RUST_LOG=info cargo 
 | `the_stall_is_short_whichever_node_fails` | 40 | 790, **1,246** | 650, 823 |
 | `the_sequencer_is_cut_from_the_bucket` | 16 | 880, **1,015** | 770, 846 |
 
+On 80 further seeds of the first the worst was 897. One miss was left, of 1,346 in `the_busiest_coordinator_is_paused`: when the node woke, 2,400 payments that had waited for it came at once, and their
+locks jammed. Since [that jam](lock-order.md) was mended, the worst of 96 seeds of three such stories is 855.
+
 ## What we considered
 
 - **Detecting our own pause,** by a timer that fires late, and discarding the samples that span it. That is exact, but needs a field in every request, and does nothing for a blip of the bucket itself. Not built.
