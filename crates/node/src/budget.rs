@@ -13,12 +13,10 @@ const RESERVE: usize = 160 << 20;
 pub struct Budget {
     /// Pages that the bucket has too.
     pub cache: usize,
-    /// With more dirty pages than this, snapshots are written early.
+    /// With more dirty pages than this, snapshots are written early. As many may be in snapshots that are being written.
     pub dirty: usize,
     /// With more than this, writers wait.
     pub most_dirty: usize,
-    /// The dirty pages of the snapshots being written.
-    pub uploads: usize,
     /// With this much in the log, it is compacted early.
     pub compaction: usize,
     /// With more than this, writers wait.
@@ -36,10 +34,9 @@ impl Budget {
     pub fn of(memory_bytes: usize) -> Self {
         let bytes = memory_bytes - RESERVE.min(memory_bytes / 3);
         Self {
-            cache: bytes / 5 * 2,
+            cache: bytes / 8 * 3,
             dirty: bytes / 6,
             most_dirty: bytes / 4,
-            uploads: (bytes / 12).max(1),
             compaction: bytes / 48,
             most_uncompacted: bytes / 10,
             transit: (memory_bytes / 8).max(192 << 20),

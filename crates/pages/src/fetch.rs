@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Two of the longest read-aheads, and some.
-const MAX_HELD_PAGES: usize = (20 << 20) / PAGE_SIZE;
+const MAX_HELD_PAGES: usize = (72 << 20) / PAGE_SIZE;
 /// How long a thread waits for one page. Its run is then lost, so this is for a bucket that is stuck.
 const THREAD_PATIENCE: Duration = Duration::from_secs(20);
 const LOOK_FOR_A_STOP_EVERY: Duration = Duration::from_millis(10);
@@ -168,7 +168,9 @@ impl Image {
             let Range { start, end } = neighbourhood(base, page);
             ((page..end).chain(start..page).collect(), Urgency::Guess)
         } else {
-            ahead.truncate(tuning.read_ahead_pages);
+            // On a slow link, the longest would outlast a thread's patience.
+            let carried = base.shelf.store.bucket.piece_bytes() / PAGE_SIZE;
+            ahead.truncate(carried.clamp(tuning.read_ahead_pages / 4, tuning.read_ahead_pages));
             let urgency = if ahead.len() <= SHORT_READ_PAGES { Urgency::Demand } else { Urgency::Bulk };
             (ahead, urgency)
         }

@@ -6,6 +6,9 @@
 //! A node cannot see who else uses the link, but it can see the queue: the small reads that transactions wait for
 //! take longer. As in LEDBAT (RFC 6817), the window starts small, grows while those reads are prompt, and
 //! collapses when they are not. The reads of other nodes stand in the same queue, so we yield to them too.
+//!
+//! That holds only while databases are being opened. Afterwards reads may queue merely because a busy node misses more
+//! often than it can fetch, and fetching ahead is the cure. So we then go by how long our own pieces take.
 
 use std::{
     collections::VecDeque,
@@ -33,8 +36,8 @@ const FIRST_WINDOW_BYTES: usize = 32 << 10;
 const PAUSE: Duration = Duration::from_millis(500);
 /// Small reads that take longer than this on average are queueing, even if we have never seen a faster one.
 const LONGEST_READ: Duration = Duration::from_millis(120);
-/// When requests take longer than this, we have filled the link by ourselves.
-const LONGEST_PIECE: Duration = Duration::from_millis(300);
+/// A piece may take as long as a small read, and up to this much more for its size. If it is later, the link is full.
+const LONGEST_TRANSFER: Duration = Duration::from_millis(200);
 /// For how long a slow read, or the opening of a database, says something about the present.
 const MEMORY: Duration = Duration::from_secs(2);
 
@@ -102,8 +105,9 @@ impl Prefetcher {
         state.is_queueing(now) && state.is_opening(now)
     }
 
-    fn is_queueing(&self, now: Instant) -> bool {
-        self.state.lock().is_queueing(now)
+    fn must_yield(&self, now: Instant) -> bool {
+        let state = self.state.lock();
+        state.is_queueing(now) && state.is_opening(now)
     }
 
     /// Queues a database that has just been opened.
@@ -163,7 +167,7 @@ async fn run(store: Arc<PageStore>) {
     loop {
         while is_busy && in_flight.is_empty() {
             host.sleep(host.jitter(PAUSE)).await;
-            is_busy = prefetcher.is_queueing(host.now());
+            is_busy = prefetcher.must_yield(host.now());
             window = (window / 2).max(FIRST_WINDOW_BYTES);
         }
         let frames = (window / 2).min(PIECE_BYTES).div_ceil(FRAME_BYTES);
@@ -179,8 +183,9 @@ async fn run(store: Arc<PageStore>) {
             continue;
         };
         bytes_in_flight -= bytes;
-        is_busy = prefetcher.is_queueing(host.now());
-        if is_busy || took > LONGEST_PIECE {
+        let is_late = took > LONGEST_READ + LONGEST_TRANSFER.mul_f64(bytes as f64 / PIECE_BYTES as f64);
+        is_busy = prefetcher.must_yield(host.now()) || (is_late && window == FIRST_WINDOW_BYTES);
+        if is_busy || is_late {
             window = window.saturating_sub(bytes / 2).max(FIRST_WINDOW_BYTES);
         } else {
             let is_opening = prefetcher.state.lock().is_opening(host.now());

@@ -48,7 +48,7 @@ impl Default for Tuning {
             section_pages: 8 << 10,
             recent_extents: 2048,
             wide_pages: 16 << 10,
-            read_ahead_pages: 2048,
+            read_ahead_pages: 8192,
             neighbourhood_pages: 1024,
             sweep_snapshots: 16,
         }

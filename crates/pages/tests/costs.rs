@@ -124,7 +124,7 @@ async fn the_rest_is_fetched_ahead_once_the_link_is_idle() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nothing_is_fetched_ahead_while_transactions_queue_for_the_link() {
+async fn next_to_nothing_is_fetched_ahead_while_transactions_queue_for_the_link() {
     let world = World::on(World::new(1, Tuning::default()).host, 4 * ROUND_TRIP, Tuning::default());
     world.load(0, 100_000).await;
     let node = world.node(256 * MIB);
@@ -134,7 +134,10 @@ async fn nothing_is_fetched_ahead_while_transactions_queue_for_the_link() {
             owner.ask(&format!("SELECT k FROM t WHERE id = {id} * 1900")).await.unwrap();
         }
     };
-    assert_eq!(world.cost(lookups).await.1.get, node.stats().misses);
+    let Cost { get, round_trips, .. } = world.cost(lookups).await.1;
+    // The prefetcher tries two frames after each pause, of ten round trips on average.
+    assert!(get - node.stats().misses <= round_trips / 4, "{get} in {round_trips}");
+    assert!(node.stats().bucket_bytes_read < get * (17 << 10) + (64 << 10));
 }
 
 #[tokio::test(start_paused = true)]

@@ -150,7 +150,7 @@ impl Snapshotter {
                 }
             };
             // Its upload is a copy of its dirty pages, so a large one takes several turns.
-            let share = shard.state.lock().dirty_bytes * SNAPSHOTS_AT_ONCE / self.shared.budget.uploads;
+            let share = shard.state.lock().dirty_bytes * SNAPSHOTS_AT_ONCE / self.shared.budget.dirty.max(1);
             let more_turns = turns.clone().acquire_many_owned(share.min(SNAPSHOTS_AT_ONCE / 2) as u32).await;
             let this = self.clone();
             self.host.duty(async move {
