@@ -22,8 +22,8 @@ use crate::{
     store::Urgency,
 };
 
-/// Two of the longest read-aheads, and some.
-const MAX_HELD_PAGES: usize = (72 << 20) / PAGE_SIZE;
+/// What a transaction may hold, unless its last fetch alone is more.
+const MAX_HELD_PAGES: usize = (20 << 20) / PAGE_SIZE;
 /// How long a thread waits for one page. Its run is then lost, so this is for a bucket that is stuck.
 const THREAD_PATIENCE: Duration = Duration::from_secs(20);
 const LOOK_FOR_A_STOP_EVERY: Duration = Duration::from_millis(10);
@@ -51,7 +51,7 @@ impl Held {
     fn add(&mut self, hold: Hold, permit: Option<OwnedSemaphorePermit>) {
         self.pages += hold.len();
         self.holds.push_back((hold, permit));
-        while self.pages > MAX_HELD_PAGES {
+        while self.pages > MAX_HELD_PAGES && self.holds.len() > 2 {
             self.pages -= self.holds.pop_front().expect("pages are held").0.len();
             self.overflowed = true;
         }

@@ -251,14 +251,15 @@ impl Piece {
         self.frames.len() * FRAME_BYTES
     }
 
-    /// A node without a disk fills its memory instead, while that pushes nothing out.
+    /// A node without a disk fills its memory instead, while that pushes nothing out. No snapshot is held
+    /// during the read, since that would keep its garbage from being collected.
     async fn fetch(self) -> Result<(), PageError> {
-        let Some(snapshot) = self.shelf.upgrade().and_then(|shelf| shelf.newest()) else { return Ok(()) };
-        let store = &snapshot.shelf.store;
-        if store.disk_capacity().is_some() {
-            snapshot.read_frames(&self.object, self.frames, Urgency::Ahead).await?;
-        } else if cache::has_room(&store.memory) {
-            let stored = snapshot.read_frames(&self.object, self.frames, Urgency::Ahead).await?;
+        let Some(shelf) = self.shelf.upgrade() else { return Ok(()) };
+        if shelf.store.disk_capacity().is_some() {
+            shelf.read_frames(&self.object, self.frames, Urgency::Ahead).await?;
+        } else if cache::has_room(&shelf.store.memory) {
+            let stored = shelf.read_frames(&self.object, self.frames, Urgency::Ahead).await?;
+            let Some(snapshot) = shelf.newest() else { return Ok(()) };
             snapshot.cache_live(&self.object, stored).await?;
         }
         Ok(())

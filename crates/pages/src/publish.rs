@@ -231,7 +231,7 @@ async fn survivors(
     displaced: &BTreeSet<PageNumber>,
     page_count: u32,
 ) -> Result<Vec<Packed>, PageError> {
-    let stored = snapshot.read_frames(victim, 0..usize::MAX, Urgency::Bulk).await?;
+    let stored = snapshot.shelf.read_frames(victim, 0..usize::MAX, Urgency::Bulk).await?;
     let candidates: Vec<_> = stored
         .iter()
         .filter(|packed| packed.number <= page_count && !displaced.contains(&packed.number))

@@ -298,7 +298,7 @@ impl Snapshot {
         let frames = usize::from(first.frame)..usize::from(last.frame) + 1;
         let stored = match is_narrow && !self.shelf.store.retain_on_disk(&object, frames.start) {
             true => self.read_span(&object, first.range().start..last.range().end).await?,
-            false => self.read_frames(&object, frames, urgency).await?,
+            false => self.shelf.read_frames(&object, frames, urgency).await?,
         };
         let shelf = self.shelf.clone();
         let size = pages.len() * PAGE_SIZE;
@@ -343,19 +343,21 @@ impl Snapshot {
         };
         self.shelf.store.read(Request { key, nonce, range, urgency: Urgency::Demand }, decode).await
     }
+}
 
+impl Shelf {
     pub async fn read_frames(
         &self,
         object: &Object,
         frames: Range<usize>,
         urgency: Urgency,
     ) -> Result<Arc<Vec<Packed>>, PageError> {
-        let (key, nonce, first) = (object.key(&self.shelf.prefix), object.nonce, frames.start);
+        let (key, nonce, first) = (object.key(&self.prefix), object.nonce, frames.start);
         let request = Request { key, nonce, range: object.range_of(frames), urgency };
         let decode = move |key: &str, bytes: &Bytes| {
             frame::unpack(nonce, first, bytes).map_err(|problem| Corrupt::new(key, problem).into())
         };
-        self.shelf.store.read(request, decode).await
+        self.store.read(request, decode).await
     }
 }
 
