@@ -67,6 +67,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [Finding all of a transaction's missing pages in one run](scouting.md)
 - [Spare root pages, in place of auto-vacuum](spare-root-pages.md)
 - [When the busy rows exceed memory](beyond-memory.md)
+- [Building an index that is larger than memory](large-indexes.md)
 - [Collecting pages, and testing that it is safe](page-garbage.md)
 
 ## SQL and sessions
