@@ -203,6 +203,11 @@ impl Statement {
         self.effect != Effect::Read
     }
 
+    /// Whether it only checks or changes its session's advisory locks.
+    pub fn is_for_locks(&self) -> bool {
+        *self.template == *crate::advisory::TEMPLATE
+    }
+
     /// Whether it may build a b-tree from all of a table's rows, as far as its first words tell.
     pub fn may_build(&self) -> bool {
         let starts = |phrase: &[&str]| {

@@ -29,3 +29,22 @@ async fn a_build_that_was_rolled_back_to_a_savepoint_leaves_nothing() -> Result<
     );
     Ok(())
 }
+
+/// Its keys come to 108 MB, and such a node allows a sort in memory 96 MiB.
+#[tokio::test]
+async fn a_migration_that_holds_an_advisory_lock_builds_an_index_larger_than_memory_allows() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let mut options = without_latency(dir.path(), 1);
+    options.nodes[0].args.push("--memory=256MiB".into());
+    let cluster = Cluster::start(options).await?;
+    let client = &mut connect(&cluster, 0).await?;
+    insist(client, "CREATE TABLE t (n int, v text); CREATE TABLE other (n int, v text)").await?;
+    for table in ["t", "t", "other"] {
+        let rows = "SELECT n, repeat(md5(n::text), 28) FROM generate_series(1, 20000) n";
+        insist(client, &format!("INSERT INTO {table} {rows}")).await?;
+    }
+    client.query("SELECT pg_advisory_lock(1)").await?;
+    client.query("CREATE INDEX CONCURRENTLY ON t ((v || v || v))").await?;
+    assert_eq!(ask(client, "SELECT count(*) FROM t WHERE v || v || v = repeat(md5('7'), 84)").await, "2");
+    Ok(())
+}

@@ -31,7 +31,9 @@ const MOST_GROWTH: u64 = 4;
 
 impl LocalTransactions {
     pub(super) fn should_spill(&self, shard: &Shard, part: &Part, goal: Goal) -> bool {
-        part.all_statements().all(|statement| statement.may_build())
+        // Migration tools hold an advisory lock, which every commit checks.
+        part.all_statements().all(|statement| statement.may_build() || statement.is_for_locks())
+            && part.all_statements().any(|statement| statement.may_build())
             && goal == Goal::Commit
             // After ROLLBACK TO, a run repeats the undone steps and then starts over, which one that has spilled cannot.
             && part.depth == part.earlier.len()
