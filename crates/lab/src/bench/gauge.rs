@@ -39,8 +39,8 @@ impl Gauge {
         self.first = self.last.clone();
     }
 
-    /// Gives the dollars spent since the last sample.
-    pub async fn sample(&mut self, target: &Target) -> Result<Option<f64>> {
+    /// Gives the bucket's requests since the last sample.
+    pub async fn sample(&mut self, target: &Target) -> Result<Option<Stats>> {
         for (role, pid) in target.processes() {
             let Ok(usage) = Usage::of(pid) else { continue };
             self.last.cpu.insert((role, pid), usage.cpu);
@@ -51,7 +51,7 @@ impl Gauge {
         }
         let Some(bucket) = &target.bucket else { return Ok(None) };
         let now = bucket.stats().await?;
-        Ok(self.last.stats.replace(now).map(|before| dollars(now) - dollars(before)))
+        Ok(self.last.stats.replace(now).map(|before| now.since(before)))
     }
 
     pub fn bucket_use(&self, transactions: u64) -> Option<BucketUse> {
@@ -88,6 +88,6 @@ impl Gauge {
     }
 }
 
-fn dollars(stats: Stats) -> f64 {
+pub fn dollars(stats: Stats) -> f64 {
     (stats.put + stats.list) as f64 * DOLLARS_PER_PUT_OR_LIST + stats.get as f64 * DOLLARS_PER_GET
 }

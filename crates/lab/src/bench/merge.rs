@@ -90,5 +90,7 @@ fn merge_tick(ticks: impl Iterator<Item = Tick>) -> Tick {
         worst_p99_ms: sum.worst_p99_ms.max(tick.worst_p99_ms),
         longest_outage_seconds: sum.longest_outage_seconds.max(tick.longest_outage_seconds),
         dollars_per_million: None,
+        gets_per_second: sum.gets_per_second + tick.gets_per_second,
+        fetched_bytes_per_second: sum.fetched_bytes_per_second + tick.fetched_bytes_per_second,
     })
 }

@@ -166,6 +166,10 @@ pub struct Tick {
     #[serde(default)]
     pub longest_outage_seconds: f64,
     pub dollars_per_million: Option<f64>,
+    #[serde(default)]
+    pub gets_per_second: f64,
+    #[serde(default)]
+    pub fetched_bytes_per_second: f64,
 }
 
 impl Report {
@@ -364,6 +368,10 @@ impl fmt::Display for Tick {
             self.retries_per_second,
             self.failed_per_second
         )?;
+        if self.fetched_bytes_per_second >= 1e6 {
+            let (gets, megabytes) = (self.gets_per_second, self.fetched_bytes_per_second / 1e6);
+            write!(out, "   {gets:.0} GETs/s   {megabytes:.0} MB/s fetched")?;
+        }
         self.dollars_per_million.map_or(Ok(()), |dollars| write!(out, "   ${dollars:.2} per million"))
     }
 }

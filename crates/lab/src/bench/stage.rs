@@ -24,7 +24,7 @@ use tokio::{
 use super::{
     Bench,
     faults::{self, Outages},
-    gauge::Gauge,
+    gauge::{Gauge, dollars},
     lane::Lane,
     ledger::Ledger,
     meter::{Durations, Meter, Tally},
@@ -232,7 +232,7 @@ async fn keep_timeline(
         recent.latency.iter().for_each(|durations| all.add(durations));
         let p99s = recent.latency.iter().map(|durations| durations.percentiles().p99_ms);
         let per_second = |count: u64| count as f64 / (moment - previous).as_secs_f64();
-        let dollars = gauge.sample(&bench.target).await?;
+        let requests = gauge.sample(&bench.target).await?;
         let tick = Tick {
             second: stage.second(moment),
             committed_per_second: per_second(recent.counts.committed),
@@ -241,7 +241,9 @@ async fn keep_timeline(
             p50_ms: all.percentiles().p50_ms,
             worst_p99_ms: p99s.fold(0.0, f64::max),
             longest_outage_seconds: recent.longest_outage.as_secs_f64(),
-            dollars_per_million: dollars.map(|dollars| dollars * 1e6 / recent.counts.committed.max(1) as f64),
+            dollars_per_million: requests.map(|it| dollars(it) * 1e6 / recent.counts.committed.max(1) as f64),
+            gets_per_second: per_second(requests.map_or(0, |it| it.get)),
+            fetched_bytes_per_second: per_second(requests.map_or(0, |it| it.bytes_sent)),
         };
         observe(&tick);
         if moment > stage.measured.start {
