@@ -53,7 +53,8 @@ async fn two_generators_and_a_recorder_share_a_running_cluster() -> anyhow::Resu
     let run = |arguments: String| tokio::task::spawn_blocking(move || bucketbound(&arguments));
     let bench =
         format!("bench --addresses {addresses} --merchants 20 --customers 500 --seed 7 --generators 2");
-    run(format!("{bench} --load-only")).await?;
+    let load = |generator| run(format!("{bench} --load-only --generator {generator}"));
+    tokio::try_join!(load(0), load(1))?;
 
     let traffic = "--json --warm-up 0s --duration 2s";
     let (light, heavy, recorded) = tokio::try_join!(

@@ -48,12 +48,13 @@ const ROWS_PER_TRANSACTION: i64 = 3_000;
 const LOADERS_PER_MERCHANT: usize = 4;
 
 /// Most merchants take two transactions: one creates the database, one its tables and rows.
-pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>) -> Result<()> {
+/// If several `generators` load together, this one loads its share of the merchants.
+pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize) -> Result<()> {
     let batches = |merchant: usize| {
         let customers = ledger.merchants[merchant].numbers.end * i64::from(ledger.generators);
         ledger.batches(0..customers, ROWS_PER_TRANSACTION).map(move |numbers| (merchant, numbers))
     };
-    let merchants = 0..ledger.merchants.len();
+    let merchants = (ledger.generator as usize..ledger.merchants.len()).step_by(generators);
     let first = merchants.clone().map(|merchant| batches(merchant).take(1).collect()).collect();
     let share = |merchant, loader| batches(merchant).skip(1 + loader).step_by(LOADERS_PER_MERCHANT).collect();
     let rest = merchants
@@ -72,6 +73,9 @@ pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>) -> Result<()> {
         pool.for_each(label, shares, task).await?;
     }
 
+    if ledger.generator > 0 {
+        return Ok(());
+    }
     // A column per generator lets each audit its own part of the one contended row.
     let platform = ledger.platform();
     let columns: String =

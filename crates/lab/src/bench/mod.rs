@@ -71,8 +71,9 @@ impl Bench {
 
         let started = Instant::now();
         let pool = Pool::open(&target.servers, target.bulk_connections(&options)).await?;
-        if data.generator.is_none() {
-            load::load(&pool, &ledger).await?;
+        if data.generator.is_none() || data.load_only {
+            let loaders = data.generator.map_or(1, |_| data.generators);
+            load::load(&pool, &ledger, loaders as usize).await?;
         }
         if trouble.runaway || trouble.flood > 0 {
             noise::load(&pool, &ledger).await?;
@@ -147,7 +148,9 @@ impl Bench {
             self.target.restart_cold().await?;
         }
         let pool = Pool::open(&self.target.servers, self.target.bulk_connections(&self.options)).await?;
-        let audit = audit::audit(&pool, &self.ledger).await?;
+        // The other generators may still be loading their shares.
+        let is_partial = self.options.data.load_only && self.options.data.generator.is_some();
+        let audit = if is_partial { Default::default() } else { audit::audit(&pool, &self.ledger).await? };
         Ok(Report {
             system: self.target.describe(),
             seed: self.ledger.seed,

@@ -143,17 +143,11 @@ pub struct DataOptions {
     /// Generators that share the data. Give all of them, and the load, the same data flags
     #[arg(long, env = "BUCKETBOUND_GENERATORS", default_value_t = 1, requires = "seed", value_parser = value_parser!(u32).range(1..))]
     pub generators: u32,
-    /// Load the data for all generators, and stop
+    /// Load the data for all generators, and stop. With --generator, load only that one's share of the merchants
     #[arg(long, env = "BUCKETBOUND_LOAD_ONLY", requires = "seed")]
     pub load_only: bool,
     /// Skip the load, and be this generator (from 0): use and audit its customers only
-    #[arg(
-        long,
-        env = "BUCKETBOUND_GENERATOR",
-        requires = "seed",
-        conflicts_with = "load_only",
-        value_name = "INDEX"
-    )]
+    #[arg(long, env = "BUCKETBOUND_GENERATOR", requires = "seed", value_name = "INDEX")]
     pub generator: Option<u32>,
 }
 
