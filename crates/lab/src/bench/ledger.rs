@@ -99,8 +99,12 @@ pub struct LineItem {
 
 impl Ledger {
     pub fn new(options: &DataOptions, seed: u64, prefix: String) -> Self {
-        let weights = (1..=options.merchants).map(|rank| f64::from(rank).powf(-options.zipf));
-        let total_weight: f64 = weights.clone().sum();
+        let shares = |zipf: f64| {
+            let weights = (1..=options.merchants).map(move |rank| f64::from(rank).powf(-zipf));
+            let total: f64 = weights.clone().sum();
+            weights.map(move |weight| weight / total)
+        };
+        let shares = shares(options.zipf).zip(shares(options.data_zipf.unwrap_or(options.zipf)));
         let customers = options.customers.unwrap_or(options.merchants.saturating_mul(10).max(10_000));
         let generator = options.generator.unwrap_or(0);
         let history = i64::from(options.history);
@@ -110,10 +114,9 @@ impl Ledger {
             Mutex::new(Account { invoice_count: loaded, newest_invoice, ..Account::default() })
         };
         let mut cumulative_share = 0.0;
-        let merchants = weights.enumerate().map(|(index, weight)| {
-            let share = weight / total_weight;
-            cumulative_share += share;
-            let size = ((share * f64::from(customers)).round() as i64).max(2);
+        let merchants = shares.enumerate().map(|(index, (of_traffic, of_data))| {
+            cumulative_share += of_traffic;
+            let size = ((of_data * f64::from(customers)).round() as i64).max(2);
             let numbers = i64::from(generator) * size..i64::from(generator + 1) * size;
             Merchant {
                 database: format!("{prefix}{index:05}"),

@@ -178,6 +178,7 @@ impl Drop for Bench {
 /// What the flags cannot check one by one.
 fn check(Options { data, traffic, trouble, .. }: &Options, ledger: &Ledger) -> Result<()> {
     ensure!((0.0..=2.0).contains(&data.zipf), "--zipf must be from 0 to 2");
+    ensure!(data.data_zipf.is_none_or(|zipf| (0.0..=2.0).contains(&zipf)), "--data-zipf must be from 0 to 2");
     ensure!(ledger.generator < data.generators, "--generator must be less than --generators");
     ensure!(trouble.wave < data.merchants, "--wave must leave some merchants active");
     ensure!(!traffic.tick.is_zero() && !traffic.duration.is_zero(), "--tick and --duration cannot be zero");

@@ -128,6 +128,9 @@ pub struct DataOptions {
         value_name = "EXPONENT"
     )]
     pub zipf: f64,
+    /// Skew of the data alone. The largest merchant takes longest to load [default: that of --zipf]
+    #[arg(long, env = "BUCKETBOUND_DATA_ZIPF", value_name = "EXPONENT")]
+    pub data_zipf: Option<f64>,
     /// Customers of all merchants together, per generator [default: 10 a merchant, at least 10,000]
     #[arg(long, env = "BUCKETBOUND_CUSTOMERS", default_value_if("interactive", "true", "500000"))]
     pub customers: Option<u32>,
