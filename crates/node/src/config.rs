@@ -29,7 +29,8 @@ pub struct Tuning {
     /// A changed shard gets a snapshot about this long afterwards. With 40,000 shards that is
     /// 270 PUTs a second, and the segments that wait for them stay near a dozen.
     pub snapshot_after: Duration,
-    /// Or as soon as it has this much in the log, which bounds what its successor replays.
+    /// Or as soon as its bytes in the log, times the seconds that it has waited, come to this. That bounds what
+    /// its successor replays.
     pub snapshot_bytes: usize,
     /// How long a dead node's sealed log is left before we clean it up, so that clients' takeovers go first.
     pub clean_up_after: Duration,

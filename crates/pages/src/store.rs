@@ -183,6 +183,11 @@ impl PageStore {
         CacheStats { memory_bytes: self.memory.weight(), disk_bytes, ..*self.totals.lock() }
     }
 
+    /// Whether transactions are queueing for the link, so that any fetch that can wait should.
+    pub fn is_rationed(&self) -> bool {
+        self.prefetcher.is_rationed(self.host.now())
+    }
+
     /// How large to make an object. On a slow link it is smaller, but not so small that compaction rewrites it.
     pub(crate) fn object_bytes(&self) -> usize {
         self.bucket.piece_bytes().clamp(self.tuning.object_bytes / 3, self.tuning.object_bytes)

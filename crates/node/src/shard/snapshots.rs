@@ -123,11 +123,21 @@ impl Snapshotter {
     pub fn note_change(&self, shard: &Arc<Shard>, state: &mut State, logged_bytes: usize) {
         let (backlog, tuning) = (&self.backlog, &self.shared.config.tuning);
         backlog.account(state, state.history.tip_state().dirty_bytes());
+        let now = self.host.now();
         state.logged_bytes += logged_bytes;
-        if state.logged_bytes >= tuning.snapshot_bytes || state.dirty_bytes >= tuning.snapshot_bytes * 4 {
-            backlog.schedule(shard, state, self.host.now());
+        if state.snapshot_due.is_none() {
+            state.changed_since = now;
+        }
+        // In a mass restart, all that is in the logs must cross one link. For a given number of snapshots, it is
+        // least if each shard has one when the product of its bytes and their age reaches the same bound.
+        let seconds = (now - state.changed_since).as_secs().max(1) as usize;
+        if state.logged_bytes * seconds >= tuning.snapshot_bytes || state.dirty_bytes >= tuning.snapshot_bytes * 4 {
+            backlog.schedule(shard, state, now);
+        } else if state.is_loaded {
+            // A successor would fetch the whole of a bulk load, and a snapshot has only to name it.
+            backlog.schedule(shard, state, now + self.host.jitter(tuning.snapshot_after / 10));
         } else if state.snapshot_due.is_none() {
-            backlog.schedule(shard, state, self.host.now() + self.host.jitter(tuning.snapshot_after));
+            backlog.schedule(shard, state, now + self.host.jitter(tuning.snapshot_after));
         }
     }
 
@@ -137,13 +147,18 @@ impl Snapshotter {
             let turn = turns.clone().acquire_owned().await;
             let shard = loop {
                 let now = self.host.now();
+                let has_memory = backlog.dirty_bytes() <= self.shared.budget.dirty;
+                // The first snapshot after a takeover fetches every page that the log had changed, and so it
+                // gives way, for a while, to the transactions that are queueing for pages.
+                let gives_way = has_memory && self.shared.pages.is_rationed();
+                let delay = self.shared.config.tuning.snapshot_after / 3 * u32::from(gives_way);
                 let wait = match backlog.due.lock().first_entry() {
-                    Some(first) if first.key().0 <= now => break first.remove(),
-                    // Memory can fill up without the backlog changing.
-                    Some(first) => (first.key().0 - now).min(Duration::from_millis(250)),
+                    Some(first) if first.key().0 + delay <= now => break first.remove(),
+                    // Memory can fill up, and the link can clear, without the backlog changing.
+                    Some(first) => (first.key().0 + delay - now).min(Duration::from_millis(250)),
                     None => Duration::from_secs(3600),
                 };
-                if backlog.dirty_bytes() <= self.shared.budget.dirty {
+                if has_memory {
                     self.host.timeout(wait, backlog.changed.notified()).await;
                 } else if !self.hurry_dirtiest() {
                     self.host.sleep(wait.min(SETTLING)).await;

@@ -62,7 +62,9 @@ pub struct State {
     pub traffic: Traffic,
     /// How far our newest snapshot covers the log. `None` until there is one in this epoch.
     pub covered: Option<Version>,
+    /// What it has logged since its last snapshot began, and since when it has been waiting for the next.
     pub logged_bytes: usize,
+    pub changed_since: Instant,
     /// Versions that have created or dropped the database, rewound or not.
     pub changes_of_existence: u64,
     /// What this shard has added to the node's total of changes that no snapshot holds.
@@ -103,6 +105,7 @@ impl Shard {
             traffic: Traffic { since: now, ..Traffic::default() },
             covered: None,
             logged_bytes: 0,
+            changed_since: now,
             changes_of_existence: 0,
             dirty_bytes: 0,
             is_loaded: false,
