@@ -61,7 +61,7 @@ impl Bucket {
 
     /// Bounds the attempts in flight. A few more are kept for each class, so that none is shut out.
     pub fn with_connections(self, most: usize) -> Self {
-        self.scheduler.state().admission.most_connections = Some(most);
+        self.scheduler.state().admission.connections.configured = Some(most);
         self
     }
 

@@ -115,7 +115,7 @@ impl Bucket {
                 Err(fault) => {
                     flight.retry_at =
                         Some(self.host.now() + self.host.jitter(flow::backoff(flight.failures)));
-                    self.scheduler.state().failed(flight, &fault, self.host.now());
+                    self.scheduler.state().failed(flight, &fault, sent, self.host.now());
                     self.note_fault(key, fault);
                     awaited.iter().for_each(Awaited::note_failure);
                 }

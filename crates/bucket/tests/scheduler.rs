@@ -21,6 +21,8 @@ struct Link {
     bytes_a_second: Option<u32>,
     /// Beyond this it says 503.
     requests_a_second: Option<u32>,
+    /// With this many in flight, it hangs up on any more at once.
+    connections: Option<usize>,
     /// The requests, by number, that take this long instead.
     stragglers: Option<(Range<usize>, Duration)>,
     /// Keys that begin with `slow` are on a server that answers this many requests a second.
@@ -58,6 +60,10 @@ impl Finite {
     fn carry<T: Default>(&self, key: &str, bytes: usize) -> Reply<T> {
         let (host, now, is_sick, mut link) =
             (self.0.clone(), self.0.now(), key.starts_with("sick"), self.1.lock());
+        if link.connections.is_some_and(|most| link.in_flight[0] >= most) {
+            link.refused += 1;
+            return Box::pin(async { Err(Fault::Unknown("the connection was reset".into())) });
+        }
         link.in_flight = [link.in_flight[0] + 1, link.in_flight[1] + bytes];
         link.most_in_flight = [0, 1].map(|it| link.most_in_flight[it].max(link.in_flight[it]));
         let is_refused = link.tokens_spent_until > now + SECOND / 10;
@@ -286,6 +292,20 @@ async fn a_new_node_opens_few_connections_and_earns_more() {
     assert!(link.lock().most_in_flight[0] <= 20, "two hundred such nodes would need over 4,000");
     host.sleep(SECOND).await;
     assert!(link.lock().most_in_flight[0] > 1000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_leaves_the_log_some_of_a_buckets_few_connections() {
+    let (host, bucket, link) = finite(Link { connections: Some(80), ..Link::default() });
+    let (_crowd, answers) = flood(bucket.for_class(Class::Read), 1000, "key", 1);
+    let (_log, commits) = flood(bucket.for_class(Class::Commit), 4, "log", 1);
+    host.sleep(10 * SECOND).await;
+    let (answers, commits, refused) = (*answers.lock(), *commits.lock(), link.lock().refused);
+    assert!(answers > 12_000 && commits > 760 && refused < 800, "{answers}, {commits}, {refused}");
+
+    link.lock().connections = None;
+    host.sleep(3 * SECOND).await;
+    assert!(link.lock().most_in_flight[0] > 1000, "the limit must end with its cause");
 }
 
 #[tokio::test(start_paused = true)]

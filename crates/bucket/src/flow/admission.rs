@@ -13,7 +13,7 @@ use host::{Instant, Map};
 use tokio::sync::oneshot;
 
 use super::{
-    Class, ClassReport, LONGEST_WAIT, Limit, Permit, Request, request::Kind, timing::SLOWEST, window::Window,
+    Class, ClassReport, LONGEST_WAIT, Limit, Permit, Request, connections::Connections, request::Kind, timing::SLOWEST, window::Window,
 };
 
 pub struct Waiter {
@@ -56,7 +56,7 @@ pub struct Admission {
     /// How many slots the requests from each lane hold.
     held: BTreeMap<Lane, usize>,
     pub classes: [ClassReport; Class::ALL.len()],
-    pub most_connections: Option<usize>,
+    pub connections: Connections,
     /// The prefixes that are on the slow path, and when each was last tried.
     pub slow_prefixes: Map<u64, Instant>,
     sorted_at: Instant,
@@ -138,9 +138,8 @@ impl Admission {
 
     /// The limit that keeps a lane waiting. Each lane has a reserve that no full window can take from it.
     fn blocking(&self, lane @ &(class, kind, path): &Lane) -> Option<Limit> {
-        let connections: usize = self.classes.iter().map(|class| class.in_flight).sum();
         let has_reserve = self.classes[class as usize].in_flight < class.reserve();
-        if !has_reserve && self.most_connections.is_some_and(|most| connections >= most) {
+        if !has_reserve && self.connections.limit().is_some_and(|most| self.in_flight() >= most) {
             return Some(Limit::Connections);
         }
         let (windows, direction) = (&self.windows[path? as usize], kind.direction as usize);
@@ -164,6 +163,11 @@ impl Admission {
             *count =
                 count.checked_add_signed(change * amount).expect("only a slot that is held is given back");
         }
+    }
+
+    /// The attempts that are under way, each on a connection.
+    pub fn in_flight(&self) -> usize {
+        self.classes.iter().map(|class| class.in_flight).sum()
     }
 
     pub fn queued(&self, class: Class) -> usize {

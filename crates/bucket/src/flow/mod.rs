@@ -6,7 +6,7 @@
 //!
 //! - A request [waits](admission) until there is room in two [windows](window), one of requests and one of
 //!   bytes. Both start small, widen with prompt answers and narrow with late ones. After 503s there is a
-//!   [rate] limit too.
+//!   [rate] limit too, and after connections are refused, a limit on [those](connections).
 //! - A request is [repeated](repeats) only if others are being answered, and mostly out of one budget.
 //! - [Measurements](timing) may shorten a wait, but never lengthen it past [`LONGEST_WAIT`].
 //! - The windows also slow the sources of load: logs write less often, and writers wait before they run.
@@ -14,6 +14,7 @@
 //! Nothing here can change what is true. It only decides when a request is sent.
 
 mod admission;
+mod connections;
 mod rate;
 mod repeats;
 mod report;

@@ -96,6 +96,7 @@ impl State {
         self.repeats.note_answer(request, sent, is_prompt, now);
         self.writing_since.take_if(|_| kind.direction == Direction::Write);
         self.rate.note(false, now);
+        self.admission.connections.note_answer(now);
         if is_prompt {
             self.admission.slow_prefixes.remove(&request.prefix);
         }
@@ -122,8 +123,12 @@ impl State {
     }
 
     /// Only a request's first failure moves a limit, or one sick key would close it for all the others.
-    pub fn failed(&mut self, flight: &mut Flight, fault: &Fault, now: Instant) {
+    pub fn failed(&mut self, flight: &mut Flight, fault: &Fault, sent: Instant, now: Instant) {
         let is_refused = matches!(fault, Fault::Throttled);
+        // What fails sooner than any request is served has not got as far as a server.
+        if matches!(fault, Fault::Unknown(_)) && now - sent <= self.timing.baseline {
+            self.admission.connections.note_refusal(self.admission.in_flight(), now);
+        }
         self.counts.throttled += u64::from(is_refused);
         self.counts.failed += u64::from(!is_refused);
         self.admission.classes[flight.request.class as usize].refused += u64::from(is_refused);
@@ -201,7 +206,7 @@ impl State {
             (Limit::RequestsInFlight, Some(requests.size())),
             (Limit::DownloadBytes, Some(download.size())),
             (Limit::UploadBytes, Some(upload.size())),
-            (Limit::Connections, admission.most_connections),
+            (Limit::Connections, admission.connections.limit()),
         ];
         // Writers wait for the window of uploads outside our queue, so it binds whenever it is congested.
         let binding = admission

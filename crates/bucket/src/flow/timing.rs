@@ -36,7 +36,7 @@ pub struct Timing {
     /// The mean of the last eight or so small requests, by path.
     pub means: [Duration; 2],
     /// The latency when nothing is queueing. It falls at once, and rises by a tenth of the time that passes.
-    baseline: Duration,
+    pub baseline: Duration,
     sampled_at: Instant,
     /// Seconds a byte for one transfer, by direction. It rises at once, and falls over a few transfers.
     paces: [f64; 2],
