@@ -87,8 +87,9 @@ fn defaults(plain_host: Option<&str>) -> [(Setting, String); 5] {
         (Setting::UnsignedPayload, way_is_safe.to_string()),
         (Setting::Client(ClientConfigKey::AllowHttp), plain_host.is_some().to_string()),
         (Setting::Client(ClientConfigKey::NoSystemCertificates), plain_host.is_some().to_string()),
-        // A recovery opens hundreds of connections, and needs them for a few seconds.
-        (Setting::Client(ClientConfigKey::PoolIdleTimeout), "5s".to_owned()),
+        // In a mass restart the bucket may have no more connections to give, and a node that has finished
+        // with its own is keeping them from one that has not.
+        (Setting::Client(ClientConfigKey::PoolIdleTimeout), "1500ms".to_owned()),
         // Only a backstop: `Bucket` decides how long a request may take.
         (Setting::Client(ClientConfigKey::Timeout), "10m".to_owned()),
     ]

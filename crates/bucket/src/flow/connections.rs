@@ -9,7 +9,7 @@ use host::Instant;
 use super::timing::SLOWEST;
 
 /// We stay this far below what was refused. The connections that are left idle are there for urgent requests.
-const SHARE: f64 = 0.875;
+const SHARE: f64 = 0.9375;
 /// Each answer raises the limit by this much, so it is tried again every few round trips.
 const GROWTH: f64 = 1.0 / 32.0;
 
@@ -23,6 +23,10 @@ pub struct Connections {
 impl Connections {
     pub fn limit(&self) -> Option<usize> {
         self.configured.into_iter().chain(self.learnt.map(|(limit, _)| limit as usize)).min()
+    }
+
+    pub fn are_scarce(&self) -> bool {
+        self.learnt.is_some()
     }
 
     /// A connection was refused while so many `others` were in use.

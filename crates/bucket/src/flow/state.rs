@@ -152,7 +152,8 @@ impl State {
             self.admission.slow_prefixes.insert(request.prefix, now);
             flight.path = Path::Slow;
         }
-        let may_hedge = self.may_hedge(flight) && self.rate.limit(now).is_none();
+        let is_limited = self.rate.limit(now).is_some() || self.admission.connections.are_scarce();
+        let may_hedge = self.may_hedge(flight) && !is_limited;
         let may = self.repeats.may_repeat(flight, pending, may_hedge, &self.timing, now);
         if may {
             self.counts.resent += u64::from(flight.retry_at.is_none());
