@@ -110,8 +110,8 @@ impl PageStore {
         let Some(&(name, size)) = newest else { return Ok((archive, Image::empty(), None)) };
 
         let key = name.key(prefix);
-        let bytes = self.read_manifest(&key, size).await?;
         self.prefetcher.note_opening(self.host.now());
+        let bytes = self.read_manifest(&key, size).await?;
         let size = bytes.len();
         let manifest = self.compute(size, move || Manifest::decode(&key, &bytes)).await?;
         let snapshot = archive.snapshot(&manifest, size, Generation::next());

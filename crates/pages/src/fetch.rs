@@ -29,6 +29,8 @@ const THREAD_PATIENCE: Duration = Duration::from_secs(20);
 const LOOK_FOR_A_STOP_EVERY: Duration = Duration::from_millis(10);
 /// A transaction that has missed this often is not a few lookups.
 const PATIENT_MISSES: usize = 12;
+/// A lookup that crosses into the next leaf, or splits one, looks like a scan, but it ends within this many misses.
+const LOOKUP_MISSES: usize = 3;
 /// Read-ahead of up to this many pages is small enough to be served as if demanded.
 const SHORT_READ_PAGES: usize = 64;
 
@@ -164,7 +166,9 @@ impl Image {
     fn guess(&self, Miss { page, mut ahead, .. }: Miss, misses: usize) -> (Vec<PageNumber>, Urgency) {
         let base = self.0.base();
         let tuning = &base.shelf.store.tuning;
-        if ahead.is_empty() && misses > PATIENT_MISSES {
+        if misses <= LOOKUP_MISSES && base.shelf.store.is_rationed() {
+            (Vec::new(), Urgency::Demand)
+        } else if ahead.is_empty() && misses > PATIENT_MISSES {
             let Range { start, end } = neighbourhood(base, page);
             ((page..end).chain(start..page).collect(), Urgency::Guess)
         } else {

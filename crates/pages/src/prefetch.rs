@@ -40,6 +40,8 @@ const LONGEST_READ: Duration = Duration::from_millis(120);
 const LONGEST_TRANSFER: Duration = Duration::from_millis(200);
 /// For how long a slow read, or the opening of a database, says something about the present.
 const MEMORY: Duration = Duration::from_secs(2);
+/// The clients that waited for a database to open take longer to catch up: this many times as long.
+const CATCHING_UP: u32 = 30;
 
 pub struct Prefetcher {
     /// Bytes in flight are held in memory, so the window grows no further than this.
@@ -58,6 +60,8 @@ struct State {
     /// The mean time of the last sixteen or so, and when the last one ended.
     latency: (Duration, Instant),
     opened_at: Option<Instant>,
+    /// When reads were last found queueing, while clients were catching up.
+    queued_at: Option<Instant>,
 }
 
 impl State {
@@ -93,16 +97,19 @@ impl Prefetcher {
         let mean = state.fastest.map_or(took, |_| (state.latency.0 * 15 + took) / 16);
         state.fastest = Some(state.fastest.map_or(took, |fastest| fastest.min(took)));
         state.latency = (mean, now);
+        if state.is_queueing(now) && state.opened_at.is_some_and(|at| now - at < MEMORY * CATCHING_UP) {
+            state.queued_at = Some(now);
+        }
     }
 
     pub fn note_opening(&self, now: Instant) {
         self.state.lock().opened_at = Some(now);
     }
 
-    /// Whether databases are queueing for their first answers, so that even the rest of a frame is too much to fetch.
+    /// Whether clients that have been kept waiting are queueing for the link, so that even the rest of a frame is
+    /// too much to fetch. Rationing shortens the queue, so it must outlast it.
     pub fn is_rationed(&self, now: Instant) -> bool {
-        let state = self.state.lock();
-        state.is_queueing(now) && state.is_opening(now)
+        self.state.lock().queued_at.is_some_and(|at| now - at < MEMORY)
     }
 
     fn must_yield(&self, now: Instant) -> bool {

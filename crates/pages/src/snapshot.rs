@@ -228,8 +228,7 @@ impl Snapshot {
             }
         }
         // The rest of a frame is fetched ahead, for the disk, and must not delay any database's first answer.
-        let is_narrow = urgency == Urgency::Demand
-            && self.shelf.store.prefetcher.is_rationed(self.shelf.store.host.now());
+        let is_narrow = urgency == Urgency::Demand && self.shelf.store.is_rationed();
         let mut runs = self.plan(root, framed, is_narrow)?;
         if urgency == Urgency::Guess {
             let worthwhile = self.shelf.store.tuning.frame_pages.min(16);

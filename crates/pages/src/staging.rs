@@ -240,7 +240,7 @@ impl PageStore {
     ) -> Result<Vec<(PageNumber, Page)>, PageError> {
         let fetch = async |object: Object| {
             let key = object.key(prefix);
-            let body = self.download(&key, Wanted::Whole(object.bytes.into()), Urgency::Demand).await?;
+            let body = self.download(&key, Wanted::Whole(object.bytes.into()), Urgency::Opening).await?;
             let inflate = move || {
                 let packed =
                     frame::unpack(object.nonce, 0, &body).map_err(|problem| Corrupt::new(&key, problem))?;

@@ -72,6 +72,8 @@ pub struct CacheStats {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Urgency {
+    /// A database is waiting to be opened.
+    Opening,
     /// A short transaction is waiting.
     Demand,
     /// A scan, a snapshot or an export is.
@@ -289,7 +291,7 @@ impl PageStore {
     pub(crate) async fn read_manifest(&self, key: &str, size: u64) -> Result<Bytes, PageError> {
         let (name, whole) = (manifest::disk_name(key, size), 0..size);
         if let Some(disk) = self.disk.clone().filter(|disk| size > 0 && disk.has(name, &whole)) {
-            let header = self.download(key, Wanted::Range(0..envelope::HEADER as u64), Urgency::Demand);
+            let header = self.download(key, Wanted::Range(0..envelope::HEADER as u64), Urgency::Opening);
             let (copy, header) = futures::join!(self.try_disk(move || disk.read(name, &whole)), header);
             let header = header?;
             if let Some(copy) =
@@ -299,7 +301,7 @@ impl PageStore {
             }
             self.forget_on_disk(name, size as u32);
         }
-        let bytes = self.download(key, Wanted::Whole(size), Urgency::Demand).await?;
+        let bytes = self.download(key, Wanted::Whole(size), Urgency::Opening).await?;
         self.keep_on_disk(manifest::disk_name(key, bytes.len() as u64), 0, bytes.clone());
         Ok(bytes)
     }
@@ -333,18 +335,19 @@ impl PageStore {
         wanted: Wanted,
         urgency: Urgency,
     ) -> Result<Bytes, PageError> {
-        let bucket = self.bucket.for_class(match urgency {
-            Urgency::Demand => Class::Read,
-            Urgency::Bulk | Urgency::Guess => Class::Bulk,
-            Urgency::Ahead => Class::Background,
-        });
+        let bucket = match urgency {
+            Urgency::Opening => self.bucket.for_task(Class::Takeover),
+            Urgency::Demand => self.bucket.for_class(Class::Read),
+            Urgency::Bulk | Urgency::Guess => self.bucket.for_class(Class::Bulk),
+            Urgency::Ahead => self.bucket.for_class(Class::Background),
+        };
         let began = self.host.now();
         let found = match wanted {
             Wanted::Range(range) => bucket.get_range(key, range).await,
             Wanted::Whole(expected_bytes) => bucket.get_sized(key, expected_bytes).await,
         };
         let bytes = found.ok_or_else(|| PageError::Missing(key.to_owned()))?;
-        if urgency == Urgency::Demand && bytes.len() <= SMALL_READ_BYTES {
+        if matches!(urgency, Urgency::Opening | Urgency::Demand) && bytes.len() <= SMALL_READ_BYTES {
             self.prefetcher.note_read(self.host.now() - began, self.host.now());
         }
         self.count(|totals| {

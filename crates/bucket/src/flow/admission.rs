@@ -13,7 +13,8 @@ use host::{Instant, Map};
 use tokio::sync::oneshot;
 
 use super::{
-    Class, ClassReport, LONGEST_WAIT, Limit, Permit, Request, connections::Connections, request::Kind, timing::SLOWEST, window::Window,
+    Class, ClassReport, LONGEST_WAIT, Limit, Permit, Request, connections::Connections, request::Kind,
+    timing::SLOWEST, window::Window,
 };
 
 pub struct Waiter {

@@ -42,7 +42,7 @@ impl Class {
 
     /// While several classes are waiting, each gets turns in inverse proportion to this.
     pub(super) fn stride(self) -> u64 {
-        [1, 4, 8, 16, 32, 64, 256][self as usize]
+        [1, 4, 8, 16, 16, 64, 256][self as usize]
     }
 
     /// Requests that it may have in flight however full the window is. Commits have enough for a

@@ -131,7 +131,9 @@ impl Snapshotter {
         // In a mass restart, all that is in the logs must cross one link. For a given number of snapshots, it is
         // least if each shard has one when the product of its bytes and their age reaches the same bound.
         let seconds = (now - state.changed_since).as_secs().max(1) as usize;
-        if state.logged_bytes * seconds >= tuning.snapshot_bytes || state.dirty_bytes >= tuning.snapshot_bytes * 4 {
+        if state.logged_bytes * seconds >= tuning.snapshot_bytes
+            || state.dirty_bytes >= tuning.snapshot_bytes * 4
+        {
             backlog.schedule(shard, state, now);
         } else if state.is_loaded {
             // A successor would fetch the whole of a bulk load, and a snapshot has only to name it.
