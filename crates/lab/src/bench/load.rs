@@ -3,6 +3,7 @@
 use std::{fmt::Write, ops::Range, sync::Arc};
 
 use anyhow::Result;
+use tokio::sync::Semaphore;
 
 use super::{
     ledger::{AccountId, Ledger, OPENING_CENTS},
@@ -46,10 +47,16 @@ const SCHEMA: &str = "
 const ROWS_PER_TRANSACTION: i64 = 3_000;
 /// Enough to keep a database's lock busy. Hundreds would only queue for it, and some be refused for a minute.
 const LOADERS_PER_MERCHANT: usize = 4;
+/// Full transactions that keep a core busy while some wait for the bucket. Any more would only queue for it.
+const TRANSACTIONS_PER_CORE: usize = 12;
 
 /// Most merchants take two transactions: one creates the database, one its tables and rows.
-/// If several `generators` load together, this one loads its share of the merchants.
-pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize) -> Result<()> {
+/// If several `generators` load together, this one loads its share of the merchants. The servers have so many `cores`.
+pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize, cores: usize) -> Result<()> {
+    let full =
+        ledger.batches(0..ROWS_PER_TRANSACTION, ROWS_PER_TRANSACTION).next().map_or(1, Iterator::count);
+    let customers_in_flight =
+        Arc::new(Semaphore::new(full * (TRANSACTIONS_PER_CORE * cores).div_ceil(generators)));
     let batches = |merchant: usize| {
         let customers = ledger.merchants[merchant].numbers.end * i64::from(ledger.generators);
         ledger.batches(0..customers, ROWS_PER_TRANSACTION).map(move |numbers| (merchant, numbers))
@@ -61,10 +68,11 @@ pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize) -> 
         .flat_map(|merchant| (0..LOADERS_PER_MERCHANT).map(move |loader| share(merchant, loader)))
         .collect();
     for (label, shares) in [("Creating merchants", first), ("Loading large merchants", rest)] {
-        let task = |share: Vec<_>| {
-            let (pool, ledger) = (pool.clone(), ledger.clone());
+        let task = |share: Vec<(usize, Range<i64>)>| {
+            let (pool, ledger, in_flight) = (pool.clone(), ledger.clone(), customers_in_flight.clone());
             async move {
                 for (merchant, numbers) in share {
+                    let _turn = in_flight.acquire_many((numbers.end - numbers.start) as u32).await?;
                     load_batch(pool.clone(), ledger.clone(), merchant, numbers).await?;
                 }
                 Ok(())

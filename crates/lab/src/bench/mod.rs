@@ -73,7 +73,7 @@ impl Bench {
         let pool = Pool::open(&target.servers, target.bulk_connections(&options)).await?;
         if data.generator.is_none() || data.load_only {
             let loaders = data.generator.map_or(1, |_| data.generators);
-            load::load(&pool, &ledger, loaders as usize).await?;
+            load::load(&pool, &ledger, loaders as usize, target.cores()).await?;
         }
         if trouble.runaway || trouble.flood > 0 {
             noise::load(&pool, &ledger).await?;

@@ -98,6 +98,12 @@ impl Target {
         }
     }
 
+    /// How many cores the servers have. Of those on other machines we know only that each has two or more.
+    pub fn cores(&self) -> usize {
+        let here = std::thread::available_parallelism().map_or(1, usize::from);
+        if self.ours.is_some() { here } else { here.max(2 * self.servers.addresses.len()) }
+    }
+
     /// Leaves the nodes with nothing but the bucket.
     pub async fn restart_cold(&self) -> Result<()> {
         let nodes = self.cluster().map(Cluster::nodes).unwrap_or_default();
