@@ -112,11 +112,6 @@ impl Prefetcher {
         self.state.lock().queued_at.is_some_and(|at| now - at < MEMORY)
     }
 
-    fn must_yield(&self, now: Instant) -> bool {
-        let state = self.state.lock();
-        state.is_queueing(now) && state.is_opening(now)
-    }
-
     /// Queues a database that has just been opened.
     pub fn enqueue(&self, shelf: &Arc<Shelf>) {
         let mut state = self.state.lock();
@@ -160,6 +155,15 @@ impl Prefetcher {
     }
 }
 
+/// Reads that are stuck give no measurement, and their clients send no others, so the mean alone can miss the worst queue.
+fn is_link_busy(store: &PageStore) -> bool {
+    let (now, longest) = (store.host.now(), LONGEST_READ + LONGEST_TRANSFER);
+    let late = store.bucket.any_older_than(longest);
+    let is_stuck = late.is_some_and(|request| store.bucket.stalled_for(&request) > longest);
+    let state = store.prefetcher.state.lock();
+    is_stuck || (state.is_queueing(now) && state.is_opening(now))
+}
+
 /// Keeps a window of bytes in flight, until no database is waiting.
 async fn run(store: Arc<PageStore>) {
     let (prefetcher, host) = (&store.prefetcher, &store.host);
@@ -174,7 +178,7 @@ async fn run(store: Arc<PageStore>) {
     loop {
         while is_busy && in_flight.is_empty() {
             host.sleep(host.jitter(PAUSE)).await;
-            is_busy = prefetcher.must_yield(host.now());
+            is_busy = is_link_busy(&store);
             window = (window / 2).max(FIRST_WINDOW_BYTES);
         }
         let frames = (window / 2).min(PIECE_BYTES).div_ceil(FRAME_BYTES);
@@ -191,7 +195,7 @@ async fn run(store: Arc<PageStore>) {
         };
         bytes_in_flight -= bytes;
         let is_late = took > LONGEST_READ + LONGEST_TRANSFER.mul_f64(bytes as f64 / PIECE_BYTES as f64);
-        is_busy = prefetcher.must_yield(host.now()) || (is_late && window == FIRST_WINDOW_BYTES);
+        is_busy = is_link_busy(&store) || (is_late && window == FIRST_WINDOW_BYTES);
         if is_busy || is_late {
             window = window.saturating_sub(bytes / 2).max(FIRST_WINDOW_BYTES);
         } else {

@@ -3,6 +3,7 @@
 mod common;
 
 use std::{
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -12,9 +13,12 @@ use std::{
 };
 
 use account::{Account, Refusal, Terms};
+use bucket::{Bucket, Listed, Reply, Store};
+use bytes::Bytes;
 use common::{Cost, PREFIX, ROUND_TRIP, World, exported, rows, table};
 use host::Host;
 use pages::{CacheConfig, Connection, Held, OnMiss, PAGE_SIZE, PageError, ReadFailure, Tuning};
+use stores::MemoryStore;
 
 const MIB: usize = 1 << 20;
 
@@ -138,6 +142,45 @@ async fn next_to_nothing_is_fetched_ahead_while_transactions_queue_for_the_link(
     // The prefetcher tries two frames after each pause, of ten round trips on average.
     assert!(get - node.stats().misses <= round_trips / 4, "{get} in {round_trips}");
     assert!(node.stats().bucket_bytes_read < get * (17 << 10) + (64 << 10));
+}
+
+/// It never answers a listing.
+struct Stuck(MemoryStore);
+
+impl Store for Stuck {
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Reply<Option<Bytes>> {
+        self.0.get(key, range)
+    }
+    fn put(&self, key: &str, body: Bytes) -> Reply<()> {
+        self.0.put(key, body)
+    }
+    fn create(&self, key: &str, body: Bytes) -> Reply<bool> {
+        self.0.create(key, body)
+    }
+    fn delete(&self, keys: Vec<String>) -> Reply<()> {
+        self.0.delete(keys)
+    }
+    fn list(&self, _: &str, _: Option<&str>, _: usize) -> Reply<Vec<Listed>> {
+        Box::pin(std::future::pending())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_fetched_ahead_while_a_request_is_stuck() {
+    let mut world = loaded(20_000, Tuning::default()).await;
+    world.bucket = Bucket::new(world.host.clone(), Arc::new(Stuck(world.objects.clone())));
+    let node = world.node(64 * MIB);
+    let opens_and_waits = async {
+        world.host.sleep(10 * ROUND_TRIP).await;
+        let owner = world.open(&node, 2).await.unwrap();
+        assert_eq!(world.cost(world.host.sleep(Duration::from_secs(5))).await.1.get, 0);
+        owner
+    };
+    let _owner = tokio::select! {
+        _ = world.bucket.list("another/", None) => unreachable!("it is stuck"),
+        owner = opens_and_waits => owner,
+    };
+    assert!(world.cost(world.host.sleep(Duration::from_secs(5))).await.1.get > 0);
 }
 
 #[tokio::test(start_paused = true)]
