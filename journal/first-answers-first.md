@@ -36,7 +36,7 @@ The price is a second PUT for a snapshot with over 16 KB of changes, where it wa
 - **A manifest with a tail of frames,** read by range, would have kept a snapshot to one PUT. Its reader cannot know where the root ends, and 40,000 second PUTs every 150 s are 270 a second beside the logs' 20,000. Not built.
 - **Frames of 16 KB alone** were built first. The restart's load touches rows evenly, so its outage follows the bytes per miss: modelled, 22 s with 16 KB and 7 s with single pages.
 - **Frames of 4 KB** would be half padding, since a page compresses to just over 2 KB. So frames stayed, as the unit of the disk, and each page got a checksum and an offset of its own.
-- **Single pages always** would leave nothing for the disk, and a node that is merely busy would stay cold. So that is only for a node that has opened a database in the last two seconds, and whose reads queue.
+- **Single pages always** would leave nothing for the disk, and a node that is merely busy would stay cold. So that is only for a node that has opened a database in the last two seconds, and whose reads queue. [That was too short](restarting-over-real-data.md), and is now a minute.
 - **Sections of 16,384 pages** made a first read of an aged 80 MB database 170 KB. They now cover 8,192, and a large database pays for that with more, smaller PUTs.
 
 ## Fetching ahead

@@ -33,7 +33,12 @@ In the simulator, with every request at 80 ms, on databases of 4 MB with changes
 cargo run -p sim -- --story first_answers_take_few_round_trips --seed 1 2>&1 | grep "first read"
 ```
 
-COUNTS
+| Seed 1 | Round trips in a row | Bytes | Aim |
+|---|---:|---:|---|
+| A first read of one row | 2 | 31,264 | 4, and 128 KB |
+| A first payment, which opens two databases | 4 | 68,941 | 7 |
+
+The story fails if either is over its aim. [Larger databases](first-answers-first.md) have deeper trees: their pages take up to three round trips more.
 
 **It takes longer when the index cannot help.** That is so for a shard that was acquired or snapshotted in its owner's last two seconds, and for the first shard from a holder
 whose index this node has not read, as when it died long ago. By the code that is four trips for a read that misses one page if the holder's index is in memory but does not
