@@ -50,6 +50,16 @@ bucketbound chaos --nodes 3 --databases 4 --clients 40 --latency 1-6ms --duratio
 
 Three runs, one with leased reads, traced 410,000 answers and kept every promise. This shakes only the gaps between locks. The race that we did find lay between two atomic stores.
 
+## Spills
+
+After the mend, a throwaway script made 203 tries at indexes and rebuilt tables in a 36 MB database on real nodes, with payments beside them. Some broke a constraint, and most
+met a cancellation, a pause or `kill -9`. No row or payment was lost.
+
+## What is still open
+
+`storm_on_a_finite_bucket` fails in 2 to 5 of 1,500 seeds, and did before these mends. It wants service back 10 s after a squeeze. In the two seeds that we let run on, it was back within 15 s,
+so no promise is broken. In the one that we traced, log writes took 700 ms on a link of 1 MB/s, and payments missed their votes for 5 s. We did not find out why bulk writes were let in so fast.
+
 ## A port that nobody can dial
 
 This one came from asking which faults the simulator cannot make. Its cuts hold bytes between two machines, whichever of them dialed. A firewall usually stops only one side from dialing.
