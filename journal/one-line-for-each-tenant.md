@@ -79,3 +79,18 @@ Measured once each, with `--memory 512MiB`, on a machine with two or three times
 `crowd` ends with 2,000 connections closing at once, which takes the node 0.15 s of processor time and is charged to nobody. **We could not reproduce the review's twentyfold fall
 with `readers`,** so the one place that such roles now get in a lock's queue is not shown to be its cure. With six times the connections (`--crowd 48000 --memory 2GiB --merchants 50 --rate 1000`), the p99 was 7.9 times the
 calm one before, and 8.9, 11.8 and 5.2 times after. A probe showed pauses of 0.3 s as they connected and left, and the victim's writes waiting for their decisions.
+
+On a quiet machine of 32 cores, `b40ac0a` passed the whole of `chaos --hostile 4 --nodes 3 --node-threads 2 --merchants 200 --rate 600 --duration 7s --seed 2`, in one run. The worst p99 was 1.29
+times the calm one, beside `readers`, and all others were under 1.13. The takeover took 0.9 s. Resident memory peaked at 619 MiB, and at most 313 MiB were not in the ledger, of 384 allowed.
+
+## What it costs
+
+`bench --nodes 8 --rate 60000 --duration 8s --warm-up 2s --patience 2s` on that machine, in turn, built without LTO:
+
+| | Processor time for each transaction | Worst p99 |
+|---|---|---|
+| `c7b7522`, just before | 260, 226, 230 µs | 174, 173, 175 ms |
+| `b40ac0a` | 250, 237, 234 µs | 175, 172, 172 ms |
+
+The medians differ by 3%, which is within the spread of the runs. `node` lost 178 lines and two time constants, but only because admission moved to `host`. In all, the product's crates
+grew by about 300 lines, so this did not make the code smaller as we had hoped.
