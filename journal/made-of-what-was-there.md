@@ -13,6 +13,7 @@ None was measured. In each row the second way adds nothing to a statement that d
 |---|---|---|---|
 | Enum | A cell holds the label's oid | A cell holds the label. Only sorting and `<` look up its rank | Longer cells; renaming a label rewrites its rows; an index does not serve `<` |
 | Domain | A type with a check that runs on input | Its base type, with the checks bound around each cast to it | No arrays of domains |
+| Composite type | A tuple in a cell | Its text in a cell, read again for each use of a field | It cannot be compared, nor hold what reads differently from session to session |
 | SQL function | A call into a nested executor | Its query takes the place of the call when the statement is planned | A function that writes or recurses, or a volatile argument, is refused |
 | Materialized view | A kind of relation | A table that remembers its query | `CONCURRENTLY` rewrites every row too |
 | GIN and its kin | An index | A row in the catalog, and a notice. None of them can be unique, so none constrains | Such queries scan |

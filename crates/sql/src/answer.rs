@@ -255,6 +255,9 @@ impl Answer {
                 match (text, formats.of(at)) {
                     (Some(text), Format::Binary) => {
                         let ty = values::Type::try_from(column.oid)?;
+                        if let values::Type::Composite(_) = ty {
+                            return crate::syntax::refuse("the binary form of a composite value");
+                        }
                         ty.write_binary(&ty.read_text(text, &Default::default())?, &mut bytes);
                     }
                     _ => bytes.extend(text.unwrap_or_default()),

@@ -22,6 +22,7 @@ mod answer;
 mod bind;
 mod cache;
 mod catalog;
+mod composite;
 mod database;
 mod define;
 mod dialect;

@@ -24,6 +24,7 @@ pub struct Defined {
 pub enum Body {
     /// In their order. A cell holds its label, so a new one changes no row.
     Enum(Vec<Label>),
+    Composite(crate::composite::Composite),
     Domain(Domain),
     Function(Function),
     Extension,
@@ -113,7 +114,7 @@ impl Column {
 impl Defined {
     pub fn kind(&self) -> Object {
         match self.body {
-            Body::Enum(_) => Object::Type,
+            Body::Enum(_) | Body::Composite(_) => Object::Type,
             Body::Domain(_) => Object::Domain,
             Body::Function(_) => Object::Function,
             Body::Extension => Object::Extension,
@@ -124,6 +125,7 @@ impl Defined {
     pub fn as_type(&self) -> Option<Declared> {
         match &self.body {
             Body::Enum(_) => Some(Declared::plain(Type::Enum(self.id))),
+            Body::Composite(_) => Some(Declared::plain(Type::Composite(self.id))),
             Body::Domain(domain) => Some(Declared { domain: Some(self.id), ..domain.base }),
             Body::Extension if self.name == "citext" => Some(Declared::plain(Type::Citext)),
             Body::Extension | Body::Function(_) => None,
@@ -141,7 +143,7 @@ impl Defined {
             Body::Extension => {
                 Extension::of_function(name).is_some_and(|extension| extension.name == self.name)
             }
-            Body::Enum(_) | Body::Domain(_) => false,
+            Body::Enum(_) | Body::Composite(_) | Body::Domain(_) => false,
         }
     }
 }
@@ -177,7 +179,7 @@ impl Catalog {
 
     /// What defines a type, or the type of an array's elements, unless PostgreSQL has it.
     pub fn definer_of(&self, declared: Declared) -> Option<&Defined> {
-        match declared.domain.or(declared.ty.enum_oid()) {
+        match declared.domain.or(declared.ty.defined_oid()) {
             Some(id) => self.object(id),
             None => self.extension(declared.ty.name()),
         }
@@ -185,7 +187,7 @@ impl Catalog {
 
     pub fn type_with_oid(&self, oid: Id) -> Option<Declared> {
         match Type::from_oid(oid).map(Declared::plain) {
-            Some(own) if own.ty.enum_oid().is_none() && own.ty.name() != "citext" => Some(own),
+            Some(own) if own.ty.defined_oid().is_none() && own.ty.name() != "citext" => Some(own),
             Some(defined) => self.definer_of(defined).map(|_| defined),
             None => self.object(oid).filter(|object| object.kind() == Object::Domain)?.as_type(),
         }
@@ -210,7 +212,7 @@ impl Catalog {
         match (is_array, declared.ty.array().filter(|_| declared.domain.is_none())) {
             (false, _) => Ok(declared),
             (true, Some(array)) => Ok(Declared::plain(array)),
-            (true, None) => syntax::refuse("an array of a domain"),
+            (true, None) => syntax::refuse("an array of a domain or of a composite type"),
         }
     }
 
@@ -228,7 +230,7 @@ impl Catalog {
 
     /// None unless it is an enum, or an array of one.
     pub fn labels(&self, ty: Type) -> &[Label] {
-        match ty.enum_oid().and_then(|id| self.object(id)) {
+        match ty.defined_oid().and_then(|id| self.object(id)) {
             Some(Defined { body: Body::Enum(labels), .. }) => labels,
             _ => &[],
         }
@@ -236,8 +238,11 @@ impl Catalog {
 
     /// The part of reading a value that only the catalog can do.
     #[inline]
-    pub fn check_labels(&self, ty: Type, value: &Value) -> Result<()> {
-        let (Some(id), false) = (ty.enum_oid(), value.is_null()) else { return Ok(()) };
+    pub fn finish_reading(&self, ty: Type, value: &mut Value) -> Result<()> {
+        let (Some(id), false) = (ty.defined_oid(), value.is_null()) else { return Ok(()) };
+        if let Type::Composite(_) = ty {
+            return self.read_composite(ty, value.text()).map(|read| *value = read);
+        }
         let (labels, items) =
             (self.labels(ty), if ty.is_array() { value.array() } else { std::slice::from_ref(value) });
         for item in items.iter().filter(|item| !item.is_null()) {

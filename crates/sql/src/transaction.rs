@@ -215,7 +215,7 @@ impl<'a> Transaction<'a> {
         }
         let mut values = Vec::with_capacity(wanted);
         for (argument, &ty) in statement.arguments.iter().zip(&plan.parameters) {
-            context.catalog.check_labels(ty, values.push_mut(argument.decode(ty, &context.env)?))?;
+            context.catalog.finish_reading(ty, values.push_mut(argument.decode(ty, &context.env)?))?;
         }
         if values.len() < wanted {
             fail!(UNDEFINED_PARAMETER, "there is no parameter ${wanted}");
@@ -303,11 +303,15 @@ fn check(plan: &Plan, statement: &Statement) -> Result<()> {
         }
         // Such a column holds its name, and its binary form would be its oid.
         (formats, _)
-            if (plan.columns.iter().flat_map(|columns| columns.iter()).zip(&plan.types).enumerate())
-                .any(|(at, (column, ty))| column.oid != ty.oid() && formats.of(at) == Format::Binary) =>
+            if (plan.columns.iter().flat_map(|columns| columns.iter()).zip(&plan.types).enumerate()).any(
+                |(at, (column, ty))| {
+                    (column.oid != ty.oid() || matches!(ty, values::Type::Composite(_)))
+                        && formats.of(at) == Format::Binary
+                },
+            ) =>
         {
             Err(SqlError::unsupported(
-                "the binary form of a regclass or its kin",
+                "the binary form of a composite value, or of a regclass or its kin,",
                 "Cast it to text or to oid.",
             ))
         }

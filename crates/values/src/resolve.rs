@@ -209,6 +209,12 @@ impl<Body: Copy> Table<Body> {
         if args.len() > MAX_ARGUMENTS && !matches!(name, "array" | "greatest" | "least" | "json_row") {
             fail!(TOO_MANY_ARGUMENTS, "cannot pass more than {MAX_ARGUMENTS} arguments to a function");
         }
+        if args.iter().any(|ty| matches!(ty, Type::Composite(_))) {
+            return Err(crate::SqlError::unsupported(
+                format_args!("{name} of a composite value"),
+                "Use its fields, as in (price).amount.",
+            ));
+        }
         let Some((name, indexes)) = self.names.get_key_value(name) else {
             return Err(if is_builtin(name) || crate::Extension::of_function(name).is_some() {
                 refusal(name, args)

@@ -46,6 +46,8 @@ pub enum Type {
     /// The oid of one database's enum. Its values are their labels, and only that database's catalog knows which
     /// there are and in what order.
     Enum(u32),
+    /// The same for a composite type, whose values are their text. No function or operator takes one.
+    Composite(u32),
     /// One dimension, counted from 1. Make one with [`Type::array`].
     Array(&'static Type),
     /// The same, with its element's oid.
@@ -58,6 +60,7 @@ pub enum Type {
 pub enum Category {
     Array = b'A',
     Boolean = b'B',
+    Composite = b'C',
     DateTime = b'D',
     Enum = b'E',
     Network = b'I',
@@ -93,6 +96,10 @@ const ENUM: Facts = Facts {
     sql_name: "enum",
 };
 
+/// From here on, each even oid is a composite type's.
+const FIRST_COMPOSITE: u32 = 3 << 29;
+const COMPOSITE: Facts = Facts { ty: Type::Composite(0), length: -1, category: Category::Composite, ..ENUM };
+
 macro_rules! facts {
     ($($ty:ident $oid:literal $array_oid:literal $length:literal $category:ident $name:literal $sql_name:literal;)+) => {
         static SCALARS: &[&Facts] = &[$(Type::$ty.facts()),+];
@@ -112,6 +119,7 @@ macro_rules! facts {
                     },)+
                     Self::Array(element) => element.facts(),
                     Self::Enum(_) | Self::EnumArray(_) => &ENUM,
+                    Self::Composite(_) => &COMPOSITE,
                 }
             }
         }
@@ -163,14 +171,22 @@ impl Type {
         Self::Enum(FIRST_ENUM + 2 * number)
     }
 
-    /// For an enum, or an array of one.
-    pub const fn enum_oid(self) -> Option<u32> {
-        if let Self::Enum(oid) | Self::EnumArray(oid) = self { Some(oid) } else { None }
+    pub fn nth_composite(number: u32) -> Self {
+        Self::Composite(FIRST_COMPOSITE + 2 * number)
+    }
+
+    /// For a composite type, an enum, or an array of one.
+    pub const fn defined_oid(self) -> Option<u32> {
+        if let Self::Enum(oid) | Self::EnumArray(oid) | Self::Composite(oid) = self {
+            Some(oid)
+        } else {
+            None
+        }
     }
 
     pub const fn oid(self) -> u32 {
         match self {
-            Self::Enum(oid) => oid,
+            Self::Enum(oid) | Self::Composite(oid) => oid,
             Self::EnumArray(element) => element + 1,
             Self::Array(_) => self.facts().array_oid,
             _ => self.facts().oid,
@@ -178,7 +194,9 @@ impl Type {
     }
 
     pub fn from_oid(oid: u32) -> Option<Self> {
-        if oid >= FIRST_ENUM {
+        if oid >= FIRST_COMPOSITE {
+            return oid.is_multiple_of(2).then_some(Self::Composite(oid));
+        } else if oid >= FIRST_ENUM {
             return Some(if oid.is_multiple_of(2) { Self::Enum(oid) } else { Self::EnumArray(oid - 1) });
         }
         let facts = SCALARS.iter().find(|facts| facts.oid == oid || facts.array_oid == oid)?;
@@ -295,7 +313,7 @@ impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.facts().sql_name)?;
         // Whoever has the catalog puts the name in place of this.
-        self.enum_oid().iter().try_for_each(|oid| write!(f, "#{oid}"))?;
+        self.defined_oid().iter().try_for_each(|oid| write!(f, "#{oid}"))?;
         f.write_str(if self.is_array() { "[]" } else { "" })
     }
 }

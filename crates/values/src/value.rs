@@ -120,7 +120,7 @@ impl<T: Into<Value>> From<Option<T>> for Value {
 impl Type {
     /// Whether values can be compared, sorted, grouped and indexed.
     pub fn is_ordered(self) -> bool {
-        !matches!(self.element().unwrap_or(self), Self::Json | Self::Void)
+        !matches!(self.element().unwrap_or(self), Self::Json | Self::Void | Self::Composite(_))
     }
 
     /// The order of `ORDER BY`: NULL comes last, after NaN.

@@ -101,8 +101,8 @@ impl Binder<'_> {
     /// statement runs. Reading it at other times and in other zones tells whether it does.
     fn read_constant(&mut self, text: &str, ty: Type) -> Result<Typed> {
         const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
-        let value = ty.parse_text(text, &Env::default())?;
-        self.catalog.check_labels(ty, &value)?;
+        let mut value = ty.parse_text(text, &Env::default())?;
+        self.catalog.finish_reading(ty, &mut value)?;
         if ty.element().unwrap_or(ty).category() != Category::DateTime {
             return Ok(Typed::constant(value, ty));
         }
@@ -144,9 +144,9 @@ impl Binder<'_> {
                 let name = self.builtin(alias.output(value.ty), vec![value])?;
                 self.coerce(name, ty, context)
             }
-            _ if ty.enum_oid().is_some() => {
+            _ if ty.defined_oid().is_some() => {
                 let cast = self.convert(values::cast(value.ty, ty, Typmod::NONE, context)?, value);
-                self.checked_as_enum(cast)
+                self.checked_as_defined(cast)
             }
             _ => Ok(self.convert(values::cast(value.ty, ty, Typmod::NONE, context)?, value)),
         }
@@ -293,6 +293,9 @@ impl Binder<'_> {
             return Ok(None);
         }
         let declared @ Declared { ty, .. } = self.data_type(data_type)?;
+        if let Some(row) = self.row_for(expr, ty, Coercion::Explicit)? {
+            return self.conform(row, declared, Coercion::Explicit).map(|value| Some(value.into()));
+        }
         let (Expr::Array(array), Some(element)) = (syntax::unparenthesized(expr), ty.element()) else {
             return Ok(None);
         };

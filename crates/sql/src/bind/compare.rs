@@ -40,7 +40,7 @@ impl Binder<'_> {
         });
         let widened = widened.collect::<Result<_>>()?;
         let cast = self.fit_arguments(widened, &function)?;
-        if function.args[0].enum_oid().is_some()
+        if function.args[0].defined_oid().is_some()
             && ORDERS.contains(&name)
             && self.ranks(function.args[0])?.is_some()
         {

@@ -214,7 +214,11 @@ impl Binder<'_> {
     }
 
     fn null_test(&mut self, operand: &Expr, test: &str) -> Result<Typed> {
-        Ok(boolean(format!("({} {test} NULL)", self.expression(operand)?.sql)))
+        let value = self.expression(operand)?;
+        Ok(boolean(match value.ty {
+            Type::Composite(_) => self.row_null_test(&value, test)?,
+            _ => format!("({} {test} NULL)", value.sql),
+        }))
     }
 
     fn truth_test(&mut self, operand: &Expr, name: &str, test: &str) -> Result<Typed> {

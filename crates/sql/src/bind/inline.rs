@@ -192,7 +192,12 @@ impl<'a> Binder<'a> {
         let keeps_rows = |value: &Typed| value.sql.contains(names::KEPT);
         let (value, volatility) = self.inside((object, function), &arguments, |binder, query| {
             // An aggregate or a set needs a query around it, and so fails here.
-            let value = match only_expression(query).map(|expr| binder.expression(expr)) {
+            let alone = |expr| {
+                binder
+                    .row_for(expr, result.ty, Coercion::Assignment)?
+                    .map_or_else(|| binder.expression(expr), Ok)
+            };
+            let value = match only_expression(query).map(alone) {
                 Some(Ok(value)) => value,
                 Some(Err(error))
                     if ![SqlState::GROUPING_ERROR, SqlState::WINDOWING_ERROR, SqlState::NOT_SUPPORTED]
@@ -201,7 +206,17 @@ impl<'a> Binder<'a> {
                     return Err(error);
                 }
                 _ => {
-                    let query = binder.subquery(query)?;
+                    let mut query = binder.subquery(query)?;
+                    if let (Type::Composite(_), [_, _, ..]) = (result.ty, &query.outputs[..]) {
+                        query = binder.wrap(query);
+                        let row = binder.composite(query.values(), result.ty, Coercion::Assignment);
+                        query.outputs = vec![Field::new(
+                            "",
+                            row.map_err(|error| {
+                                if error.state == SqlState::CANNOT_COERCE { mismatch(object) } else { error }
+                            })?,
+                        )];
+                    }
                     let [output] = &query.values()[..] else { return Err(mismatch(object)) };
                     if query.volatility.is_volatile() {
                         return Err(unrepeatable("in a function whose query is more than one expression"));
@@ -248,6 +263,17 @@ impl<'a> Binder<'a> {
         name: &str,
     ) -> Result<Query> {
         let columns: Vec<Column> = match &function.returns {
+            Returns::One(result) if let Type::Composite(_) = result.ty => {
+                let value = self.inline(object, function, given)?;
+                let volatility = value.volatility;
+                let mut query = self
+                    .wrap(Query { volatility, ..Query::new(vec![Field::new(name, value)], String::new()) });
+                query.outputs = self.spread(&query.outputs[0].value)?;
+                return Ok(query);
+            }
+            Returns::SetOf(result) if let Type::Composite(_) = result.ty => {
+                self.catalog.fields(result.ty).to_vec()
+            }
             Returns::One(_) => {
                 let value = self.inline(object, function, given)?;
                 return Ok(Query {
@@ -265,6 +291,12 @@ impl<'a> Binder<'a> {
         let (mut query, volatility) = self.inside((object, function), &arguments, |binder, query| {
             let query = binder.subquery(query)?;
             let mut query = binder.wrap(query);
+            if let ([only], Returns::SetOf(result)) = (&query.values()[..], &function.returns)
+                && only.ty == result.ty
+                && columns.len() > 1
+            {
+                query.outputs = binder.spread(only)?;
+            }
             if query.outputs.len() != columns.len() {
                 return Err(mismatch(object));
             }
@@ -278,6 +310,11 @@ impl<'a> Binder<'a> {
             query.rest += &format!(" WHERE NOT ({})", any_null(&arguments));
         }
         Ok(Query { volatility, ..query })
+    }
+
+    fn spread(&mut self, row: &Typed) -> Result<Vec<Field>> {
+        let fields = self.catalog.fields(row.ty).iter();
+        fields.map(|field| Ok(Field::new(&*field.name, self.field_of(row, &field.name)?))).collect()
     }
 
     fn columns_of(&self, relation: Id) -> Vec<Column> {

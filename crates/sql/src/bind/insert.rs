@@ -70,8 +70,11 @@ impl Binder<'_> {
                     && query.is_bare() =>
             {
                 NewRows::Values(self.value_rows(values, |binder, exprs| {
-                    let values =
-                        exprs.iter().map(|expr| binder.unless_default(expr)).collect::<Result<_>>()?;
+                    let values = (exprs.iter().enumerate())
+                        .map(|(at, expr)| {
+                            binder.unless_default(expr, targets.get(at).map(|&at| table.columns[at].ty))
+                        })
+                        .collect::<Result<_>>()?;
                     row(binder, values)
                 })?)
             }
@@ -110,8 +113,20 @@ impl Binder<'_> {
         Ok(NewRows::Copy(self.new_row(table, &fills, fields, Some(&InsertOverriding::System))?))
     }
 
-    pub(super) fn unless_default(&mut self, expr: &Expr) -> Result<Option<Typed>> {
-        if is_default(syntax::unparenthesized(expr)) { Ok(None) } else { self.expression(expr).map(Some) }
+    pub(super) fn unless_default(
+        &mut self,
+        expr: &Expr,
+        target: Option<values::Type>,
+    ) -> Result<Option<Typed>> {
+        if let Some(ty) = target
+            && let Some(row) = self.row_for(expr, ty, values::Coercion::Assignment)?
+        {
+            Ok(Some(row))
+        } else if is_default(syntax::unparenthesized(expr)) {
+            Ok(None)
+        } else {
+            self.expression(expr).map(Some)
+        }
     }
 
     fn fills(&mut self, table: &Table) -> Result<Vec<Typed>> {

@@ -64,7 +64,9 @@ fn key_sql(value: &Typed) -> String {
 
 /// For sorting or grouping by.
 pub fn comparable_key(value: &Typed) -> Result<String> {
-    if !value.ty.is_ordered() {
+    if let values::Type::Composite(_) = value.ty {
+        return crate::syntax::refuse("comparing composite values");
+    } else if !value.ty.is_ordered() {
         fail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {}", value.ty);
     }
     Ok(key_sql(value))

@@ -369,6 +369,13 @@ impl Binder<'_> {
             [qualifier, name] | [_, qualifier, name] => (Some(syntax::name(qualifier)), syntax::name(name)),
             _ => fail!(SYNTAX_ERROR, "improper qualified name (too many dotted names)"),
         };
+        if let (Some(qualifier), [first, _], true) = (&qualifier, parts, self.is_in_function)
+            && self.relation(qualifier).is_err()
+            && let Ok(Some(parameter)) = only(&self.scopes[0].names.visible, qualifier)
+            && let values::Type::Composite(_) = parameter.value.ty
+        {
+            return self.column(std::slice::from_ref(first)).and_then(|row| self.field_of(&row, &name));
+        }
         if let Some(qualifier) = qualifier {
             let schema = if let [schema, _, _] = parts { Some(syntax::name(schema)) } else { None };
             let (level, entry) = self.relation_in(schema.as_deref(), &qualifier)?;

@@ -1,4 +1,4 @@
-//! Enums and domains.
+//! Enums, domains and composite types.
 //!
 //! An enum's cell is its label, so SQLite can test it for equality as it is. Whatever needs its order is given its
 //! rank instead. A domain is its base type, with its constraints written around each value that is cast to it.
@@ -62,14 +62,71 @@ impl Binder<'_> {
         Typed { ty, ..rank.within(format!("(CASE {} {arms}WHEN NULL THEN NULL END)", rank.sql)) }
     }
 
-    /// Has text that was cast to an enum checked against its labels.
-    pub(super) fn checked_as_enum(&mut self, value: Typed) -> Result<Typed> {
+    /// Has text that was cast to an enum or a composite type checked against its definition.
+    pub(super) fn checked_as_defined(&mut self, value: Typed) -> Result<Typed> {
         let cell = Typed { ty: Type::Text, ..value.within(value.sql.clone()) };
         let checked = self.builtin(
             "pg_enum_input",
             vec![Typed::constant(i64::from(value.ty.oid()).into(), Type::Int8), cell],
         )?;
         Ok(Typed { volatility: checked.volatility, ..value.moved_to(checked.sql) })
+    }
+
+    /// A written row as a value of `ty`. `None` unless it is a row, and `ty` is a composite type.
+    pub(super) fn row_for(&mut self, expr: &Expr, ty: Type, context: Coercion) -> Result<Option<Typed>> {
+        let members = match (ty, syntax::unparenthesized(expr)) {
+            (Type::Composite(_), Expr::Tuple(members)) => Vec::from_iter(members),
+            (Type::Composite(_), Expr::Function(function))
+                if let call = super::clauses::Call::of(function)?
+                    && call.is_keyword("row") =>
+            {
+                call.arguments()?
+            }
+            _ => return Ok(None),
+        };
+        let (members, volatility) = self.tracking(|binder| binder.expressions(members))?;
+        self.composite(members, ty, context)
+            .map(|row| Some(Typed { volatility: row.volatility.max(volatility), ..row }))
+    }
+
+    pub(super) fn composite(&mut self, members: Vec<Typed>, ty: Type, context: Coercion) -> Result<Typed> {
+        let (fields, mut texts) = (self.catalog.fields_of_value(ty)?, Vec::new());
+        let fits = |(member, field): (&Typed, &crate::catalog::Column)| {
+            values::can_cast(member.ty, field.ty, context)
+        };
+        if members.len() != fields.len() || !members.iter().zip(fields).all(fits) {
+            values::fail!(CANNOT_COERCE, "cannot cast type record to {ty}");
+        }
+        for (member, field) in members.into_iter().zip(fields) {
+            let member = self.conform(member, field.declared(), context)?;
+            texts.push(self.coerce(member, Type::Text, Coercion::Explicit)?);
+        }
+        let text = self.function("array", texts).and_then(|texts| self.builtin("pg_row", vec![texts]))?;
+        self.checked_as_defined(Typed { ty, collation: None, ..text })
+    }
+
+    pub(super) fn field_of(&mut self, row: &Typed, name: &str) -> Result<Typed> {
+        let fields = self.catalog.fields_of_value(row.ty)?;
+        let Some(at) = fields.iter().position(|field| field.name == name) else {
+            values::fail!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {}", row.ty);
+        };
+        let place = Typed::constant((at as i64).into(), Type::Int4);
+        let text = self
+            .builtin("pg_row_field", vec![Typed { ty: Type::Text, ..row.within(row.sql.clone()) }, place])?;
+        let value = self.coerce(text, fields[at].ty, Coercion::Explicit)?;
+        Ok(Typed { typmod: fields[at].typmod, nullable: true, ..value })
+    }
+
+    /// A row is null if all its fields are, and not null only if none is.
+    #[inline(never)]
+    pub(super) fn row_null_test(&mut self, row: &Typed, test: &str) -> Result<String> {
+        if test == "IS" {
+            let empty = format!("'({})'", ",".repeat(self.catalog.fields(row.ty).len().saturating_sub(1)));
+            return Ok(format!("(coalesce({}, {empty}) = {empty})", row.sql));
+        }
+        let is_full =
+            self.builtin("pg_row_is_full", vec![Typed { ty: Type::Text, ..row.within(row.sql.clone()) }])?;
+        Ok(format!("coalesce({}, 0)", is_full.sql))
     }
 
     /// `enum_first`, `enum_last` and `enum_range`, which look only at their argument's type.

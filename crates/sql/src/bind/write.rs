@@ -268,7 +268,9 @@ impl<'a> Binder<'a> {
                 let (qualifier, name) = syntax::qualified(name)?;
                 let position = table.position(qualifier.as_ref().unwrap_or(&name))?;
                 let column = &table.columns[position];
-                if qualifier.is_some() {
+                if let (Some(_), Type::Composite(_)) = (&qualifier, column.ty) {
+                    return refuse("assigning to one field of a composite value");
+                } else if qualifier.is_some() {
                     fail!(
                         DATATYPE_MISMATCH,
                         "cannot assign to a field of column \"{}\" of type {}",
@@ -279,7 +281,7 @@ impl<'a> Binder<'a> {
                     fail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name);
                 }
                 let earlier_constants = self.constants.found.len();
-                let value = match (self.unless_default(value)?, &column.fill) {
+                let value = match (self.unless_default(value, Some(column.ty))?, &column.fill) {
                     (None, _) => self.fill(column)?,
                     (Some(_), Fill::Generated(_) | Fill::Identity { always: true, sequence: _ }) => {
                         fail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")

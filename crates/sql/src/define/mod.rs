@@ -128,7 +128,16 @@ impl<'a> Definer<'a> {
         self.catalog.find(name, &self.path)
     }
 
+    fn is_composite(&self, name: &Name, path: &[Id]) -> bool {
+        self.catalog
+            .find_type(name, path)
+            .is_some_and(|it| matches!(it.body, crate::objects::Body::Composite(_)))
+    }
+
     fn relation(&self, name: &Name) -> Result<Relation<'_>> {
+        if self.find(name).is_none() && self.is_composite(name, &self.path) {
+            return refuse("a composite type as a relation");
+        }
         self.catalog.relation(name, &self.path)
     }
 
@@ -213,7 +222,9 @@ impl<'a> Definer<'a> {
         if crate::system::table(&Name::plain(&*name), &[]).is_some() {
             return refuse(format_args!("a relation with the name of the system table {name}"));
         }
-        if self.catalog.find_type(&Name::plain(&name), &[schema]).is_some() {
+        if self.is_composite(&Name::plain(&name), &[schema]) {
+            fail!(DUPLICATE_TABLE, "relation \"{name}\" already exists");
+        } else if self.catalog.find_type(&Name::plain(&name), &[schema]).is_some() {
             fail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
         if self.catalog.relations().count() >= MAX_RELATIONS {
@@ -231,6 +242,9 @@ impl<'a> Definer<'a> {
         let value = binder.over_row(expr, self.catalog.table(table), STORED, purpose.clause())?;
         refuse_subquery(expr, purpose.clause())?;
         if purpose != Purpose::Check && value.volatility != Volatility::Immutable {
+            if value.sql.contains("pg_row") {
+                return refuse(format_args!("a composite value in {}", purpose.clause()));
+            }
             fail!(INVALID_OBJECT_DEFINITION, "functions in {} must be marked IMMUTABLE", purpose.clause());
         }
         if matches!(purpose, Purpose::Check | Purpose::Predicate) {

@@ -34,6 +34,7 @@ impl Definer<'_> {
     pub(super) fn about(&mut self, about: &About) -> Result<()> {
         match about {
             About::CreateEnum(name, labels) => self.create_enum(name, labels),
+            About::CreateComposite(name, fields) => self.create_composite(name, fields),
             About::CreateDomain(domain) => self.create_domain(domain),
             About::CreateFunction(function) => self.create_function(function),
             About::CreateExtension { name, version, if_not_exists } => {
@@ -257,6 +258,7 @@ impl Definer<'_> {
                         .iter()
                         .any(|it| self.is_any(it.declared, objects) || in_default(&it.default))
             }
+            Body::Composite(own) => own.fields.iter().any(|field| self.is_any(field.declared(), objects)),
             Body::Enum(_) | Body::Extension => false,
         }
     }
@@ -286,6 +288,9 @@ impl Definer<'_> {
             self.catalog.objects().find(|it| !doomed.contains(&it.id) && self.depends_on_any(it, &doomed))
         {
             may_go(cascade, format_args!("{} {}", object.kind().keyword().to_lowercase(), object.name))?;
+            if let Body::Composite(_) = object.body {
+                return refuse("dropping the type of a composite type's field");
+            }
             doomed.push(object.id);
         }
         self.drop_dependents(&|part: &Part| doomed.contains(&part.relation), cascade)?;
@@ -366,7 +371,7 @@ impl Definer<'_> {
                     .parameters
                     .iter()
                     .try_for_each(|it| self.check_default(it.default.as_deref(), it.declared))?,
-                Body::Enum(_) | Body::Extension => {}
+                Body::Enum(_) | Body::Composite(_) | Body::Extension => {}
             }
         }
         Ok(())

@@ -232,7 +232,7 @@ impl Definer<'_> {
                 Body::Function(function) => {
                     function.parameters.iter_mut().flat_map(|it| &mut it.default).try_for_each(follow)?
                 }
-                Body::Enum(_) | Body::Extension => {}
+                Body::Enum(_) | Body::Composite(_) | Body::Extension => {}
             }
         }
         for view in catalog

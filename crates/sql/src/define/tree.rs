@@ -301,6 +301,7 @@ pub enum Commented {
 /// A statement about an enum, a domain, a function or an extension.
 pub enum About {
     CreateEnum(Name, Vec<String>),
+    CreateComposite(Name, Vec<(String, DataType)>),
     CreateDomain(NewDomain),
     CreateFunction(NewFunction),
     /// The name's schema is the one to install it in.
@@ -320,7 +321,7 @@ pub enum About {
 impl About {
     fn command(&self) -> Command {
         match self {
-            Self::CreateEnum(..) => Command::Create(Object::Type),
+            Self::CreateEnum(..) | Self::CreateComposite(..) => Command::Create(Object::Type),
             Self::CreateDomain(_) => Command::Create(Object::Domain),
             Self::CreateFunction(_) => Command::Create(Object::Function),
             Self::CreateExtension { .. } => Command::Create(Object::Extension),

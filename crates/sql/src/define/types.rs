@@ -1,4 +1,4 @@
-//! Enums and domains.
+//! Enums, domains and composite types.
 
 use sqlparser::ast::{self, Expr};
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type, Value, fail};
@@ -59,6 +59,32 @@ impl Definer<'_> {
         )
     }
 
+    pub(super) fn create_composite(
+        &mut self,
+        name: &Name,
+        written: &[(String, ast::DataType)],
+    ) -> Result<()> {
+        let (schema, mut fields) = (self.home(name)?, Vec::<crate::catalog::Column>::new());
+        self.check_type_name(schema, &name.name)?;
+        self.free(schema, name.name.clone())?;
+        if !(2..=crate::catalog::MAX_COLUMNS).contains(&written.len()) {
+            return refuse("a composite type with fewer than two fields, or over 1,600,");
+        }
+        for (name, data_type) in written {
+            if fields.iter().any(|field| field.name == *name) {
+                fail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
+            }
+            super::table::check_column_type(fields.push_mut(self.data_type(data_type)?.column(name)))?;
+        }
+        let (id, relation) = (Type::nth_composite(self.catalog.new_id()).oid(), self.catalog.new_id());
+        self.add_object(
+            id,
+            schema,
+            &name.name,
+            Body::Composite(crate::composite::Composite { relation, fields }),
+        )
+    }
+
     fn labels_mut(&mut self, id: Id) -> Result<&mut Vec<Label>> {
         let object = self.object_mut(id);
         let Body::Enum(labels) = &mut object.body else {
@@ -105,6 +131,14 @@ impl Definer<'_> {
 
     /// Cells hold their labels, so this writes each row that has the old one.
     pub(super) fn rename_label(&mut self, id: Id, old: &str, new: &str) -> Result<()> {
+        if self
+            .catalog
+            .composites()
+            .flat_map(|(_, own)| &own.fields)
+            .any(|field| field.ty.defined_oid() == Some(id))
+        {
+            return refuse("renaming a label of an enum that is a composite type's field");
+        }
         let labels = self.labels_mut(id)?;
         let at = check_label(new).and(position(labels, old))?;
         if position(labels, new).is_ok() {
@@ -114,7 +148,7 @@ impl Definer<'_> {
         let [old_sql, new_sql] = [old, new].map(|label| Typed::constant(label.into(), Type::Text).sql);
         for mut table in self.catalog.tables.clone() {
             for position in (0..table.columns.len())
-                .filter(|&at| table.columns[at].ty.enum_oid() == Some(id))
+                .filter(|&at| table.columns[at].ty.defined_oid() == Some(id))
                 .collect::<Vec<_>>()
             {
                 self.check_nothing_pending(table.id, "ALTER TYPE")?;

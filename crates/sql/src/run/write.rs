@@ -228,7 +228,7 @@ impl Changer<'_> {
                     self.fields.into_iter().flat_map(Arguments::iter).zip(runner.types.iter().cycle())
                 {
                     let value = values.push_mut(field.decode(ty, &runner.connection.context().env)?);
-                    self.schema.catalog.check_labels(ty, value)?;
+                    self.schema.catalog.finish_reading(ty, value)?;
                     if values.len() == runner.types.len() {
                         insert(self, runner.values(row, Inputs::of(&values))?)?;
                         values.clear();

@@ -138,9 +138,14 @@ const BUILTINS: &[Builtin] = &[
     }),
     define("pg_enum_input", &[Int8, Text], Text, |context, arguments| {
         let ty = Type::try_from(id(arguments))?;
-        context.catalog.check_labels(ty, &ty.parse_text(arguments[1].text(), &context.env)?)?;
-        Ok(arguments[1].clone())
-    }),
+        let mut value = ty.parse_text(arguments[1].text(), &context.env)?;
+context.catalog.finish_reading(ty, &mut value)?;
+Ok(if let Type::Composite(_) = ty { value } else { arguments[1].clone() }) }),
+define("pg_row", &[Type::Array(&Text)], Text, |_, fields| crate::composite::spell(fields[0].array())),
+define("pg_row_field", &[Text, Int4], Text, |_, it| {
+Ok(crate::composite::split(it[0].text())?.into_iter().nth(it[1].int() as usize).flatten().into())
+}),
+define("pg_row_is_full", &[Text], Bool, |_, it| Ok(crate::composite::split(it[0].text())?.iter().all(Option::is_some).into())),
     define("pg_moment_bound", &[Int8, Bool, Bool, Bool], Int8, bounds::moment),
     define("pg_prefix_bound", &[Text, Bool], Text, bounds::prefix),
     define("nextval", &[Oid], Int8, sequence::nextval).draws(),

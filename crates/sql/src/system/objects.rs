@@ -143,6 +143,14 @@ pub const TABLES: &[Table] = &[
         },
     },
     Table {
+        name: "user_defined_types",
+        columns: "user_defined_type_category=STRUCTURED is_instantiable=YES",
+        rows: |context| {
+            let of = |(object, _): (&Defined, _)| row![user_defined_type_catalog: context.connected_to(), user_defined_type_schema: context.schema(object.schema), user_defined_type_name: &object.name];
+            context.catalog.composites().map(of).collect()
+        },
+    },
+    Table {
         name: "domain_constraints",
         columns: "is_deferrable=NO initially_deferred=NO",
         rows: |context| {
@@ -254,8 +262,10 @@ pub fn type_rows(context: &Context) -> Vec<Row> {
     for (object, declared) in context.catalog.objects().filter_map(|object| Some((object, object.as_type()?)))
     {
         let ty = declared.ty;
-        let align =
-            postgres::TYPES.iter().find(|it| postgres::oid(it[0]) == ty.oid()).map_or("i", |it| it[6]);
+        let align = postgres::TYPES
+            .iter()
+            .find(|it| postgres::oid(it[0]) == ty.oid())
+            .map_or(if let Type::Composite(_) = ty { "d" } else { "i" }, |it| it[6]);
         let common = row![oid: declared.oid(), typname: &object.name, typnamespace: object.schema, typlen: i32::from(ty.length()),
             typbyval: (1..=8).contains(&ty.length()), typcategory: char::from(ty.category() as u8).to_string(), typalign: align,
             typstorage: storage(ty), typcollation: collation(ty, None)];
@@ -265,6 +275,9 @@ pub fn type_rows(context: &Context) -> Vec<Row> {
                 typtypmod: if domain.base.domain.is_some() { -1 } else { domain.base.typmod.0 }, typndims: i32::from(ty.is_array()),
                 typdefault: domain_default(Describer::plain(context), domain), typinput: 2597, typreceive: 2598,
                 typdefaultbin: describe::tree(context, |it| domain_default(it, domain))]
+            }
+            Body::Composite(own) => {
+                row![typtype: "c", typrelid: own.relation, typarray: ty.oid() + 1, typinput: 2290, typoutput: 2291, typreceive: 2402, typsend: 2403]
             }
             Body::Enum(_) => {
                 row![typtype: "e", typarray: ty.oid() + 1, typinput: 3506, typoutput: 3507, typreceive: 3532, typsend: 3533]
@@ -352,6 +365,16 @@ pub fn dependencies(catalog: &Catalog, mut add: impl FnMut(Address, Address, &'s
         let own = address(object);
         add(own, ("pg_namespace", object.schema, 0), "n");
         let needed: Vec<_> = match &object.body {
+            Body::Composite(composite) => {
+                add(("pg_type", object.id + 1, 0), own, "i");
+                add(("pg_class", composite.relation, 0), own, "i");
+                for (at, field) in composite.fields.iter().enumerate() {
+                    of_type(field.declared())
+                        .into_iter()
+                        .for_each(|on| add(("pg_class", composite.relation, at + 1), on, "n"));
+                }
+                continue;
+            }
             Body::Enum(_) => {
                 add(("pg_type", object.id + 1, 0), own, "i");
                 continue;

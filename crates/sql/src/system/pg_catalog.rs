@@ -31,7 +31,13 @@ pub const TABLES: &[Table] = &[
             let system = table::ALL.iter().map(|table| {
                 row![oid: table.oid, relname: table.name, relnamespace: table.schema, relkind: if table.is_view { "v" } else { "r" }]
             });
-            system.chain(context.catalog.relations().map(|relation| class(context, relation))).collect()
+            let composites = context.catalog.composites().map(|(object, own)| {
+row![oid: own.relation, relname: &object.name, relnamespace: object.schema, reltype: object.id, relkind: "c", relnatts: own.fields.len()]
+});
+            system
+                .chain(context.catalog.relations().map(|relation| class(context, relation)))
+                .chain(composites)
+                .collect()
         },
     },
     Table {
@@ -57,7 +63,14 @@ pub const TABLES: &[Table] = &[
         name: "pg_attribute",
         columns: "attstattarget=-1 attcacheoff=-1 attislocal=t",
         rows: |context| {
-            context.catalog.relations().flat_map(|relation| attributes(context, relation)).collect()
+            let fields =
+                context.catalog.composites().flat_map(|(_, own)| attribute_rows(own.relation, &own.fields));
+            context
+                .catalog
+                .relations()
+                .flat_map(|relation| attributes(context, relation))
+                .chain(fields)
+                .collect()
         },
     },
     Table {
@@ -302,19 +315,23 @@ pub fn storage(ty: Type) -> &'static str {
     }
 }
 
-fn attributes(context: &Context, relation: Relation) -> Vec<Row> {
+fn attribute_rows(relation: Id, columns: &[Column]) -> Vec<Row> {
     let of = |(at, column): (usize, &Column)| {
         let Column { name, ty, typmod, not_null, fill, dropped, collation: chosen, domain } = column;
         let identity = match fill {
             Fill::Identity { always, .. } => ["d", "a"][usize::from(*always)],
             _ => "",
         };
-        row![attrelid: relation.id(), attname: name, atttypid: if *dropped { 0 } else { column.declared().oid() }, attlen: i32::from(ty.length()),
+        row![attrelid: relation, attname: name, atttypid: if *dropped { 0 } else { column.declared().oid() }, attlen: i32::from(ty.length()),
              attnum: at + 1, attndims: i32::from(ty.is_array()), atttypmod: domain.map_or(typmod.0, |_| -1), attstorage: storage(*ty), attbyval: (1..=8).contains(&ty.length()),
              attalign: postgres::TYPES.iter().find(|it| postgres::oid(it[0]) == ty.oid()).map_or("i", |it| it[6]), attnotnull: *not_null,
              atthasdef: !matches!(fill, Fill::Null | Fill::Identity { .. }), attidentity: identity,
              attgenerated: if matches!(fill, Fill::Generated(_)) { "s" } else { "" }, attisdropped: *dropped, attcollation: collation(*ty, chosen.as_deref())]
     };
+    columns.iter().enumerate().map(of).collect()
+}
+
+fn attributes(context: &Context, relation: Relation) -> Vec<Row> {
     let counter = |(name, ty): (&str, Type)| Column {
         not_null: true,
         ..Column::new(name.into(), ty, Default::default())
@@ -328,7 +345,7 @@ fn attributes(context: &Context, relation: Relation) -> Vec<Row> {
                 .into()
         }
     };
-    columns.iter().enumerate().map(of).collect()
+    attribute_rows(relation.id(), &columns)
 }
 
 fn index_columns(context: &Context, table: &catalog::Table, index: &catalog::Index) -> Vec<Column> {

@@ -25,7 +25,7 @@ const EMPTY: &str = "pg_aggregate pg_amop pg_amproc pg_auth_members pg_cast pg_c
     administrable_role_authorizations applicable_roles attributes column_options \
     foreign_data_wrapper_options foreign_data_wrappers \
     foreign_server_options foreign_servers foreign_table_options foreign_tables transforms \
-    triggered_update_columns triggers user_defined_types user_mapping_options user_mappings";
+    triggered_update_columns triggers user_mapping_options user_mappings";
 
 pub struct SystemTable {
     pub schema: Id,
@@ -154,6 +154,9 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
         return Ok(handles.clone());
     }
     // The session supplies these, and only to a statement that names them itself.
+    if name == "attributes" && context.catalog.composites().next().is_some() {
+        return Err(SqlError::unsupported("information_schema.attributes", "Read pg_attribute."));
+    }
     let is_lacking = match name {
         "pg_database" => context.databases.is_none(),
         "pg_roles" | "pg_user" => context.roles.is_none(),

@@ -76,6 +76,12 @@ impl Type {
             },
             Self::Array(element) => read_array(*element, &mut reader, env)?,
             Self::EnumArray(element) => read_array(Self::Enum(element), &mut reader, env)?,
+            Self::Composite(_) => {
+                return Err(crate::SqlError::unsupported(
+                    "the binary form of a composite value",
+                    "Send it as text, or as ROW($1, $2).",
+                ));
+            }
             Self::Inet | Self::Cidr => Network::read(self, reader.rest())?.into_value(self),
             Self::Unknown
             | Self::Void

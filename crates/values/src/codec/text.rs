@@ -14,9 +14,13 @@ impl Type {
     /// The type's input function.
     pub fn parse_text(self, text: &str, env: &Env) -> Result<Value> {
         Ok(match self {
-            Self::Unknown | Self::Text | Self::Varchar | Self::Bpchar | Self::Citext | Self::Enum(_) => {
-                text.into()
-            }
+            Self::Unknown
+            | Self::Text
+            | Self::Varchar
+            | Self::Bpchar
+            | Self::Citext
+            | Self::Enum(_)
+            | Self::Composite(_) => text.into(),
             Self::Inet | Self::Cidr => Network::parse(self, text)?.into_value(self),
             Self::Void => "".into(),
             Self::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),

@@ -58,7 +58,7 @@ fn test(call: &Call, holds: fn(Ordering) -> bool) -> Result<Value> {
 
 /// An enum's order is in its database's catalog, so the caller sorts enums by their ranks.
 pub fn check_order_is_known(ty: Type) -> Result<()> {
-    if ty.enum_oid().is_some() {
+    if ty.defined_oid().is_some() {
         return Err(SqlError::unsupported(
             "ordering enums in an array",
             "Compare their elements one by one.",

@@ -434,3 +434,65 @@ REINDEX TABLE a; REINDEX INDEX a_pkey
 REINDEX INDEX a
 REINDEX TABLE nosuch
 BEGIN; REINDEX TABLE CONCURRENTLY a
+
+## composite types (connected to it)
+CREATE TYPE currency AS ENUM ('eur', 'usd'); CREATE TYPE price AS (amount numeric(8, 2), unit currency)
+CREATE TYPE address AS (street varchar(12), lines text[], known bool, since date, code char(3))
+CREATE TYPE price AS (a int, b int)
+CREATE TYPE twice AS (a int, a int)
+CREATE TABLE price (a int)
+CREATE TABLE p (id int PRIMARY KEY, cost price NOT NULL DEFAULT '(0,eur)' CHECK ((cost).amount >= 0), home address)
+INSERT INTO p VALUES (1, ROW(1.005, 'usd'), ('a "b", \c', '{x,"y z"}', true, '2026-01-31', 'x')), (2, ' (2,) ', '("",,f,,)'), (3, DEFAULT, '(,,,,)')
+INSERT INTO p VALUES ($1, $2, NULL), (5, ROW($3, 'eur')::price, NULL) RETURNING cost::text \bind 4|("3.1",e\ur)|7
+INSERT INTO p VALUES (6, '(1,gbp)')
+INSERT INTO p VALUES (6, '(1)')
+INSERT INTO p VALUES (6, '(1,eur')
+INSERT INTO p VALUES (6, '(1,eur)x')
+INSERT INTO p VALUES (6, '(x,eur)')
+INSERT INTO p VALUES (6, (-1, 'eur'))
+INSERT INTO p VALUES (6, ROW(1))
+INSERT INTO p VALUES (6, ROW(true, 'eur'))
+INSERT INTO p (id, home) VALUES (6, ('much too long a street', NULL, NULL, NULL, NULL))
+INSERT INTO p (id, home) VALUES (6, '(much too long a street,,,,)')
+SELECT *, (cost).amount, (p.home).street, (home).lines, (home).code, (home).since + 1, cost::text, pg_typeof(cost) FROM p
+SELECT id, cost IS NULL, cost IS NOT NULL, home IS NULL, home IS NOT NULL, coalesce(home, '(a,,,,)') FROM p
+SELECT (cost).unit, sum((cost).amount) FROM p GROUP BY 1 ORDER BY (cost).unit DESC
+SELECT (cost).nosuch FROM p
+SELECT ('(1,' || 'usd)')::price, CASE WHEN id = 1 THEN cost END FROM p
+SELECT cost::int FROM p
+SELECT cost::address FROM p
+UPDATE p SET cost = ROW((cost).amount * 2, 'eur') WHERE (cost).unit = 'usd' RETURNING cost
+? CREATE INDEX ON p (((cost).amount))
+CREATE VIEW v AS SELECT id, (cost).amount FROM p; SELECT * FROM v WHERE amount = 2
+? SELECT * FROM p WHERE cost = '(2.0,)'
+? SELECT DISTINCT cost FROM p
+? SELECT cost FROM p UNION SELECT cost FROM p
+? SELECT id FROM p ORDER BY cost
+? SELECT id FROM p WHERE cost IN (SELECT cost FROM p)
+? SELECT id FROM p WHERE cost IS NOT DISTINCT FROM '(2.0,)'
+? SELECT ARRAY(SELECT cost FROM p WHERE id = 1)
+? SELECT ARRAY[cost] FROM p
+? SELECT to_jsonb(p), cost || 'x', greatest(cost, cost) FROM p
+? SELECT (cost).* FROM p
+? UPDATE p SET cost.amount = 1 WHERE false
+? INSERT INTO p (id, cost.amount) SELECT 9, 1 WHERE false
+? ALTER TABLE p ADD CONSTRAINT k UNIQUE (cost); ALTER TABLE p DROP CONSTRAINT k
+? COMMENT ON COLUMN price.amount IS NULL
+CREATE TYPE sighting AS (id int, seen timestamptz)
+CREATE FUNCTION lines() RETURNS SETOF sighting LANGUAGE sql AS $$SELECT id, timestamptz '2026-01-01 00:00+00' FROM p$$
+CREATE FUNCTION costs() RETURNS SETOF price LANGUAGE sql AS 'SELECT cost FROM p'
+CREATE FUNCTION cost_of(int) RETURNS price LANGUAGE sql STABLE AS 'SELECT (cost).amount, (cost).unit FROM p WHERE id = $1'
+CREATE FUNCTION doubled(it price) RETURNS price LANGUAGE sql IMMUTABLE AS 'SELECT ROW((it).amount * 2, (it).unit)::price'
+SELECT * FROM lines(), costs()
+SELECT cost_of(1), cost_of(0), doubled(cost), (doubled(cost)).amount FROM p
+SELECT * FROM cost_of(1) a, cost_of(0) b
+CREATE FUNCTION by_name(it price) RETURNS numeric LANGUAGE sql AS 'SELECT it.amount'; SELECT by_name(cost) FROM p
+SELECT typname, typtype, typcategory, typlen, typalign, typstorage, relkind, attname, format_type(atttypid, atttypmod) FROM pg_type t
+  JOIN pg_class c ON c.oid = typrelid AND reltype = t.oid JOIN pg_attribute ON attrelid = c.oid WHERE typname IN ('price', 'address')
+SELECT column_name, data_type, udt_name, column_default FROM information_schema.columns WHERE table_name = 'p'
+SELECT user_defined_type_name FROM information_schema.user_defined_types WHERE user_defined_type_schema = 'public'
+DROP TYPE currency
+ALTER TYPE address RENAME TO place
+DROP TYPE place
+DROP TYPE place CASCADE
+TABLE p

@@ -67,9 +67,14 @@ impl Reader<'_, '_> {
     fn create_type(&mut self) -> Result<About> {
         let name = self.relation()?;
         if self.sees("as (") {
-            return Err(SqlError::unsupported("a composite type", "Use several columns, or jsonb."));
+            self.eat("as");
+            let field = |reader: &mut Self| {
+                let field = (reader.name()?, reader.data_type()?);
+                reader.refuse_any("a field's", "collate").map(|()| field)
+            };
+            return Ok(About::CreateComposite(name, self.list_or_none(field)?));
         } else if !self.eat("as enum") {
-            return refuse("CREATE TYPE of anything but an enum");
+            return refuse("CREATE TYPE of anything but an enum or a composite type");
         }
         Ok(About::CreateEnum(name, self.list_or_none(Self::text)?))
     }

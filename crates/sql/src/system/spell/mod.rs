@@ -329,6 +329,9 @@ impl Speller<'_> {
             // A definition's strings are read in UTC, and shown in the session's zone.
             value = match value.constant? {
                 Value::Null => self.constant(Value::Null, ty),
+                text if let Type::Composite(_) = ty => {
+                    self.constant(self.style.names?.catalog.read_composite(ty, text.text()).ok()?, ty)
+                }
                 text => self.constant(ty.parse_text(text.text(), &Env::default()).ok()?, ty),
             };
         }
