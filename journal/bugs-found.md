@@ -346,3 +346,4 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | **A node whose links took 1.25 to 2.5 s each way kept taking its databases back.** It gave them up as cut off, and its next incarnation took a new connection's greeting for the end of the cut. That repeated every 5 s, and nobody could reach those databases | It stays cordoned until most peers answer its pings | `one_nodes_links_carry_only_greetings` |
 | **A payment that wrote over 64 KB on a node with 300 to 400 ms to the bucket never committed.** The node was too prompt to be replaced, and its upload and its log write together missed every vote deadline | What counts as a prompt upload allows for latency, so such a prepare uploads before it is appended | `a_large_payment_reaches_a_node_that_is_a_little_slow` |
 | For a few instructions, another thread could see an entry durable before its base. Two joint snapshots in that gap could have disagreed on the order of two writes. Found by reading, and never seen in a run | An entry shares the last handle that fits, and not the first | `an_entry_is_never_marked_durable_before_its_base` |
+| On a bucket that was erratic for everyone, lucky nodes replaced healthy ones | [A judge must be well, and better throughout](judged-by-its-work.md#a-bucket-that-is-erratic-for-everyone) |

@@ -167,6 +167,23 @@ pub async fn one_key_is_slow_for_everyone(cluster: &Cluster) -> Step {
     cluster.keep_leases(stuck).await
 }
 
+/// An overloaded bucket is slow for each node most of the time, and prompt now and then. Whoever is lucky at the
+/// moment is no better than the rest.
+pub async fn the_bucket_is_erratic_for_everyone(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let suffer = async |node| {
+        let requests = Requests { node: Some(node), ..Requests::default() };
+        loop {
+            let slow = cluster.bucket.impairments.add(requests.clone(), Effect::Delay(secs(3)));
+            cluster.sleep(secs(12) + cluster.dice.up_to(secs(6))).await;
+            drop(slow);
+            cluster.sleep(cluster.dice.up_to(secs(7))).await;
+        }
+    };
+    let fault = cluster.world.timeout(FAULT_LASTS, join_all(cluster.machines().map(suffer)));
+    cluster.keep_leases(fault.map(|_| Ok(()))).await
+}
+
 /// Nothing shows that it is moving, for a minute. The other nodes' links are wide.
 pub async fn a_large_upload_crawls(cluster: &Cluster) -> Step {
     create_blobs(cluster).await?;

@@ -74,6 +74,7 @@ pub const STORIES: &[Story] = &stories![
     gray::every_nodes_bucket_is_slow in gray::prepare,
     gray::one_nodes_uploads_fail in gray::prepare,
     gray::one_key_is_slow_for_everyone in gray::prepare,
+    gray::the_bucket_is_erratic_for_everyone in gray::nine,
     gray::a_large_upload_crawls in gray::with_room_for_megabytes,
     gray::an_upload_is_lost_after_a_stall in gray::with_room_for_megabytes,
     gray::a_download_is_lost_after_a_stall in gray::with_room_for_megabytes,
