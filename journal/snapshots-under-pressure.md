@@ -14,7 +14,7 @@ taskset -c 0-21 bucketbound bench --nodes 6 --merchants 30000 --customers 600000
 | 4 GiB, the default | 55,000 | 55,015 | 179 ms | 22 | 200 µs |
 | 1 GiB | 30,000 | 25,829 | 4.7 s | 104 | 719 µs |
 
-So **the month-end figures need the pages in daily use to fit in memory**. Past that, the cost is snapshots, and reading pages back from the disk cache.
+So **the month-end figures needed the pages in daily use to fit in memory**. [That has since changed](beyond-memory.md), as has the order chosen below. Past that, the cost is snapshots, and reading pages back from the disk cache.
 
 ## Options
 
