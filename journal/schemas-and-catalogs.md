@@ -35,4 +35,7 @@ qualified, restores correctly, and a refusal would fail the whole dump.
 ## How it is tested
 
 Each tool's program runs against a cluster and against PostgreSQL, and the outputs must be equal. That found far more than reading the tools'
-sources did. The frameworks are downloads, so they are in `./test applications` and not in CI. psql and `pg_dump` are in both.
+sources did. Prisma, tried last, saw no columns at all and reported no error: it keeps only relations whose `reltype` is above 0, and we
+had left that at its default. A column with a made-up value is worse than a missing one.
+
+The frameworks are downloads, so they are in `./test applications` and not in CI. psql and `pg_dump` are in both.

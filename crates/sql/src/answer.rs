@@ -30,6 +30,7 @@ pub struct Answer {
     pub notice: Option<Box<SqlError>>,
     /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
     pub fetched: Option<Box<(u64, std::time::Duration)>>,
+    pub(crate) drew: Option<Box<crate::CurrentValues>>,
     /// Each row is its length as a big-endian u32, then its fields.
     pub(crate) rows: Bytes,
 }
@@ -197,6 +198,7 @@ impl Answer {
             may_be_outdated: false,
             notice: None,
             fetched: None,
+            drew: None,
             rows: Bytes::new(),
         }
     }
@@ -217,6 +219,7 @@ impl Answer {
             may_be_outdated: false,
             notice: None,
             fetched: None,
+            drew: None,
             rows,
         }
     }

@@ -53,6 +53,6 @@ pub use engine::{Engine, Run, RunOptions, Stop, check_syntax};
 pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writes_too_much};
 pub use naming::{Naming, PUBLIC, Reached, SessionNames};
 pub use schema::schema_fingerprint;
-pub use sequence::{Drawn, Shortage};
+pub use sequence::{CurrentValues, Drawn, Shortage};
 pub use statement::{Argument, Arguments, Effect, Format, Formats, Settings, Source, Statement};
 pub use system::{Activity, SessionState, Sessions, Signal, usage::Usage};

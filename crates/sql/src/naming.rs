@@ -45,6 +45,8 @@ pub struct SessionNames {
     pub may_write: bool,
     /// Every setting's name and value, if the statement reads any.
     pub settings: Vec<(String, String)>,
+    /// If the statement calls `currval` or `lastval`.
+    pub drew: Option<crate::CurrentValues>,
 }
 
 impl Naming {

@@ -174,6 +174,7 @@ impl<'a> Transaction<'a> {
         }
         if plan.writes {
             Counters::store(self.connection)?;
+            answer.drew = self.connection.context().counters.drew.take();
         }
         Ok(answer)
     }

@@ -24,6 +24,11 @@ async fn views_are_spelt_as_postgres_spells_them() -> Result<()> {
     play(include_str!("in_a_database/views.sql")).await
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_session_remembers_what_it_drew() -> Result<()> {
+    play(include_str!("in_a_database/currval.sql")).await
+}
+
 async fn play(script: &str) -> Result<()> {
     let servers = Servers::start().await?;
     let mut pair = servers.in_new_databases(0).await?;

@@ -135,6 +135,7 @@ cycles! {
     typeorm: "with_typeorm.js",
     drizzle: "with_drizzle.js",
     mikro_orm: "with_mikro_orm.js",
+    prisma: "with_prisma.js",
     flyway: "java/WithFlyway.java",
     liquibase: "java/WithLiquibase.java",
     hibernate: "java/WithHibernate.java",

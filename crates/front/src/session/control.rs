@@ -113,6 +113,9 @@ impl<B: Backend> Session<'_, B> {
                 "CLOSE CURSOR ALL"
             }
             Control::DiscardAll => self.discard_all().await.map(|()| "DISCARD ALL")?,
+            Control::DiscardSequences => {
+                self.discard_sequences().boxed().await.map(|()| "DISCARD SEQUENCES")?
+            }
             Control::DiscardTemporary => self.discard_temporary().boxed().await.map(|()| "DISCARD TEMP")?,
             Control::Prepare { name, types, text } => {
                 Box::pin(self.prepare(name, types, text)).await.map(|()| "PREPARE")?
@@ -200,7 +203,14 @@ impl<B: Backend> Session<'_, B> {
         self.discard_temporary().boxed().await?;
         self.release_session_locks().boxed().await?;
         self.reset_all()?;
+        self.drew = Default::default();
         self.commit_alone().await
+    }
+
+    async fn discard_sequences(&mut self) -> Result<()> {
+        self.run_pending_in_passing().await?;
+        self.drew = Default::default();
+        Ok(())
     }
 
     async fn answer_from_session(

@@ -107,6 +107,7 @@ struct Session<'a, B: Backend> {
     told: Option<Values>,
     statements: Statements,
     portals: Portals,
+    drew: sql::CurrentValues,
     locks: advisory::Locks,
     block: Block<B::Transaction>,
     copying: Option<Box<CopyIn>>,
@@ -166,6 +167,7 @@ impl<'a, B: Backend> Session<'a, B> {
             told: None,
             statements: Statements::default(),
             portals: Portals::default(),
+            drew: Default::default(),
             locks: Default::default(),
             block: Block::default(),
             copying: None,
@@ -466,6 +468,10 @@ impl<'a, B: Backend> Session<'a, B> {
         mut reply: Reply,
     ) -> Result<()> {
         self.check_placement(query.placement)?;
+        if let Some(session) = statement.naming.session.as_mut().filter(|_| query.names.asks_what_was_drawn) {
+            Box::pin(self.run_pending_in_passing()).await?;
+            session.drew = Some(self.drew.clone());
+        }
         if let Some(declaration) = &query.cursor {
             reply = self.declare(declaration, &mut statement, reply).boxed().await?;
         } else if query.is_explain_analyze() {

@@ -70,6 +70,7 @@ impl<B: Backend> Session<'_, B> {
                 first
             })),
             settings: if names.reads_settings { self.all_settings() } else { Vec::new() },
+            drew: None,
         };
         Naming {
             reached,

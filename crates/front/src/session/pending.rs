@@ -222,6 +222,7 @@ impl<B: Backend> Session<'_, B> {
                     SqlError::new(SqlState::OUTCOME_UNKNOWN, "a database's owner left a statement unanswered")
                 });
                 self.rewind(gap.mark, &error);
+                self.drew.forget();
                 if let Reply::Rows { fetch: Some(fetch), .. } = &gap.reply {
                     self.pending.left_untyped = fetch.untyped.clone().filter(|_| !concerns_them_all(&error));
                 }
@@ -239,6 +240,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) fn answer(&mut self, reply: Reply, mut answer: Answer) {
+        self.drew.learn(&mut answer);
         let (describe, formats, fetch) = match reply {
             Reply::Rows { describe, formats, fetch } => (describe, formats, fetch),
             Reply::Slice => return self.answer_slice(answer),

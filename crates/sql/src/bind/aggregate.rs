@@ -114,7 +114,7 @@ impl Binder<'_> {
 
     fn aggregate(&mut self, call: &Call, window: Option<&Window>) -> Result<Typed> {
         let references = self.scope().references;
-        let (mut written, is_of_rows) = self.arguments_or_rows(&call.name, arguments(call)?)?;
+        let (mut written, is_of_rows) = self.arguments_or_rows(call, arguments)?;
         let ordered = format!("ordered_{}", call.name);
         if call.within_group {
             let varies = self.scope().references > references || most_volatile(&written).is_volatile();

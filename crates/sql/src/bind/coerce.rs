@@ -267,7 +267,8 @@ impl Binder<'_> {
             Type::Text | Type::Json | Type::Jsonb
                 if value.alias.is_some_and(|alias| !alias.counts_from_zero()) =>
             {
-                self.coerce(value, Type::Text, Coercion::Explicit)
+                let ty = if value.ty.is_array() { Type::Array(&Type::Text) } else { Type::Text };
+                self.coerce(value, ty, Coercion::Explicit)
             }
             _ => Ok(value),
         };
@@ -292,7 +293,7 @@ impl Binder<'_> {
         } else if Alias::named(name.trim_end_matches("[]")).is_some() {
             return Ok(None);
         }
-        let declared @ Declared { ty, .. } = self.data_type(data_type)?;
+        let declared @ Declared { ty, .. } = self.type_of_cast(data_type)?;
         if let Some(row) = self.row_for(expr, ty, Coercion::Explicit)? {
             return self.conform(row, declared, Coercion::Explicit).map(|value| Some(value.into()));
         }
@@ -322,12 +323,28 @@ impl Binder<'_> {
         } else if let Some(alias) = name.strip_suffix("[]").and_then(Alias::named) {
             return self.cast_to_aliases(value, alias);
         }
-        let declared = self.data_type(data_type)?;
+        let declared = self.type_of_cast(data_type)?;
         let alias = value
             .alias
             .filter(|alias| alias.counts_from_zero() && declared.ty.is_array())
             .and(Some(Alias::FromZero));
         Ok(Typed { alias, ..self.conform(value, declared, Coercion::Explicit)? })
+    }
+
+    /// A query may cast to the domains of `information_schema` as to their base types, which is all that a client is told of.
+    fn type_of_cast(&mut self, data_type: &DataType) -> Result<Declared> {
+        if let (DataType::Custom(name, _), None) = (data_type, self.stored)
+            && let Ok((Some(schema), name)) = syntax::qualified(name)
+            && schema == "information_schema"
+        {
+            match &*name {
+                "sql_identifier" => return Ok(Declared::plain(Type::Name)),
+                "character_data" | "yes_or_no" => return Ok(Declared::plain(Type::Varchar)),
+                "cardinal_number" => return Ok(Declared::plain(Type::Int4)),
+                _ => {}
+            }
+        }
+        self.data_type(data_type)
     }
 
     pub(super) fn cast_to_alias(&mut self, value: Typed, alias: Alias) -> Result<Typed> {

@@ -377,9 +377,10 @@ fn is_keyword_function(ident: &ast::Ident) -> bool {
 pub fn column_name(mut expr: &Expr) -> String {
     let of_type = |data_type| match syntax::data_type(data_type) {
         Ok((ty, _)) => ty.name().to_owned(),
-        Err(_) => {
-            syntax::own_type(data_type).map_or_else(|| syntax::type_name(data_type).0, |(name, _)| name.name)
-        }
+        Err(_) => syntax::own_type(data_type).map_or_else(
+            || syntax::type_name(data_type).0.replace("information_schema.", ""),
+            |(name, _)| name.name,
+        ),
     };
     let mut fallback = None;
     let name = loop {

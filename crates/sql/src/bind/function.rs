@@ -61,7 +61,7 @@ impl Binder<'_> {
                 fail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause")
             }
             Form::List(list) if name == "make_interval" => self.interval_parts(list)?,
-            _ => match self.arguments_or_rows(name, call.arguments()?)? {
+            _ => match self.arguments_or_rows(call, Call::arguments)? {
                 (mut row, true) if name == "row_to_json" && row.len() == 1 && !is_special => {
                     return Ok(row.remove(0));
                 }
@@ -148,9 +148,10 @@ impl Binder<'_> {
                 self.about_enum(name, *ty)
             }
             ("pg_stat_statements_reset", []) => self.builtin(name, arguments),
-            ("currval" | "lastval", _) => {
-                Err(values::SqlError::unsupported(name, "Have the INSERT return the value, with RETURNING."))
-            }
+            ("currval" | "lastval", _) if self.stored.is_some() => Err(values::SqlError::unsupported(
+                format_args!("{name} in a definition"),
+                "Call it in the query itself.",
+            )),
             // A session keeps a `setval` from running twice, but only one that it sees in the statement.
             ("setval", _) if self.stored.is_some() => {
                 Err(values::SqlError::unsupported("setval in a definition", "Call it in the query itself."))

@@ -1,13 +1,13 @@
 //! A row as a value. We have no such type, but a function that only makes JSON of its arguments cannot tell a row
 //! from the JSON object that it would make of it.
 
-use sqlparser::ast::Expr;
+use sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr};
 use values::{Result, Type};
 
 use super::{
     Binder, Typed,
-    clauses::Call,
-    scope::{Field, Kind, only},
+    clauses::{Call, Form},
+    scope::{Field, only},
 };
 use crate::{
     catalog::Part,
@@ -30,14 +30,22 @@ const TAKE_ROWS: [&str; 11] = [
 
 impl Binder<'_> {
     /// A function's arguments, and whether the first is a row.
-    pub(super) fn arguments_or_rows(
+    pub(super) fn arguments_or_rows<'e>(
         &mut self,
-        function: &str,
-        exprs: Vec<&Expr>,
+        call: &Call<'e>,
+        exprs: impl FnOnce(&Call<'e>) -> Result<Vec<&'e Expr>>,
     ) -> Result<(Vec<Typed>, bool)> {
+        let takes_rows = TAKE_ROWS.contains(&&*call.name);
+        if let (true, Form::List([FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(name))])) =
+            (takes_rows, &call.form)
+            && let (None, name) = syntax::qualified(name)?
+            && let Some(row) = self.relation_as_json(&name)?
+        {
+            return Ok((vec![row], true));
+        }
         let (mut values, mut is_row) = (Vec::new(), false);
-        for expr in exprs {
-            let row = if TAKE_ROWS.contains(&function) { self.row_as_json(expr)? } else { None };
+        for expr in exprs(call)? {
+            let row = if takes_rows { self.row_as_json(expr)? } else { None };
             is_row |= values.is_empty() && row.is_some();
             values.push(row.map_or_else(|| self.expression(expr), Ok)?);
         }
@@ -45,7 +53,6 @@ impl Binder<'_> {
     }
 
     fn row_as_json(&mut self, expr: &Expr) -> Result<Option<Typed>> {
-        let (mut fields, mut witness) = (Vec::new(), None);
         let members = match syntax::unparenthesized(expr) {
             Expr::Tuple(members) => Vec::from_iter(members),
             Expr::Function(function)
@@ -58,41 +65,36 @@ impl Binder<'_> {
                 let name = syntax::name(name);
                 let is_column =
                     self.scopes.iter().any(|scope| !matches!(only(&scope.names.visible, &name), Ok(None)));
-                let Some((level, entry)) = self.relation(&name).ok().filter(|_| !is_column) else {
-                    return Ok(None);
-                };
-                let entry = entry.clone();
-                // A table's row has its own names for its columns, and in a view it gains those that are added later.
-                let is_renamed = |field: &Field| {
-                    let column =
-                        |part: Part| self.catalog.find_id(part.relation)?.columns().get(part.column?);
-                    field
-                        .origin
-                        .and_then(column)
-                        .is_some_and(|own| own.name != field.name || self.stored.is_some())
-                };
-                if entry.kind == Kind::System || entry.fields.iter().any(is_renamed) {
-                    return refuse(format_args!("this use of the whole row \"{name}\""));
-                }
-                witness = match entry.witness {
-                    _ if entry.fields.iter().any(|field| field.whole) => return Ok(None),
-                    Some(None) => {
-                        return refuse("a whole row from an outer join, if none of its columns is NOT NULL,");
-                    }
-                    witness => witness.flatten(),
-                };
-                for field in entry.fields {
-                    fields.push(Field::new(field.name.clone(), self.refer(level, field)?));
-                }
-                Vec::new()
+                return if is_column { Ok(None) } else { self.relation_as_json(&name) };
             }
             _ => return Ok(None),
         };
-        for (at, member) in members.into_iter().enumerate() {
-            fields.push(Field::new(format!("f{}", at + 1), self.expression(member)?));
+        let field = |(at, member)| Ok(Field::new(format!("f{}", at + 1), self.expression(member)?));
+        let fields = members.into_iter().enumerate().map(field).collect::<Result<_>>()?;
+        self.json_row(fields).map(Some)
+    }
+
+    fn relation_as_json(&mut self, name: &str) -> Result<Option<Typed>> {
+        let Ok((level, entry)) = self.relation(name) else { return Ok(None) };
+        let entry = entry.clone();
+        // A table's row has its own names for its columns, and in a view it gains those that are added later.
+        let is_renamed = |field: &Field| {
+            let column = |part: Part| self.catalog.find_id(part.relation)?.columns().get(part.column?);
+            field.origin.and_then(column).is_some_and(|own| own.name != field.name || self.stored.is_some())
+        };
+        if entry.fields.iter().any(|field| field.value.alias.is_some() || is_renamed(field)) {
+            return refuse(format_args!("this use of the whole row \"{name}\""));
         }
-        let pair = |field: Field| [Typed::constant(field.name.into(), Type::Text), field.value];
-        let row = self.function("json_row", fields.into_iter().flat_map(pair).collect())?;
+        let witness = match entry.witness {
+            _ if entry.fields.iter().any(|field| field.whole) => return Ok(None),
+            Some(None) => {
+                return refuse("a whole row from an outer join, if none of its columns is NOT NULL,");
+            }
+            witness => witness.flatten(),
+        };
+        let field = |field: Field| Ok(Field::new(field.name.clone(), self.refer(level, field)?));
+        let fields = entry.fields.into_iter().map(field).collect::<Result<_>>()?;
+        let row = self.json_row(fields)?;
         Ok(Some(match witness {
             Some(column) => Typed {
                 volatility: row.volatility,
@@ -100,5 +102,10 @@ impl Binder<'_> {
             },
             None => row,
         }))
+    }
+
+    fn json_row(&mut self, fields: Vec<Field>) -> Result<Typed> {
+        let pair = |field: Field| [Typed::constant(field.name.into(), Type::Text), field.value];
+        self.function("json_row", fields.into_iter().flat_map(pair).collect())
     }
 }

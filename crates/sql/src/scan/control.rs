@@ -47,6 +47,7 @@ pub enum Control {
     },
     Show(String),
     DiscardAll,
+    DiscardSequences,
     DiscardTemporary,
     Prepare {
         name: String,
@@ -144,7 +145,7 @@ pub fn parse(cursor: &mut Cursor, sees_schemas: bool) -> Result<Option<Control>>
     } else if cursor.eat("discard plans") {
         Control::Nothing("DISCARD PLANS")
     } else if cursor.eat("discard sequences") {
-        Control::Nothing("DISCARD SEQUENCES")
+        Control::DiscardSequences
     } else if cursor.eat_any(&["discard temp", "discard temporary"]) {
         Control::DiscardTemporary
     } else if cursor.eat("unlisten") {

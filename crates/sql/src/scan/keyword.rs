@@ -48,6 +48,7 @@ pub enum Keyword {
     Setval,
     /// A function that looks up the relation named by its first argument.
     ReadsNamed,
+    Currval,
     Regclass,
     /// Has a value that depends on the database.
     OfDatabase,
@@ -108,9 +109,10 @@ impl Keyword {
             b"preceding" | b"following" => Self::FrameBound,
             b"nextval" => Self::Nextval,
             b"setval" => Self::Setval,
-            b"currval" | b"to_regclass" | b"pg_get_serial_sequence" => Self::ReadsNamed,
+            b"currval" | b"lastval" => Self::Currval,
+            b"to_regclass" | b"pg_get_serial_sequence" => Self::ReadsNamed,
             b"regclass" => Self::Regclass,
-            b"current_database" | b"current_catalog" | b"lastval" | b"format_type" | b"obj_description"
+            b"current_database" | b"current_catalog" | b"format_type" | b"obj_description"
             | b"col_description" | b"regtype" | b"to_regtype" => Self::OfDatabase,
             b"current_schema" | b"current_schemas" => Self::CurrentSchema,
             b"current_setting" => Self::CurrentSetting,

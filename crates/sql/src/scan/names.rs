@@ -34,6 +34,8 @@ pub struct Names {
     pub lists_roles: bool,
     /// It reads `pg_settings`, or calls `current_setting`.
     pub reads_settings: bool,
+    /// It calls `currval` or `lastval`.
+    pub asks_what_was_drawn: bool,
     /// It calls `current_schema` or `current_schemas`, which leave out what does not exist.
     pub lists_search_path: bool,
     /// It reads `pg_stat_activity`, or signals a session.
@@ -375,11 +377,13 @@ impl Walk {
         self.names.lists_sessions |= name == Keyword::Signals;
         self.names.lists_search_path |= name == Keyword::CurrentSchema;
         self.names.reads_settings |= name == Keyword::CurrentSetting;
+        self.names.asks_what_was_drawn |= name == Keyword::Currval;
         self.names.asks_own_process |= matches!(name, Keyword::BackendPid | Keyword::Advisory);
         self.names.catalog |= matches!(
             name,
             Keyword::Nextval
                 | Keyword::Setval
+                | Keyword::Currval
                 | Keyword::ReadsNamed
                 | Keyword::Regclass
                 | Keyword::OfDatabase

@@ -253,7 +253,7 @@ pub fn is_type_word(word: &str) -> bool {
 /// Whether this string is a relation's name, as in `nextval('m1.ids')` or `'m1.t'::regclass`.
 fn names_relation(tokens: &[Token], index: usize) -> bool {
     let is_argument = matches!(&tokens[..index], [.., function, open]
-        if open.kind == Kind::Open && matches!(function.kind, Kind::Word(Keyword::Nextval | Keyword::Setval | Keyword::ReadsNamed)));
+        if open.kind == Kind::Open && matches!(function.kind, Kind::Word(Keyword::Nextval | Keyword::Setval | Keyword::Currval | Keyword::ReadsNamed)));
     let is_cast = matches!(&tokens[index + 1..], [cast, to, ..]
         if cast.kind == Kind::Cast && to.kind == Kind::Word(Keyword::Regclass));
     is_argument || is_cast

@@ -14,10 +14,15 @@
 //! Creating, restarting or redefining a sequence begins a new *life* of its counter. That is rolled back,
 //! as in PostgreSQL, together with whatever was drawn in that life.
 
+mod current;
 mod grants;
 
-use std::{collections::BTreeMap, sync::LazyLock};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::LazyLock,
+};
 
+pub use current::{CurrentValues, currval};
 pub(crate) use grants::Grants;
 pub use grants::Shortage;
 use grants::{Lack, Want};
@@ -169,12 +174,18 @@ pub struct Counters {
     stamp: i64,
     grants: Option<Grants>,
     lack: Lack,
+    /// For the statement's answer.
+    pub drew: Option<Box<CurrentValues>>,
+    /// The sequences whose `currval` it has asked for, and `None` for `lastval`.
+    asked: BTreeSet<Option<Id>>,
 }
 
 impl Counters {
     pub fn begin(&mut self, statement: &Statement) {
         self.stamp = statement.seed as i64 ^ statement.now;
         self.grants = statement.grants.as_deref().cloned();
+        self.drew = None;
+        self.asked.clear();
     }
 
     /// Ends the statement at this index, whether or not it failed, and notes what it drew. If the run has to
@@ -287,21 +298,28 @@ impl Counters {
 }
 
 pub fn nextval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
-    let sequence = context.catalog.sequence(arguments[0].int() as Id)?;
+    let id = arguments[0].int() as Id;
+    let value = draw(context, id)?;
+    current::note(context, id, value, true)?;
+    Ok(value.into())
+}
+
+fn draw(context: &mut Context, id: Id) -> Result<i64> {
+    let sequence = context.catalog.sequence(id)?;
     let counters = &mut context.counters;
     let (counter, era) = (*counters.get(sequence.id), counters.era);
     let has_run_out = counters.lack.has_run_out(&counter);
     if let Some(grants) = counters.grants_for(&counter) {
         if let Some(value) = grants.draw(&counter).filter(|_| !has_run_out) {
             counters.lack.note_granted(&counter, (value, true));
-            return Ok(value.into());
+            return Ok(value);
         }
         // The values that are made up from here on must not collide with those that were granted.
         if let Some((last, called)) = counters.lack.note(&counter, Want::Values) {
             counters.get(sequence.id).set(last, called, era);
         }
     }
-    Ok(counters.get(sequence.id).advance(sequence, 1, era)?.0.into())
+    Ok(counters.get(sequence.id).advance(sequence, 1, era)?.0)
 }
 
 pub fn setval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
@@ -310,8 +328,12 @@ pub fn setval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     if !(min..=max).contains(&&last) {
         fail!(OUT_OF_RANGE, "setval: value {last} is out of bounds for sequence \"{name}\" ({min}..{max})");
     }
-    let (called, counters) = (arguments.get(2).is_none_or(Value::bool), &mut context.counters);
-    let (counter, era) = (*counters.get(*id), counters.era);
+    let (id, called) = (*id, arguments.get(2).is_none_or(Value::bool));
+    if called {
+        current::note(context, id, last, false)?;
+    }
+    let counters = &mut context.counters;
+    let (counter, era) = (*counters.get(id), counters.era);
     if let Some(grants) = counters.grants_for(&counter) {
         if grants.set(&counter) {
             counters.lack.note_granted(&counter, (last, called));
@@ -319,7 +341,7 @@ pub fn setval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
         }
         counters.lack.note(&counter, Want::Setting((last, called)));
     }
-    counters.get(*id).set(last, called, era);
+    counters.get(id).set(last, called, era);
     Ok(last.into())
 }
 

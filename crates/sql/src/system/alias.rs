@@ -222,7 +222,10 @@ fn type_named(context: &Context, text: &str) -> Result<Id> {
         syntax::own_type(&written).filter(|(_, is_array)| !is_array).map(|(name, _)| context.localized(name));
     let ours = ours.or_else(|error| {
         local
-            .and_then(|name| Some(context.catalog.find_type(&name, &context.path)?.as_type()?.oid()))
+            .and_then(|name| match context.catalog.find_type(&name, &context.path) {
+                Some(object) => Some(object.as_type()?.oid()),
+                None => super::row_types::oid(context.catalog.find(&name, &context.path)?),
+            })
             .ok_or(error)
     });
     ours.or_else(|error| postgres::type_named(&syntax::type_name(&written).0).ok_or(error))

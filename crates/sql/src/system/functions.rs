@@ -149,6 +149,8 @@ define("pg_row_is_full", &[Text], Bool, |_, it| Ok(crate::composite::split(it[0]
     define("pg_moment_bound", &[Int8, Bool, Bool, Bool], Int8, bounds::moment),
     define("pg_prefix_bound", &[Text, Bool], Text, bounds::prefix),
     define("nextval", &[Oid], Int8, sequence::nextval).draws(),
+    define("currval", &[Oid], Int8, sequence::currval).of_relation(),
+    define("lastval", &[], Int8, sequence::currval),
     define("setval", &[Oid, Int8, Bool], Int8, sequence::setval).optional(1).draws(),
     define("bucketbound_reserve", &[Oid, Int8, Int8], Text, sequence::reserve).draws(),
     Builtin { takes: None, ..define("bucketbound_set", &[Int8, Int8, Int8], Bool, sequence::set).draws() },
@@ -181,6 +183,20 @@ if let Some(name) = Some(&arguments[0]).filter(|oid| !oid.is_null()).and_then(|_
         Ok((!arguments[0].is_null()).then(name).into())
     })
     .takes_nulls(),
+    // A bit for each of UPDATE, INSERT and DELETE. The flag asks about triggers too.
+    define("pg_relation_is_updatable", &[Oid, Bool], Int4, |context, oid| {
+        let relation = context.catalog.find_id(id(oid));
+        Ok(Value::Int(if relation.is_some_and(|it| super::updatable::is_writable(&context.catalog, it)) { 28 } else { 0 }))
+    })
+    .of_relation(),
+    define("pg_column_is_updatable", &[Oid, Type::Int2, Bool], Bool, |context, arguments| {
+        let is_updatable = |relation: crate::catalog::Relation| {
+            let column = relation.columns().get(usize::try_from(arguments[1].int() - 1).ok()?)?;
+            Some(super::updatable::is_writable(&context.catalog, relation) && super::updatable::columns(&context.catalog, relation).contains(&&*column.name))
+        };
+        Ok(context.catalog.find_id(id(arguments)).and_then(is_updatable).unwrap_or(false).into())
+    })
+    .of_relation(),
     define("pg_table_is_visible", &[Oid], Bool, |context, oid| {
         let system = || table::ALL.iter().find(|table| table.oid == id(oid)).map(|table| context.is_on_path(table.schema));
         Ok(context.catalog.find_id(id(oid)).map(|relation| context.is_visible(relation)).or_else(system).into())

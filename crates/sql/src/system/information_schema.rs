@@ -32,7 +32,7 @@ pub const TABLES: &[Table] = &[
                 of_table(
                     context,
                     relation,
-                    row![table_type: kind, is_insertable_into: yes(is_writable(context, relation))],
+                    row![table_type: kind, is_insertable_into: yes(updatable::is_writable(&context.catalog, relation))],
                 )
             };
             relations(context)
@@ -46,7 +46,7 @@ pub const TABLES: &[Table] = &[
         columns: "check_option=NONE is_trigger_updatable=NO is_trigger_deletable=NO is_trigger_insertable_into=NO",
         rows: |context| {
             let of = |view: &catalog::View| {
-                let writable = yes(is_writable(context, Relation::View(view)));
+                let writable = yes(updatable::is_writable(&context.catalog, Relation::View(view)));
                 of_table(
                     context,
                     Relation::View(view),
@@ -54,6 +54,17 @@ pub const TABLES: &[Table] = &[
                 )
             };
             context.catalog.views.iter().map(of).collect()
+        },
+    },
+    Table {
+        name: "column_udt_usage",
+        columns: "udt_schema=pg_catalog",
+        rows: |context| {
+            TABLES
+                .iter()
+                .filter(|table| table.name == "columns")
+                .flat_map(|table| (table.rows)(context))
+                .collect()
         },
     },
     Table {
@@ -314,10 +325,6 @@ fn relations(context: &Context) -> impl Iterator<Item = Relation<'_>> {
 
 pub fn yes(truth: bool) -> &'static str {
     if truth { "YES" } else { "NO" }
-}
-
-fn is_writable(context: &Context, relation: Relation) -> bool {
-    matches!(relation, Relation::Table(_)) || !updatable::columns(&context.catalog, relation).is_empty()
 }
 
 fn of_table(context: &Context, relation: Relation, rest: Row) -> Row {

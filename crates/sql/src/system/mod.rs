@@ -12,6 +12,7 @@ mod information_schema;
 mod objects;
 mod pg_catalog;
 mod postgres;
+mod row_types;
 mod session;
 pub mod spell;
 mod table;

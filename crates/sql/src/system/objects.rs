@@ -13,7 +13,7 @@ use super::{
     functions::{Builtin, define, id},
     information_schema::{type_columns, yes},
     pg_catalog::{collation, storage},
-    postgres, row, spell,
+    postgres, row, row_types, spell,
 };
 use crate::{
     Object,
@@ -55,7 +55,7 @@ impl Context {
     }
 
     pub(super) fn own_type_with_oid(&self, oid: Id) -> Option<String> {
-        self.own_type_name(self.catalog.type_with_oid(oid)?)
+        row_types::name(self, oid).or_else(|| self.own_type_name(self.catalog.type_with_oid(oid)?))
     }
 
     /// As a `regprocedure` is written.
@@ -262,10 +262,8 @@ pub fn type_rows(context: &Context) -> Vec<Row> {
     for (object, declared) in context.catalog.objects().filter_map(|object| Some((object, object.as_type()?)))
     {
         let ty = declared.ty;
-        let align = postgres::TYPES
-            .iter()
-            .find(|it| postgres::oid(it[0]) == ty.oid())
-            .map_or(if let Type::Composite(_) = ty { "d" } else { "i" }, |it| it[6]);
+        let base = postgres::TYPES.iter().find(|it| postgres::oid(it[0]) == ty.oid());
+        let align = base.map_or(if let Type::Composite(_) = ty { "d" } else { "i" }, |it| it[6]);
         let common = row![oid: declared.oid(), typname: &object.name, typnamespace: object.schema, typlen: i32::from(ty.length()),
             typbyval: (1..=8).contains(&ty.length()), typcategory: char::from(ty.category() as u8).to_string(), typalign: align,
             typstorage: storage(ty), typcollation: collation(ty, None)];
@@ -274,6 +272,7 @@ pub fn type_rows(context: &Context) -> Vec<Row> {
                 row![typtype: "d", typnotnull: domain.not_null, typbasetype: domain.base.oid(),
                 typtypmod: if domain.base.domain.is_some() { -1 } else { domain.base.typmod.0 }, typndims: i32::from(ty.is_array()),
                 typdefault: domain_default(Describer::plain(context), domain), typinput: 2597, typreceive: 2598,
+                typoutput: base.map_or("0", |it| it[12]), typsend: base.map_or("0", |it| it[14]),
                 typdefaultbin: describe::tree(context, |it| domain_default(it, domain))]
             }
             Body::Composite(own) => {
@@ -551,6 +550,12 @@ pub const BUILTINS: &[Builtin] = &[
             |it| Some(it[4..].into()),
         )
     }),
+    define("pg_get_function_arg_default", &[Oid, Type::Int4], Text, |context, arguments| {
+        let function = context.catalog.object(id(arguments)).and_then(Defined::as_function);
+        let parameter =
+            function.and_then(|it| it.parameters.get(usize::try_from(arguments[1].int() - 1).ok()?));
+        Ok(parameter.and_then(|parameter| parameter_default(context, parameter)).datum())
+    }),
     define("pg_get_function_sqlbody", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_function_is_visible", &[Oid], Type::Bool, |context, oid| {
         let is_visible = |object: &Defined| context.object_name(object, &object.name) == quote(&object.name);
@@ -560,7 +565,9 @@ pub const BUILTINS: &[Builtin] = &[
         let own =
             context.catalog.type_with_oid(id(oid)).and_then(|declared| context.catalog.definer_of(declared));
         let own = own.map(|object| context.object_name(object, &object.name) == quote(&object.name));
-        Ok(own.or_else(|| postgres::type_name(id(oid)).map(|_| true)).datum())
+        let of_row = row_types::relation(&context.catalog, id(oid))
+            .map(|it| context.visible_name(it) == quote(it.name()));
+        Ok(own.or(of_row).or_else(|| postgres::type_name(id(oid)).map(|_| true)).datum())
     }),
 ];
 

@@ -8,7 +8,7 @@ use super::{
     describe::{self, Describer},
     objects,
     postgres::{self, OPERATOR_CLASSES},
-    row,
+    row, row_types,
     session::DATABASE_OWNER,
     table,
 };
@@ -98,6 +98,7 @@ row![oid: own.relation, relname: &object.name, relnamespace: object.schema, relt
                 .iter()
                 .flat_map(|record| system_type(record))
                 .chain(objects::type_rows(context))
+                .chain(row_types::rows(context))
                 .collect()
         },
     },
@@ -293,6 +294,7 @@ fn class(context: &Context, relation: Relation) -> Row {
         }
     };
     let common = row![oid: relation.id(), relname: relation.name(), relnamespace: relation.schema(), relfilenode: relation.id(),
+        reltype: row_types::oid(relation).unwrap_or(0),
         relpersistence: if context.catalog.is_temporary(relation.schema()) { "t" } else if unlogged { "u" } else { "p" },
         reloptions: (!parameters.is_empty()).then(|| parameters.to_vec())];
     [common, own].concat()

@@ -10,6 +10,14 @@ use crate::{
     syntax,
 };
 
+pub fn is_writable(catalog: &Catalog, relation: Relation) -> bool {
+    match relation {
+        Relation::Table(table) => table.query.is_none(),
+        Relation::View(_) => !columns(catalog, relation).is_empty(),
+        Relation::Index(..) | Relation::Sequence(_) => false,
+    }
+}
+
 /// The names of a relation's columns that can be assigned to.
 pub fn columns<'a>(catalog: &Catalog, relation: Relation<'a>) -> Vec<&'a str> {
     // No query can read through more views than this, though replacing them can pile up any number.

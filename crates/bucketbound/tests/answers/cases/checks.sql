@@ -368,7 +368,7 @@ SELECT 1::public.int4
 ? SELECT 1::double
 SELECT 1::serial
 ? SELECT NULL::t[]
-? SELECT 1::information_schema.cardinal_number
+SELECT 1::information_schema.cardinal_number
 SELECT NULL::unknown, 'a'::unknown
 SELECT 1::unknown
 SELECT NULL::void

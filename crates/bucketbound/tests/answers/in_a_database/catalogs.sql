@@ -82,3 +82,14 @@ INSERT INTO t (n, a, b) VALUES (7, 1, 'x'); INSERT INTO s.p VALUES (1, 'x')
 SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 't'::regclass ORDER BY 1
 !ALTER TABLE t DISABLE TRIGGER ALL
 ALTER TABLE t ENABLE TRIGGER ALL, REPLICA IDENTITY DEFAULT
+SELECT relname, reltype::regtype, typname, typtype, typarray::regtype, typrelid = c.oid, pg_type_is_visible(y.oid), format_type(y.oid, NULL)
+  FROM pg_class c JOIN pg_type y ON y.oid = reltype WHERE reltype > 0 AND relname IN ('p', 't', 'i', 't_id_seq') ORDER BY 1
+SELECT 's.p'::regtype, to_regtype('i'), 'x'::information_schema.sql_identifier, 1::information_schema.cardinal_number
+SELECT row_to_json(tables.*), to_jsonb(tables) FROM information_schema.tables WHERE table_name = 't'
+SELECT json_agg(x.*) FROM (SELECT 1 AS x, 2 AS y) x
+SELECT relname, pg_relation_is_updatable(oid, false), pg_column_is_updatable(oid, 1::int2, false) FROM pg_class WHERE relname IN ('t', 'i', 'p') ORDER BY 1
+SELECT udt_name, column_name FROM information_schema.column_udt_usage WHERE table_name = 'p' ORDER BY 2
+CREATE TYPE k AS ENUM ('a'); CREATE DOMAIN m AS bigint; CREATE FUNCTION f(a int, b text DEFAULT 'x') RETURNS int LANGUAGE sql AS 'SELECT a'
+SELECT typname, typinput, typoutput, typreceive, typsend FROM pg_type WHERE typname IN ('k', 'm') ORDER BY 1
+SELECT pg_get_function_arg_default('f'::regproc, n) FROM generate_series(0, 3) n
+SELECT array_to_string(proargtypes::regtype[], ','), to_json(proargtypes::regtype[]) FROM pg_proc WHERE proname = 'f'

@@ -40,6 +40,7 @@ write("types.txt", map(" ".join, rows("""
 write("functions.txt", (" ".join(row).strip() for row in rows("""
     SELECT oid, proname, prorettype, provolatile, proargtypes FROM pg_proc WHERE oid IN (
         SELECT unnest(ARRAY[typinput, typoutput, typreceive, typsend]) FROM pg_type WHERE typtype <> 'm')
+        OR proname ~ '^enum_(in|out|recv|send)$'
     ORDER BY 1""")))
 
 write("operator_classes.txt", map(" ".join, rows(

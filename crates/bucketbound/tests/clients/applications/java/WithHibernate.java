@@ -70,6 +70,7 @@ public class WithHibernate {
             print(metadata.getTablePrivileges(null, "public", "invoice"));
             print(metadata.getFunctions(null, "public", "%"));
             print(metadata.getProcedures(null, "public", "%"));
+            print(metadata.getUDTs(null, "public", "%", null));
             System.out.println(metadata.getTypeInfo().next() + " " + metadata.getSQLKeywords() + " " + metadata.getMaxColumnsInIndex());
         }
     }
