@@ -98,6 +98,14 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         if starts_with(&tokens[at..], "INTERVAL ( _ ) '") {
             return refuse("a precision on an interval literal");
         }
+        let has_sets = |at: usize| {
+            ["ROLLUP (", "CUBE (", "GROUPING SETS"].iter().any(|it| starts_with(&tokens[at..], it))
+        };
+        if starts_with(&tokens[at..], "GROUP BY DISTINCT")
+            && (at..tokens.len()).inspect(|_| account::charge(1)).any(has_sets)
+        {
+            return refuse("GROUP BY DISTINCT with grouping sets");
+        }
         if starts_with(&tokens[at..], "ON CONFLICT") && select_lists.is_open {
             // Or ON would be taken for the last output's name.
             edits.push((at..at, "WHERE true".into()));

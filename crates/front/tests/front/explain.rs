@@ -11,6 +11,11 @@ async fn a_plan_is_told_in_the_clients_names_and_run_only_with_analyze() {
     )
     .await;
     wire.check("Q EXPLAIN INSERT INTO t VALUES (1)", "T(QUERY PLAN:25) D(Insert on t) C(EXPLAIN) Z(I)").await;
+    wire.check(
+        "Q EXPLAIN SELECT count(*) FROM t",
+        "T(QUERY PLAN:25) D(Select) D(  ->  Seq Scan on t) C(EXPLAIN) Z(I)",
+    )
+    .await;
     wire.send("Q EXPLAIN ANALYZE INSERT INTO t VALUES (2), (3)").await;
     let reply = wire.receive_until_ready(1).await;
     assert!(

@@ -157,19 +157,34 @@ impl Binder<'_> {
 
     /// Notes the keys that other sets have and this one lacks.
     fn leave_out(&mut self, sets: &[Vec<Expr>], own: usize, outputs: &[(String, &Expr)]) -> Result<()> {
-        let (mut present, mut all) = (Vec::new(), Vec::new());
+        let (mut present, mut all, mut named) = (Vec::new(), Vec::new(), Vec::<(usize, String)>::new());
         for (at, key) in sets.iter().enumerate().flat_map(|(at, set)| set.iter().map(move |key| (at, key))) {
             let is_column = match syntax::unparenthesized(key) {
                 Expr::Identifier(name) => only(&self.scope().names.visible, &syntax::name(name))?.is_some(),
                 _ => false,
             };
             let output = if is_column { None } else { self.output_written(key, outputs, "GROUP BY")? };
+            if let Expr::Function(call) = key
+                && syntax::local(&call.name).is_ok_and(|name| name == "rollup" || name == "cube")
+            {
+                return refuse("ROLLUP or CUBE inside GROUPING SETS");
+            }
             let references = self.scope().references;
             let sql = self.expression(output.map_or(key, |at| outputs[at].1))?.sql;
             refuse_any(&[(
                 self.scope().references == references,
                 "a grouping set's key that reads no column",
             )])?;
+            // PostgreSQL takes these for two keys.
+            if let Some(output) = output
+                && !named.iter().any(|(own, _)| *own == output)
+            {
+                refuse_any(&[(
+                    named.iter().any(|(_, own)| *own == sql),
+                    "equal outputs as the keys of grouping sets",
+                )])?;
+                named.push((output, sql.clone()));
+            }
             present.extend((at == own).then(|| sql.clone()));
             all.push(sql);
         }
@@ -186,6 +201,11 @@ impl Binder<'_> {
         };
         if all.iter().any(|inner| present.iter().chain(&all).any(|outer| is_within(inner, outer))) {
             return refuse("a grouping set's key that is a part of another");
+        }
+        // Likewise, an output that repeats the one that a key names is not always that key.
+        for (at, (_, expr)) in outputs.iter().enumerate().filter(|_| !named.is_empty()) {
+            let is_repeated = named.iter().any(|(own, _)| *own != at && outputs[*own].1 == *expr);
+            refuse_any(&[(is_repeated, "equal outputs as the keys of grouping sets")])?;
         }
         (self.scope().absent_keys, self.scope().aggregated) = (all, true);
         Ok(())

@@ -66,6 +66,9 @@ impl Definer<'_> {
         constraints: &[Constraint],
         likes: &[super::tree::Like],
     ) -> Result<()> {
+        for like in likes.iter().filter(|like| crate::system::table(&like.source, &self.path).is_none()) {
+            self.relation(&like.source)?;
+        }
         let Some(id) = self.declare_table(table)? else { return Ok(()) };
         let (mut positions, mut sources) = (Vec::new(), Vec::new());
         for at in 0..=columns.len() {
@@ -86,9 +89,7 @@ impl Definer<'_> {
         let is_check = |constraint: &&Constraint| matches!(constraint.rule, Rule::Check { .. });
         let is_foreign = |constraint: &&Constraint| matches!(constraint.rule, Rule::Foreign(_));
         let keys = without_repeats(constraints)?;
-        for constraint in
-            constraints.iter().filter(is_check).chain(&keys).chain(constraints.iter().filter(is_foreign))
-        {
+        for constraint in constraints.iter().filter(is_check).chain(&keys) {
             self.declare_constraint(id, constraint, true)?;
         }
         for (source, like) in sources.into_iter().zip(likes) {
@@ -96,6 +97,9 @@ impl Definer<'_> {
         }
         if !likes.is_empty() {
             self.check_fills(id)?;
+        }
+        for constraint in constraints.iter().filter(is_foreign) {
+            self.declare_constraint(id, constraint, true)?;
         }
         self.check_names(id)?;
         self.store_table(id)?;

@@ -140,7 +140,16 @@ impl Explainer<'_> {
                 });
         };
         let (alias, how) = scan.split_once(' ').unwrap_or((scan, ""));
-        let entry = self.explained.entries.iter().find(|entry| entry.alias == alias);
+        // For a bare `count(*)`, SQLite gives the table's own name.
+        let is_counted = |id| {
+            let name = crate::sqlite::layout::table(self.catalog.table(id));
+            scan.strip_prefix(name.trim_matches('"'))
+                .is_some_and(|rest| rest.is_empty() || rest.starts_with(" USING"))
+        };
+        let entries = || self.explained.entries.iter();
+        let entry = entries()
+            .find(|entry| entry.alias == alias)
+            .or_else(|| entries().find(|entry| entry.table.is_some_and(is_counted)));
         let (label, table) =
             (entry.map_or("a subquery", |entry| &entry.label), entry.and_then(|entry| entry.table));
         let table = table.map(|id| self.catalog.table(id));

@@ -199,7 +199,8 @@ if let Some(name) = Some(&arguments[0]).filter(|oid| !oid.is_null()).and_then(|_
     .of_relation(),
     define("pg_table_is_visible", &[Oid], Bool, |context, oid| {
         let system = || table::ALL.iter().find(|table| table.oid == id(oid)).map(|table| context.is_on_path(table.schema));
-        Ok(context.catalog.find_id(id(oid)).map(|relation| context.is_visible(relation)).or_else(system).into())
+        let composite = || context.catalog.composites().find(|(_, own)| own.relation == id(oid)).map(|(it, _)| context.is_on_path(it.schema));
+        Ok(context.catalog.find_id(id(oid)).map(|relation| context.is_visible(relation)).or_else(system).or_else(composite).into())
     }),
     define("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
     define("pg_get_expr", &[Text, Oid, Bool], Text, |_, arguments| {

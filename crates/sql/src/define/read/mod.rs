@@ -378,10 +378,11 @@ impl Reader<'_, '_> {
                     self.eat("concurrently");
                     // An index is told from a table by having a column listed.
                     let columns = Vec::from_iter((words == "reindex index").then(String::new));
-                    return Ok(Some(Upkeep {
-                        command: Command::Reindex,
-                        targets: vec![(self.relation()?, columns)],
-                    }));
+                    let name = self.relation()?;
+                    if name.name.starts_with("pg_") {
+                        return refuse("REINDEX of the catalogs");
+                    }
+                    return Ok(Some(Upkeep { command: Command::Reindex, targets: vec![(name, columns)] }));
                 }
                 Some("vacuum") => Command::Vacuum,
                 Some("analyze" | "analyse") => Command::Analyze,
