@@ -116,7 +116,7 @@ impl Incarnation {
         let shard = shard.expect("only a plan goes on without its shard");
         // All but the commonest task are boxed, to keep its future small.
         let result = match task {
-            Task::Run(part, goal) => self.local.run_alone(&shard, part, goal, cancel).await,
+            Task::Run(part, goal, waited) => self.local.run_alone(&shard, part, goal, waited, cancel).await,
             // Requests that a cut held up arrive long after their caller left, and nobody would release these locks.
             Task::Lock(..) if cancel.initialized() => Err(Refusal::Canceled),
             Task::Lock(bid, place) => {

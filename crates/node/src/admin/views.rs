@@ -79,7 +79,7 @@ impl Views {
                 return described.map(observed).map(Reply::Described).map_err(stopped);
             }
             // What earlier statements were told is not checked again: it would never be the same.
-            Task::Run(part, _) | Task::Step { part, .. } => part,
+            Task::Run(part, ..) | Task::Step { part, .. } => part,
             _ => {
                 let hint = "Query pg_cluster in a transaction of its own.";
                 let error = SqlError::unsupported("reading pg_cluster together with another database", hint);

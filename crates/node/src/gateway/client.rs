@@ -126,7 +126,7 @@ impl Client {
         let mut losses = 0;
         loop {
             let incarnation = self.node.current();
-            if let Task::Coordinate(_, waited) = &mut task {
+            if let Task::Run(.., waited) | Task::Coordinate(_, waited) = &mut task {
                 *waited = host.now() - began;
             }
             let (shard, creates) = match &task {
@@ -181,7 +181,7 @@ impl Client {
         match &plan.parts[..] {
             [] => Ok(Reply::Results(Proven::silence())),
             [only] if plan.goal != Goal::Pin => {
-                self.ask_cancellably(only, Task::Run(only.clone(), plan.goal), cancel).await
+                self.ask_cancellably(only, Task::Run(only.clone(), plan.goal, Duration::ZERO), cancel).await
             }
             [first, ..] => {
                 self.ask_cancellably(first, Task::Coordinate(plan.clone(), Duration::ZERO), cancel).await

@@ -63,7 +63,8 @@ pub enum Footing {
 /// Something for a shard's owner to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
-    Run(Arc<Part>, Goal),
+    /// With the time that earlier tries have taken.
+    Run(Arc<Part>, Goal, Duration),
     /// Given to the owner of the busiest shard, which then holds its lock for no round trip.
     /// With the time that earlier tries have taken.
     Coordinate(Arc<Plan>, Duration),
@@ -111,7 +112,7 @@ impl Task {
     /// begun is worth finishing.
     pub fn begins(&self) -> Option<&Terms> {
         match self {
-            Self::Run(part, _) | Self::Step { part, footing: Footing::Tip, .. } => Some(&part.terms),
+            Self::Run(part, ..) | Self::Step { part, footing: Footing::Tip, .. } => Some(&part.terms),
             Self::Coordinate(plan, _) => Some(&plan.parts.first()?.terms),
             _ => None,
         }
@@ -131,7 +132,7 @@ impl Task {
     pub fn is_repeatable(&self) -> bool {
         match self {
             Self::Step { .. } | Self::Reserve(..) => false,
-            Self::Run(part, _) => !part.may_write(),
+            Self::Run(part, ..) => !part.may_write(),
             Self::Coordinate(plan, _) => {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
             }
@@ -141,7 +142,7 @@ impl Task {
 
     pub fn sets_sequence(&self) -> bool {
         match self {
-            Self::Run(part, _) => part.sets_sequence(),
+            Self::Run(part, ..) => part.sets_sequence(),
             Self::Coordinate(plan, _) => plan.parts.iter().any(|part| part.sets_sequence()),
             Self::Reserve(_, shortage) => shortage.sets(),
             _ => false,
@@ -151,7 +152,7 @@ impl Task {
     /// Whether losing its reply leaves the outcome unknown.
     pub fn may_commit(&self) -> bool {
         match self {
-            Self::Run(part, Goal::Commit) => part.may_write(),
+            Self::Run(part, Goal::Commit, _) => part.may_write(),
             Self::Coordinate(plan, _) => plan.may_commit(),
             _ => false,
         }
@@ -200,7 +201,7 @@ impl Request {
     pub fn tenant(&self) -> Option<&Arc<str>> {
         let Self::Owner { shard, task, .. } = self else { return None };
         match task {
-            Task::Run(part, _) | Task::Lock(Bid { part, .. }, _) | Task::Rehearse(Bid { part, .. }) => {
+            Task::Run(part, ..) | Task::Lock(Bid { part, .. }, _) | Task::Rehearse(Bid { part, .. }) => {
                 Some(part.tenant())
             }
             Task::Step { part, .. } | Task::Reserve(part, _) => Some(part.tenant()),

@@ -162,10 +162,16 @@ impl Locker {
             shard.await_write_rate(&self.host, &job.part).await?;
         }
         job.has_rehearsed = true;
-        // A run in place shows whether it needs a thread, for which it must not wait beyond its patience.
+        // A run in place that has its pages shows whether it needs a thread, for which its patience is limited.
         let (mut began, mut tip, mut era) = (self.host.now(), shard.tip(self.host.now())?, shard.era());
         let (part, goal) = (&job.part.clone(), job.goal);
         let mut ran = self.runner.run_in_place(shard, &tip.state, part, goal, &mut job.effort).await;
+        while matches!(ran, Err(Refusal::Unready))
+            && let Some(miss) = job.effort.missed.take()
+        {
+            self.runner.fetch(shard, &tip.state, miss, &mut job.effort).await?;
+            ran = self.runner.run_in_place(shard, &tip.state, part, goal, &mut job.effort).await;
+        }
         if job.needs_thread() {
             let thread = self.await_thread(job, wait).await?;
             (began, tip, era) = (self.host.now(), shard.tip(self.host.now())?, shard.era());

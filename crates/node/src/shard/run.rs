@@ -81,7 +81,7 @@ pub struct Effort {
     /// Once it has, it is no longer refused for want of another.
     has_had_thread: bool,
     /// The page that stopped its last attempt.
-    missed: Option<Miss>,
+    pub missed: Option<Miss>,
     /// For its next attempt on a thread.
     pub spill: Option<Box<Spill>>,
 }

@@ -6,7 +6,7 @@
 
 mod building;
 
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use front::{Cancel, Reads};
 use host::Host;
@@ -82,11 +82,12 @@ impl LocalTransactions {
         shard: &Arc<Shard>,
         part: Arc<Part>,
         goal: Goal,
+        waited: Duration,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         let (ticket, appended, results) = if part.may_write() {
             // Passed by value, this future would be stored twice in ours, which is copied for every transaction.
-            self.health.unless_canceled(cancel, pin!(self.write(shard, &part, goal))).await?
+            self.health.unless_canceled(cancel, pin!(self.write(shard, &part, goal, waited))).await?
         } else {
             let tip = match part.terms.reads {
                 // Asking the sequencer would save it little, since it has to wait for its confirmation anyway.
@@ -119,6 +120,7 @@ impl LocalTransactions {
         shard: &Arc<Shard>,
         part: &Arc<Part>,
         goal: Goal,
+        waited: Duration,
     ) -> Result<(Ticket, bool, Results), Refusal> {
         // The size of the statements is our first guess at how much they will write.
         let mut expected_bytes = part.size_in_bytes();
@@ -129,7 +131,9 @@ impl LocalTransactions {
                 expected_bytes = usize::MAX;
                 Box::pin(self.build(shard, part)).await?
             } else {
-                self.locker.run(shard, &mut Job::alone(part, goal), Wait::new(Waiter::Alone)).await?
+                self.locker
+                    .run(shard, &mut Job::alone(part, goal), Wait::new(Waiter::Alone).after(waited))
+                    .await?
             };
             let commits = goal == Goal::Commit && ran.image.is_some();
             let change = match commits {
