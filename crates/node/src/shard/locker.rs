@@ -9,7 +9,7 @@
 //!
 //! So an endless statement never takes the lock, and a cold one never holds it while it fetches.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{future::pending, mem, sync::Arc, time::Duration};
 
 use host::{Host, Thread};
 use pages::Image;
@@ -40,6 +40,7 @@ pub struct Job {
     /// Whether its last run left something to upload before it could be appended.
     must_upload: bool,
     pub has_rehearsed: bool,
+    has_asked_for_thread: bool,
     /// How long it has waited for threads and for the lock.
     waited: Duration,
     /// With the shard's era at the time.
@@ -65,6 +66,7 @@ impl Job {
             effort,
             must_upload: false,
             has_rehearsed: false,
+            has_asked_for_thread: false,
             waited: Duration::ZERO,
             rehearsal: None,
         }
@@ -224,8 +226,8 @@ impl Locker {
 
     async fn await_thread(&self, job: &mut Job, wait: Wait) -> Result<Thread, Cause> {
         let (began, thread) = (self.host.now(), self.runner.await_thread(job.part.tenant()));
-        // A bulk loader would rather be slowed than refused.
-        if job.part.is_large() {
+        // A bulk loader would rather be slowed than refused, and so would work that has run once already.
+        if job.part.is_large() || mem::replace(&mut job.has_asked_for_thread, true) {
             return Ok(thread.await);
         }
         let thread = self.host.timeout(wait.after(job.waited).patience, thread).await;
