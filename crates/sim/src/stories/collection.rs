@@ -35,19 +35,29 @@ async fn a_sealed_log_is_collected_before(cluster: &Cluster, verb: Verb, kind: &
     let ([first, ..], traps) = (cluster.cast()?, &cluster.traps);
     let (second, third, dead) = (1 - first, 2, cluster.incarnation(first)?);
     cluster.commit(first).await?;
+    // If the second's own log does not say that it holds the database, the third must begin with a listing.
+    let points = format!("/truncation/{}/", cluster.incarnation(second)?);
+    let _no_index =
+        cluster.dice.chance(0.5).then(|| traps.stall(Point::before(Verb::Create, points).by(second)));
     let publishing = traps.stall(Point::before(Verb::Create, "/d0/image/").by(second));
     cluster.kill(first);
     cluster.reach(&publishing).await?;
 
+    // The third must not reach the second, which would tell it where the first's log ends.
     let reading = traps.stall(Point::before(verb, format!("/{kind}/{dead}/")).by(third));
-    cluster.join(third).await;
     let _ignorance = cluster.make_zombie(second);
+    cluster.join(third).await;
     cluster.sleep(millis(500)).await;
-    cluster.read(third, 0).await;
-    cluster.reach(&reading).await?;
-    drop(publishing);
-    cluster.expect(async || cluster.bucket.keys(&format!("/segment/{dead}/")).is_empty()).await?;
-    drop(reading);
+    // The read is not awaited first, because by the time that it gave up the second would know of its fate.
+    let collect = async {
+        cluster.reach(&reading).await?;
+        cluster.sleep(millis(700)).await;
+        drop(publishing);
+        cluster.expect(async || cluster.bucket.keys(&format!("/segment/{dead}/")).is_empty()).await?;
+        drop(reading);
+        Ok(())
+    };
+    join!(cluster.read(third, 0), collect).1?;
     cluster.await_service(third).await
 }
 

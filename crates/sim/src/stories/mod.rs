@@ -19,6 +19,7 @@ mod listings;
 mod locks;
 mod payments;
 mod reads;
+mod rewinds;
 mod sealing;
 mod sequencers;
 mod sequences;
@@ -114,20 +115,23 @@ pub const STORIES: &[Story] = &stories![
     payments::a_decision_lands_after_its_term_is_sealed in trio,
     payments::a_decision_lands_after_its_sequencer_is_collected in trio,
     payments::all_die_before_a_decision_lands in trio,
-    payments::a_sealer_sleeps_while_its_term_is_trimmed in trio,
+    payments::a_sealer_sleeps_while_its_term_is_trimmed in |setup| {
+        trio(setup);
+        setup.shape.databases = 12;
+    },
     payments::a_payment_expires_as_it_is_proposed in trio,
     payments::participants_miss_their_decisions in trio,
     payments::an_abort_overtakes_a_vote in trio,
-    payments::an_abort_overtakes_an_early_vote in trio,
     payments::an_audit_sees_half_a_prepare in trio,
     payments::an_audit_sees_half_a_durable_prepare in trio,
     payments::an_audit_that_writes_sees_half_a_prepare in trio,
     payments::two_writes_overtake_an_audit in trio,
     payments::a_coordinator_sleeps_on_its_lock in trio,
-    payments::a_duplicate_outlives_its_original in trio,
-    payments::a_debit_outlives_its_funds in trio,
     payments::a_savepoint_comes_between_a_count_and_an_error in trio,
     payments::each_part_is_larger_than_the_cache in trio,
+    rewinds::an_abort_overtakes_an_early_vote in trio_of_owners,
+    rewinds::a_duplicate_outlives_its_original in trio_of_owners,
+    rewinds::a_debit_outlives_its_funds in trio_of_owners,
     chains::connections_are_reset_under_a_chain in distant_trio,
     errands::a_recovery_owner_cannot_read_a_log in errands::busy,
     errands::one_log_hangs_and_another_node_dies in errands::busy_four,
@@ -253,8 +257,10 @@ fn distant_trio(setup: &mut Setup) {
     setup.work_is_free = true;
 }
 
+/// With one database, a dead node's log can be collected as soon as that one has a snapshot.
 fn pair_and_spare(setup: &mut Setup) {
     trio(setup);
+    setup.shape.databases = 1;
     (setup.running, setup.node.snapshot_after) = (2, secs(100));
 }
 

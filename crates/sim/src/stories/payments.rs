@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::join;
-use lab::history::{Action, OPENING_CENTS, Outcome, Row, Table, database_name};
+use lab::history::{Action, Outcome, Row, Table, database_name};
 
 use super::Step;
 use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
@@ -18,10 +18,14 @@ pub(super) struct Payment {
 
 impl Payment {
     pub fn cast(cluster: &Cluster) -> Step<Self> {
-        let near = cluster.databases().end - 1;
-        let coordinator = cluster.owner(near).ok_or(Halt::Astray)?;
+        Self::cast_at(cluster, cluster.owner(cluster.databases().end - 1).ok_or(Halt::Astray)?)
+    }
+
+    fn cast_at(cluster: &Cluster, coordinator: usize) -> Step<Self> {
+        let near =
+            cluster.databases().rfind(|&it| cluster.owner(it) == Some(coordinator)).ok_or(Halt::Astray)?;
         let elsewhere = |far| Some((far, cluster.owner(far).filter(|&owner| owner != coordinator)?));
-        let (far, participant) = cluster.databases().find_map(elsewhere).ok_or(Halt::Astray)?;
+        let (far, participant) = (0..near).find_map(elsewhere).ok_or(Halt::Astray)?;
         Ok(Self { near, far, coordinator, participant })
     }
 
@@ -138,20 +142,21 @@ pub async fn participants_miss_their_decisions(cluster: &Cluster) -> Step {
 
 /// A participant that hears no news lists the term. Its payment then commits, and the term goes on and is
 /// trimmed, so that the participant's seals all land in freed keys.
+///
+/// The sequencer coordinates, so that the participant still reaches the third node. One that reaches nobody seals nothing.
 pub async fn a_sealer_sleeps_while_its_term_is_trimmed(cluster: &Cluster) -> Step {
-    let payment @ Payment { near, coordinator, participant, .. } = Payment::cast(cluster)?;
-    let (sequencer, decision) = (cluster.sequencer()?, cluster.hold_decisions()?);
+    let payment @ Payment { near, coordinator, participant, .. } =
+        Payment::cast_at(cluster, cluster.sequencer()?)?;
     let other = (0..near).find(|&it| cluster.owner(it) != Some(participant)).ok_or(Halt::Astray)?;
+    let decision = cluster.hold_decisions()?;
     let listing = cluster.traps.stall(Point::after(Verb::List, "/decision/").by(participant));
     let meanwhile = async {
         cluster.reach(&decision).await?;
-        [coordinator, sequencer].into_iter().for_each(|node| cluster.slow_clock(node));
-        cluster.set_isolated(participant, true);
+        cluster.slow_clock(coordinator);
+        cluster.wires.set_cut(coordinator, participant, true);
         cluster.reach(&listing).await?;
         drop(decision);
-        [coordinator, sequencer]
-            .into_iter()
-            .for_each(|node| cluster.process(node, |it| it.set_clock_speed(100)));
+        cluster.process(coordinator, |it| it.set_clock_speed(100));
         for _ in 0..12 {
             cluster.run(coordinator, &[near, other].map(list).map(Action::Append)).await;
         }
@@ -194,22 +199,6 @@ pub async fn an_abort_overtakes_a_vote(cluster: &Cluster) -> Step {
         Ok(())
     };
     join!(payment.send(cluster), meanwhile).1
-}
-
-/// The same, but the second is prepared before the log has begun to lag, so its participants wait on.
-pub async fn an_abort_overtakes_an_early_vote(cluster: &Cluster) -> Step {
-    let payment @ Payment { near, far, coordinator, .. } = Payment::cast(cluster)?;
-    let votes = cluster.traps.stall(Point::before(Verb::Create, "/log/"));
-    let follower = async {
-        cluster.sleep(millis(60) + cluster.dice.up_to(millis(60))).await;
-        cluster.run(coordinator, &[near, far].map(list).map(Action::Append)).await
-    };
-    let first = async {
-        payment.send(cluster).await;
-        drop(votes);
-    };
-    join!(first, follower);
-    Ok(())
 }
 
 /// The audit sees a payment on one side, and reads a third database. A write to that one must not
@@ -262,45 +251,6 @@ pub async fn a_coordinator_sleeps_on_its_lock(cluster: &Cluster) -> Step {
         cluster.wake(coordinator);
     };
     payment.send_as_far_as_the_lock(cluster, meanwhile).await
-}
-
-/// A second delivery finds a duplicate key under its lock, and then the first is aborted.
-pub async fn a_duplicate_outlives_its_original(cluster: &Cluster) -> Step {
-    let payment = Payment::cast(cluster)?;
-    abort_under_a_lock(cluster, &payment, &payment.actions(), &payment.actions()).await
-}
-
-/// A debit finds money enough under its lock, and then the credit that brought it is aborted.
-pub async fn a_debit_outlives_its_funds(cluster: &Cluster) -> Step {
-    let payment @ Payment { near, far, .. } = Payment::cast(cluster)?;
-    let account = |database| Row { database, table: Table::Accounts, key: 0 };
-    let transfer =
-        |from, to, cents: i64| [Action::Move(account(from), -cents), Action::Move(account(to), cents)];
-    let (credit, debit) = (transfer(near, far, OPENING_CENTS), transfer(far, near, 2 * OPENING_CENTS));
-    abort_under_a_lock(cluster, &payment, &credit, &debit).await
-}
-
-/// The first is aborted after the second has run at the participant, and before it prepares there.
-async fn abort_under_a_lock(cluster: &Cluster, cast: &Payment, first: &[Action], second: &[Action]) -> Step {
-    let &Payment { coordinator, participant, .. } = cast;
-    let prepare = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(participant));
-    let is_decided = || cluster.status(participant).is_some_and(|status| status.in_doubt == 0);
-    let meanwhile = async {
-        cluster.reach(&prepare).await?;
-        // Half of the time that the first has for its votes.
-        cluster.sleep(millis(300) + cluster.dice.up_to(millis(90))).await;
-        cluster.wires.set_cut(participant, coordinator, true);
-        let heal = async {
-            let aborted = cluster.expect(async || is_decided()).await;
-            drop(prepare);
-            // A participant whose log still lags would give the second up.
-            cluster.sleep(cluster.dice.up_to(millis(80))).await;
-            cluster.wires.set_cut(participant, coordinator, false);
-            aborted
-        };
-        join!(cluster.run(coordinator, second), heal).1
-    };
-    join!(cluster.run(coordinator, first), meanwhile).1
 }
 
 /// The transaction arrives whole, so its duplicate key says that the update before it found its
