@@ -35,21 +35,25 @@ async fn a_sealed_log_is_collected_before(cluster: &Cluster, verb: Verb, kind: &
     let ([first, ..], traps) = (cluster.cast()?, &cluster.traps);
     let (second, third, dead) = (1 - first, 2, cluster.incarnation(first)?);
     cluster.commit(first).await?;
-    // If the second's own log does not say that it holds the database, the third must begin with a listing.
-    let points = format!("/truncation/{}/", cluster.incarnation(second)?);
-    let _no_index =
-        cluster.dice.chance(0.5).then(|| traps.stall(Point::before(Verb::Create, points).by(second)));
     let publishing = traps.stall(Point::before(Verb::Create, "/d0/image/").by(second));
     cluster.kill(first);
     cluster.reach(&publishing).await?;
 
-    // The third must not reach the second, which would tell it where the first's log ends.
-    let reading = traps.stall(Point::before(verb, format!("/{kind}/{dead}/")).by(third));
-    let _ignorance = cluster.make_zombie(second);
+    // The third must not reach the second, which would tell it where the first's log ends. And the second must
+    // not find its seal.
+    let _ignorance =
+        [cluster.make_zombie(second), traps.stall(Point::before(Verb::Create, "/log/").by(second))];
+    let hold = |verb, kind, writer| traps.stall(Point::before(verb, format!("/{kind}/{writer}/")).by(third));
+    let sealing = hold(Verb::List, "truncation", cluster.incarnation(second)?);
+    // It reads the first's point as soon as it joins. Its segments it reads twice, since it predicts a listing from
+    // that log, and only after losing that claim does it choose the snapshot that matters.
+    let early = (kind == "truncation").then(|| hold(verb, kind, dead.clone()));
     cluster.join(third).await;
     cluster.sleep(millis(500)).await;
-    // The read is not awaited first, because by the time that it gave up the second would know of its fate.
     let collect = async {
+        cluster.sleep(millis(600)).await;
+        let reading = early.unwrap_or_else(|| hold(verb, kind, dead.clone()));
+        drop(sealing);
         cluster.reach(&reading).await?;
         cluster.sleep(millis(700)).await;
         drop(publishing);

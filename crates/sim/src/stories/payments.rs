@@ -169,12 +169,14 @@ pub async fn a_sealer_sleeps_while_its_term_is_trimmed(cluster: &Cluster) -> Ste
 
 /// A participant with a fast clock gives a payment up, either before the sequencer has listed it or after.
 pub async fn a_payment_expires_as_it_is_proposed(cluster: &Cluster) -> Step {
-    let payment @ Payment { participant, .. } = Payment::cast(cluster)?;
-    let step = cluster.dice.pick(&["/log/", "/decision/"]);
-    let held = cluster.traps.stall(Point::before(Verb::Create, step));
+    let payment @ Payment { coordinator, participant, .. } = Payment::cast(cluster)?;
+    let steps =
+        [Point::before(Verb::Create, "/log/").by(coordinator), Point::before(Verb::Create, "/decision/")];
+    let held = cluster.traps.stall(steps[cluster.dice.within(0..2)].clone());
     let meanwhile = async {
         cluster.reach(&held).await?;
-        cluster.sleep(millis(20)).await;
+        // A participant that had not voted yet would refuse to, and nothing would be proposed.
+        cluster.sleep(millis(20) + cluster.dice.up_to(millis(150))).await;
         cluster.process(participant, |process| process.jump_clocks(millis(700), 0));
         cluster.sleep(millis(100)).await;
         drop(held);
@@ -215,6 +217,23 @@ pub async fn an_audit_sees_half_a_durable_prepare(cluster: &Cluster) -> Step {
 /// This one takes locks, since it also writes.
 pub async fn an_audit_that_writes_sees_half_a_prepare(cluster: &Cluster) -> Step {
     audit_half_a_payment(cluster, millis(20), |near| Some(Action::Append(list(near)))).await
+}
+
+/// The client has heard that its payment committed, and one of its participants has not.
+pub async fn an_audit_outruns_a_decision(cluster: &Cluster) -> Step {
+    let payment @ Payment { far, coordinator, participant, .. } = Payment::cast(cluster)?;
+    let bystander = 3 - coordinator - participant;
+    let other = cluster.databases().find(|&it| cluster.owner(it) == Some(bystander)).ok_or(Halt::Astray)?;
+    let decision = cluster.hold_decisions()?;
+    let lose_the_news = async {
+        cluster.reach(&decision).await?;
+        cluster.wires.set_cut(coordinator, participant, true);
+        drop(decision);
+        Ok(())
+    };
+    join!(payment.send(cluster), lose_the_news).1?;
+    cluster.run(bystander, &[other, far].map(list).map(Action::Read)).await;
+    Ok(())
 }
 
 async fn audit_half_a_payment(cluster: &Cluster, delay: Duration, write: fn(u32) -> Option<Action>) -> Step {

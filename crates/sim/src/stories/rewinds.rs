@@ -109,3 +109,11 @@ pub async fn a_debit_outlives_its_funds(cluster: &Cluster) -> Step {
     let (credit, debit) = (transfer(first, middle, OPENING_CENTS), transfer(middle, last, 2 * OPENING_CENTS));
     chain.abort_under_a_lock(cluster, &credit, &debit).await
 }
+
+/// The second payment reads what the first wrote, and must not tell its client so once the first is aborted.
+pub async fn an_answer_outlives_what_it_saw(cluster: &Cluster) -> Step {
+    let chain @ Chain { first, middle, last } = Chain::cast(cluster)?;
+    let append = |party: Party| Action::Append(list(party.database));
+    let second = [Action::Read(list(middle.database)), append(middle), append(last)];
+    chain.abort_under_a_lock(cluster, &[middle, first].map(append), &second).await
+}

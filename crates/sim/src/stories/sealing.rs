@@ -1,9 +1,10 @@
 //! Ending the log of a node that may not be dead.
 
 use futures::{future::join_all, join};
+use lab::history::{Action, Row, Table};
 
 use super::Step;
-use crate::{Cluster, Halt, Point, Verb, millis, secs};
+use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
 
 /// Later positions land. Their entries count, unless they build on one in the gap that a seal takes.
 pub async fn the_owner_dies_with_a_gap_in_its_log(cluster: &Cluster) -> Step {
@@ -14,6 +15,24 @@ pub async fn the_owner_dies_with_a_gap_in_its_log(cluster: &Cluster) -> Step {
     cluster.sleep(millis(400)).await;
     cluster.kill(owner);
     cluster.commit(other).await
+}
+
+/// The first delivery is in the gap, so a later position that lands does not make its key a duplicate.
+pub async fn a_duplicate_is_found_in_a_gap(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    let delivery =
+        [Action::Claim(Row { database: 0, table: Table::Payments, key: 1 }), Action::Append(list(0))];
+    cluster.sleep(secs(2)).await;
+    let gap = cluster.traps.stall_one_key(Point::before(Verb::Create, "/log/").by(owner));
+    let meanwhile = async {
+        cluster.reach(&gap).await?;
+        join!(cluster.run(owner, &delivery), async {
+            cluster.sleep(millis(300)).await;
+            cluster.kill(owner);
+        });
+        cluster.commit(other).await
+    };
+    join!(cluster.run(owner, &delivery), meanwhile).1
 }
 
 pub async fn a_deposed_owner_goes_on_serving(cluster: &Cluster) -> Step {
@@ -40,7 +59,8 @@ pub async fn a_deposed_owner_writes_past_a_slow_position(cluster: &Cluster) -> S
         cluster.sleep(millis(45 * turn)).await;
         cluster.read(owner, 0).await
     };
-    join_all((0..24).map(read_after)).await;
+    // Several reads share a position, and they must fill more than a window of them.
+    join_all((0..64).map(read_after)).await;
     Ok(())
 }
 
