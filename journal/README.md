@@ -107,6 +107,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [Transactions wait a little to share a write to a peer](gathering-peer-writes.md)
 - [New work waits at the door, and not in the scheduler](overload.md)
 - [Spare workers stand by, and what else was tried to make a transaction cheaper](workers-on-standby.md)
+- [The ceiling on one machine is processor time, and it is spread thin](the-ceiling.md)
 - [Counting memory where it really goes](memory-budget.md)
 - [200 nodes on one machine](two-hundred-nodes-on-one-machine.md)
 - [What changed when the nodes left one machine](separate-machines.md)

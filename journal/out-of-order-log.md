@@ -25,6 +25,19 @@ anyone has heard of. A write that turns out to change nothing has run on the tip
 | The window | 8, **16**, 32 | Reasoned, not measured. 16 positions are 160 ms, in which a hedged request has nearly always overtaken a slow one. Each position costs every takeover a PUT, and leaves a seal for ever |
 | Repeating unstored entries in each batch, as the decision log does | Not built | A busy shard would wait for the fastest PUT and not the slowest, but the log would be about five times the bytes |
 
+## Measured
+
+Three runs each, alternately, on a 32-core EPYC. [docs/performance.md](../docs/performance.md#now) has the commands. **The two rules were not measured apart,** and the new build has much else besides.
+
+| | `4406a42` | `b40ac0a` |
+|---|---|---|
+| Reads at 30,000 tx/s, p50 / p99 (ms) | 74 / 158-159 | 54-55 / 89-90 |
+| Writes | 74 / 158-159 | 67-68 / 145-147 |
+| Payments | 141-142 / 178-180 | 127 / 168-173 |
+| The slowest p99 at 60,000, when 0.5% of requests take up to a second | 403-550 | 205-216 |
+
+A write's p99 stays near a payment's, because on a busy database it builds on a prepare, and waits for that decision.
+
 ## The models
 
 `models/wal.py` searches a writer, one or two sealers, late and repeated PUTs, truncation and collection: four cases hold in 118,000 states, and all eight mistakes are caught.
