@@ -35,6 +35,8 @@ async fn a_copy_that_waits_for_rows_can_be_cancelled_or_time_out_as_in_postgres(
                 wire.check(&format!("Q SET statement_timeout = {timeout}"), "C(SET) Z(I)").await;
                 wire.check(start, started).await;
                 if timeout == 0 {
+                    // PostgreSQL asks for rows before it reads the Sync. Cancelled in between, it would answer that too.
+                    tokio::time::sleep(Duration::from_millis(100)).await;
                     other.write(&request(&wire.cancel_key)).await;
                     other.expect("closed").await;
                 }
