@@ -34,8 +34,19 @@ impl Connections {
         self.learnt = Some((others as f64 * SHARE, now));
     }
 
-    pub fn note_answer(&mut self, now: Instant) {
-        let recent = self.learnt.filter(|&(_, refused_at)| now - refused_at < SLOWEST);
-        self.learnt = recent.map(|(limit, refused_at)| (limit + GROWTH, refused_at));
+    pub fn note_answer(&mut self) {
+        self.learnt.iter_mut().for_each(|(limit, _)| *limit += GROWTH);
+    }
+
+    /// When the limit that we have learnt lifts. That cannot wait for an answer, because after an outage the
+    /// connections that it allows may all be held by requests that were lost.
+    pub fn lifts_at(&self) -> Option<Instant> {
+        self.learnt.map(|(_, refused_at)| refused_at + SLOWEST)
+    }
+
+    pub fn lift_if_due(&mut self, now: Instant) {
+        if self.lifts_at().is_some_and(|due| now >= due) {
+            self.learnt = None;
+        }
     }
 }

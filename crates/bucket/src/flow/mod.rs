@@ -96,7 +96,7 @@ impl Scheduler {
         result
     }
 
-    /// Answers make room in the windows, but only time passing frees the rate limit.
+    /// Answers make room in the windows, but only time passing lifts the limits on the rate and on connections.
     fn wake_after(self: &Arc<Self>, wait: Duration) {
         let scheduler = self.clone();
         self.host.spawn(async move {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use host::Instant;
+use host::{Instant, POLL_EVERY};
 
 use super::{
     Allowance, Class, ClassReport, Flight, LONGEST_WAIT, Limit, Report, Request, Verb,
@@ -36,6 +36,7 @@ pub struct State {
 impl State {
     /// Takes the next waiter that may go, and counts it as sent.
     pub(super) fn admit(&mut self, now: Instant) -> Option<(Waiter, Option<Flight>)> {
+        self.admission.connections.lift_if_due(now);
         let (waiter, path) = self.rate.wait_until(now).is_none().then(|| self.admission.pop(now))??;
         self.rate.send(now);
         let (request, Counts { get, list, put, delete, .. }) = (waiter.request, &mut self.counts);
@@ -70,9 +71,15 @@ impl State {
         Some((waiter, flight))
     }
 
-    /// How long to wait before looking at the queue again, if the rate limit holds it and no alarm is set.
+    /// How long to wait before looking at the queue again, if a limit that time lifts holds it and no alarm is set.
     pub(super) fn set_alarm(&mut self, now: Instant) -> Option<Duration> {
-        let due = self.rate.wait_until(now).filter(|_| !self.has_alarm && !self.admission.is_empty())?;
+        // There is one alarm, so a long one must not keep the rate limit waiting for its own.
+        let lifts_at = self.admission.connections.lifts_at().map(|due| due.min(now + POLL_EVERY));
+        let due = self
+            .rate
+            .wait_until(now)
+            .or(lifts_at)
+            .filter(|_| !self.has_alarm && !self.admission.is_empty())?;
         self.has_alarm = true;
         Some(due - now)
     }
@@ -96,7 +103,7 @@ impl State {
         self.repeats.note_answer(request, sent, is_prompt, now);
         self.writing_since.take_if(|_| kind.direction == Direction::Write);
         self.rate.note(false, now);
-        self.admission.connections.note_answer(now);
+        self.admission.connections.note_answer();
         if is_prompt {
             self.admission.slow_prefixes.remove(&request.prefix);
         }
