@@ -12,6 +12,7 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use bytes::{Buf, BufMut, Bytes};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Batch, Entry};
@@ -19,6 +20,11 @@ use crate::{
     keys,
     names::{IncarnationId, ShardId, Version},
 };
+
+/// A chunk is read in pieces of this size. Connections share a full link evenly, so the megabytes of the busiest
+/// database would otherwise come at the pace of one page, and it would be the last to open.
+const PIECE_BYTES: u64 = 64 << 10;
+const MOST_PIECES: u64 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SegmentName {
@@ -113,8 +119,11 @@ pub(crate) async fn read_chunk(
     chunk: &Chunk,
 ) -> Result<Option<Vec<Entry>>, Corrupt> {
     let key = keys::segment(writer, chunk.segment);
-    let found = bucket.get_range(&key, chunk.range()).await;
-    found.map(|bytes| decode_chunk(&key, chunk, bytes)).transpose()
+    let (Range { start, end }, step) = (chunk.range(), PIECE_BYTES.max(chunk.length / MOST_PIECES));
+    let piece = |first: u64| bucket.get_range(&key, first..end.min(first.saturating_add(step)));
+    let pieces = join_all((start..end).step_by(step as usize).map(piece)).await;
+    let found: Option<Vec<_>> = pieces.into_iter().collect();
+    found.map(|pieces| decode_chunk(&key, chunk, pieces.concat().into())).transpose()
 }
 
 /// Decodes a whole segment for the audit. Only a truncation point records where the index ends, and there
