@@ -73,6 +73,11 @@ They took 110 to 130 ms where the bucket took 60, and writers were refused for i
 
 The nodes' shares are first come, first served. One that started late had 22 connections for 8 s, while others kept theirs idle. An idle connection is now closed after 1.5 s, where it was 5.
 
+## The busiest database opened last
+
+With a sixth of the keys behind 2 MB/s, after three other restarts, the busiest database was still closed after 60 s. That breaks the promise. Megabytes of its log lay in one chunk, which was one request,
+and one connection's share of that link was about 40 KB/s. Chunks are now read in pieces of 64 KB. Those go in their takeover's turn, on as many connections as the node has.
+
 ## What we got wrong
 
 - **We expected the link to be the limit to the end.** Once the logs were halved, it was the node with the busiest database, which has the most misses and no more connections than the others.
