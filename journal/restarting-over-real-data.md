@@ -6,7 +6,7 @@ All figures are measured unless we say otherwise. [docs/scale.md](../docs/scale.
 ## The problem
 
 [Small manifests](first-answers-first.md), [the takeover in one round trip](takeover-in-one-round-trip.md) and [the slow start](two-windows.md) had each been tested alone.
-Together, under load, they kept databases out for 50 s, where the aim is 20.
+Together, under load, they kept databases out for 50 s, where the aim is 20. **The aim is still missed:** at full size all now answer in 20.1 s, but the longest outage under load is 42 s.
 
 We worked at a tenth of the size, with the same ratios:
 
@@ -81,11 +81,15 @@ and one connection's share of that link was about 40 KB/s. Chunks are now read i
 ## What we got wrong
 
 - **We expected the link to be the limit to the end.** Once the logs were halved, it was the node with the busiest database, which has the most misses and no more connections than the others.
+- **The learnt limit ended only with an answer.** An outage's quick failures taught a limit near nothing, hung attempts filled the reserves, and the node stayed stuck for 30 s. `the_sequencer_is_cut_from_the_bucket`
+  showed it in 11 seeds of 16. We first put that down to another change.
 - **We rehearsed the 200 machines on 4 and on 10,** and neither showed the two things that spoilt the run: a killed process that holds its port for over 0.3 s, and a bucket server that saturates.
-- **The loader sent 128 large transactions at once to each node,** however few cores they shared, and 50 nodes on 32 cores refused some for a minute. It now sends twelve for each core.
+- **The loader sent 128 large transactions at once to each node,** however few cores they shared, and 50 nodes on 32 cores refused some for a minute. It now sends twelve for each core. One load on a machine with 130 runnable threads still failed, with a statement unanswered for a minute.
 
 ## Left
 
+- **With a sixth of the keys behind 20 MB/s, the full size never caught up,** and a database was out for 161 s. Our guess is that uploads fill that sixth, and earlier snapshots make more of them.
+- **A restart soon after another is slower,** 29 s against 16 at a tenth of the size. No snapshots have been made in between, so each database reads two earlier leases and the chunks of two logs.
 - **A saturated bucket server is still flooded, and healthy nodes are replaced for it.** The slow path holds when a sixth of the keys is evenly slow. It did not when connections to one server stalled at random.
   A prefix leaves the slow path at its first prompt answer, and a node with one stuck request loses to a peer that has eight lucky trials. That is our reading of the logs: no story reproduces it yet.
 - Opening a database takes about seven requests, four of them for chunks of its log.
