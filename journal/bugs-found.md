@@ -324,6 +324,8 @@ are from its first transaction. So `verify` prints the names for which it finds 
 | Two equal aggregates over a volatile call shared their values; a volatile key of a window or an aggregate was evaluated twice | Refused with 0A000 |
 | Not of this class: `SELECT f FROM a LEFT JOIN b USING (f) GROUP BY a.f` got 42803 if `a.f` had to be cast | A column of `USING` is grouped if those that it is computed from are |
 | A volatile subquery that a recursive term joins was made once, so every round stored the same id. Found by hand afterwards, in 92 further shapes | Refused with 0A000 |
+| An uncorrelated volatile subquery beside grouping sets drew once for each set, so a total disagreed with its parts | Refused with 0A000 |
+| Not of this class: a new overload changed which function a stored default or view called | Refused with 0A000 |
 
 ## Cancellations, again
 

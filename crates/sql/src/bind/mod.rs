@@ -234,6 +234,8 @@ pub struct Binder<'a> {
     kept_rows: usize,
     /// How many volatile subqueries in FROM are joined, and so are made only once.
     joined_draws: usize,
+    /// How many volatile subqueries keep their first value. Each copy of one would keep its own.
+    kept_values: usize,
     writes: bool,
     locks_rows: bool,
     reads_in_zone: bool,
@@ -295,6 +297,7 @@ impl<'a> Binder<'a> {
             volatility: Volatility::Immutable,
             kept_rows: 0,
             joined_draws: 0,
+            kept_values: 0,
             writes: false,
             locks_rows: false,
             reads_in_zone: false,

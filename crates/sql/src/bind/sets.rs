@@ -97,7 +97,7 @@ impl Binder<'_> {
             outputs.extend((at == outputs.len()).then(|| SelectItem::UnnamedExpr(key.expr.clone())));
             sorted_by.push(at);
         }
-        let (sets, mut arms) = (expand(select.group_by)?, Vec::new());
+        let (sets, mut arms, kept_values) = (expand(select.group_by)?, Vec::new(), self.kept_values);
         for (at, set) in sets.iter().enumerate() {
             let outer_joins = std::mem::take(&mut self.joins);
             let (from, names) = self.sources(select.from, None, Namespace::default())?;
@@ -109,7 +109,8 @@ impl Binder<'_> {
             let (arm, scope) =
                 self.within(Scope::new(names, Clause::GROUP_BY), |binder| binder.inlining(true, bind))?;
             self.joins = outer_joins;
-            let is_odd = scope.windowed || scope.names.has(Kind::Recursion) || self.volatility.is_volatile();
+            let is_volatile = self.volatility.is_volatile() || self.kept_values > kept_values;
+            let is_odd = scope.windowed || scope.names.has(Kind::Recursion) || is_volatile;
             refuse_any(&[(is_odd, "a window, a recursion or a volatile function beside grouping sets")])?;
             let mut arm = self.open(arm);
             for field in arm.outputs.iter_mut().filter(|field| field.value.ty == Type::Unknown) {

@@ -126,6 +126,7 @@ impl Binder<'_> {
         if !runs_once {
             return sql;
         }
+        self.kept_values += 1;
         let key = string(&self.new_source());
         format!("{}(coalesce({}({key}), {}({key}, {sql})), 0)", names::CELL, names::KEPT, names::KEEP)
     }

@@ -27,6 +27,12 @@ pub fn check_name(name: &str) -> Result<()> {
     Ok(())
 }
 
+/// Whether both could take a call with the same number of arguments.
+fn may_rival(one: &Function, other: &Function) -> bool {
+    let required = |function: &Function| function.parameters.iter().filter(|it| it.default.is_none()).count();
+    required(one) <= other.parameters.len() && required(other) <= one.parameters.len()
+}
+
 impl Definer<'_> {
     /// A function forgets its types' modifiers.
     fn routine_type(&self, written: &DataType) -> Result<Declared> {
@@ -151,7 +157,17 @@ impl Definer<'_> {
         };
 
         let namesakes = self.catalog.callables(&Name::plain(&name.name), &[schema]);
+        // Stored calls are resolved by their names each time, and PostgreSQL's only once.
+        let rivals =
+            namesakes.iter().filter(|object| object.as_function().is_some_and(|it| may_rival(it, &function)));
+        let rivals = Vec::from_iter(rivals.map(|object| object.id));
         let id = match namesakes.into_iter().find(|object| has_signature(object, &signature)) {
+            None if !rivals.is_empty() && self.calls_any(&rivals) => {
+                return Err(SqlError::unsupported(
+                    "a new overload of a function that a view, a default, a check or an index calls",
+                    "Give it another name, or create it before what calls the other.",
+                ));
+            }
             None => {
                 let id = self.catalog.new_id();
                 self.add_object(id, schema, &name.name, Body::Function(function))?;

@@ -263,6 +263,30 @@ impl Definer<'_> {
         }
     }
 
+    /// Whether a view, a table or another object has stored text that calls one of these functions.
+    pub(super) fn calls_any(&self, functions: &[Id]) -> bool {
+        let in_table = |table: &Table| {
+            let calls = |text: &str| self.names_any(text, table, functions);
+            table.live_columns().any(|(_, column)| match &column.fill {
+                Fill::Default(text) => calls(text),
+                Fill::Generated(from) => calls(&from.text),
+                _ => false,
+            }) || table.checks.iter().any(|check| calls(&check.condition.text))
+                || table.indexes.iter().any(|index| self.index_needs_any(table, index, functions))
+        };
+        let in_checks = |object: &Defined| {
+            let Body::Domain(domain) = &object.body else { return false };
+            let value = Table { columns: vec![domain.base.column("value")], ..Table::default() };
+            domain.checks.iter().any(|check| self.names_any(&check.condition.text, &value, functions))
+        };
+        self.catalog.queries().any(|view| view.uses.iter().any(|part| functions.contains(&part.relation)))
+            || self.catalog.tables.iter().any(in_table)
+            || self
+                .catalog
+                .objects()
+                .any(|object| self.depends_on_any(object, functions) || in_checks(object))
+    }
+
     fn index_needs_any(&self, table: &Table, index: &Index, objects: &[Id]) -> bool {
         index.expressions().any(|expression| self.names_any(&expression.text, table, objects))
             || self.extensions_of(table, index).iter().any(|extension| objects.contains(extension))

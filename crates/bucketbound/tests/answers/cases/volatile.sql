@@ -50,6 +50,10 @@ CREATE SEQUENCE s
 WITH RECURSIVE r (id, x) AS (SELECT 1, 0::bigint UNION ALL SELECT id + 1, nextval('s') FROM r WHERE id < 4) SELECT count(DISTINCT x) FROM r
 ? WITH RECURSIVE r (id, x) AS (SELECT 1, 0::bigint UNION ALL SELECT id + 1, n FROM r, (SELECT nextval('s') n) q WHERE id < 4) SELECT count(DISTINCT x) FROM r
 
+## grouping sets share a subquery's one value
+CREATE SEQUENCE s
+? WITH r AS (SELECT count(*) FROM generate_series(1, 9) g WHERE g <= (SELECT nextval('s')) GROUP BY ROLLUP (g * 0)) SELECT * FROM r
+
 ## conditions that are taken apart to place volatile calls
 CREATE TABLE t (k int, a int, b int); CREATE UNIQUE INDEX ON t (k) WHERE a > 0 AND (b > 0 AND b < 9)
 SELECT k FROM t WHERE a = 1 AND (false AND 1 / 0 = 1)
