@@ -23,7 +23,7 @@ No check was loosened. One was too kind: a single fault could fall on a node tha
 0.2 s and tested nothing. The victim must now own a database.
 
 The new checks can fail. A build whose successors do not wait for a read lease gave 12 stale reads in three takeovers, and the real one none. With rights
-by name, `succession.py --doctor` sees 882 leaks in 20 s. `--doctor` forges an outage, a stall and a fault that missed.
+by name, `succession.py --doctor` sees 882 leaks in 20 s. `--doctor` forges an outage, a stall and a fault that missed, and all its 45 other forgeries were caught too.
 
 Not checked: a clock that stops under a leased read, the 4 s and 30 s bounds on a revoke, new logins while the roles are out (they are refused), limits, and month-end's load.
 
@@ -37,15 +37,22 @@ Not checked: a clock that stops under a leased read, the 4 s and 30 s bounds on 
 | 4378676 | `--gray --seed 105 -- --threads 2` | 47,850 | 111 | None |
 | 4378676 | `--mass-death --seed 106 -- --threads 2` | 24,666 | 111 | `conflict` 15 |
 | 4378676 | `--seed 107`, at 20 MB/s, 2,000 requests a second and 500 connections, `-- --collect-eagerly` | 65,391 | 67 | `overload` 5 |
+| 33b3bd2 | `--mass-death --seed 108 -- --threads 2` | 34,633 | 86 | None |
+| b40ac0a | `--seed 109` | 74,522 | 52 | `overload` 79 |
+| e8f6161 | `--bystanders --seed 110` | 27,805 | 97 | None |
+| 71c6dad | `--gray --seed 112 -- --threads 2` | 46,093 | 123 | None |
+| 71c6dad | `--seed 113`, finite and eager as 107 | 62,057 | 107 | `overload` 99 |
 
 Nothing was lost, doubled, torn or stale. The new mode's mistakes were a read that was marked as having no rows, a table that the last read did not expect,
 and watchers that were stopped before they had tried once during a short fault.
 
 1. **`session`, and the one `conflict`,** were [cancellations](bugs-found.md#cancellations-again).
 2. **`overload`:** about one refusal in a hundred took 6 to 12 s, against our limit of 5. A slow write that had lost its race waited for a second thread, and was then refused.
+   After c1f0cb9 mended that, three more paths showed, all when a database changes owner under the flood: a retry began its patience afresh, a cold shard's
+   first thread had a patience of 10 s, and a write that went back to rehearse was refused although it had run.
 3. **`conflict` with mass deaths came before any fault.** 300 clients paid among 12 equally busy databases, and commits swung between 790 and 10 a second. Counting the
    ends of attempts showed 45 to 60 deadlocks a second. When shards straddle a class of heat, queued payments carry different orders, and each deadlock idled every lock
-   for its 30 ms of grace. Our first guess, that those who gave up went on to lock out of order, was wrong: hardly any did.
+   for its 30 ms of grace. Our first guess, that those who gave up went on to lock out of order, was wrong: hardly any did. [74e25fb mended it](lock-order.md#wide-payments-among-equals-jammed).
 
 ## Attacks on the last fixes of wrong answers
 
@@ -60,6 +67,19 @@ Each was tried by hand on real processes, beside PostgreSQL 15 where it has an a
 | `verify` after an unfinished upload | A new, recreated, replaced or existing database, two at once, and the name then used | Accepted in all 8 |
 
 `finish` still searches our own SQL for a callback's name, to set `Sql::draws`. That is sound: SQLite cannot make the call unless the text names it, and a false match only loads the counters.
+
+## Attacks on the new SQL
+
+| What | Tried | Result |
+|---|---|---|
+| Reaching another merchant | `isolation.py`, now 463 routes, with schemas, types, functions, temporary tables, cursors and advisory locks. By hand, six merchants with one schema, who share plans | Nothing crossed |
+| Schemas, enums, domains, `citext`, functions, composite types, `currval`, `LIKE`, grouping sets | About 450 requests beside PostgreSQL | Three gave other rows, and are now refused: a new overload changed a stored default, `GROUP BY DISTINCT` kept its duplicates, and a subquery drew once for each grouping set |
+| `COPY TO` in slices | 56 tables with 14 types of key. The table updated, or its database dropped and made again, in mid-dump | One snapshot, or 42501 |
+| Advisory locks | 24 clients guard six counters for 110 s, under the storm's faults of nodes | None of 847 numbers was given twice |
+| Builds that spill | About 40 builds in 80 MB beside payments, some failing, timed out, or with every node killed and wiped | The sums never changed, and `verify` accepted the bucket |
+
+As in PostgreSQL, a merchant's function runs with its caller's session. If the administrator sends an INSERT that itself reads `pg_roles` or `current_setting`,
+a default of that table can store what those show. An argument that a function's body never uses is not evaluated, so its error is not raised.
 
 ## Changed tests, read again
 
@@ -76,3 +96,8 @@ Each was tried by hand on real processes, beside PostgreSQL 15 where it has an a
 | b5a35a5, `memory.rs` | Yes. It forces the replay that the test is about |
 | 70b283e, `observing.rs` | Yes. It demands one exact cause, as before. No test now reads the words of the old cause, but paused owners are still replaced by it |
 | bbe2bc5, `a_successor_collects_what_it_replayed` | Yes. It sets the size that used to be the default, and no assertion changed |
+| `wide_payments_among_equals_do_not_jam`, 300 payments in each two seconds | A new story. It allows no refusal, the jam gave 10 to 50 a second, and the mistake `wait-out-deadlock` is its proof of failing |
+| a5b3655, `a_participant_cannot_read_a_term` | Stricter: the same bar, and far more seeds reach the race. 1efd2e8 deletes a unit test with its function |
+| b40ac0a, `chaos --hostile` | Stricter: more attacks, the failures of every stage count, and a takeover has 20 s |
+| 5b779d6 and 446291e, names in three parts | Yes. `no_route_leads_to_another_database` now runs from both kinds of connection |
+| c26112a and 5d7b2fd | A new story with a mistake of its own. Every story still runs the same seeds, and a failure on any thread fails the test |
