@@ -39,3 +39,25 @@ and fail by its own assertion with it.
 All 57 were still caught, with no change to any story (`cargo test --workspace --test simulation every_deliberate`).
 A rename in the core can now break a file that the compiler does not see, so `./test quick` runs `cargo run -p mistakes -- check`.
 That shows only that each edit applies and compiles. Whether it still drops its rule is shown by `catch`, which takes minutes for all.
+
+## Stories go stale
+
+Once, five of 88 mistakes were caught by none of their 500 seeds, and ten more by one seed in twenty or fewer. No rule had become redundant.
+A story that goes astray passes, so each change that made a node quicker to give up, or to read ahead, had quietly taken some story past its race.
+`catch` stops at the first seed, and so shows nothing until the last one is gone. `cargo run -p mistakes -- run NAME --seeds 0..60` shows the share.
+The shares below are measured. Most of the reasons come from reading the code, and their only test is that the cure worked.
+
+| Mistake | Why its story missed | Caught before | After |
+|---|---|---|---|
+| `second-run-may-fail`, `second-run-may-succeed`, `vote-skips-aborted` | The abort came from a deadline, and by then the second payment had given the same node up. It now comes from a reset connection to a third node | 0 of 500 | 40, 39 and 58 of 60 |
+| `missing-is-end`, `one-point-first` | The deposed node found its seal before it had collected, and its successor read the dead log ahead | 0 and 1 of about 500 | 8 of 20, 29 of 30 |
+| `snapshot-leaves-out-undecided` | It relied on the plain storm | 0 of 500 | 24 of 30 |
+| `no-last-listing` | A node that reaches no peer no longer seals a term | 1 of 276 | 9 of 40 |
+| `read-past-gap` | The workload seldom answers from the tip without writing | 1 of 282 | 30 of 30 |
+| `no-log-window` | The reads filled one window and no more | 1 of 200 | 21 of 30 |
+| `list-expired` | The participant refused its vote, so nothing was proposed | 1 of 200 | 46 of 300 |
+| `judge-once` | A node that has stalled itself no longer judges, and in that story all had | 1 of 300 | 30 of 30 |
+| `claim-by-index` | The dead owner had seldom written an index, or a snapshot gave the rival away | 5 of 300 | 60 of 60 |
+| `reuse-versions` | Retries took the reused numbers before a snapshot did | 8 of 300 | 23 of 60 |
+| `no-second-listing` | A later entry in the log showed that one was missing | 10 of 300 | 60 of 60 |
+| `durable-is-listed` | The coordinator gave the payment up before the cut had healed | 15 of 300 | 21 of 60 |

@@ -167,6 +167,21 @@ pub async fn one_key_is_slow_for_everyone(cluster: &Cluster) -> Step {
     cluster.keep_leases(stuck).await
 }
 
+/// It lasts long enough to be reported and for a peer to do better, but not for long enough to be a stall.
+pub async fn one_nodes_bucket_is_slow_for_a_spell(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, ..] = cluster.cast()?;
+    let spell = async {
+        let requests = Requests { node: Some(owner), ..Requests::default() };
+        let slow = cluster.bucket.impairments.add(requests, Effect::Delay(millis(600)));
+        cluster.sleep(secs(6) + cluster.dice.up_to(millis(500))).await;
+        drop(slow);
+        cluster.sleep(secs(6)).await;
+        Ok(())
+    };
+    cluster.keep_leases(spell).await
+}
+
 /// An overloaded bucket is slow for each node most of the time, and prompt now and then. Whoever is lucky at the
 /// moment is no better than the rest.
 pub async fn the_bucket_is_erratic_for_everyone(cluster: &Cluster) -> Step {

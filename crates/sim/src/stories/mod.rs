@@ -71,6 +71,7 @@ pub const STORIES: &[Story] = &stories![
     gray::one_nodes_links_carry_only_greetings in gray::prepare,
     gray::nobody_can_dial_an_owner in gray::prepare,
     gray::one_nodes_bucket_is_a_little_slow in gray::prepare,
+    gray::one_nodes_bucket_is_slow_for_a_spell in gray::prepare,
     gray::the_bucket_recovers_for_everyone in gray::prepare,
     gray::every_nodes_bucket_is_slow in gray::prepare,
     gray::one_nodes_uploads_fail in gray::prepare,
@@ -93,6 +94,7 @@ pub const STORIES: &[Story] = &stories![
     sealing::a_sealer_sleeps_while_the_log_is_truncated in trio,
     sealing::a_void_truncation_point_takes_a_freed_key in trio,
     sealing::two_successors_claim in trio,
+    sealing::two_successors_claim_by_the_index in trio,
     sealing::only_one_peer_gives_a_node_up in trio,
     collection::the_log_is_truncated_behind_a_listing in trio,
     collection::a_sealed_log_is_collected_before_its_truncation_point_is_read in pair_and_spare,
@@ -116,10 +118,7 @@ pub const STORIES: &[Story] = &stories![
     payments::a_decision_lands_after_its_term_is_sealed in trio,
     payments::a_decision_lands_after_its_sequencer_is_collected in trio,
     payments::all_die_before_a_decision_lands in trio,
-    payments::a_sealer_sleeps_while_its_term_is_trimmed in |setup| {
-        trio(setup);
-        setup.shape.databases = 12;
-    },
+    payments::a_sealer_sleeps_while_its_term_is_trimmed in eager_trio_of_owners,
     payments::a_payment_expires_as_it_is_proposed in trio,
     payments::participants_miss_their_decisions in trio,
     payments::an_abort_overtakes_a_vote in trio,
@@ -135,6 +134,7 @@ pub const STORIES: &[Story] = &stories![
     rewinds::a_duplicate_outlives_its_original in trio_of_owners,
     rewinds::a_debit_outlives_its_funds in trio_of_owners,
     rewinds::an_answer_outlives_what_it_saw in trio_of_owners,
+    rewinds::a_dropped_entry_outlives_a_snapshot in eager_trio_of_owners,
     chains::connections_are_reset_under_a_chain in distant_trio,
     errands::a_recovery_owner_cannot_read_a_log in errands::busy,
     errands::one_log_hangs_and_another_node_dies in errands::busy_four,
@@ -245,6 +245,11 @@ fn watched_trio(setup: &mut Setup) {
 /// Enough databases that every node is likely to own one.
 fn trio_of_owners(setup: &mut Setup) {
     watched_trio(setup);
+    setup.shape.databases = 12;
+}
+
+fn eager_trio_of_owners(setup: &mut Setup) {
+    trio(setup);
     setup.shape.databases = 12;
 }
 

@@ -241,19 +241,21 @@ async fn audit_half_a_payment(cluster: &Cluster, delay: Duration, write: fn(u32)
     let third = (0..near).find(|&third| cluster.owner(third) != Some(participant)).ok_or(Halt::Astray)?;
     let audit =
         Vec::from_iter([Action::Read(list(near)), Action::Read(list(third))].into_iter().chain(write(near)));
+    let heal_after = async |delay| {
+        cluster.sleep(delay).await;
+        cluster.wires.set_cut(coordinator, participant, false);
+    };
     let write_then_read = async {
         cluster.sleep(millis(20)).await;
         cluster.serves(coordinator, third).await;
-        cluster.read(participant, far).await;
+        // A longer cut would have the coordinator give the payment up.
+        join!(cluster.read(participant, far), heal_after(millis(2)));
     };
     let meanwhile = async {
         cluster.wires.set_cut(coordinator, participant, true);
         cluster.wake(participant);
         cluster.sleep(delay).await;
-        join!(cluster.run(coordinator, &audit), write_then_read, async {
-            cluster.sleep(millis(300)).await;
-            cluster.wires.set_cut(coordinator, participant, false);
-        });
+        join!(cluster.run(coordinator, &audit), write_then_read, heal_after(millis(300)));
     };
     payment.send_as_far_as_the_lock(cluster, meanwhile).await
 }

@@ -7,7 +7,7 @@ use futures::join;
 use lab::history::{Action, OPENING_CENTS, Row, Table};
 
 use super::Step;
-use crate::{Cluster, Halt, Point, Verb, cluster::list, millis};
+use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
 
 /// Long enough for a few messages, and far shorter than any deadline.
 const MOMENT: std::time::Duration = millis(10);
@@ -53,7 +53,7 @@ impl Chain {
             drop(vote);
             Ok(())
         };
-        join!(cluster.run(self.middle.node, payment), watch).1
+        join!(cluster.run(self.first.node, payment), watch).1
     }
 
     /// Loses the vote that the first payment is waiting for, once the second has got as far as it can.
@@ -75,6 +75,11 @@ impl Chain {
         };
         self.prepare(cluster, first, meanwhile).await
     }
+}
+
+fn transfer(from: Party, to: Party, cents: i64) -> [Action; 2] {
+    let account = |party: Party| Row { database: party.database, table: Table::Accounts, key: 0 };
+    [Action::Move(account(from), -cents), Action::Move(account(to), cents)]
 }
 
 /// The second is prepared on the first, which aborts before that prepare is durable.
@@ -103,9 +108,6 @@ pub async fn a_duplicate_outlives_its_original(cluster: &Cluster) -> Step {
 /// A debit finds money enough under its lock, and then the credit that brought it is aborted.
 pub async fn a_debit_outlives_its_funds(cluster: &Cluster) -> Step {
     let chain @ Chain { first, middle, last } = Chain::cast(cluster)?;
-    let account = |party: Party| Row { database: party.database, table: Table::Accounts, key: 0 };
-    let transfer =
-        |from, to, cents: i64| [Action::Move(account(from), -cents), Action::Move(account(to), cents)];
     let (credit, debit) = (transfer(first, middle, OPENING_CENTS), transfer(middle, last, 2 * OPENING_CENTS));
     chain.abort_under_a_lock(cluster, &credit, &debit).await
 }
@@ -116,4 +118,20 @@ pub async fn an_answer_outlives_what_it_saw(cluster: &Cluster) -> Step {
     let append = |party: Party| Action::Append(list(party.database));
     let second = [Action::Read(list(middle.database)), append(middle), append(last)];
     chain.abort_under_a_lock(cluster, &[middle, first].map(append), &second).await
+}
+
+/// A local debit is built on a credit, and both are dropped. One write then takes the credit's place and goes into
+/// a snapshot, so that the debit in the log looks like the next entry.
+pub async fn a_dropped_entry_outlives_a_snapshot(cluster: &Cluster) -> Step {
+    let chain @ Chain { first, middle, last } = Chain::cast(cluster)?;
+    let account = |key| Row { database: middle.database, table: Table::Accounts, key };
+    let debit = [(0, -2), (1, 2)].map(|(key, times)| Action::Move(account(key), times * OPENING_CENTS));
+    let meanwhile = async {
+        join!(cluster.run(middle.node, &debit), chain.abort(cluster));
+    };
+    chain.prepare(cluster, &transfer(first, middle, OPENING_CENTS), meanwhile).await?;
+    cluster.serves(middle.node, middle.database).await;
+    cluster.sleep(secs(1)).await;
+    cluster.kill(middle.node);
+    cluster.expect(async || cluster.serves(last.node, middle.database).await).await
 }

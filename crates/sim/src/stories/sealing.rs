@@ -151,12 +151,16 @@ pub async fn a_void_truncation_point_takes_a_freed_key(cluster: &Cluster) -> Ste
     let (current, next, after_next) = (point(0)?, point(1)?, point(2)?);
 
     let sealing = traps.stall(Point::before(Verb::List, "/log/"));
+    let _no_snapshot = traps.stall(Point::before(Verb::Create, "/d0/image/").by(owner));
     let rising = traps.stall(Point::before(Verb::Create, after_next).by(owner));
     let _ignorance = cluster.make_zombie(owner);
     let first_sealer = cluster.reach(&sealing).await?;
     cluster.commit(owner).await?;
     cluster.expect(async || bucket.keys(&current).is_empty()).await?;
-    cluster.commit(owner).await?;
+    // This moves the log on. A write would too, but its entry would show a successor that the one before is missing.
+    cluster.await_service(owner).await?;
+    // The seals reach past the end of its log, and it would stop truncating if it found one.
+    let _no_news = traps.stall(Point::before(Verb::Create, "/log/").by(owner));
 
     let void_point = traps.stall(Point::before(Verb::Create, &next).by(first_sealer));
     drop(sealing);
@@ -179,7 +183,22 @@ pub async fn two_successors_claim(cluster: &Cluster) -> Step {
     cluster.kill(owner);
     let (_, sleeper) = join!(cluster.read(one, 0), cluster.reach(&claiming));
     let sleeper = sleeper?;
-    let rival = one + another - sleeper;
+    claim_in_its_place(cluster, sleeper, one + another - sleeper).await
+}
+
+/// The same, but the first goes by the dead owner's index, and no new snapshot shows it that this is out of date.
+pub async fn two_successors_claim_by_the_index(cluster: &Cluster) -> Step {
+    let [owner, one, another] = cluster.cast()?;
+    cluster.sleep(secs(2)).await;
+    let _no_snapshot = cluster.traps.stall(Point::before(Verb::Create, "/d0/image/"));
+    cluster.commit(owner).await?;
+    let claiming = cluster.traps.freeze(Point::before(Verb::Create, "/d0/lease/"));
+    cluster.kill(owner);
+    let sleeper = cluster.reach(&claiming).await?;
+    claim_in_its_place(cluster, sleeper, one + another - sleeper).await
+}
+
+async fn claim_in_its_place(cluster: &Cluster, sleeper: usize, rival: usize) -> Step {
     cluster.commit(rival).await?;
     cluster.wake(sleeper);
     cluster.commit(sleeper).await?;
