@@ -350,3 +350,15 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | **A payment that wrote over 64 KB on a node with 300 to 400 ms to the bucket never committed.** The node was too prompt to be replaced, and its upload and its log write together missed every vote deadline | What counts as a prompt upload allows for latency, so such a prepare uploads before it is appended | `a_large_payment_reaches_a_node_that_is_a_little_slow` |
 | For a few instructions, another thread could see an entry durable before its base. Two joint snapshots in that gap could have disagreed on the order of two writes. Found by reading, and never seen in a run | An entry shares the last handle that fits, and not the first | `an_entry_is_never_marked_durable_before_its_base` |
 | On a bucket that was erratic for everyone, lucky nodes replaced healthy ones | [A judge must be well, and better throughout](judged-by-its-work.md#a-bucket-that-is-erratic-for-everyone) |
+
+## Restarting over real data
+
+[restarting-over-real-data.md](restarting-over-real-data.md) has the runs.
+
+| Bug | Fix | Story or test |
+|---|---|---|
+| The busiest database stayed closed for over a minute, when megabytes of its log lay behind a slow server | Chunks are read in pieces | `scale restart` |
+| Reads crowded the log out of a bucket's connections, and writers were refused | The limit is learnt | `a_crowd_leaves_the_log_some_of_a_buckets_few_connections` |
+| The prefetcher ran at full speed while clients were stuck behind one server | It pauses while any request is late | `nothing_is_fetched_ahead_while_a_request_is_stuck` |
+| **After a mass restart, a slow sixth of the keys keeps the load from catching up, and databases are out for minutes** | **Not mended** | `scale restart --rounds slow` |
+| **A saturated bucket server is flooded with connections by 200 nodes** | **Not mended** | None |

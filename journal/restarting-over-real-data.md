@@ -88,7 +88,8 @@ and one connection's share of that link was about 40 KB/s. Chunks are now read i
 
 ## Left
 
-- **With a sixth of the keys behind 20 MB/s, the full size never caught up,** and a database was out for 161 s. Our guess is that uploads fill that sixth, and earlier snapshots make more of them.
+- **With a sixth of the keys behind 20 MB/s, the full size never caught up,** and a database was out for 161 s. A tenth of the size shows the same, with `--rounds slow`: throughput falls again once every database is open.
+  We have two guesses. The prefetcher's window follows the five pieces in six that are prompt, and piles the others onto the slow server. Or uploads fill that sixth, and earlier snapshots make more of them.
 - **A restart soon after another is slower,** 29 s against 16 at a tenth of the size. No snapshots have been made in between, so each database reads two earlier leases and the chunks of two logs.
 - **A saturated bucket server is still flooded, and healthy nodes are replaced for it.** The slow path holds when a sixth of the keys is evenly slow. It did not when connections to one server stalled at random.
   A prefix leaves the slow path at its first prompt answer, and a node with one stuck request loses to a peer that has eight lucky trials. That is our reading of the logs: no story reproduces it yet.
