@@ -20,8 +20,11 @@ The machine had 32 cores and ran nothing else. Bucket and disks were files in me
 | A sliding window for prefetch, 4 threads | 956, 4,911, 10,666, 14,508, 4,280, 2,140, then 191-217 | **30 s** | 482 µs | 705 |
 | | 923, 5,579, 7,090, 1,710, then 185-213 | 20 s | 470 µs | 633 |
 | | Lost, when its audit outlasted our time | | 470 µs | 553 |
+| `0c82edf`, with the changes below, 8 threads | 927, 3,668, 6,603, 2,093, 381, then 188-232 | **25 s** | 470 µs | 820 |
+| | 948, 4,049, 6,701, 2,724, 1,149, then 186-215 | **25 s** | 503 µs | 866 |
+| | 918, 3,459, 3,047, 1,001, then 185-214 | 20 s | 466 µs | 683 |
 
-The first three rows are of the later build with the earlier prefetcher. With data in memory, that build cost 291 µs.
+The first three rows are of the later build with the earlier prefetcher. With data in memory, that build cost 291 µs, and the last 284. **The last three rows have twice the threads as well, so they do not show what the changes gained.**
 
 ## What we found
 
@@ -42,7 +45,7 @@ The first three rows are of the later build with the earlier prefetcher. With da
 
 ## Left
 
-- **Memory.** While cold, a node of 256 MiB takes up to two or three times that, and it is still at 380-420 MiB after a minute. A sampling heap profile showed 40-100 MB in the HTTP client, whose every connection keeps a buffer of up to 400 KB once it
+- **Memory.** While cold, a node of 256 MiB takes up to two or three times that, and it is still at 380-470 MiB after a minute. A sampling heap profile showed 40-100 MB in the HTTP client, whose every connection keeps a buffer of up to 400 KB once it
   has carried a large read, and which has no setting for that. Replaying bulk loads that no snapshot had yet covered took 170 MB more. About a third of the resident memory was not live at all.
 - **Real disks.** Ours never made a read wait.
 - **The oracle failed once** (`PAGES_SEEDS=83..84`), when the prefetcher held an old snapshot through a read and so kept its garbage from one collection. It now holds none.
@@ -50,3 +53,4 @@ The first three rows are of the later build with the earlier prefetcher. With da
 ## The soak
 
 [An hour](../docs/scale.md#an-hour) on `5f7d509` was level in memory, objects and bytes, and missed two bars: the decisions stored, and the takeover at its end, 8.3 s against 2.4. The machine's load average had gone from 39 to 95 meanwhile.
+A second run of 42 minutes, on a later build and at a higher priority, met every bar, with takeovers of 1.4 and 1.3 s. So we blame the machine, though the two runs differ in more than that.
