@@ -60,7 +60,7 @@ use crate::{
 };
 
 /// Levels of expression, with a query counting as [`QUERY_DEPTH`]. A test holds this to a 2 MiB stack.
-const MAX_DEPTH: usize = 256;
+const MAX_DEPTH: usize = 208;
 const QUERY_DEPTH: usize = 5;
 const STEPS_PER_LEVEL: usize = 20;
 /// BETWEEN and views repeat what is inside them, so SQL can grow faster than the text it came from.
