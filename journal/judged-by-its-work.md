@@ -58,7 +58,7 @@ These were reasoned out, and not built.
 
 ## A bucket that is erratic for everyone
 
-On [200 machines](../docs/fleet.md) one of ten bucket servers was overloaded. All 200 nodes reported stalls, and 88 healthy ones were replaced, which fed the overload. A judge needed only
+On [200 machines](../docs/fleet.md) one of ten bucket servers was overloaded. All 200 nodes reported stalls, and about 90 healthy ones were replaced, which fed the overload. A judge needed only
 two lucky moments, and had a new chance with every report. Now it must do better at every report for 4 s, and a node that has itself reported a stall in the last 16 s does not judge.
 Simulated: `the_bucket_is_erratic_for_everyone` lost a lease in 19 of 100 seeds with the first change alone, and in none with both. **It has not been tried on those machines.**
 

@@ -92,6 +92,6 @@ and one connection's share of that link was about 40 KB/s. Chunks are now read i
   We have two guesses. The prefetcher's window follows the five pieces in six that are prompt, and piles the others onto the slow server. Or uploads fill that sixth, and earlier snapshots make more of them.
 - **A restart soon after another is slower,** 29 s against 16 at a tenth of the size. No snapshots have been made in between, so each database reads two earlier leases and the chunks of two logs.
 - **A saturated bucket server is still flooded, and healthy nodes are replaced for it.** The slow path holds when a sixth of the keys is evenly slow. It did not when connections to one server stalled at random.
-  A prefix leaves the slow path at its first prompt answer, and a node with one stuck request loses to a peer that has eight lucky trials. That is our reading of the logs: no story reproduces it yet.
+  A prefix leaves the slow path at its first prompt answer, and a node with one stuck request loses to a peer that has eight lucky trials. That is our reading of the logs. [The judge has since been made stricter](judged-by-its-work.md#a-bucket-that-is-erratic-for-everyone), in the simulator only.
 - Opening a database takes about seven requests, four of them for chunks of its log.
 - Cleaning up after the dead nodes begins after 15 to 45 s, and its snapshots do not give way.
