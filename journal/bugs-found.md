@@ -306,6 +306,7 @@ are from its first transaction. So `verify` prints the names for which it finds 
 | On a link too narrow for any upload to be prompt, lost uploads were repeated one at a time, 5 to 20 s apart, though later ones were ending | A transfer that a later one of its size has outrun is lost | `storm_on_a_finite_bucket`, in 2 seeds of 2,100 |
 | When all nodes restarted, one that was half a second late in joining was passed over as recovery owner. Two nodes then read the same log, on a link that had room for one | It is passed over only when its link is given up | `storm_on_a_finite_bucket`, in 2 seeds of 3,000 |
 | **A node that lost the bucket for 3 s stayed stuck for 30.** Quick failures taught it that the bucket takes no connections, lost requests held its reserves, and only an answer could lift that limit | It lifts a second after the last refusal | `the_sequencer_is_cut_from_the_bucket`, in 11 seeds of 16 |
+| On a bucket with many quick errors and slow requests, payments missed their votes for 20 s. The errors were taken for a want of connections, which stopped all hedges | Writes are hedged regardless | `storm_of_large_transactions`, in 4 seeds of 1,600, and other storms |
 | Writers went on fetching for 10 s after their database had been handed over | A fetch is refused once the shard has left | `storm_on_a_finite_bucket` |
 | A run that was held up before its first statement began was bound only by the sum of its statements' timeouts, and kept its lock meanwhile | That time counts against the first | `a_deadline_outlives_its_node` |
 

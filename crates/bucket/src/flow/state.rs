@@ -159,7 +159,9 @@ impl State {
             self.admission.slow_prefixes.insert(request.prefix, now);
             flight.path = Path::Slow;
         }
-        let is_limited = self.rate.limit(now).is_some() || self.admission.connections.are_scarce();
+        // Errors that come quickly look like refusals too, and votes are late unless writes are hedged through them.
+        let must_spare = self.admission.connections.are_scarce() && !request.verb.has_body();
+        let is_limited = self.rate.limit(now).is_some() || must_spare;
         let may_hedge = self.may_hedge(flight) && !is_limited;
         let may = self.repeats.may_repeat(flight, pending, may_hedge, &self.timing, now);
         if may {
