@@ -4,6 +4,39 @@ Since [its last run](independent-check.md), the log acknowledges out of order, o
 reads can be leased, a takeover trusts an index, and peers judge a slow node. Someone who wrote none of that listed the promises again. Rows 1 to 38 still agree
 with the documents. Every figure here is measured, on release builds without LTO, on eight cores of a shared machine of 32. Its load average stands beside each.
 
+## After the last fixes, on 6873659
+
+Each seed ran once. **The audit passes whole, but not behind a finite bucket.** No run lost, doubled or tore a commit, or gave a stale answer.
+
+| `audit/run.py` | Committed | Load | Result |
+|---|---:|---:|---|
+| `--seed 201` | 68,689 | 24 | Holds. The slowest recovery took 17.0 s, and the slowest refusal under overload 4.1 s |
+| `--gray --seed 202 -- --threads 2` | 48,782 | 22 | Holds |
+| `--bystanders --seed 203` | 27,437 | 32 | Holds |
+| `--mass-death --seed 204 -- --threads 2` | 42,747 | 42 | Holds |
+| `--seed 205 --bucket-flags='--bandwidth 20MB --request-limit 2000 --connection-limit 500' -- --collect-eagerly` | 66,674 | 45 | **`conflict` fails 9 times** |
+
+`isolation.py` told nothing apart on 463 routes, and `succession.py --seed 206` saw no leak in 94 handovers.
+
+**The failure.** Before any fault, 20 transactions that crossed one database got 40001 at the same instant, saying that a node had lost its lease. None had. By reading, a rewind marks
+an entry that waits behind an upload as never sent, and `Participant::await_durable` takes that for a fence. So the payment is refused where it should run again. Nothing of them committed.
+
+| While this lasts | Longest outage, of 20 s allowed | In three earlier runs, at loads of 24 to 175 |
+|---|---:|---:|
+| 3.5 s is added to one node's bucket requests | 11.6 s | 11.6-13.2 |
+| One node's page uploads are reset; are lost | 12.0 s; 12.2 s | 11.1-12.3 |
+| A 3 s stall, and later a lost upload; a lost download | 3.1 s; 1.7 s | 1.6-4.2 |
+| A blip under four writers of 8 MB, counting the blip | 8.6 s, with 2.3 s | 9.6-16.6, with 4.9 to 6.6 s |
+| Nine nodes split five to four | 8.0 s | 8.9-9.4 |
+
+| The victim | Bystanders' longest stall, of 1 s allowed: killed, paused, cut off | Its own databases' outage |
+|---|---|---|
+| None | 0.25 s | |
+| The sequencer | 0.28, 0.69, 0.76 s | 2.2, 16.5, 17.4 s |
+| The roles' owner | 0.52, 0.80, 0.56 s | 2.4, 16.2, 15.2 s |
+
+In two earlier runs the longest stall was 0.83 s.
+
 ## The new promises
 
 | # | Promise | Check |
@@ -27,7 +60,7 @@ by name, `succession.py --doctor` sees 882 leaks in 20 s. `--doctor` forges an o
 
 Not checked: a clock that stops under a leased read, the 4 s and 30 s bounds on a revoke, new logins while the roles are out (they are refused), limits, and month-end's load.
 
-## What it found
+## What it found on the way
 
 | Build | Run | Committed | Load | Failed |
 |---|---|---:|---:|---|
@@ -49,7 +82,7 @@ and watchers that were stopped before they had tried once during a short fault.
 1. **`session`, and the one `conflict`,** were [cancellations](bugs-found.md#cancellations-again).
 2. **`overload`:** about one refusal in a hundred took 6 to 12 s, against our limit of 5. A slow write that had lost its race waited for a second thread, and was then refused.
    After c1f0cb9 mended that, three more paths showed, all when a database changes owner under the flood: a retry began its patience afresh, a cold shard's
-   first thread had a patience of 10 s, and a write that went back to rehearse was refused although it had run.
+   first thread had a patience of 10 s, and a write that went back to rehearse was refused although it had run. 14651d0 and 548cfba mended those.
 3. **`conflict` with mass deaths came before any fault.** 300 clients paid among 12 equally busy databases, and commits swung between 790 and 10 a second. Counting the
    ends of attempts showed 45 to 60 deadlocks a second. When shards straddle a class of heat, queued payments carry different orders, and each deadlock idled every lock
    for its 30 ms of grace. Our first guess, that those who gave up went on to lock out of order, was wrong: hardly any did. [74e25fb mended it](lock-order.md#wide-payments-among-equals-jammed).
@@ -101,3 +134,5 @@ a default of that table can store what those show. An argument that a function's
 | b40ac0a, `chaos --hostile` | Stricter: more attacks, the failures of every stage count, and a takeover has 20 s |
 | 5b779d6 and 446291e, names in three parts | Yes. `no_route_leads_to_another_database` now runs from both kinds of connection |
 | c26112a and 5d7b2fd | A new story with a mistake of its own. Every story still runs the same seeds, and a failure on any thread fails the test |
+| b078025, a COPY's cancellation | Yes. It waits 100 ms so that PostgreSQL has one answer, and no assertion changed |
+| d307bfe, 319fd61 and c58a93b, stories steered again | Stricter, by reading: no checker changed, and each aims at the same race or a new one. No story of `rewinds.rs` now aborts by a deadline, which is left to the storms |
