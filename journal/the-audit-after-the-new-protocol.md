@@ -37,6 +37,9 @@ an entry that waits behind an upload as never sent, and `Participant::await_dura
 
 In two earlier runs the longest stall was 0.83 s.
 
+One more fix came while these ran. On 8317f43, `--seed 207` holds whole (73,350 committed, the slowest recovery 18.1 s, the slowest refusal 4.4 s, load 33), and so does
+`--gray --seed 208 -- --threads 2` (the longest outage 12.2 s, load 38). The other three were not repeated.
+
 ## The new promises
 
 | # | Promise | Check |
