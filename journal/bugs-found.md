@@ -363,3 +363,4 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | The prefetcher ran at full speed while clients were stuck behind one server | It pauses while any request is late | `nothing_is_fetched_ahead_while_a_request_is_stuck` |
 | **After a mass restart, a slow sixth of the keys keeps the load from catching up, and databases are out for minutes** | **Not mended** | `scale restart --rounds slow` |
 | **A saturated bucket server is flooded with connections by 200 nodes** | **Not mended** | None |
+| A payment that was rewound behind an upload was refused with "a node lost its lease" | It is run again. The audit found it behind a finite bucket, and has not been run there since |

@@ -29,7 +29,7 @@ it failed in 4 of 8 seeds under heavy probing, and in none of 16 under light.
 
 A node follows any bucket request that is over 400 ms old, by sending harmless *trials* like it: the same read, or a write beside the same key. If none
 is prompt for 4 s, or the request itself stays unanswered, it reports a stall to three peers, and goes on reporting. A peer that is well sends the same trial four times. If each takes
-under a quarter of the reported time, and goes on doing so for 4 s, the peer declares the node gone. The node comes back cordoned until its trials have been prompt for 8 s.
+under a quarter of the reported time, and does so again 4 s later, the peer declares the node gone. The node comes back cordoned until its trials have been prompt for 8 s.
 Round trips to most of its peers are one more kind of trial.
 
 On real processes, with 3.5 s added, with failing uploads, and in a split of five to four, no database was out for over 11 s (measured twice each, debug build, busy machine:
@@ -59,11 +59,13 @@ These were reasoned out, and not built.
 ## A bucket that is erratic for everyone
 
 On [200 machines](../docs/fleet.md) one of ten bucket servers was overloaded. All 200 nodes reported stalls, and about 90 healthy ones were replaced, which fed the overload. A judge needed only
-two lucky moments, and had a new chance with every report. Now it must do better at every report for 4 s, and a node that has itself reported a stall in the last 16 s does not judge.
-Simulated: `the_bucket_is_erratic_for_everyone` lost a lease in 19 of 100 seeds with the first change alone, and in none with both. **It has not been tried on those machines.**
+two lucky moments, and had a new chance with every report. Now a node that has itself reported a stall in the last 4 s does not judge.
+Simulated: `the_bucket_is_erratic_for_everyone` lost a lease in 19 of 100 seeds without that, and in none of 60 with it. **It has not been tried on those machines.**
 
-- **The story took three tries.** The first two made only a sixth of the keys erratic, and let the nodes' spells end at different times. Both changes together still lost a lease in over half of those seeds.
+- **The story took three tries.** The first two made only a sixth of the keys erratic, and let the nodes' spells end at different times. A stricter rule than this one still lost a lease in over half of those seeds.
   In the seeds that we read, the judge had not used those keys, or had been well for 16 s. To it, that is the same as a fault of the other node's own. So this case is narrowed, and not closed.
+- **That stricter rule** (`c26112a`) had a judge abstain for 16 s, and start again after any trial that it failed. On a noisy bucket a stalled node then kept its lease too long: seed 1315 of
+  `storm_of_lasting_faults`, and we think seed 6596 of `storm_of_large_transactions`. Taken out again.
 - **Abstaining after any slow trial,** even one sent for a peer, left those seeds failing. It also kept a stalled node for over 20 s in 5 of 600 seeds of `storm_of_lasting_faults`. Dropped.
 
 ## What went

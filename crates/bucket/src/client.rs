@@ -180,6 +180,11 @@ impl Bucket {
         self.scheduler.state().fair_gap(self.host.now())
     }
 
+    /// Whether the bucket has lately answered a request only after failing it.
+    pub fn needs_retries(&self) -> bool {
+        self.scheduler.state().needs_retries(self.host.now())
+    }
+
     /// The size of an upload that would end well within the wait for a lost one. Large things go in such pieces.
     pub fn piece_bytes(&self) -> usize {
         self.scheduler.state().timing.uploaded_in(flow::LONGEST_WAIT / 2)

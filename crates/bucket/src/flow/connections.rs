@@ -12,6 +12,8 @@ use super::timing::SLOWEST;
 const SHARE: f64 = 0.9375;
 /// Each answer raises the limit by this much, so it is tried again every few round trips.
 const GROWTH: f64 = 1.0 / 32.0;
+/// Any quick error looks like a refusal. With fewer connections than one log can use, we are not the cause.
+const FEWEST: usize = 16;
 
 #[derive(Default)]
 pub struct Connections {
@@ -31,7 +33,9 @@ impl Connections {
 
     /// A connection was refused while so many `others` were in use.
     pub fn note_refusal(&mut self, others: usize, now: Instant) {
-        self.learnt = Some((others as f64 * SHARE, now));
+        if others >= FEWEST {
+            self.learnt = Some((others as f64 * SHARE, now));
+        }
     }
 
     pub fn note_answer(&mut self) {

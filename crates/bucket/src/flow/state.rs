@@ -29,6 +29,8 @@ pub struct State {
     pub(super) has_alarm: bool,
     /// When the first write was sent after the last was answered.
     writing_since: Option<Instant>,
+    /// When a request that had failed was last answered.
+    retried_at: Option<Instant>,
     pub never_hedges: bool,
     pub counts: Counts,
 }
@@ -104,6 +106,9 @@ impl State {
         self.writing_since.take_if(|_| kind.direction == Direction::Write);
         self.rate.note(false, now);
         self.admission.connections.note_answer();
+        if flight.failures > 0 {
+            self.retried_at = Some(now);
+        }
         if is_prompt {
             self.admission.slow_prefixes.remove(&request.prefix);
         }
@@ -189,6 +194,10 @@ impl State {
                 / requests.size() as u32;
         let by_rate = self.rate.limit(now).map_or(Duration::ZERO, |rate| SLOWEST.div_f64(rate) * BATCH_SHARE);
         by_window.max(by_rate).min(SLOWEST / 4)
+    }
+
+    pub fn needs_retries(&self, now: Instant) -> bool {
+        self.retried_at.is_some_and(|at| now - at < LONGEST_WAIT)
     }
 
     /// When the bucket slows suddenly, its silence says so long before any answer does.

@@ -3,7 +3,7 @@
 //! A heartbeat shows that one small object can be written. It says nothing of a log that takes seconds,
 //! or of uploads that all fail. So a node watches the requests that its work depends on, and when one kind
 //! has been slow for a while, it *reports a stall* to a few peers. Each of them tries the same request,
-//! and declares the node gone if it does much better itself, every time, for a few seconds.
+//! and declares the node gone if it does much better itself, and again a few seconds later.
 //!
 //! Slow links to most of its peers are reported and judged in the same way, and so is a port that they cannot dial.
 //!
@@ -32,7 +32,7 @@ use crate::{
 /// A request that takes longer is slow. At about this latency, a node's votes begin to miss their deadline.
 const SLOW: Duration = Duration::from_millis(400);
 /// Slowness without a break for this long is a stall. A node that was replaced must be prompt for as long.
-/// A node first reports after half of this, and a peer must do better throughout the other half.
+/// A node first reports after half of this, and a peer that does better must do so again after the other half.
 const STALL: Duration = Duration::from_secs(8);
 /// The trials in such a time. They are one [`SLOW`] apart.
 const TRIALS: usize = (STALL.as_millis() / SLOW.as_millis()) as usize;
@@ -66,7 +66,7 @@ impl Watchdog {
         })
     }
 
-    /// Our own recent stall. Our next incarnation must get over it before it takes shards.
+    /// What our next incarnation must get over before it takes shards.
     pub fn stall(&self) -> Option<Stall> {
         let (stall, at) = self.last_stall.lock().clone()?;
         (self.host.now() - at < 2 * STALL).then_some(stall)
@@ -153,8 +153,6 @@ impl Watchdog {
         self.outdone_at.lock().retain(|_, at| now - *at < STALL);
         for _ in 0..MARGIN {
             if !self.is_well(limit) || self.time(&trial, limit).await.is_none() {
-                // Reports keep coming, so on an erratic bucket we would otherwise be lucky twice in the end.
-                self.outdone_at.lock().remove(&node);
                 return;
             }
         }
@@ -175,7 +173,7 @@ impl Watchdog {
 
     /// A trial can miss what ails every node, but then our own requests show it, now or not long ago.
     fn is_well(&self, limit: Duration) -> bool {
-        self.stall().is_none()
+        self.last_stall.lock().as_ref().is_none_or(|(_, at)| self.host.now() - *at > STALL / 2)
             && self.bucket.any_older_than(SLOW).is_none_or(|it| self.bucket.stalled_for(&it) < limit)
     }
 

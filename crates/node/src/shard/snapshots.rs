@@ -33,6 +33,8 @@ use crate::{
     shared::{Context, Shared},
 };
 
+/// A smaller load costs a successor about as much as a manifest would.
+const SMALLEST_LOAD: usize = 64 << 10;
 /// At two or three round trips each, at most some 200 snapshots a second.
 const SNAPSHOTS_AT_ONCE: usize = 32;
 /// When to look again at garbage that a reader had pinned, or at a snapshot that failed.
@@ -135,7 +137,7 @@ impl Snapshotter {
             || state.dirty_bytes >= tuning.snapshot_bytes * 4
         {
             backlog.schedule(shard, state, now);
-        } else if state.is_loaded {
+        } else if state.is_loaded && state.dirty_bytes >= SMALLEST_LOAD {
             // A successor would fetch the whole of a bulk load, and a snapshot has only to name it.
             backlog.schedule(shard, state, now + self.host.jitter(tuning.snapshot_after / 10));
         } else if state.snapshot_due.is_none() {

@@ -224,6 +224,8 @@ impl Participant {
         loop {
             match self.host.timeout(self.time_to_vote(), gate.wait()).await {
                 Some(Durability::Durable) => return Ok(()),
+                // A rewind drops an entry that was still waiting for an upload.
+                Some(Durability::NeverSent) if self.health.check().is_ok() => return Err(Cause::Rewound),
                 Some(_) => return Err(Cause::Fenced),
                 None if self.time_to_vote().is_zero() => return Err(Cause::BucketSlow),
                 None => {}

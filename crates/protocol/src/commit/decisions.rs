@@ -18,7 +18,9 @@ pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
 
 /// The vote deadline while peers are prompt: time for the gap before a batch, and for a few retried PUTs.
 pub(super) fn vote_deadline(bucket: &Bucket) -> Duration {
-    (bucket.round_trip() * 6 + bucket.fair_gap() * 3).clamp(Duration::from_millis(600), LONGEST_VOTE_DEADLINE)
+    let usual = (bucket.round_trip() * 6 + bucket.fair_gap() * 3).max(Duration::from_millis(600));
+    // A vote may take several requests in a row. While they are failing, it needs the time to repeat each.
+    (usual * if bucket.needs_retries() { 5 } else { 1 }).min(LONGEST_VOTE_DEADLINE)
 }
 
 /// A handle on a transaction's decision, which may not be known yet.
