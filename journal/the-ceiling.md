@@ -41,5 +41,7 @@ No caller of the allocator or of `memmove` has 1%. Most of the time is spent wai
 A flat profile is what it is good at. Side by side on a busy Xeon, both without LTO, a transaction cost 146 and 143 µs against 186 and 170
 (`bench --nodes 2 --merchants 6000 --node-flags=--threads=1 --rate 8000 --node-binary PATH`).
 
+With LTO, on a quiet EPYC and alternately, it cost 175-177 µs against 207-210. That is about 15%, but at [different rates](../docs/performance.md#sustained), and the cost falls a little as the rate rises.
+
 It is a script, and not what `cargo build --release` does. A stored profile names functions by hashes that change with the compiler and with any dependency, so it would go stale without
 a word. And cargo cannot pass a path to the compiler for one profile only. The script takes two builds, and leaves SQLite's C alone.
