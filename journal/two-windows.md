@@ -99,7 +99,9 @@ outside the log, and the bucket failed or throttled 15 to 45% of requests. An ea
 | **A prepare that was rewound behind an upload is run again,** and not refused as if we were fenced. The rows below have it | 5 |
 | Three times the vote deadline while requests need retries, and a judge that abstains for 4 s | 1 |
 | The same, and upload before the append | 2, now for want of locks |
-| **Five times the deadline** | 0 |
+| Five times the deadline (`d1b9622`) | 0. But after a brief cut bystanders stalled for 2.3 s, and `the_stall_is_short_whichever_node_fails` failed |
+| **Five times, while a voter's own log may lag no longer than usual** | **1: seed 6596** |
+| The same, allowing it half as much again | 3 |
 
-**The factor was fitted to these seeds,** so the class is rarer and probably not gone. It costs something: for 5 s after one retried request, a node that then loses the bucket holds its
-payments' other databases up for 2 s, and not 0.4. That is reasoned, and not measured.
+**This is not mended.** The factor was fitted to these seeds, and seed 6596 still fails, which the long storm reaches on 28 cores or more. We kept the row that holds the bystanders' second.
+The next thing to look at is the rate limit, which falls to a few requests a second under random refusals. That is a guess.

@@ -217,7 +217,7 @@ impl Participant {
     /// How much longer our log may lag before we neither take locks nor vote. It runs from when the lag began, or
     /// a prepare that we took at the last moment would stall its other shards for a whole deadline more.
     fn time_to_vote(&self) -> Duration {
-        (self.decisions.vote_deadline() * 2 / 3).saturating_sub(self.log.lag())
+        self.decisions.tolerable_log_lag().saturating_sub(self.log.lag())
     }
 
     async fn await_durable(&self, gate: &Gate) -> Result<(), Cause> {

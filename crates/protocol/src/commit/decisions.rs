@@ -18,9 +18,12 @@ pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
 
 /// The vote deadline while peers are prompt: time for the gap before a batch, and for a few retried PUTs.
 pub(super) fn vote_deadline(bucket: &Bucket) -> Duration {
-    let usual = (bucket.round_trip() * 6 + bucket.fair_gap() * 3).max(Duration::from_millis(600));
     // A vote may take several requests in a row. While they are failing, it needs the time to repeat each.
-    (usual * if bucket.needs_retries() { 5 } else { 1 }).min(LONGEST_VOTE_DEADLINE)
+    (usual_deadline(bucket) * if bucket.needs_retries() { 5 } else { 1 }).min(LONGEST_VOTE_DEADLINE)
+}
+
+fn usual_deadline(bucket: &Bucket) -> Duration {
+    (bucket.round_trip() * 6 + bucket.fair_gap() * 3).clamp(Duration::from_millis(600), LONGEST_VOTE_DEADLINE)
 }
 
 /// A handle on a transaction's decision, which may not be known yet.
@@ -130,6 +133,11 @@ impl Decisions {
     /// How long a coordinator waits for votes. Every other wait for a decision is a fraction or a multiple of this.
     pub fn vote_deadline(&self) -> Duration {
         vote_deadline(&self.bucket).max(3 * *self.peer_patience.lock())
+    }
+
+    /// How far a voter's own log may lag. It allows nothing for retries, so a node that is cut off gives up promptly.
+    pub fn tolerable_log_lag(&self) -> Duration {
+        usual_deadline(&self.bucket).max(3 * *self.peer_patience.lock()) * 2 / 3
     }
 
     /// Lengthens the vote deadline while some peer needs this long to answer.
