@@ -46,6 +46,8 @@ pub trait Machine: Send + Sync + 'static {
         self.offload(work);
     }
     fn random(&self) -> u64;
+    /// Bits that nobody can guess, for SQL's keys, salts and uuids. A simulated machine has nothing to hide.
+    fn secret(&self) -> [u8; 32];
     /// How many threads serve requests.
     fn threads(&self) -> usize {
         1
@@ -111,6 +113,10 @@ impl Host {
 
     pub fn random(&self) -> u64 {
         self.machine.random()
+    }
+
+    pub fn secret(&self) -> [u8; 32] {
+        self.machine.secret()
     }
 
     pub fn threads(&self) -> usize {

@@ -43,4 +43,8 @@ impl<R: FnMut() -> u64 + Send + 'static> Machine for Paused<R> {
     fn random(&self) -> u64 {
         self.random.lock()()
     }
+
+    fn secret(&self) -> [u8; 32] {
+        [0; 32]
+    }
 }

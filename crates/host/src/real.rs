@@ -88,6 +88,11 @@ impl Machine for RealMachine {
         rand::random()
     }
 
+    fn secret(&self) -> [u8; 32] {
+        // This generator is ChaCha, seeded by the operating system.
+        rand::random()
+    }
+
     fn backlog(&self) -> usize {
         let metrics = self.runtime.metrics();
         metrics.global_queue_depth() / metrics.num_workers()

@@ -395,6 +395,10 @@ impl Machine for Process {
     fn random(&self) -> u64 {
         self.executor.dice.bits()
     }
+
+    fn secret(&self) -> [u8; 32] {
+        [0; 32]
+    }
 }
 
 struct Sleep {

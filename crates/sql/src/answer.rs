@@ -67,6 +67,8 @@ pub struct Description {
     pub parameters: Vec<u32>,
     /// For COPY FROM, the columns that it fills.
     pub columns: Option<Arc<[Column]>>,
+    /// It is a COPY into a table that has no index.
+    pub fills_heap: bool,
     /// As [`Answer::may_be_outdated`].
     #[serde(skip)]
     pub may_be_outdated: bool,
@@ -74,7 +76,7 @@ pub struct Description {
 
 impl Description {
     pub fn new(parameters: Vec<u32>, columns: Option<Arc<[Column]>>) -> Self {
-        Self { parameters, columns, may_be_outdated: false }
+        Self { parameters, columns, fills_heap: false, may_be_outdated: false }
     }
 }
 

@@ -39,6 +39,7 @@ pub mod scan;
 mod schema;
 mod sequence;
 mod sqlite;
+mod staging;
 mod statement;
 mod syntax;
 mod system;
@@ -54,5 +55,6 @@ pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writ
 pub use naming::{Naming, PUBLIC, Reached, SessionNames};
 pub use schema::schema_fingerprint;
 pub use sequence::{CurrentValues, Drawn, Shortage};
-pub use statement::{Argument, Arguments, Effect, Format, Formats, Settings, Source, Statement};
+pub use staging::Staging;
+pub use statement::{Argument, Arguments, Effect, Format, Formats, Piece, Settings, Source, Statement};
 pub use system::{Activity, SessionState, Sessions, Signal, usage::Usage};

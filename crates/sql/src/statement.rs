@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use values::{Env, Type, Value};
 
 use crate::{
-    Naming,
+    Naming, Staging,
     database::{DatabaseId, IDENTIFY, PROBE, STILL_ABSENT},
     sequence::Grants,
 };
@@ -47,6 +47,8 @@ pub struct Statement {
     pub elapsed: i64,
     /// Seeds `random()` and `gen_random_uuid()`. Must differ from statement to statement.
     pub seed: u64,
+    /// The key of those draws, so that `gen_random_bytes()` can make keys too. It is never stored.
+    pub secret: [u8; 32],
     /// `None` stands for the defaults.
     pub settings: Option<Arc<Settings>>,
     pub naming: Naming,
@@ -73,6 +75,18 @@ pub struct Statement {
     #[serde(skip)]
     pub sessions: Option<Arc<crate::Sessions>>,
     pub(crate) grants: Option<Box<Grants>>,
+    /// For a COPY FROM.
+    pub piece: Piece,
+}
+
+/// Which of a COPY's rows a statement stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Piece {
+    /// Its arguments, which the next statement continues. Foreign keys are not due yet.
+    Early,
+    Last,
+    /// All of them, which have been set aside in the database.
+    Staged(Staging),
 }
 
 /// What a statement may do, as far as its words tell.
@@ -156,6 +170,7 @@ impl Statement {
             now: 0,
             elapsed: 0,
             seed: 0,
+            secret: [0; 32],
             settings: None,
             naming: Naming::default(),
             confined_to: None,
@@ -168,6 +183,7 @@ impl Statement {
             roles: None,
             sessions: None,
             grants: None,
+            piece: Piece::Last,
         }
     }
 
@@ -210,6 +226,9 @@ impl Statement {
 
     /// Whether it may build a b-tree from all of a table's rows, as far as its first words tell.
     pub fn may_build(&self) -> bool {
+        if let Piece::Staged(_) = self.piece {
+            return true;
+        }
         let starts = |phrase: &[&str]| {
             let mut words = self.template.split_ascii_whitespace();
             phrase.iter().all(|word| words.next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
@@ -323,6 +342,14 @@ impl Arguments {
 
     pub fn size_in_bytes(&self) -> usize {
         self.0.len()
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
+        Self(bytes.into())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Argument<'_>> + Clone {

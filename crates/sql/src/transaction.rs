@@ -11,7 +11,7 @@ use crate::{
     catalog::MAX_CATALOG_BYTES,
     define::Definer,
     naming,
-    plan::{Plan, Work},
+    plan::{Plan, Step, Work},
     run::{self, Runner},
     schema::{self, Schema},
     sequence::{Counters, Drawn},
@@ -26,6 +26,7 @@ pub struct Transaction<'a> {
     /// Set before anything changes SQLite's schema.
     defined: &'a mut bool,
     has_changed_locks: bool,
+    carried: run::Carried,
 }
 
 impl<'a> Transaction<'a> {
@@ -35,7 +36,7 @@ impl<'a> Transaction<'a> {
         schema: Arc<Schema>,
         defined: &'a mut bool,
     ) -> Self {
-        Self { connection, caches, schema, defined, has_changed_locks: false }
+        Self { connection, caches, schema, defined, has_changed_locks: false, carried: Default::default() }
     }
 
     fn plan(&mut self, statement: &Statement) -> Result<Arc<Cached>> {
@@ -61,7 +62,12 @@ impl<'a> Transaction<'a> {
         let plan = &self.plan(statement).map_err(|error| self.explain(error, statement))?.plan;
         check_types(plan, statement)?;
         let columns = plan.columns.clone().or_else(|| plan.copied.clone());
-        Ok(Description::new(parameter_types(plan, statement).collect(), columns))
+        let fills_heap = matches!(&plan.work, Work::Steps(_, Step::Write(write))
+            if plan.copied.is_some() && self.schema.catalog.table(write.table.id).indexes.is_empty());
+        Ok(Description {
+            fills_heap,
+            ..Description::new(parameter_types(plan, statement).collect(), columns)
+        })
     }
 
     /// Runs the statements and commits them. Returns whether the database then holds anything.
@@ -79,6 +85,7 @@ impl<'a> Transaction<'a> {
         }
         for (index, statement) in statements.iter().enumerate() {
             progress.inspect(|progress| progress.begin(statement.timeout));
+            self.carried.may_wait = index + 1 < statements.len();
             let answer = self.statement(statement).map_err(|error| self.explain(error, statement));
             let (mut context, ends_run) =
                 (self.connection.context(), answer.is_err() || index + 1 == statements.len());
@@ -138,7 +145,9 @@ impl<'a> Transaction<'a> {
         let arguments = self.begin(&cached, statement)?;
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
         let mut answer = match &plan.work {
-            Work::Steps(members, step) => run::steps(runner, &self.schema, plan, members, step, statement)?,
+            Work::Steps(members, step) => {
+                run::steps(runner, &self.schema, plan, members, step, statement, &mut self.carried)?
+            }
             Work::Scan(scan) => run::scan(runner, plan, scan, statement)?,
             Work::Define(definition) => {
                 self.begin_defining()?;
@@ -189,7 +198,7 @@ impl<'a> Transaction<'a> {
         };
         let seed = u128::from(statement.seed) << 64 | u128::from(statement.now as u64);
         context.env = Env::new(statement.now, zone, seed);
-        context.env.elapsed = statement.elapsed;
+        (context.env.secret, context.env.elapsed) = (statement.secret, statement.elapsed);
         context.env.iso_intervals =
             statement.settings.as_ref().is_some_and(|settings| settings.iso_intervals);
         context.settings.clone_from(&statement.settings);

@@ -16,6 +16,8 @@ pub struct Env {
     /// `IntervalStyle` is `iso_8601`.
     pub iso_intervals: bool,
     seed: u128,
+    /// The key under which random bits are drawn. Whoever lacks it cannot tell them from chance.
+    pub secret: [u8; 32],
     draws: AtomicU64,
 }
 
@@ -23,12 +25,12 @@ impl Env {
     /// All 128 bits of the seed should be random: two statements with the same seed get the same
     /// uuids, and with 64 bits that happens within a day at 100,000 statements a second.
     pub fn new(transaction_time: i64, zone: Zone, seed: u128) -> Self {
-        Self { transaction_time, elapsed: 0, zone, iso_intervals: false, seed, draws: AtomicU64::new(0) }
+        Self { transaction_time, zone, seed, ..Self::default() }
     }
 
     /// The next 128 random bits.
     pub fn draw(&self) -> u128 {
-        let mut hasher = blake3::Hasher::new();
+        let mut hasher = blake3::Hasher::new_keyed(&self.secret);
         hasher.update(&self.seed.to_le_bytes());
         hasher.update(&self.draws.fetch_add(1, Ordering::Relaxed).to_le_bytes());
         let mut bits = [0; 16];

@@ -53,4 +53,9 @@ fn random_values_follow_the_seed() {
     assert_eq!(draw(1), draw(1));
     assert_ne!(draw(1)[0], draw(1)[1]);
     assert_ne!(draw(1), draw(1 + (1 << 100)));
+    for byte in 0..32 {
+        let mut env = Env::new(0, Zone::UTC, 1);
+        env.secret[byte] = 1;
+        assert_ne!(draw(1)[0], uuid.call(&[], &env).unwrap());
+    }
 }

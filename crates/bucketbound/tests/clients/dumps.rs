@@ -123,3 +123,47 @@ async fn a_large_table_is_dumped_in_slices_of_one_snapshot() {
     let whole = attempt(&mut psql("COPY (TABLE t0) TO STDOUT")).await.unwrap_err();
     assert!(whole.contains("memory"), "the limit would not have stopped a dump in one piece: {whole:.200}");
 }
+
+/// A transaction may write 256 MiB. The first two COPYs are staged too, and fail when their rows are copied or read.
+#[tokio::test]
+async fn a_table_too_large_for_a_transaction_is_restored_whole_or_not_at_all() {
+    let both = Both::start().await;
+    let psql = |commands: &[&str]| {
+        let mut psql = both.ours.client("psql");
+        psql.arg("-Atq").args(commands.iter().flat_map(|command| ["--command", command]));
+        psql
+    };
+    let load = |rows: usize, last: &str| {
+        format!(
+            r"\copy t (n, filler) FROM PROGRAM 'seq -f %.0f,%%s {rows} | sed s/%s/{}/; echo {last}' CSV",
+            "x".repeat(990)
+        )
+    };
+    let check = "SELECT count(*), count(DISTINCT id), sum(n), sum(length(filler)),
+                 (SELECT count(*) FROM pg_tables WHERE schemaname LIKE 'pg_temp%') FROM t";
+    run(&mut psql(&[
+        "CREATE TABLE t (id serial, n int CHECK (n > 0), filler text); INSERT INTO t (n) VALUES (1)",
+    ]))
+    .await;
+    for (last, complaint) in [("0,x", "violates check constraint"), ("1,x,x", "extra data")] {
+        let output = psql(&[&load(80_000, last), check]).output().await.unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains(complaint), "{output:?}");
+        assert_eq!(output.stdout, b"1|1|1||0\n");
+    }
+    assert_eq!(run(&mut psql(&[&load(300_000, "7,"), check])).await, "300002|300002|45000150008|297000000|0");
+}
+
+/// The rows travel in pieces of a megabyte, but are one statement.
+#[tokio::test]
+async fn a_copied_row_may_refer_to_a_much_later_one() {
+    let both = Both::start().await;
+    let copy = |parent| format!(r"\copy t FROM PROGRAM 'seq -f %.0f,{parent} 200000' CSV");
+    let psql = |command: &str| {
+        let mut psql = both.ours.client("psql");
+        psql.args(["--command", command]);
+        psql
+    };
+    run(&mut psql("CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t)")).await;
+    assert!(attempt(&mut psql(&copy(200_001))).await.unwrap_err().contains("violates foreign key"));
+    assert_eq!(run(&mut psql(&copy(200_000))).await, "COPY 200000");
+}

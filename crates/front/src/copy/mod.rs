@@ -3,7 +3,7 @@
 mod read;
 mod write;
 
-pub use read::Reader;
+pub use read::{MAX_BYTES, Reader};
 use sql::{
     Format,
     scan::{CopyFormat, CopyOptions},

@@ -11,8 +11,8 @@ use crate::wire::Fields;
 
 /// Rows are handed on in statements of about this size.
 const BATCH_BYTES: usize = 1 << 20;
-/// All of a COPY is one transaction, and is held in memory until it commits.
-const MAX_BYTES: usize = 256 << 20;
+/// A COPY is one transaction. Unless its rows can be staged, they are all held in memory until it commits.
+pub const MAX_BYTES: usize = 256 << 20;
 
 pub struct Reader {
     options: CopyOptions,
@@ -80,6 +80,14 @@ impl Reader {
         }
         self.full_batches.push(std::mem::take(&mut self.batch));
         Ok((std::mem::take(&mut self.full_batches), self.rows))
+    }
+
+    /// The oldest batches, as many as come to about `bytes`.
+    pub fn take_batches(&mut self, bytes: usize) -> Vec<Arguments> {
+        let count = self.full_batches.len().min(bytes / BATCH_BYTES);
+        let batches = Vec::from_iter(self.full_batches.drain(..count));
+        self.full_bytes -= batches.iter().map(Arguments::size_in_bytes).sum::<usize>();
+        batches
     }
 
     pub fn size_in_bytes(&self) -> usize {

@@ -36,15 +36,20 @@ impl<B: Backend> Session<'_, B> {
     /// Readies a client's statement for the backend, confined to the database that its role was granted.
     pub(super) async fn routed(&mut self, database: Arc<str>, statement: Statement) -> Result<Routed> {
         let mut routed = Routed { terms: self.terms(&database), database, statement };
-        if let Some(hold) = self.locks.temporary.filter(|_| routed.database == self.own) {
-            Arc::make_mut(routed.statement.settings.get_or_insert_default()).temporary = Some(hold);
-        }
+        self.show_temporary(&routed.database, &mut routed.statement);
         if !self.access.confine(&routed.database, &mut routed.statement)? {
             Box::pin(self.resolve_grant(&mut routed)).await?;
         }
         // Only now, so that no grant is ever resolved by a leased read.
         routed.terms.reads = *self.block.reads.get_or_insert(self.settings.current.reads);
         Ok(routed)
+    }
+
+    /// Lets a statement see the session's temporary tables.
+    pub(super) fn show_temporary(&self, database: &str, statement: &mut Statement) {
+        if let Some(hold) = self.locks.temporary.filter(|_| *database == *self.own) {
+            Arc::make_mut(statement.settings.get_or_insert_default()).temporary = Some(hold);
+        }
     }
 
     async fn resolve_grant(&mut self, routed: &mut Routed) -> Result<()> {

@@ -7,12 +7,17 @@ use std::sync::Arc;
 
 use host::Instant;
 use sql::{
-    Arguments, Column, DatabaseId, Formats,
+    Arguments, Column, DatabaseId, Formats, Piece,
     scan::{Copy, Direction, Query},
 };
 use values::{Result, SqlError, fail};
 
-use super::{Origin, Session, TEXT, fairness::TURN, pending::Reply};
+use super::{
+    Origin, Session, TEXT,
+    fairness::TURN,
+    pending::Reply,
+    staging::{SLICE_BYTES, Stage},
+};
 use crate::{
     Backend, Routed,
     copy::{Reader, field_format},
@@ -38,6 +43,9 @@ pub struct CopyIn {
     /// When the rows must have arrived. Only a `statement_timeout` that somebody chose sets one, since
     /// the default must not fail a load for coming over a slow link.
     deadline: Option<Instant>,
+    /// How much it holds before it sets its rows aside. `None` if it cannot.
+    stages_at: Option<usize>,
+    stage: Option<Stage>,
 }
 
 impl CopyIn {
@@ -76,11 +84,21 @@ impl<B: Backend> Session<'_, B> {
         }
         self.replies.copy_in(format, described.parameters.len());
         let columns = Column::fingerprint(described.columns.as_deref().unwrap_or_default());
+        let stages_at = self.staging_threshold(&database, described.fills_heap);
         let (reader, origin) = (Reader::new(options.clone(), described.parameters), self.position.origin);
         let deadline = self.copy_deadline(&database);
         let query = query.clone();
-        self.copying =
-            Some(Box::new(CopyIn { database, confined_to, query, columns, reader, origin, deadline }));
+        self.copying = Some(Box::new(CopyIn {
+            database,
+            confined_to,
+            query,
+            columns,
+            reader,
+            origin,
+            deadline,
+            stages_at,
+            stage: None,
+        }));
         Ok(())
     }
 
@@ -92,26 +110,58 @@ impl<B: Backend> Session<'_, B> {
             .map(|limit| self.front.host.now() + limit)
     }
 
-    pub(super) async fn continue_copy(&mut self, mut frame: Frame<'_>) -> Result<()> {
-        let copy = self.take_copy();
+    pub(super) async fn continue_copy(&mut self, frame: Frame<'_>) -> Result<()> {
+        let (ends, continued) = (frame.tag == b'c', self.take_frame(frame).await);
+        if (ends || continued.is_err())
+            && let Some(stage) = self.copying.take().and_then(|copy| copy.stage)
+        {
+            self.discard_stage(stage).await;
+        }
+        continued
+    }
+
+    async fn take_frame(&mut self, mut frame: Frame<'_>) -> Result<()> {
+        let &CopyIn { origin, deadline, .. } = self.copying.as_deref().expect("a COPY is in progress");
+        self.position.origin = origin;
         // As in PostgreSQL, a cancellation is reported when the client next sends rows or ends them.
         if matches!(frame.tag, b'd' | b'c') {
-            if copy.deadline.is_some_and(|deadline| self.front.host.now() >= deadline) {
+            if deadline.is_some_and(|deadline| self.front.host.now() >= deadline) {
                 self.cancel.time_out();
             }
             self.cancel.get().cloned().map_or(Ok(()), Err)?;
         }
         match frame.tag {
-            b'c' => return self.finish_copy(*copy).await,
+            b'c' => {
+                let mut copy = self.take_copy();
+                let finished = self.finish_copy(&mut copy).await;
+                self.copying = Some(copy);
+                return finished;
+            }
             b'f' => fail!(CANCELED, "COPY from stdin failed: {}", frame.body.text()?),
             // Drivers send Sync with every Execute, before they know that it starts a COPY.
-            _ => self.copying = Some(copy),
+            _ => {}
         }
         for piece in frame.body.0.chunks(PIECE_BYTES).filter(|_| frame.tag == b'd') {
             let mut copy = self.take_copy();
-            copy.reader.read(piece).map_err(|error| self.misfit(&copy, error))?;
+            let read = self.read_rows(&mut copy, piece).await;
             self.copying = Some(copy);
+            read?;
             self.spend((piece.len() * TURN as usize / PIECE_BYTES) as u32).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_rows(&mut self, copy: &mut CopyIn, piece: &[u8]) -> Result<()> {
+        copy.reader.read(piece).map_err(|error| self.misfit(copy, error))?;
+        if copy.stage.is_none() && copy.stages_at.is_some_and(|bytes| copy.size_in_bytes() >= bytes) {
+            copy.stage = Some(self.begin_stage(copy.confined_to).await?);
+        }
+        while let Some(stage) = copy.stage.as_mut().filter(|_| copy.reader.size_in_bytes() > SLICE_BYTES) {
+            let batches = copy.reader.take_batches(SLICE_BYTES);
+            if batches.is_empty() {
+                break;
+            }
+            self.stage(stage, batches).await?;
         }
         Ok(())
     }
@@ -128,9 +178,11 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// To its client a COPY is one statement, so only its first piece adds to the time that the batch has.
-    fn defer_rows(&mut self, copy: &CopyIn, fields: Arguments, is_first: bool) -> Result<()> {
+    fn defer_rows(&mut self, copy: &CopyIn, fields: Arguments, piece: Piece, is_first: bool) -> Result<()> {
         let mut statement = self.statement(&copy.query, fields, TEXT);
         (statement.expected_columns, statement.confined_to) = (Some(copy.columns), copy.confined_to);
+        statement.piece = piece;
+        self.show_temporary(&copy.database, &mut statement);
         let (database, terms) = (copy.database.clone(), self.terms(&copy.database));
         let routed = Routed { database, statement, terms };
         if is_first {
@@ -143,14 +195,26 @@ impl<B: Backend> Session<'_, B> {
     /// Rows that do not fit are the client's mistake only if our description of the table was up to date.
     /// A COPY of no rows finds that out, and its error comes first.
     fn misfit(&mut self, copy: &CopyIn, error: SqlError) -> SqlError {
-        self.defer_rows(copy, Arguments::default(), true).err().unwrap_or(error)
+        self.defer_rows(copy, Arguments::default(), Piece::Last, true).err().unwrap_or(error)
     }
 
-    async fn finish_copy(&mut self, mut copy: CopyIn) -> Result<()> {
+    async fn finish_copy(&mut self, copy: &mut CopyIn) -> Result<()> {
         self.check_access(|access| access.check(&copy.database, &copy.query))?;
-        let (batches, rows) = copy.reader.finish().map_err(|error| self.misfit(&copy, error))?;
-        for (index, fields) in batches.into_iter().enumerate() {
-            self.defer_rows(&copy, fields, index == 0)?;
+        let (batches, rows) = copy.reader.finish().map_err(|error| self.misfit(copy, error))?;
+        if let Some(stage) = &mut copy.stage {
+            self.stage(stage, batches).await?;
+            let piece = Piece::Staged(stage.staging);
+            self.defer_rows(copy, Arguments::default(), piece, true)?;
+        } else {
+            let last = batches.len() - 1;
+            for (index, fields) in batches.into_iter().enumerate() {
+                self.defer_rows(
+                    copy,
+                    fields,
+                    if index < last { Piece::Early } else { Piece::Last },
+                    index == 0,
+                )?;
+            }
         }
         self.replies.command_complete(format_args!("COPY {rows}"));
         if copy.origin == Origin::Query { self.finish_request().await } else { Ok(()) }

@@ -30,6 +30,7 @@ mod portal;
 mod prepared;
 mod rewind;
 mod savepoint;
+mod staging;
 mod transaction;
 
 use std::{sync::Arc, time::Duration};
@@ -453,7 +454,7 @@ impl<'a, B: Backend> Session<'a, B> {
         let mut statement = Statement::new(query.template.clone(), arguments, query.effect);
         statement.naming = self.naming(query);
         (statement.now, statement.elapsed) = self.block.start(&self.front.host);
-        statement.seed = self.front.host.random();
+        (statement.seed, statement.secret) = (self.front.host.random(), self.front.host.secret());
         statement.settings = self.settings.current.for_statements.clone();
         statement.read_only = self.is_read_only();
         statement.result_formats = formats;

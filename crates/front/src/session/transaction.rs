@@ -72,7 +72,7 @@ pub struct Block<T> {
     /// Of the databases that it has used, the one that lets it stay idle least long.
     pub least_patient: Option<Arc<str>>,
     /// The text and arguments of the statements that it has sent on.
-    sent_bytes: usize,
+    pub sent_bytes: usize,
     /// The time that those statements have. Any later call may run them all again, so it gets this on top.
     pub sent_time: Allowance,
     started: Option<i64>,

@@ -142,6 +142,10 @@ impl Machine for FaultyClock {
         self.dial.real.random()
     }
 
+    fn secret(&self) -> [u8; 32] {
+        self.dial.real.secret()
+    }
+
     fn backlog(&self) -> usize {
         self.dial.real.backlog()
     }

@@ -85,6 +85,10 @@ impl Machine for Process {
     fn random(&self) -> u64 {
         self.world.random.lock().random()
     }
+
+    fn secret(&self) -> [u8; 32] {
+        [0; 32]
+    }
 }
 
 pub struct Port(Arc<World>, tokio::sync::Mutex<mpsc::UnboundedReceiver<DuplexStream>>);

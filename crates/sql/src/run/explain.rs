@@ -35,7 +35,16 @@ pub fn explain(
             Statement { result_formats: crate::Formats::All(crate::Format::Text), ..statement.clone() };
         lines[0] += &format!(
             " (actual rows={})",
-            super::steps(runner, schema, &explained.plan, members, last, &statement)?.count
+            super::steps(
+                runner,
+                schema,
+                &explained.plan,
+                members,
+                last,
+                &statement,
+                &mut Default::default()
+            )?
+            .count
         );
     }
     let mut rows = Vec::new();

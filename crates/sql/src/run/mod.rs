@@ -9,7 +9,7 @@ mod scan;
 mod table;
 mod write;
 
-use std::ops::ControlFlow;
+use std::{collections::VecDeque, ops::ControlFlow};
 
 use account::Metered;
 use pages::heap::may_refuse;
@@ -21,9 +21,9 @@ pub use foreign::{
 };
 pub use scan::scan;
 
-use self::table::Changer;
+use self::{foreign::Unsettled, table::Changer};
 use crate::{
-    Answer, Format, Formats, Statement,
+    Answer, Format, Formats, Piece, Statement,
     plan::{Direct, Member, Plan, Scalar, Slot, Sql, Step},
     schema::Schema,
     sequence::Counters,
@@ -224,6 +224,14 @@ fn length_prefixed(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     buffer[start..start + 4].copy_from_slice(&(bytes as u32 - 4).to_be_bytes());
 }
 
+/// What the earlier pieces of a COPY have left for foreign keys to settle, since a row may refer to a later one.
+#[derive(Default)]
+pub struct Carried {
+    unsettled: VecDeque<Unsettled>,
+    /// Whether the run has another statement after this one.
+    pub may_wait: bool,
+}
+
 /// All parts of a statement see the database as it was before it. So when there are several, each
 /// only works out its changes, and they are made at the end, in the order in which PostgreSQL would
 /// come to them: a member that nothing reads runs last.
@@ -234,6 +242,7 @@ pub fn steps(
     members: &[Member],
     last: &Step,
     statement: &Statement,
+    carried: &mut Carried,
 ) -> Result<Answer> {
     // A NULL may decide a test, and so make dead what the plan took for alive.
     if !plan.constants.is_empty() && !runner.arguments.iter().any(Value::is_null) {
@@ -242,7 +251,8 @@ pub fn steps(
             runner.direct(constant, Inputs::default())?;
         }
     }
-    let mut changer = Changer { fields: Some(&statement.arguments), ..Changer::new(runner, schema) };
+    let unsettled = std::mem::take(&mut carried.unsettled);
+    let mut changer = Changer { statement: Some(statement), unsettled, ..Changer::new(runner, schema) };
     let (mut changes, mut unread) = (Vec::new(), Vec::new());
     for Member { step, types, needed } in members {
         let mut handles = Vec::new();
@@ -258,6 +268,9 @@ pub fn steps(
         changer.step(last, &mut Output::Client(&plan.types, &statement.result_formats, &mut rows), later)?;
     changes.append(&mut unread);
     changer.apply_together(changes)?;
-    changer.keep_foreign_keys()?;
+    match statement.piece {
+        Piece::Early if carried.may_wait => carried.unsettled = changer.unsettled,
+        _ => changer.keep_foreign_keys()?,
+    }
     Ok(Answer { columns: plan.columns.clone(), rows: rows.into(), ..Answer::counted(plan.command, count) })
 }

@@ -15,7 +15,7 @@ use super::{
     foreign::{Mark, Unsettled},
 };
 use crate::{
-    Arguments,
+    Statement,
     catalog::{Id, Relation, Term},
     plan::{Assignment, Unique, Writer},
     schema::Schema,
@@ -41,8 +41,8 @@ impl Change<'_> {
 pub struct Changer<'a> {
     pub runner: Runner<'a>,
     pub schema: &'a Schema,
-    /// The statement's arguments as they came, which for a COPY are its rows.
-    pub fields: Option<&'a Arguments>,
+    /// For a COPY, this has its rows or says where they are.
+    pub statement: Option<&'a Statement>,
     /// What foreign keys still ask for.
     pub unsettled: VecDeque<Unsettled>,
     /// The deferrable keys whose pending checks it has noted already.
@@ -64,7 +64,7 @@ impl<'a> Changer<'a> {
         Self {
             runner,
             schema,
-            fields: None,
+            statement: None,
             unsettled: VecDeque::new(),
             noted: Vec::new(),
             is_among_parts: false,

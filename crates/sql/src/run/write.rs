@@ -9,7 +9,7 @@ use super::{
     table::{Change, Changer, identity},
 };
 use crate::{
-    Arguments,
+    Arguments, Piece,
     plan::{NewRows, OnConflict, Step, Unique, Write, WriteKind, Writer},
     syntax::refuse,
 };
@@ -223,18 +223,24 @@ impl Changer<'_> {
                 rows.iter().try_for_each(|row| insert(self, runner.new_row(row)?))
             }
             WriteKind::Insert(NewRows::Copy(row), _) => {
-                let mut values = Row::new();
-                for (field, &ty) in
-                    self.fields.into_iter().flat_map(Arguments::iter).zip(runner.types.iter().cycle())
-                {
-                    let value = values.push_mut(field.decode(ty, &runner.connection.context().env)?);
-                    self.schema.catalog.finish_reading(ty, value)?;
-                    if values.len() == runner.types.len() {
-                        insert(self, runner.values(row, Inputs::of(&values))?)?;
-                        values.clear();
+                let (catalog, statement) =
+                    (&self.schema.catalog, self.statement.expect("a COPY is a statement"));
+                let mut copy = |fields: &Arguments| {
+                    let mut values = Row::new();
+                    for (field, &ty) in fields.iter().zip(runner.types.iter().cycle()) {
+                        let value = values.push_mut(field.decode(ty, &runner.connection.context().env)?);
+                        catalog.finish_reading(ty, value)?;
+                        if values.len() == runner.types.len() {
+                            insert(self, runner.values(row, Inputs::of(&values))?)?;
+                            values.clear();
+                        }
                     }
+                    Ok(())
+                };
+                match statement.piece {
+                    Piece::Staged(staging) => staging.each(runner, catalog, copy),
+                    Piece::Early | Piece::Last => copy(&statement.arguments),
                 }
-                Ok(())
             }
             WriteKind::Insert(NewRows::Query(sql, types, row), _) => runner.each(sql, none, types, |found| {
                 insert(self, runner.values(row, Inputs::of(found))?).map(ControlFlow::Continue)

@@ -123,3 +123,9 @@ COPY t TO STDOUT
 COPY t (name, id) TO STDOUT WITH (FORMAT csv, HEADER)
 COPY (SELECT id * 2 FROM t WHERE id > 3) TO STDOUT
 COPY nothing FROM STDIN \data 1
+
+## COPY fills a temporary table, and not the lasting one that it hides (connected to it)
+CREATE TABLE t (a int)
+CREATE TEMP TABLE t (a int)
+COPY t FROM STDIN \data 1|2
+SELECT (SELECT count(*) FROM public.t), (SELECT count(*) FROM pg_temp.t)

@@ -1,0 +1,88 @@
+//! The rows of a COPY that is too large to hold in memory.
+//!
+//! Its session commits them as they arrive, still as the client wrote them, into a [temporary table](crate::temporary)
+//! that nobody else reads. One statement then copies them from there, so the COPY is as atomic as any other. That
+//! statement [may build](Statement::may_build), and so its new pages need not fit in memory either. If the session
+//! dies first, the rows go as its other temporary tables do.
+
+use std::{ops::ControlFlow, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use values::{Result, SqlError, SqlState, Type};
+
+use crate::{
+    Arguments, Effect, Format, Naming, Settings, Statement,
+    advisory::Hold,
+    bind::finish,
+    catalog::{Catalog, Relation},
+    run::{Inputs, Runner},
+    sqlite::layout,
+};
+
+/// Its statements may all be repeated, and may take effect late, without harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Staging {
+    /// Tells the table from those of the session's other COPYs.
+    token: u64,
+    batches: u32,
+}
+
+impl Staging {
+    pub fn new(token: u64) -> Self {
+        Self { token, batches: 0 }
+    }
+
+    fn name(self) -> String {
+        format!("bucketbound_copy_{}", self.token)
+    }
+
+    fn statement(hold: Hold, template: String, arguments: Arguments) -> Statement {
+        Statement {
+            settings: Some(Arc::new(Settings { temporary: Some(hold), ..Settings::default() })),
+            naming: Naming { sees_schemas: true, ..Naming::default() },
+            ..Statement::new(template.into(), arguments, Effect::Write)
+        }
+    }
+
+    pub fn create(self, hold: Hold) -> Statement {
+        let template =
+            format!("CREATE TABLE IF NOT EXISTS pg_temp.{} (n int8 PRIMARY KEY, fields bytea)", self.name());
+        Self::statement(hold, template, Arguments::default())
+    }
+
+    /// Sets aside the fields of the next few rows.
+    pub fn append(&mut self, hold: Hold, fields: &Arguments) -> Statement {
+        let mut arguments = Arguments::with_capacity(fields.size_in_bytes() + 32);
+        arguments.push_number(&self.batches.to_string());
+        arguments.push_parameter(Type::Bytea.oid(), Format::Binary, Some(fields.as_bytes()));
+        self.batches += 1;
+        let template = format!("INSERT INTO pg_temp.{} VALUES ($1, $2) ON CONFLICT DO NOTHING", self.name());
+        Self::statement(hold, template, arguments)
+    }
+
+    pub fn discard(self, hold: Hold) -> Statement {
+        Self::statement(hold, format!("DROP TABLE IF EXISTS pg_temp.{}", self.name()), Arguments::default())
+    }
+
+    /// Hands `visit` each batch in turn. Fails unless they are all there.
+    pub(crate) fn each(
+        self,
+        runner: Runner,
+        catalog: &Catalog,
+        mut visit: impl FnMut(&Arguments) -> Result<()>,
+    ) -> Result<()> {
+        let schema = runner.connection.context().temporary_schema();
+        let lost = || SqlError::new(SqlState::RETRY, "the rows of this COPY were dropped before it ended");
+        let Some(Relation::Table(table)) = schema.and_then(|schema| catalog.find_in(schema, &self.name()))
+        else {
+            return Err(lost());
+        };
+        let (query, mut count) =
+            (finish(&format!("SELECT fields FROM {} ORDER BY n", layout::table(table))), 0);
+        runner.each(&query, Inputs::default(), &[Type::Bytea], |row| {
+            count += 1;
+            visit(&Arguments::from_bytes(row[0].bytes())).map(ControlFlow::Continue)
+        })?;
+        if count == self.batches { Ok(()) } else { Err(lost()) }
+    }
+}
