@@ -201,6 +201,21 @@ async fn resends_cut_a_slow_tail() {
     }
 }
 
+/// Each of these mishaps once switched hedges off, so that every lost request cost one to five seconds.
+#[tokio::test(start_paused = true)]
+async fn lost_requests_are_hedged_among_other_mishaps() {
+    for (percent_lost, percent_refused) in [(5, 10), (25, 0)] {
+        let (host, bucket, _) = scripted(move |_, host| match host.random() % 100 {
+            draw if draw < percent_lost => Cue::Hang,
+            draw if draw < percent_lost + percent_refused => Cue::Fail(Fault::Throttled),
+            _ => Cue::Answer,
+        });
+        let latencies = write(&host, &bucket.for_class(Class::Commit), 4, 1000).await;
+        let p97 = latencies[latencies.len() * 97 / 100];
+        assert!(p97 < millis(500), "{p97:?} with {percent_lost}% lost and {percent_refused}% refused");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_outage_brings_no_storm_and_ends_promptly() {
     let outages: [fn() -> Cue; 3] =

@@ -16,6 +16,7 @@ const MARGIN: f64 = 0.02;
 ///
 /// We may send what the bucket has accepted in the last second, and a margin on top that grows without bound
 /// as refusals get rare. So a stray 503 limits nothing, and the limit lifts seconds after its cause.
+/// An attempt that is lost, or fails in another way, counts as accepted: sending fewer would not have helped it.
 #[derive(Default)]
 pub struct Rate {
     accepted: f64,

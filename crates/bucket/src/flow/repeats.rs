@@ -1,9 +1,10 @@
 //! When a request may be sent again.
 //!
 //! A *retry* follows an attempt that failed. A *hedge* is sent beside an attempt that is overdue, and is paid
-//! for out of a budget that only answers refill. A request that has been silent for long, while later ones
-//! were answered, is *lost*, and is repeated for nothing. While no request is answered, each class sends one
-//! *probe* now and then. The first probe that is answered shows that all the others were lost.
+//! for out of a budget that only answers refill. One that wins is refunded, since in a queue it would have lost.
+//! A request that has been silent for long, while later ones were answered, is *lost*, and is repeated for
+//! nothing. While no request is answered, each class sends one *probe* now and then. The first probe that is
+//! answered shows that all the others were lost.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,7 +17,7 @@ use super::{
     timing::{SLOWEST, Timing},
 };
 
-/// An answer earns one credit, so repeats add at most a fifth to the traffic, after a burst of 32.
+/// An answer earns one credit, so repeats that are in vain add at most a fifth to the traffic, after a burst of 32.
 const PRICE: usize = 5;
 const MOST_DEBT: usize = 32 * PRICE;
 
@@ -31,6 +32,8 @@ pub struct Flight {
     pub(super) first_sent: Instant,
     pub last_sent: Instant,
     pub failures: u32,
+    /// What its repeats have cost the budget.
+    pub(super) paid: usize,
     /// When to retry, if an attempt has failed since the last was sent.
     pub retry_at: Option<Instant>,
 }
@@ -105,13 +108,14 @@ impl Repeats {
     /// for. `pending` is the number of its attempts that are in flight.
     pub fn may_repeat(
         &mut self,
-        flight: &Flight,
+        flight: &mut Flight,
         pending: usize,
         may_hedge: bool,
         timing: &Timing,
         now: Instant,
     ) -> bool {
-        let (request, (any, alike)) = (&flight.request, self.evidence(&flight.request));
+        let request = flight.request;
+        let (request, (any, alike)) = (&request, self.evidence(&request));
         let lost_after = timing.lost_after(request, flight.path);
         let (is_lost, is_overtaken) =
             (now - flight.last_sent >= lost_after, any.newest_sent > flight.last_sent);
@@ -124,9 +128,8 @@ impl Repeats {
 
         if flight.retry_at.is_some() {
             // A retry stays in its slot, so while others are answered the windows are enough to pace it.
-            is_overtaken || self.buy(request) || is_silent && self.may_probe(request, gap, now)
-        } else if may_hedge && pending < most_hedged && any.prompt_at > flight.last_sent && self.buy(request)
-        {
+            is_overtaken || self.buy(flight) || is_silent && self.may_probe(request, gap, now)
+        } else if may_hedge && pending < most_hedged && any.prompt_at > flight.last_sent && self.buy(flight) {
             true
         } else if !request.is_transfer() {
             is_lost && is_overtaken
@@ -147,11 +150,17 @@ impl Repeats {
     }
 
     /// The second half of the budget is kept for urgent requests.
-    fn buy(&mut self, request: &Request) -> bool {
-        let debt = self.debt + PRICE * (1 + request.bytes / (2 * SMALL_BYTES)).min(8);
-        let may = debt <= if request.class.is_urgent() { MOST_DEBT } else { MOST_DEBT / 2 };
-        self.debt = if may { debt } else { self.debt };
+    fn buy(&mut self, Flight { request, paid, .. }: &mut Flight) -> bool {
+        let price = PRICE * (1 + request.bytes / (2 * SMALL_BYTES)).min(8);
+        let may = self.debt + price <= if request.class.is_urgent() { MOST_DEBT } else { MOST_DEBT / 2 };
+        if may {
+            (self.debt, *paid) = (self.debt + price, *paid + price);
+        }
         may
+    }
+
+    pub fn refund(&mut self, flight: &Flight) {
+        self.debt = self.debt.saturating_sub(flight.paid);
     }
 
     /// A probe needs a `gap` since the last of its class.

@@ -67,6 +67,7 @@ impl State {
                 first_sent: now,
                 last_sent: now,
                 failures: 0,
+                paid: 0,
                 retry_at: None,
             }
         });
@@ -112,6 +113,9 @@ impl State {
         if is_prompt {
             self.admission.slow_prefixes.remove(&request.prefix);
         }
+        if is_prompt && sent > flight.first_sent {
+            self.repeats.refund(flight);
+        }
         if std::mem::take(&mut flight.is_timed) && kind.is_transfer {
             self.timing.note_pace(request, took, true);
         } else if sent == flight.first_sent && !kind.is_transfer && request.keys <= FEW_KEYS {
@@ -144,6 +148,9 @@ impl State {
         self.counts.throttled += u64::from(is_refused);
         self.counts.failed += u64::from(!is_refused);
         self.admission.classes[flight.request.class as usize].refused += u64::from(is_refused);
+        if !is_refused {
+            self.rate.note(false, now);
+        }
         if flight.failures == 0 && is_refused && !flight.is_suspect {
             self.rate.note(true, now);
         } else if flight.failures == 0 {
@@ -166,24 +173,27 @@ impl State {
         }
         // Errors that come quickly look like refusals too, and votes are late unless writes are hedged through them.
         let must_spare = self.admission.connections.are_scarce() && !request.verb.has_body();
-        let is_limited = self.rate.limit(now).is_some() || must_spare;
-        let may_hedge = self.may_hedge(flight) && !is_limited;
+        let may_hedge = self.may_hedge(flight) && !must_spare;
         let may = self.repeats.may_repeat(flight, pending, may_hedge, &self.timing, now);
+        if may && flight.retry_at.is_none() {
+            self.counts.resent += 1;
+            self.rate.note(false, now);
+        }
         if may {
-            self.counts.resent += u64::from(flight.retry_at.is_none());
             self.stop_timing(flight, now);
         }
         may
     }
 
-    /// A hedge is for a request that a client is waiting for, when the bucket has room to spare.
+    /// A hedge is for a request that a client is waiting for, when its path has room to spare. It passes
+    /// the rate limit like any other attempt.
     fn may_hedge(&self, Flight { request, path, .. }: &Flight) -> bool {
-        let Windows { requests, bytes } = &self.admission.windows[Path::Usual as usize];
+        let Windows { requests, bytes } = &self.admission.windows[*path as usize];
         let bytes = &bytes[request.kind().direction as usize];
         let has_room = !requests.is_congested() && !bytes.is_congested();
         let is_awaited = !request.is_transfer() || request.class < Class::Bulk;
         let is_cheap = is_awaited && request.bytes <= bytes.size().min(4 << 20) / 8;
-        !self.never_hedges && *path == Path::Usual && has_room && is_cheap
+        !self.never_hedges && has_room && is_cheap
     }
 
     /// The gap that keeps a stream of batches within its share of the requests. Votes cannot wait for ever, so it has a cap.
