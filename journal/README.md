@@ -54,6 +54,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 ## The bucket
 
+- [Bad luck is not congestion](bad-luck-is-not-congestion.md): why lost requests went unhedged
 - [Two windows, and no wait that a measurement can stretch](two-windows.md). It replaces the limits and the rules for repeats in the next entry
 - [One scheduler for the bucket, and writers who wait for it](flow-control.md). It replaces the rules for resending below, and the throttles of "Taking over"
 - [Large transactions go round the log](round-the-log.md)

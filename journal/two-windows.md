@@ -103,5 +103,4 @@ outside the log, and the bucket failed or throttled 15 to 45% of requests. An ea
 | **Five times, while a voter's own log may lag no longer than usual** | **1: seed 6596** |
 | The same, allowing it half as much again | 3 |
 
-**This is not mended.** The factor was fitted to these seeds, and seed 6596 still fails, which the long storm reaches on 28 cores or more. We kept the row that holds the bystanders' second.
-The next thing to look at is the rate limit, which falls to a few requests a second under random refusals. That is a guess.
+The factor was fitted to these seeds, and seed 6596 still failed. We kept the row that holds the bystanders' second. The cause was [found later](bad-luck-is-not-congestion.md), and was none of these.

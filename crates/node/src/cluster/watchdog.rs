@@ -152,7 +152,7 @@ impl Watchdog {
         let (limit, now) = (delay / MARGIN, self.host.now());
         self.outdone_at.lock().retain(|_, at| now - *at < STALL);
         for _ in 0..MARGIN {
-            if !self.is_well(limit) || self.time(&trial, limit).await.is_none() {
+            if !self.is_well(&trial, limit) || self.time(&trial, limit).await.is_none() {
                 return;
             }
         }
@@ -172,8 +172,14 @@ impl Watchdog {
     }
 
     /// A trial can miss what ails every node, but then our own requests show it, now or not long ago.
-    fn is_well(&self, limit: Duration) -> bool {
-        self.last_stall.lock().as_ref().is_none_or(|(_, at)| self.host.now() - *at > STALL / 2)
+    /// Our links are slow whenever most peers are dead, which must not keep us from judging a request to the bucket.
+    fn is_well(&self, trial: &Trial, limit: Duration) -> bool {
+        let is_beside_the_point = |ours: &Trial| matches!((ours, trial), (Trial::Links, Trial::Bucket(_)));
+        let is_over = |at: Instant| self.host.now() - at > STALL / 2;
+        self.last_stall
+            .lock()
+            .as_ref()
+            .is_none_or(|(ours, at)| is_over(*at) || is_beside_the_point(&ours.trial))
             && self.bucket.any_older_than(SLOW).is_none_or(|it| self.bucket.stalled_for(&it) < limit)
     }
 

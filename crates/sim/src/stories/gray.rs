@@ -33,6 +33,11 @@ pub fn alone_with_room_for_megabytes(setup: &mut Setup) {
     (setup.running, setup.shape.nodes) = (1, 1);
 }
 
+pub fn four(setup: &mut Setup) {
+    prepare(setup);
+    (setup.running, setup.shape.nodes) = (4, 4);
+}
+
 pub fn nine(setup: &mut Setup) {
     prepare(setup);
     (setup.running, setup.shape.nodes, setup.shape.databases) = (9, 9, 16);
@@ -81,6 +86,24 @@ async fn impair_an_owner(cluster: &Cluster, effect: Effect) -> Step {
         Ok(())
     };
     cluster.keep_serving(fault).await
+}
+
+/// The only healthy node finds most of its links dead. It must judge the slow one without waiting for two leases.
+pub async fn an_owner_is_slow_while_two_nodes_vanish(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let (first, vanished) = (cluster.incarnation(owner)?, [(owner + 1) % 4, (owner + 2) % 4]);
+    for node in vanished {
+        cluster.set_isolated(node, true);
+        cluster.kill(node);
+    }
+    cluster.sleep(secs(4)).await;
+    let writes = Requests { node: Some(owner), about: "/log/", ..Requests::default() };
+    let _slow = cluster.bucket.impairments.add(writes, Effect::Delay(millis(3500)));
+    let is_replaced = async || cluster.status(owner).is_some_and(|it| it.incarnation != first);
+    let was_replaced = cluster.until(secs(16), is_replaced).await;
+    vanished.into_iter().for_each(|node| cluster.set_isolated(node, false));
+    was_replaced.then_some(()).ok_or(Halt::Wrong("the slow node keeps its lease".into()))
 }
 
 /// A firewall, or a wrong `--advertise`. The node's own calls are all answered, so it sees nothing wrong.
