@@ -39,6 +39,9 @@ pub enum Fault {
     /// Wrong credentials, or no such bucket: it will go on failing until a person acts.
     #[error("{0}")]
     Refused(String),
+    /// The connection could not be made, or ended with no response.
+    #[error("{0}")]
+    Disconnected(String),
     #[error("{0}")]
     Unknown(String),
 }

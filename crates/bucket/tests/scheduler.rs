@@ -62,7 +62,7 @@ impl Finite {
             (self.0.clone(), self.0.now(), key.starts_with("sick"), self.1.lock());
         if link.connections.is_some_and(|most| link.in_flight[0] >= most) {
             link.refused += 1;
-            return Box::pin(async { Err(Fault::Unknown("the connection was reset".into())) });
+            return Box::pin(async { Err(Fault::Disconnected("the connection was reset".into())) });
         }
         link.in_flight = [link.in_flight[0] + 1, link.in_flight[1] + bytes];
         link.most_in_flight = [0, 1].map(|it| link.most_in_flight[it].max(link.in_flight[it]));

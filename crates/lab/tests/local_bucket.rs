@@ -69,7 +69,7 @@ async fn an_error_may_or_may_not_have_written() {
 #[tokio::test]
 async fn a_lost_reply_has_written() {
     let rig = Rig::with(Faults { lost_reply: 1.0, ..Faults::default() }).await;
-    assert!(matches!(rig.victim.create("key", BODY).await, Err(Fault::Unknown(_))));
+    assert!(matches!(rig.victim.create("key", BODY).await, Err(Fault::Disconnected(_))));
     assert!(rig.holds("key").await);
 }
 

@@ -232,12 +232,12 @@ impl Access {
 
             let Some(_connection) = bucket.link.connect() else {
                 bucket.world.sleep(bucket.latency.least).await;
-                return Err(Fault::Unknown("the connection was reset".into()));
+                return Err(Fault::Disconnected("the connection was reset".into()));
             };
             let bytes = body_bytes + keys.iter().map(String::len).sum::<usize>();
             let Some(queued) = bucket.enqueue() else {
                 bucket.world.sleep(LONGEST_QUEUE).await;
-                return Err(Fault::Unknown("the connection timed out".into()));
+                return Err(Fault::Disconnected("the connection timed out".into()));
             };
             let (fate, dice) = (bucket.draw_fate(node, verb), &bucket.executor.dice);
             let (mut there, mut back) = bucket.latency.draw(dice.bits());

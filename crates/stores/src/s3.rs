@@ -183,7 +183,7 @@ fn response(error: &object_store::Error) -> Option<(u16, &str)> {
 fn fault(error: object_store::Error) -> Fault {
     let Some((status, body)) = response(&error) else {
         let root = causes(&error).last().map(ToString::to_string).unwrap_or_default();
-        return Fault::Unknown(format!("{error} ({root})"));
+        return Fault::Disconnected(format!("{error} ({root})"));
     };
     let element = |name: &str| Some(body.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
     let details = [element("Code"), element("Message")].into_iter().flatten();

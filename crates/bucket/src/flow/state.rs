@@ -141,8 +141,8 @@ impl State {
     /// Only a request's first failure moves a limit, or one sick key would close it for all the others.
     pub fn failed(&mut self, flight: &mut Flight, fault: &Fault, sent: Instant, now: Instant) {
         let is_refused = matches!(fault, Fault::Throttled);
-        // What fails sooner than any request is served has not got as far as a server.
-        if matches!(fault, Fault::Unknown(_)) && now - sent <= self.timing.baseline {
+        // A connection that ends sooner than any request is served was turned away.
+        if matches!(fault, Fault::Disconnected(_)) && now - sent <= self.timing.baseline {
             self.admission.connections.note_refusal(self.admission.in_flight(), now);
         }
         self.counts.throttled += u64::from(is_refused);
