@@ -174,12 +174,11 @@ impl Watchdog {
     /// A trial can miss what ails every node, but then our own requests show it, now or not long ago.
     /// Our links are slow whenever most peers are dead, which must not keep us from judging a request to the bucket.
     fn is_well(&self, trial: &Trial, limit: Duration) -> bool {
-        let is_beside_the_point = |ours: &Trial| matches!((ours, trial), (Trial::Links, Trial::Bucket(_)));
-        let is_over = |at: Instant| self.host.now() - at > STALL / 2;
-        self.last_stall
-            .lock()
-            .as_ref()
-            .is_none_or(|(ours, at)| is_over(*at) || is_beside_the_point(&ours.trial))
+        let is_past = |(ours, at): &(Stall, Instant)| match (&ours.trial, trial) {
+            (Trial::Links, Trial::Bucket(_)) => true,
+            _ => self.host.now() - *at > STALL / 2,
+        };
+        self.last_stall.lock().as_ref().is_none_or(is_past)
             && self.bucket.any_older_than(SLOW).is_none_or(|it| self.bucket.stalled_for(&it) < limit)
     }
 
