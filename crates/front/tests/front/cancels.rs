@@ -31,12 +31,13 @@ async fn a_copy_that_waits_for_rows_can_be_cancelled_or_time_out_as_in_postgres(
                 Wire::new(server.accept().0),
                 Wire::new(tokio::net::TcpStream::connect(postgres.address()).await.unwrap()),
             ];
-            for (wire, mut other) in wires.iter_mut().zip(others) {
+            // PostgreSQL asks for rows before it reads the Sync. Cancelled in between, it would answer that too.
+            let pauses = [0, 100].map(Duration::from_millis);
+            for ((wire, mut other), pause) in wires.iter_mut().zip(others).zip(pauses) {
                 wire.check(&format!("Q SET statement_timeout = {timeout}"), "C(SET) Z(I)").await;
                 wire.check(start, started).await;
                 if timeout == 0 {
-                    // PostgreSQL asks for rows before it reads the Sync. Cancelled in between, it would answer that too.
-                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    tokio::time::sleep(pause).await;
                     other.write(&request(&wire.cancel_key)).await;
                     other.expect("closed").await;
                 }
