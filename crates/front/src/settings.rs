@@ -62,7 +62,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("default_table_access_method", "heap", Kind::Only(&["heap"])),
     ("default_tablespace", "", Kind::Only(&["", "pg_default"])),
     ("default_text_search_config", "pg_catalog.english", Kind::Free),
-    ("default_toast_compression", "pglz", Kind::Free),
+    ("default_toast_compression", "pglz", Kind::Only(&["pglz"])),
     ("default_with_oids", "off", Kind::Only(OFF)),
     ("default_transaction_deferrable", "off", Kind::Special),
     ("default_transaction_isolation", "serializable", Kind::Special),
@@ -98,7 +98,22 @@ const KNOWN: &[(&str, &str, Kind)] = &[
 ];
 const REPORTED: usize = 13;
 /// How the names of PostgreSQL's other planner, logging and socket settings begin.
-const TUNING: [&str; 7] = ["cpu_", "deadlock_", "enable_", "log_", "max_parallel_", "random_page_", "tcp_"];
+const TUNING: [&str; 14] = [
+    "cpu_",
+    "deadlock_",
+    "effective_",
+    "enable_",
+    "geqo",
+    "jit_",
+    "log_",
+    "max_parallel_",
+    "min_parallel_",
+    "parallel_",
+    "random_page_",
+    "seq_page_",
+    "tcp_",
+    "temp_buffers",
+];
 /// All the names in its `pg_settings`. One that we lack is refused, and any other name is a mistake.
 const POSTGRES_SETTINGS: &str = include_str!("settings.txt");
 

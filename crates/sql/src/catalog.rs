@@ -15,7 +15,7 @@ pub type Id = u32;
 
 /// Lower oids are PostgreSQL's own.
 const FIRST_ID: Id = 16384;
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 /// Every change of schema copies, encodes and hashes the catalog, and nothing can stop those half-way.
 pub const MAX_CATALOG_BYTES: usize = 16 << 20;
 pub const MAX_COLUMNS: usize = 1600;
@@ -61,6 +61,8 @@ pub struct Table {
     pub query: Option<Box<View>>,
     pub is_unpopulated: bool,
     pub on_commit: Option<crate::temporary::OnCommit>,
+    /// As in `pg_class.relreplident`, unless it is the default. It is only shown.
+    pub replica_identity: Option<char>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +76,9 @@ pub struct Column {
     pub fill: Fill,
     pub dropped: bool,
     pub collation: Option<String>,
+    /// What SET STATISTICS and SET STORAGE have said. They are only shown.
+    pub statistics: Option<i64>,
+    pub storage: Option<char>,
 }
 
 /// Where a column's value comes from when a statement gives none.
@@ -108,6 +113,18 @@ pub struct Index {
     pub include: Vec<usize>,
     pub method: Method,
     pub parameters: Vec<String>,
+    /// NULLS NOT DISTINCT.
+    pub nulls_are_equal: bool,
+    /// Only a unique constraint can be deferrable.
+    pub deferral: Deferral,
+    /// CLUSTER ON, which is only shown.
+    pub is_clustered: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deferral {
+    pub deferrable: bool,
+    pub deferred: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,12 +160,15 @@ pub enum IndexKind {
     Unique,
     UniqueConstraint,
     PrimaryKey,
+    Exclusion,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Key {
     pub term: Term,
     pub descending: bool,
+    /// In an exclusion constraint, what must not hold between two rows.
+    pub operator: Option<String>,
     /// The rest is only shown, since a query never takes its meaning from an index.
     pub nulls_first: bool,
     pub collation: Option<String>,
@@ -187,6 +207,9 @@ pub struct ForeignKey {
     pub deferrable: bool,
     pub deferred: bool,
     pub validated: bool,
+    /// DISABLE TRIGGER ALL on either table, after which that table's changes are not checked.
+    pub ignores_child: bool,
+    pub ignores_parent: bool,
 }
 
 /// What happens to the rows that refer to a key when it goes.
@@ -400,6 +423,19 @@ impl Catalog {
         matches!(self.table(relation).columns[position].fill, Fill::Identity { sequence: own, .. } if own == sequence.id)
     }
 
+    /// Every constraint that SET CONSTRAINTS can defer, with its table and its name.
+    pub fn deferrable(&self) -> impl Iterator<Item = (&Table, Id, &str)> {
+        let foreign = self
+            .foreign_keys()
+            .filter(|(_, key)| key.deferrable)
+            .map(|(table, key)| (table, key.id, &*key.name));
+        let indexes =
+            self.tables.iter().flat_map(|table| table.indexes.iter().map(move |index| (table, index)));
+        foreign.chain(
+            indexes.filter(|(_, it)| it.deferral.deferrable).map(|(table, it)| (table, it.id, &*it.name)),
+        )
+    }
+
     /// Every foreign key, with the table that has it.
     pub fn foreign_keys(&self) -> impl Iterator<Item = (&Table, &ForeignKey)> {
         self.tables.iter().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
@@ -458,6 +494,13 @@ impl Table {
     }
 }
 
+impl View {
+    /// `local` or `cascaded`.
+    pub fn check_option(&self) -> Option<&str> {
+        self.parameters.iter().find_map(|parameter| parameter.strip_prefix("check_option="))
+    }
+}
+
 impl Column {
     pub fn new(name: String, ty: Type, typmod: Typmod) -> Self {
         Self {
@@ -468,6 +511,8 @@ impl Column {
             not_null: false,
             fill: Fill::Null,
             dropped: false,
+            statistics: None,
+            storage: None,
             collation: None,
         }
     }
@@ -475,7 +520,14 @@ impl Column {
 
 impl Key {
     pub fn ascending(term: Term) -> Self {
-        Self { term, descending: false, nulls_first: false, collation: None, operator_class: None }
+        Self {
+            term,
+            descending: false,
+            operator: None,
+            nulls_first: false,
+            collation: None,
+            operator_class: None,
+        }
     }
 }
 
@@ -502,11 +554,16 @@ impl Index {
     }
 
     pub fn is_unique(&self) -> bool {
-        self.kind != IndexKind::Plain
+        !matches!(self.kind, IndexKind::Plain | IndexKind::Exclusion)
     }
 
     pub fn is_constraint(&self) -> bool {
-        matches!(self.kind, IndexKind::UniqueConstraint | IndexKind::PrimaryKey)
+        !matches!(self.kind, IndexKind::Plain | IndexKind::Unique)
+    }
+
+    /// Whether SQLite's unique index is not enough, so that we look for a row's rivals ourselves.
+    pub fn is_probed(&self) -> bool {
+        self.kind == IndexKind::Exclusion || self.nulls_are_equal || self.deferral.deferrable
     }
 
     /// Its keys' columns, unless a key is an expression.

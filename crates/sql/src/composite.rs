@@ -1,7 +1,7 @@
 //! Composite types. A value is its text, spelt as PostgreSQL would write it, and is taken apart again for each use of a field.
 
 use serde::{Deserialize, Serialize};
-use values::{Category, Coercion, Env, Result, SqlError, Type, Typmod, Value, Zone, fail};
+use values::{Coercion, Env, Result, SqlError, Type, Typmod, Value, Zone, fail};
 
 use crate::{
     catalog::{Catalog, Column, Id},
@@ -72,7 +72,8 @@ impl Catalog {
     pub fn fields_of_value(&self, ty: Type) -> Result<&[Column]> {
         let is_odd = |field: &&Column| {
             let ty = field.ty.element().unwrap_or(field.ty);
-            field.domain.is_some() || matches!(ty, Type::Timestamptz | Type::Interval | Type::Composite(_))
+            field.domain.is_some()
+                || matches!(ty, Type::Timestamptz | Type::TstzRange | Type::Interval | Type::Composite(_))
         };
         match self.fields(ty).iter().find(is_odd) {
             None => Ok(self.fields(ty)),
@@ -95,9 +96,7 @@ impl Catalog {
             let mut value = ty.parse_text(&text, &env)?;
             self.finish_reading(*ty, &mut value)?;
             let later = Env::new(YEAR_MICROSECONDS + 1, Zone::UTC, 0);
-            if ty.element().unwrap_or(*ty).category() == Category::DateTime
-                && ty.parse_text(&text, &later)? != value
-            {
+            if ty.holds_moments() && ty.parse_text(&text, &later)? != value {
                 return Err(SqlError::unsupported(
                     format_args!("'{text}' in a composite's text"),
                     "Write ROW(...).",

@@ -8,7 +8,7 @@
 
 use postgresql_cst_parser::ParserError;
 use sqlparser::{
-    ast::{BinaryOperator, CastKind, Expr, UnaryOperator},
+    ast::{BinaryOperator, CastKind, Expr, Ident, UnaryOperator},
     dialect::PostgreSqlDialect,
     keywords::Keyword,
     tokenizer::{Token, TokenWithSpan, Tokenizer},
@@ -83,6 +83,7 @@ fn starts_with(tokens: &[TokenWithSpan], phrase: &str) -> bool {
 
 /// The same statement in words that the parser reads rightly.
 pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    quote_conflict_keys(&mut tokens)?;
     let (mut edits, mut select_lists) = (Vec::new(), SelectLists::default());
     for at in 0..tokens.len() {
         account::spend(STEPS_PER_TOKEN)?;
@@ -129,6 +130,56 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     }
     respelt.extend_from_slice(&tokens[copied..]);
     Ok(respelt)
+}
+
+/// The quote of a name that stands for an expression. No client can write it.
+const EXPRESSION_QUOTE: char = '`';
+
+/// The parser takes only names after ON CONFLICT, so each expression there is passed through it as one.
+fn quote_conflict_keys(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
+    let mut from = 0;
+    while let Some(found) = (from..tokens.len()).find(|&at| starts_with(&tokens[at..], "ON CONFLICT (")) {
+        account::spend(tokens.len())?;
+        let (mut start, mut depth) = (found + 3, 0_usize);
+        from = start;
+        while let Some(token) = tokens.get(from).map(|token| &token.token) {
+            from += 1;
+            match (token, depth) {
+                (Token::Comma | Token::RParen, 0) => {
+                    let is_last = *token == Token::RParen;
+                    if from - start > 2 {
+                        account::spend(tokens.len())?;
+                        let words = tokens.drain(start..from - 1).map(|token| match token.token {
+                            Token::SingleQuotedString(text) => format!("'{}'", text.replace('\'', "''")),
+                            other => other.to_string(),
+                        });
+                        let name = Token::make_word(&Vec::from_iter(words).join(" "), Some(EXPRESSION_QUOTE));
+                        tokens.insert(start, TokenWithSpan::wrap(name));
+                        from = start + 2;
+                    }
+                    start = from;
+                    if is_last {
+                        break;
+                    }
+                }
+                (Token::LParen | Token::LBracket, _) => depth += 1,
+                (Token::RParen | Token::RBracket, _) => depth = depth.saturating_sub(1),
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+/// What stood in the list after ON CONFLICT.
+pub fn conflict_key(name: &Ident) -> Result<Expr> {
+    match (name.quote_style == Some(EXPRESSION_QUOTE)).then(|| crate::syntax::expression(&name.value)) {
+        None => Ok(Expr::Identifier(name.clone())),
+        Some(Ok(Expr::Collate { .. }) | Err(_)) => {
+            refuse("a collation, an operator class or an order in ON CONFLICT")
+        }
+        Some(key) => key,
+    }
 }
 
 /// Whether the first token is a plausible name that the parser would take for its keyword.

@@ -9,7 +9,7 @@ use values::{Function, Type, Value};
 
 use crate::{
     Column, Command,
-    catalog::{ForeignKey, Id},
+    catalog::{Deferral, ForeignKey, Id},
     syntax::Tree,
     system::Builtin,
 };
@@ -172,6 +172,8 @@ pub struct Write {
     pub kind: WriteKind,
     /// Over the row written (or deleted), followed by the columns of FROM or USING.
     pub returning: Option<Vec<Scalar>>,
+    /// The views WITH CHECK OPTION that must show each row written, and their conditions over it.
+    pub shown_by: Vec<(String, Scalar)>,
     /// Whether each row may be written as soon as it is known, because nothing here reads the table.
     pub streams: bool,
     /// A DELETE that SQLite can do by itself, because nothing has to see its rows.
@@ -184,6 +186,22 @@ pub enum WriteKind {
     Update(Sql, Vec<Type>, Assignment),
     /// The query gives each row, and what else RETURNING may read.
     Delete(Sql, Vec<Type>),
+    /// The query gives the row that matched or else NULLs, and then the source's row.
+    Merge(Sql, Vec<Type>, Vec<When>),
+}
+
+/// A clause of a MERGE. Its scalars are over the rows of that query.
+pub struct When {
+    pub is_matched: bool,
+    pub condition: Option<Scalar>,
+    pub then: Then,
+}
+
+pub enum Then {
+    Insert(Vec<Scalar>),
+    Update(Vec<Scalar>, Assignment),
+    Delete,
+    Nothing,
 }
 
 /// Rows to insert. Each list of scalars has one for every column of the table.
@@ -240,11 +258,15 @@ pub struct Writer {
     pub delete: String,
 }
 
+/// A unique index, or an exclusion constraint.
 pub struct Unique {
     pub index: Id,
-    /// Finds the row that has the same key as the row at hand.
+    /// Finds the rows whose keys clash with that of the row at hand.
     pub probe: Sql,
     pub keys: Vec<(Type, Scalar)>,
+    /// Whether SQLite would let some of those through.
+    pub is_probed: bool,
+    pub deferral: Deferral,
 }
 
 /// A foreign key, seen from a row of the table that has it.

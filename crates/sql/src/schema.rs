@@ -34,7 +34,7 @@ pub struct Schema {
 
 impl Schema {
     pub fn new(catalog: Catalog, digest: blake3::Hash, bytes: usize) -> Self {
-        let has_deferrable_keys = catalog.foreign_keys().any(|(_, key)| key.deferrable);
+        let has_deferrable_keys = catalog.deferrable().next().is_some();
         let has_unvalidated_keys = catalog.foreign_keys().any(|(_, key)| !key.validated);
         let has_partial_indexes =
             catalog.tables.iter().flat_map(|table| &table.indexes).any(|index| index.predicate.is_some());

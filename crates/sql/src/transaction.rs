@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use account::Metered;
-use values::{Category, Env, Result, SqlError, SqlState, Value, Zone, fail};
+use values::{Env, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
     Answer, Column, Command, Description, Format, Formats, Progress, Source, Statement, Stop, advisory,
@@ -245,7 +245,7 @@ fn check_zone(plan: &Plan, statement: &Statement, values: &[Value]) -> Result<()
     let mut arguments = statement.arguments.iter().zip(&plan.parameters).zip(values);
     let differs = arguments.any(|((argument, &ty), value)| {
         argument.source == Source::Literal
-            && ty.element().unwrap_or(ty).category() == Category::DateTime
+            && ty.holds_moments()
             && argument.decode(ty, &then).as_ref() != Ok(value)
     });
     if differs || plan.reads_in_zone {

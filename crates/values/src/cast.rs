@@ -75,7 +75,7 @@ pub fn cast(from: Type, to: Type, typmod: Typmod, context: Coercion) -> Result<F
         (from, to) if from == to => false,
         (Date | Timestamp, Date | Time | Timestamp) | (Time | Interval, Time | Interval) => false,
         (from, to) => {
-            [from, to].iter().any(|ty| matches!(ty, Date | Time | Timestamp | Timestamptz | Interval))
+            [from, to].iter().any(|ty| ty.holds_moments() || *ty == Interval || ty.subtype().is_some())
         }
     };
     // The two differ only in how they apply a modifier, and one expression should have one name.

@@ -44,7 +44,7 @@ impl Type {
                 | Self::Citext
                 | Self::Array(_)
         );
-        (needed && self.is_ordered()).then_some(Collation(self))
+        ((needed || self.subtype().is_some()) && self.is_ordered()).then_some(Collation(self))
     }
 
     #[inline]
@@ -72,7 +72,13 @@ impl Type {
             (Self::Bytea, Cell::Blob(bytes)) => Value::Bytes(bytes.into()),
             (Self::Uuid, Cell::Blob(bytes)) if bytes.len() == 16 => Value::Bytes(bytes.into()),
             (
-                Self::Text | Self::Varchar | Self::Json | Self::Jsonb | Self::Inet | Self::Cidr,
+                Self::Text
+                | Self::Varchar
+                | Self::Json
+                | Self::Jsonb
+                | Self::JsonPath
+                | Self::Inet
+                | Self::Cidr,
                 Cell::Text(text),
             ) => Value::Text(text.into()),
             (_, Cell::Text(text)) => self.parse_text(&text, &Env::default())?,

@@ -24,6 +24,7 @@ impl SqlState {
 
     pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
     pub const CARDINALITY_VIOLATION: Self = Self(*b"21000");
+    pub const DATA_EXCEPTION: Self = Self(*b"22000");
     pub const STRING_TOO_LONG: Self = Self(*b"22001");
     pub const OUT_OF_RANGE: Self = Self(*b"22003");
     pub const NULL_NOT_ALLOWED: Self = Self(*b"22004");
@@ -51,6 +52,7 @@ impl SqlState {
     pub const FOREIGN_KEY_VIOLATION: Self = Self(*b"23503");
     pub const UNIQUE_VIOLATION: Self = Self(*b"23505");
     pub const CHECK_VIOLATION: Self = Self(*b"23514");
+    pub const EXCLUSION_VIOLATION: Self = Self(*b"23P01");
     pub const ACTIVE_TRANSACTION: Self = Self(*b"25001");
     pub const READ_ONLY_TRANSACTION: Self = Self(*b"25006");
     pub const NO_ACTIVE_TRANSACTION: Self = Self(*b"25P01");
@@ -101,6 +103,7 @@ impl SqlState {
     pub const INDETERMINATE_DATATYPE: Self = Self(*b"42P18");
     pub const INVALID_RECURSION: Self = Self(*b"42P19");
     pub const WINDOWING_ERROR: Self = Self(*b"42P20");
+    pub const CHECK_OPTION_VIOLATION: Self = Self(*b"44000");
     pub const DISK_FULL: Self = Self(*b"53100");
     pub const OUT_OF_MEMORY: Self = Self(*b"53200");
     pub const TOO_MANY_CONNECTIONS: Self = Self(*b"53300");

@@ -19,6 +19,7 @@ mod functions;
 mod json;
 mod network;
 mod numeric;
+mod range;
 mod resolve;
 mod routine;
 mod time;
@@ -34,6 +35,7 @@ pub use functions::{
     EXTENSIONS, Extension, function, is_set_function, operator, overloads, quote_identifier, set_function,
 };
 pub use numeric::{Decimal, Numeric};
+pub use range::Range;
 pub use resolve::is_builtin;
 pub use routine::{Function, Native, Routine, Rows, SetFunction, Volatility};
 pub use time::{Interval, Zone};

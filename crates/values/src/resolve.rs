@@ -30,11 +30,12 @@ enum Slot {
     Is(Type),
     /// Takes any type as it comes.
     Any,
-    /// `Element`, `NonArray`, `Enum` and `Array` slots must all agree on one element type.
+    /// `Element`, `NonArray`, `Enum`, `Array` and `Range` slots must all agree on one element type.
     Element,
     NonArray,
     Enum,
     Array,
+    Range,
     /// These need only have a common element type.
     Compatible,
     CompatibleArray,
@@ -51,6 +52,7 @@ impl Slot {
             "anynonarray" => Self::NonArray,
             "anyenum" => Self::Enum,
             "anyarray" => Self::Array,
+            "anyrange" => Self::Range,
             "anycompatible" => Self::Compatible,
             "anycompatiblearray" => Self::CompatibleArray,
             _ => Self::Is(Type::from_name(name).unwrap_or_else(|| panic!("{name} is not a type"))),
@@ -131,6 +133,7 @@ impl<Body> Overload<Body> {
                 Slot::Enum if arg.category() != Category::Enum => return None,
                 Slot::Element | Slot::NonArray | Slot::Enum | Slot::Compatible => elements.push(arg),
                 Slot::Array | Slot::CompatibleArray => elements.push(arg.element()?),
+                Slot::Range => elements.push(arg.subtype()?),
             }
         }
         if self.slots.iter().any(|slot| matches!(slot, Slot::Compatible | Slot::CompatibleArray)) {
@@ -191,6 +194,7 @@ impl<Body: Copy> Table<Body> {
             Slot::Is(ty) => Some(ty),
             Slot::Enum => None,
             Slot::Array | Slot::CompatibleArray => element.array(),
+            Slot::Range => element.range(),
             _ => Some(element),
         };
         let named =
@@ -238,6 +242,9 @@ impl<Body: Copy> Table<Body> {
                 )
             }
             Slot::Element | Slot::NonArray | Slot::Enum | Slot::Compatible => Ok(element),
+            // An element does not say which type of range is meant.
+            Slot::Range if args.iter().all(|arg| arg.subtype().is_none()) => Err(refusal(name, args)),
+            Slot::Range => element.range().ok_or_else(|| refusal(name, args)),
             Slot::Array | Slot::CompatibleArray => element.array().ok_or_else(|| refusal(name, args)),
         };
         Ok(Routine {

@@ -39,8 +39,15 @@ pub enum Type {
     Interval,
     Json,
     Jsonb,
+    JsonPath,
     Inet,
     Cidr,
+    Int4Range,
+    Int8Range,
+    NumRange,
+    DateRange,
+    TsRange,
+    TstzRange,
     /// Text that compares as its lower case does. Only a database with the extension may name it.
     Citext,
     /// The oid of one database's enum. Its values are their labels, and only that database's catalog knows which
@@ -66,6 +73,7 @@ pub enum Category {
     Network = b'I',
     Number = b'N',
     Pseudo = b'P',
+    Range = b'R',
     String = b'S',
     Timespan = b'T',
     User = b'U',
@@ -83,6 +91,15 @@ struct Facts {
     name: &'static str,
     sql_name: &'static str,
 }
+
+const RANGES: [(Type, Type); 6] = [
+    (Type::Int4Range, Type::Int4),
+    (Type::Int8Range, Type::Int8),
+    (Type::NumRange, Type::Numeric),
+    (Type::DateRange, Type::Date),
+    (Type::TsRange, Type::Timestamp),
+    (Type::TstzRange, Type::Timestamptz),
+];
 
 /// From here on, each even oid is an enum's and the next is that of its arrays.
 const FIRST_ENUM: u32 = 1 << 30;
@@ -147,12 +164,19 @@ facts! {
     Bytea        17 1001 -1 User     "bytea"       "bytea";
     Jsonb      3802 3807 -1 User     "jsonb"       "jsonb";
     Json        114  199 -1 User     "json"        "json";
+    JsonPath   4072 4073 -1 User     "jsonpath"    "jsonpath";
     Oid          26 1028  4 Number   "oid"         "oid";
     Name         19 1003 64 String   "name"        "name";
     Char         18 1002  1 Internal "char"        "\"char\"";
     Void       2278    0  4 Pseudo   "void"        "void";
     Inet        869 1041 -1 Network  "inet"        "inet";
     Cidr        650  651 -1 Network  "cidr"        "cidr";
+    Int4Range  3904 3905 -1 Range    "int4range"   "int4range";
+    Int8Range  3926 3927 -1 Range    "int8range"   "int8range";
+    NumRange   3906 3907 -1 Range    "numrange"    "numrange";
+    DateRange  3912 3913 -1 Range    "daterange"   "daterange";
+    TsRange    3908 3909 -1 Range    "tsrange"     "tsrange";
+    TstzRange  3910 3911 -1 Range    "tstzrange"   "tstzrange";
     Citext    16300 16301 -1 String  "citext"      "citext";
 }
 
@@ -263,6 +287,21 @@ impl Type {
             Self::EnumArray(element) => Some(Self::Enum(element)),
             _ => None,
         }
+    }
+
+    /// The type of a range's bounds.
+    pub fn subtype(self) -> Option<Self> {
+        RANGES.iter().find(|(range, _)| *range == self).map(|(_, subtype)| *subtype)
+    }
+
+    pub fn range(self) -> Option<Self> {
+        RANGES.iter().find(|(_, subtype)| *subtype == self).map(|(range, _)| *range)
+    }
+
+    /// Whether it has dates or times in it, whose text may depend on the clock or the zone.
+    pub fn holds_moments(self) -> bool {
+        let scalar = self.element().unwrap_or(self);
+        scalar.subtype().unwrap_or(scalar).category() == Category::DateTime
     }
 
     pub const fn is_array(self) -> bool {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Interval, Numeric, Result, Type, error::check_size, functions::text::lower, json::Json, network::Network,
+    range::Range,
 };
 
 /// `==` asks whether two values are written the same. SQL's equality is [`Type::compare`].
@@ -27,6 +28,7 @@ pub enum Value {
     /// A bytea or uuid.
     Bytes(Vec<u8>),
     Array(Vec<Value>),
+    Range(Box<Range>),
 }
 
 /// Statements are typed before they run, so a value of the wrong kind is a broken invariant.
@@ -52,6 +54,7 @@ impl Value {
         text: Self::Text(value) => value, &str;
         bytes: Self::Bytes(value) => value, &[u8];
         array: Self::Array(value) => value, &[Value];
+        range: Self::Range(value) => value, &Range;
     }
 
     /// Roughly the bytes that it takes in memory.
@@ -62,6 +65,7 @@ impl Value {
                 Self::Bytes(bytes) => bytes.len(),
                 Self::Numeric(Numeric::Finite(decimal)) => decimal.size(),
                 Self::Array(items) => items.iter().map(Self::size).sum(),
+                Self::Range(range) => range.bounds().iter().map(|bound| bound.value.size()).sum(),
                 _ => 0,
             }
     }
@@ -109,6 +113,7 @@ conversions! {
     &str => Text,
     Vec<u8> => Bytes,
     Vec<Value> => Array,
+    Range => Range,
 }
 
 impl<T: Into<Value>> From<Option<T>> for Value {
@@ -120,7 +125,10 @@ impl<T: Into<Value>> From<Option<T>> for Value {
 impl Type {
     /// Whether values can be compared, sorted, grouped and indexed.
     pub fn is_ordered(self) -> bool {
-        !matches!(self.element().unwrap_or(self), Self::Json | Self::Void | Self::Composite(_))
+        !matches!(
+            self.element().unwrap_or(self),
+            Self::Json | Self::JsonPath | Self::Void | Self::Composite(_)
+        )
     }
 
     /// The order of `ORDER BY`: NULL comes last, after NaN.
@@ -146,6 +154,7 @@ impl Type {
                 _ => left.as_str().cmp(right.text()),
             },
             (Value::Bytes(left), _) => left.as_slice().cmp(right.bytes()),
+            (Value::Range(left), _) => left.compare(right.range()),
             (Value::Array(left), _) => {
                 let element = self.element().expect("an array has an array type");
                 let mut orders = left.iter().zip(right.array()).metered().map(|(a, b)| element.compare(a, b));

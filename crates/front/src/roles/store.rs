@@ -193,6 +193,14 @@ pub fn changing(host: &Host, by: &Access, RoleChange { role, action }: &RoleChan
             let is_still_itself = "SELECT 1 / count(*) FROM roles WHERE name = $1 AND identity = $2";
             return Ok(vec![write(is_still_itself, &[role, &by.identity])]);
         }
+        RoleAction::Confirm { database, right, is_granted } => {
+            let is_so = "SELECT ln(((count(*) > 0) = $4)::int) FROM grants \
+                WHERE role = $1 AND database IN ($2, '') AND (writes OR NOT $3)";
+            return Ok(vec![write(
+                is_so,
+                &[role, database, flag(*right == Right::Write), flag(*is_granted)],
+            )]);
+        }
         RoleAction::Create => {
             vec![write("INSERT INTO roles (name, identity) VALUES ($1, $2)", &[role, &identity()])]
         }
@@ -268,6 +276,13 @@ fn resetting(by: &Access, role: &str, database: Option<&str>, name: Option<&str>
     must_exist.filter(|_| by.is_administrator()).into_iter().chain([delete]).collect()
 }
 
+pub fn only_whole_databases() -> SqlError {
+    SqlError::unsupported(
+        "a privilege on a part of a database, unless the role's right on all of it says the same,",
+        "Have the administrator GRANT or REVOKE { SELECT | ALL } ON DATABASE first.",
+    )
+}
+
 /// Puts an error from [`changing`] in terms of the role.
 pub fn explain(error: SqlError, role: &str) -> SqlError {
     match error.state {
@@ -277,6 +292,7 @@ pub fn explain(error: SqlError, role: &str) -> SqlError {
         SqlState::DIVISION_BY_ZERO => {
             SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{role}\" does not exist"))
         }
+        SqlState::INVALID_LOGARITHM => only_whole_databases(),
         SqlState::CHECK_VIOLATION => {
             SqlError::new(SqlState::LIMIT_EXCEEDED, "a role may store at most 64 settings")
         }
@@ -288,7 +304,7 @@ pub fn explain(error: SqlError, role: &str) -> SqlError {
 pub fn describe(RoleChange { role, action }: &RoleChange) -> Option<Change> {
     let named = |database: &Option<String>| Some(database.clone().unwrap_or("*".into()));
     let (action, database, detail) = match action {
-        RoleAction::Require => return None,
+        RoleAction::Require | RoleAction::Confirm { .. } => return None,
         RoleAction::Create => ("create role", None, None),
         RoleAction::SetPassword(_) => ("set password", None, None),
         RoleAction::SetLogin(true) => ("allow login", None, None),

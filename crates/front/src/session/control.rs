@@ -130,6 +130,9 @@ impl<B: Backend> Session<'_, B> {
                 }
                 self.change_roles(tag, changes).await.map(|()| *tag)?
             }
+            Control::Privileges { tag, changes, relations } => {
+                Box::pin(self.confirm_privileges(tag, changes, relations)).await.map(|()| *tag)?
+            }
             Control::Show(_) | Control::Select(_) => {
                 return Box::pin(self.answer_from_session(control, arguments, reply)).await;
             }

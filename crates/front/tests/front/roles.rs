@@ -281,3 +281,38 @@ async fn the_current_database_is_listed_wherever_the_search_path_leads() {
         assert_eq!(ask(&administrator, &format!("SET search_path = {path}; {own}")).await, "mine");
     }
 }
+
+/// Rights are on whole databases, so a statement about less must never seem to have changed them.
+#[tokio::test]
+async fn a_privilege_on_a_table_is_taken_only_if_it_is_so_already() {
+    let (server, platform) = platform().await;
+    let roles = "CREATE USER reader; GRANT SELECT ON DATABASE mine TO reader; \
+                 CREATE USER stranger; GRANT ALL ON DATABASE theirs TO stranger";
+    assert_eq!(ask(&platform, roles).await, "");
+    let administrator = log_in(&server, "postgres", "secret", "mine").await.unwrap();
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    for (client, statement, expected) in [
+        (&administrator, "GRANT SELECT, INSERT ON TABLE public.t TO merchant", ""),
+        (&administrator, "GRANT USAGE, SELECT ON ALL SEQUENCES IN SCHEMA public TO merchant", ""),
+        (
+            &administrator,
+            "ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO reader, merchant",
+            "",
+        ),
+        (&administrator, "REVOKE UPDATE, DELETE ON t FROM reader", ""),
+        (&administrator, "REVOKE ALL ON t FROM stranger", ""),
+        (&administrator, "GRANT ALL ON t TO reader", "0A000"),
+        (&administrator, "GRANT SELECT ON t TO stranger", "0A000"),
+        (&administrator, "GRANT SELECT ON t TO PUBLIC", "0A000"),
+        (&administrator, "REVOKE DELETE ON t FROM merchant", "0A000"),
+        (&administrator, "REVOKE ALL ON t FROM reader", "0A000"),
+        (&administrator, "GRANT SELECT ON nothing TO reader", "42P01"),
+        (&administrator, "GRANT SELECT ON t TO nobody", "42704"),
+        (&merchant, "GRANT ALL ON t TO merchant", ""),
+        (&merchant, "REVOKE DELETE ON t FROM CURRENT_USER", "0A000"),
+        (&merchant, "GRANT SELECT ON t TO reader", "0A000"),
+        (&merchant, "GRANT SELECT ON t TO nobody", "0A000"),
+    ] {
+        assert_eq!(ask(client, statement).await, expected, "{statement}");
+    }
+}

@@ -103,7 +103,7 @@ impl Binder<'_> {
         const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
         let mut value = ty.parse_text(text, &Env::default())?;
         self.catalog.finish_reading(ty, &mut value)?;
-        if ty.element().unwrap_or(ty).category() != Category::DateTime {
+        if !ty.holds_moments() {
             return Ok(Typed::constant(value, ty));
         }
         let differs = |time, zone| ty.parse_text(text, &Env::new(time, zone, 0)).as_ref() != Ok(&value);

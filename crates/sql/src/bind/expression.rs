@@ -268,15 +268,20 @@ impl Binder<'_> {
     }
 
     fn access(&mut self, root: &Expr, chain: &[AccessExpr]) -> Result<Typed> {
-        let (array, subscript) = match (root, chain) {
-            (_, [AccessExpr::Subscript(subscript)]) => (self.expression(root)?, subscript),
+        let (array, chain) = match (root, chain) {
+            (_, [AccessExpr::Subscript(_), ..]) => (self.expression(root)?, chain),
             (
                 Expr::Identifier(table),
-                [AccessExpr::Dot(Expr::Identifier(column)), AccessExpr::Subscript(subscript)],
-            ) => (self.column(&[table.clone(), column.clone()])?, subscript),
+                [AccessExpr::Dot(Expr::Identifier(column)), AccessExpr::Subscript(_), ..],
+            ) => (self.column(&[table.clone(), column.clone()])?, &chain[1..]),
             (Expr::Nested(row), [AccessExpr::Dot(Expr::Identifier(field))]) => {
                 return self.expression(row).and_then(|row| self.expanded_field(&row, &syntax::name(field)));
             }
+            _ => return refuse("selecting a field, or more than one subscript,"),
+        };
+        let subscript = match chain {
+            _ if array.ty == Type::Jsonb => return self.part_of_document(array, chain),
+            [AccessExpr::Subscript(subscript)] => subscript,
             _ => return refuse("selecting a field, or more than one subscript,"),
         };
         match array.ty {
@@ -285,7 +290,7 @@ impl Binder<'_> {
                 let index = self.expression(index)?;
                 return self.builtin("pg_name_byte", vec![array, index]);
             }
-            Type::Jsonb | Type::Name => return refuse(format_args!("subscripting {}", array.ty)),
+            Type::Name => return refuse(format_args!("subscripting {}", array.ty)),
             ty => fail!(
                 DATATYPE_MISMATCH,
                 "cannot subscript type {ty} because it does not support subscripting"
@@ -314,6 +319,28 @@ impl Binder<'_> {
             }
         };
         Ok(Typed { typmod, alias, ..self.function(name, arguments)? })
+    }
+
+    /// Subscripts of `jsonb` are the steps of a path.
+    fn part_of_document(&mut self, document: Typed, chain: &[AccessExpr]) -> Result<Typed> {
+        let mut arguments = vec![document];
+        for step in chain {
+            let index = match step {
+                AccessExpr::Subscript(Subscript::Index { index }) => self.expression(index)?,
+                AccessExpr::Subscript(_) => {
+                    fail!(DATATYPE_MISMATCH, "jsonb subscript does not support slices")
+                }
+                AccessExpr::Dot(_) => return refuse("selecting a field of jsonb"),
+            };
+            if ![Type::Int4, Type::Text]
+                .iter()
+                .any(|&ty| values::can_cast(index.ty, ty, values::Coercion::Implicit))
+            {
+                fail!(DATATYPE_MISMATCH, "subscript type {} is not supported", index.ty);
+            }
+            arguments.push(self.coerce(index, Type::Text, values::Coercion::Assignment)?);
+        }
+        self.function("jsonb_extract_path", arguments)
     }
 
     fn interval(&mut self, interval: &ast::Interval) -> Result<Typed> {

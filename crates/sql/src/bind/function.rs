@@ -39,6 +39,39 @@ const KEYWORDS: [&str; 10] = [
     "localtime",
 ];
 
+/// A name, and the text of its default if it has one.
+type Parameter = (&'static str, Option<&'static str>);
+
+/// For the built-in functions whose arguments are often given by name.
+fn parameters(function: &str) -> Option<&'static [Parameter]> {
+    const ZERO: Option<&str> = Some("0");
+    Some(match function {
+        "make_interval" => &[
+            ("years", ZERO),
+            ("months", ZERO),
+            ("weeks", ZERO),
+            ("days", ZERO),
+            ("hours", ZERO),
+            ("mins", ZERO),
+            ("secs", ZERO),
+        ],
+        "jsonb_set" => {
+            &[("jsonb_in", None), ("path", None), ("replacement", None), ("create_if_missing", Some("true"))]
+        }
+        "jsonb_insert" => {
+            &[("jsonb_in", None), ("path", None), ("replacement", None), ("insert_after", Some("false"))]
+        }
+        "jsonb_path_exists"
+        | "jsonb_path_match"
+        | "jsonb_path_query"
+        | "jsonb_path_query_array"
+        | "jsonb_path_query_first" => {
+            &[("target", None), ("path", None), ("vars", Some("{}")), ("silent", Some("false"))]
+        }
+        _ => return None,
+    })
+}
+
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &Call) -> Result<Typed> {
         let name = &*call.name;
@@ -60,7 +93,9 @@ impl Binder<'_> {
             _ if is_window_function(name) => {
                 fail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause")
             }
-            Form::List(list) if name == "make_interval" => self.interval_parts(list)?,
+            Form::List(list) if let Some(parameters) = parameters(name) => {
+                self.named_arguments(name, parameters, list)?
+            }
             _ => match self.arguments_or_rows(call, Call::arguments)? {
                 (mut row, true) if name == "row_to_json" && row.len() == 1 && !is_special => {
                     return Ok(row.remove(0));
@@ -193,9 +228,13 @@ impl Binder<'_> {
         }
     }
 
-    /// `make_interval` is the one function whose arguments are usually given by name.
-    fn interval_parts(&mut self, list: &[FunctionArg]) -> Result<Vec<Typed>> {
-        const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+    /// Arguments of which some may be given by name, and some left out.
+    fn named_arguments(
+        &mut self,
+        function: &str,
+        parameters: &[Parameter],
+        list: &[FunctionArg],
+    ) -> Result<Vec<Typed>> {
         let named = list.iter().position(|argument| !matches!(argument, FunctionArg::Unnamed(_)));
         let (plain, named) = list.split_at(named.unwrap_or(list.len()));
         let mut parts: Vec<_> = self.expressions(plain_arguments(plain)?)?.into_iter().map(Some).collect();
@@ -212,19 +251,21 @@ impl Binder<'_> {
             if !matches!(operator, FunctionArgOperator::RightArrow | FunctionArgOperator::Assignment) {
                 return refuse(format_args!("the argument {argument}"));
             }
-            parts.resize(parts.len().max(NAMES.len()), None);
-            match NAMES.iter().position(|known| *known == syntax::name(name)) {
+            parts.resize(parts.len().max(parameters.len()), None);
+            match parameters.iter().position(|(known, _)| *known == syntax::name(name)) {
                 Some(at) if parts[at].is_none() => parts[at] = Some(self.expression(expr)?),
                 Some(at) if at >= plain.len() => {
                     fail!(SYNTAX_ERROR, "argument name {name} used more than once")
                 }
-                _ => fail!(UNDEFINED_FUNCTION, "function make_interval does not take {argument} here"),
+                _ => fail!(UNDEFINED_FUNCTION, "function {function} does not take {argument} here"),
             }
         }
-        Ok(parts
-            .into_iter()
-            .map(|part| part.unwrap_or_else(|| Typed::constant(0.into(), Type::Int4)))
-            .collect())
+        let or_default = |(at, part): (usize, Option<Typed>)| match (part, parameters.get(at)) {
+            (Some(given), _) => Ok(given),
+            (None, Some((_, Some(default)))) => Ok(Typed::constant((*default).into(), Type::Unknown)),
+            (None, _) => fail!(UNDEFINED_FUNCTION, "function {function} needs more arguments"),
+        };
+        parts.into_iter().enumerate().map(or_default).collect()
     }
 
     /// `date(x)` is a cast if there is no such function.

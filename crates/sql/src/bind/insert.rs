@@ -1,34 +1,37 @@
 //! The rows that INSERT and COPY propose, and what ON CONFLICT makes of them.
 
 use sqlparser::ast::{self, ConflictTarget, Expr, InsertOverriding, OnConflictAction, SetExpr};
-use values::{Result, Type, fail};
+use values::{Result, SqlError, SqlState, Type, fail};
 
 use super::{
     Binder, Field, Place, Typed,
     clauses::{Clauses, Insert},
     expression::is_default,
     finish,
-    scope::{Clause, Namespace, Scope},
-    write::{copied_columns, targets},
+    scope::{Clause, Scope},
+    target::Target,
+    write::copied_columns,
     writer::assignment,
 };
 use crate::{
     Column,
-    catalog::{self, Fill, Table},
+    catalog::{self, Fill, IndexKind, Table},
+    grammar,
     plan::{NewRows, OnConflict, Scalar, Slot, Upsert, WriteKind},
     sqlite::layout,
     syntax::{self, refuse},
 };
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
     pub(super) fn insert(
         &mut self,
-        table: &Table,
-        name: String,
+        target: &Target<'a>,
         insert: &Insert,
     ) -> Result<(WriteKind, Option<Vec<Field>>)> {
+        target.check_has_columns()?;
+        let (table, name) = (target.table, insert.alias.as_ref().unwrap_or(&target.name));
         let earlier_constants = self.constants.found.len();
-        let source = self.new_rows(table, insert)?;
+        let source = self.new_rows(target, insert)?;
         // Each of these rows is worked out anyway, and only a draw for an earlier one could tell when.
         if let NewRows::Values(rows) = &source
             && !rows[..rows.len() - 1].iter().flatten().any(Scalar::draws)
@@ -38,9 +41,9 @@ impl Binder<'_> {
         let earlier_reads = self.reads.len();
         let on_conflict = insert
             .on_conflict
-            .map(|clause| self.row_by_row(|binder| binder.on_conflict(table, &name, clause)))
+            .map(|clause| self.row_by_row(|binder| binder.on_conflict(target, name, clause)))
             .transpose()?;
-        let names = Namespace::of_table(name, table, Place::Input(0));
+        let (names, _) = self.target_row(target, name, Place::Input(0))?;
         let returning = self.returning(insert.returning, names)?;
         // Conflicts are settled row by row, so a subquery would see the rows before, as it must not.
         let is_one_row = matches!(&source, NewRows::Values(rows) if rows.len() == 1);
@@ -52,30 +55,52 @@ impl Binder<'_> {
         Ok((WriteKind::Insert(source, on_conflict), returning))
     }
 
-    fn new_rows(&mut self, table: &Table, insert: &Insert) -> Result<NewRows> {
-        let named = insert.columns.iter().map(syntax::local).collect::<Result<Vec<_>>>()?;
-        let (targets, fills) = (targets(table, &named)?, self.fills(table)?);
-        let row = |binder: &mut Self, values: Vec<Option<Typed>>| {
-            if values.len() > targets.len() {
-                fail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
-            } else if values.len() < named.len() {
-                fail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
-            }
-            binder.new_row(table, &fills, targets.iter().copied().zip(values), insert.overriding)
+    /// One row of VALUES, as a MERGE has.
+    pub(super) fn given_row(
+        &mut self,
+        target: &Target,
+        columns: &[ast::ObjectName],
+        exprs: &[Expr],
+        overriding: Option<&InsertOverriding>,
+    ) -> Result<Vec<Scalar>> {
+        let (positions, fills) = (inserted(target, columns, exprs.len())?, self.fills(target.table)?);
+        let values = self.given_values(target.table, &positions, exprs)?;
+        self.new_row(target.table, &fills, positions.into_iter().zip(values), overriding)
+    }
+
+    fn given_values(
+        &mut self,
+        table: &Table,
+        positions: &[usize],
+        exprs: &[Expr],
+    ) -> Result<Vec<Option<Typed>>> {
+        let ty = |at: usize| positions.get(at).map(|&at| table.columns[at].ty);
+        exprs.iter().enumerate().map(|(at, expr)| self.unless_default(expr, ty(at))).collect()
+    }
+
+    fn new_rows(&mut self, target: &Target, insert: &Insert) -> Result<NewRows> {
+        let table = target.table;
+        if !insert.columns.is_empty() {
+            inserted(target, insert.columns, insert.columns.len())?;
+        }
+        let (fills, mut positions) = (self.fills(table)?, Vec::new());
+        let row = |binder: &mut Self, positions: &[usize], values: Vec<Option<Typed>>| {
+            binder.new_row(table, &fills, positions.iter().copied().zip(values), insert.overriding)
         };
         let source = match insert.source.map(Clauses::of).transpose()? {
-            None => NewRows::Values(vec![row(self, Vec::new())?]),
+            None => NewRows::Values(vec![row(self, &[], Vec::new())?]),
             Some(query)
                 if let SetExpr::Values(values) = query.body
                     && query.is_bare() =>
             {
                 NewRows::Values(self.value_rows(values, |binder, exprs| {
-                    let values = (exprs.iter().enumerate())
-                        .map(|(at, expr)| {
-                            binder.unless_default(expr, targets.get(at).map(|&at| table.columns[at].ty))
-                        })
-                        .collect::<Result<_>>()?;
-                    row(binder, values)
+                    // A mistake in a value is reported before one in their number.
+                    let found = match positions.len() == exprs.len() {
+                        true => Ok(()),
+                        false => inserted(target, insert.columns, exprs.len()).map(|all| positions = all),
+                    };
+                    let values = binder.given_values(table, &positions, exprs)?;
+                    found.and_then(|()| row(binder, &positions, values))
                 })?)
             }
             Some(query) => {
@@ -88,7 +113,8 @@ impl Binder<'_> {
                         ..Typed::slot(Slot::Input(at, ty), ty)
                     }),
                 };
-                let row = row(self, query.values().into_iter().enumerate().map(input).collect())?;
+                let positions = inserted(target, insert.columns, query.outputs.len())?;
+                let row = row(self, &positions, query.values().into_iter().enumerate().map(input).collect())?;
                 let types = query.outputs.iter().map(|field| field.value.ty).collect();
                 NewRows::Query(finish(&query.sql()), types, row)
             }
@@ -166,8 +192,9 @@ impl Binder<'_> {
     }
 
     /// Which of the table's unique indexes an ON CONFLICT is about.
-    fn arbiters(&mut self, table: &Table, name: &str, clause: &ast::OnConflict) -> Result<Vec<usize>> {
-        let uniques: Vec<_> = table.indexes.iter().filter(|index| index.is_unique()).collect();
+    fn arbiters(&mut self, target: &Target<'a>, name: &str, clause: &ast::OnConflict) -> Result<Vec<usize>> {
+        let table = target.table;
+        let uniques: Vec<_> = table.indexes.iter().filter(|index| index.kind != IndexKind::Plain).collect();
         let mut arbiters: Vec<_> = (0..uniques.len()).collect();
         let ast::OnConflict { conflict_target, action } = clause;
         match (conflict_target, action) {
@@ -190,32 +217,36 @@ impl Binder<'_> {
                 }
             }
             (Some(ConflictTarget::Columns { columns, predicate }), _) => {
-                let columns = columns
-                    .iter()
-                    .map(|column| table.position(&syntax::name(column)))
-                    .collect::<Result<Vec<_>>>()?;
-                let scope = Scope::new(Namespace::of_table(name.into(), table, Place::Bare), Clause::WHERE);
-                let given = |binder: &mut Self| match predicate {
-                    None => Ok(String::new()),
-                    Some(predicate) => binder.inlining(true, |binder| {
-                        Ok(format!(" WHERE {}", binder.condition(predicate, "WHERE")?.sql))
-                    }),
+                let scope = Scope::new(self.target_row(target, name, Place::Bare)?.0, Clause::WHERE);
+                let given = |binder: &mut Self| {
+                    let key = |key| {
+                        let value = binder.expression(&grammar::conflict_key(key)?)?;
+                        Ok((value.sql, value.ty))
+                    };
+                    let keys = columns.iter().map(key).collect::<Result<Vec<_>>>()?;
+                    let condition = predicate.as_ref().map(|it| binder.condition(it, "WHERE")).transpose()?;
+                    Ok((keys, condition.map_or(String::new(), |it| format!(" WHERE {}", it.sql))))
                 };
                 let sources = self.sources;
-                let (given, _) = self.within(scope, given)?;
+                let ((keys, given), _) = self.within(scope, |binder| binder.inlining(true, given))?;
                 syntax::refuse_any(&[(
                     self.sources > sources || given.contains("(SELECT "),
                     "a subquery in an index's condition",
                 )])?;
                 arbiters.clear();
-                for (at, index) in
-                    uniques.iter().enumerate().filter(|(_, index)| index.makes_unique(&columns))
-                {
+                let mut has_partial = false;
+                for (at, index) in uniques.iter().enumerate().filter(|(_, index)| index.is_unique()) {
+                    let own = self.index_keys(table, index, Place::Bare)?;
+                    let own = Vec::from_iter(own.into_iter().map(|key| (key.sql, key.ty)));
+                    if !own.iter().all(|key| keys.contains(key)) || !keys.iter().all(|key| own.contains(key))
+                    {
+                        continue;
+                    }
+                    has_partial = true;
                     if index.predicate.is_none() || self.index_filter(table, index, Place::Bare)? == given {
                         arbiters.push(at);
                     }
                 }
-                let has_partial = uniques.iter().any(|index| index.makes_unique(&columns));
                 if arbiters.is_empty() && has_partial && predicate.is_some() {
                     // It may imply the index's condition, which PostgreSQL would prove.
                     return refuse("an ON CONFLICT condition that is not the index's own");
@@ -227,22 +258,31 @@ impl Binder<'_> {
                 }
             }
         }
+        let chosen = || arbiters.iter().map(|&at| uniques[at]);
+        if *action != OnConflictAction::DoNothing && chosen().any(|index| index.kind == IndexKind::Exclusion)
+        {
+            fail!(WRONG_OBJECT_TYPE, "ON CONFLICT DO UPDATE not supported with exclusion constraints");
+        } else if let Some(index) = chosen().find(|index| index.deferral.deferrable) {
+            let message = "ON CONFLICT does not support deferrable unique constraints as arbiters";
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_STATE, message).with_constraint(&index.name));
+        }
         Ok(arbiters)
     }
 
-    fn on_conflict(&mut self, table: &Table, name: &str, clause: &ast::OnConflict) -> Result<OnConflict> {
-        let arbiters = self.arbiters(table, name, clause)?;
+    fn on_conflict(
+        &mut self,
+        target: &Target<'a>,
+        name: &str,
+        clause: &ast::OnConflict,
+    ) -> Result<OnConflict> {
+        let (table, arbiters) = (target.table, self.arbiters(target, name, clause)?);
         let OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = &clause.action else {
             return Ok(OnConflict { arbiters, update: None });
         };
-        let mut names = Namespace::of_table(name.into(), table, Place::Input(0));
-        names.overlay(Namespace::of_table(
-            "excluded".into(),
-            table,
-            Place::Input(layout::row_types(table).len()),
-        ));
+        let (mut names, _) = self.target_row(target, name, Place::Input(0))?;
+        names.overlay(self.target_row(target, "excluded", Place::Input(layout::row_types(table).len()))?.0);
         let (update, _) = self.within(Scope::new(names, Clause::UPDATE), |binder| {
-            let (columns, values) = binder.assignments(table, assignments)?;
+            let (columns, values) = binder.assignments(target, assignments)?;
             let condition =
                 selection.as_ref().map(|condition| binder.condition(condition, "WHERE")).transpose()?;
             Ok(Upsert {
@@ -253,4 +293,29 @@ impl Binder<'_> {
         })?;
         Ok(OnConflict { arbiters, update: Some(update) })
     }
+}
+
+/// The positions in the table that `count` values go to.
+fn inserted(target: &Target, columns: &[ast::ObjectName], count: usize) -> Result<Vec<usize>> {
+    let mut names = columns.iter().map(syntax::local).collect::<Result<Vec<_>>>()?;
+    if names.is_empty() {
+        names = target.column_names();
+        names.truncate(count);
+    }
+    let mut positions = Vec::new();
+    for (at, name) in names.iter().enumerate() {
+        let position = target.position(name)?;
+        if names[..at].contains(name) {
+            fail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
+        } else if positions.contains(&position) {
+            fail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"");
+        }
+        positions.push(position);
+    }
+    if count > positions.len() {
+        fail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
+    } else if count < positions.len() {
+        fail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
+    }
+    Ok(positions)
 }

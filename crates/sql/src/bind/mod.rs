@@ -19,6 +19,7 @@ mod function;
 mod inline;
 mod insert;
 mod joins;
+mod merge;
 mod order;
 mod pin;
 mod query;
@@ -27,6 +28,7 @@ mod scope;
 mod select;
 mod sets;
 mod system;
+mod target;
 mod types;
 mod volatile;
 mod with;
@@ -458,7 +460,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
 
 /// The deferrable keys among those that SET CONSTRAINTS names.
 fn deferrable(catalog: &Catalog, path: &[Id], names: &[Name], deferred: bool) -> Result<Vec<Id>> {
-    let keys = || catalog.foreign_keys().filter(|(_, key)| key.deferrable);
+    let keys = || catalog.deferrable();
     let mut named = Vec::new();
     for written @ Name { name, schema } in names {
         schema.iter().try_for_each(|schema| catalog.schema(schema).map(drop))?;
@@ -468,14 +470,12 @@ fn deferrable(catalog: &Catalog, path: &[Id], names: &[Name], deferred: bool) ->
             fail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
         };
         let earlier = named.len();
-        named.extend(
-            keys().filter(|(table, key)| table.schema == schema && key.name == *name).map(|it| it.1.id),
-        );
+        named.extend(keys().filter(|(table, _, own)| table.schema == schema && own == name).map(|it| it.1));
         if deferred && named.len() == earlier {
             fail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable");
         }
     }
-    Ok(keys().map(|(_, key)| key.id).filter(|id| names.is_empty() || named.contains(id)).collect())
+    Ok(keys().map(|(_, id, _)| id).filter(|id| names.is_empty() || named.contains(id)).collect())
 }
 
 fn check_upkeep(catalog: &Catalog, path: &[Id], Upkeep { command, targets }: &Upkeep) -> Result<Command> {

@@ -145,11 +145,8 @@ impl Binder<'_> {
         arguments: &[Typed],
     ) -> Result<Typed> {
         let mut arguments = arguments.to_vec();
-        // A role has the same rights on every column.
-        if name == "has_column_privilege" && arguments.len() > 2 {
-            let column = arguments.remove(arguments.len() - 2);
-            self.resolved(column)?;
-        }
+        let is_of_column = name == "has_column_privilege" && arguments.len() > 2;
+        let column = is_of_column.then(|| arguments.remove(arguments.len() - 2));
         if arguments.len() == 2 {
             arguments.insert(0, self.builtin("current_user", Vec::new())?);
         }
@@ -160,10 +157,15 @@ impl Binder<'_> {
         if matches!(kind, "schema" | "role") && !matches!(object.ty, Type::Oid | Type::Int4 | Type::Int8) {
             object = self.function("quote_ident", vec![object])?;
         }
-        let object = match alias {
+        let mut object = match alias {
             Some(alias) => self.cast_to_alias(object, alias)?,
             None => self.own_database(&object)?,
         };
+        // A role has the same rights on every column that exists.
+        if let Some(column) = column {
+            let check = if column.ty.is_integer() { "pg_if_has_attnum" } else { "pg_if_has_attname" };
+            object = self.builtin(check, vec![Typed { alias: None, ..object }, column])?;
+        }
         let role = self.coerce(Typed { alias: None, ..role }, Type::Text, Coercion::Explicit)?;
         self.builtin("pg_has_privilege", vec![Typed::constant(kind.into(), Type::Text), role, object, rights])
     }

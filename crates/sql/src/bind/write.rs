@@ -8,20 +8,22 @@ use values::{Result, Type, fail};
 
 use super::{
     Binder, Field, Place, STORED, Typed,
-    clauses::{self, Change, Clauses, Insert, Named},
+    clauses::{self, Call, Change, Clauses, Insert, Named},
+    expression::{boolean, connect},
     finish, join, refuse_statement,
     scope::{Clause, Namespace, Scope},
+    target::Target,
+    volatile::unrepeatable,
     with::{Rows, Written},
     writer::assignment,
 };
 use crate::{
     Command,
-    catalog::{Fill, Relation, Table, no_relation},
+    catalog::{Fill, Relation, Table},
     plan::{Member, Scan, Slot, Sql, Step, Work, Write, WriteKind},
     schema::Schema,
-    sqlite::layout,
+    sqlite::{layout, names},
     syntax::{self, refuse, refuse_any},
-    system,
 };
 
 const AFRESH: &str =
@@ -69,6 +71,9 @@ impl<'a> Binder<'a> {
         let (command, step, fields) = match statement {
             Statement::Query(query) => {
                 let query = &Clauses::of(query)?;
+                if query.recursive && matches!(query.body, SetExpr::Merge(_)) {
+                    fail!(SYNTAX_ERROR, "WITH RECURSIVE is not supported for MERGE statement");
+                }
                 let mut writes = writing(query.body).is_some();
                 for member in query.members {
                     writes |= writing(Written::of(member)?.query.body).is_some();
@@ -104,7 +109,10 @@ impl<'a> Binder<'a> {
         let index = self.common_tables.len();
         let step = match writing(member.query.body) {
             Some(statement) => {
-                refuse_any(&[(!member.query.is_bare(), "a WITH inside a member that writes")])?;
+                refuse_any(&[
+                    (!member.query.is_bare(), "a WITH inside a member that writes"),
+                    (matches!(statement, Statement::Merge(_)), "MERGE as a member of a WITH"),
+                ])?;
                 let (_, step, fields) = self.write(schema, statement)?;
                 let rows = if fields.is_some() { Rows::Member(index) } else { Rows::None };
                 self.declare(member, fields.unwrap_or_default(), rows, 0)?;
@@ -127,30 +135,44 @@ impl<'a> Binder<'a> {
     fn write(&mut self, schema: &Schema, statement: &Statement) -> Result<Bound> {
         self.writes = true;
         let mut at_once = None;
-        let (command, table, kind, mut fields) = match statement {
+        let (command, target, kind, mut fields) = match statement {
             Statement::Insert(insert) => {
                 let insert = Insert::of(insert)?;
-                let (table, name) = self.target(insert.table)?;
-                let (kind, returning) = self.insert(table, insert.alias.clone().unwrap_or(name), &insert)?;
-                (Command::Insert, table, kind, returning)
+                let target = self.target(insert.table)?;
+                let (kind, returning) = self.insert(&target, &insert)?;
+                (Command::Insert, target, kind, returning)
+            }
+            Statement::Merge(merge) => {
+                let (target, kind) = self.merge(merge)?;
+                (Command::Merge, target, kind, None)
             }
             Statement::Update(update) => {
                 let rows = self.matching(Change::of_update(update)?)?;
-                let kind = WriteKind::Update(rows.sql, rows.types, assignment(rows.table, rows.assigned));
-                (Command::Update, rows.table, kind, rows.returning)
+                let kind =
+                    WriteKind::Update(rows.sql, rows.types, assignment(rows.target.table, rows.assigned));
+                (Command::Update, rows.target, kind, rows.returning)
             }
             Statement::Delete(delete) => {
                 let rows = self.matching(Change::of_delete(delete)?)?;
-                let is_unseen = rows.returning.is_none() && schema.writer(rows.table.id)?.children.is_empty();
+                let is_unseen =
+                    rows.returning.is_none() && schema.writer(rows.target.table.id)?.children.is_empty();
                 at_once = rows.alone.filter(|_| is_unseen).map(|rows| finish(&format!("DELETE FROM {rows}")));
-                (Command::Delete, rows.table, WriteKind::Delete(rows.sql, rows.types), rows.returning)
+                (Command::Delete, rows.target, WriteKind::Delete(rows.sql, rows.types), rows.returning)
             }
             _ if let Some((table_name, columns, false)) = as_copy(statement) => {
-                let (table, _) = self.target(table_name)?;
-                (Command::Copy, table, WriteKind::Insert(self.copy(table, columns)?, None), None)
+                if let Some(Relation::View(view)) =
+                    self.catalog.find(&syntax::object_name(table_name)?, self.path)
+                {
+                    fail!(WRONG_OBJECT_TYPE, "cannot copy to view \"{}\"", view.name);
+                }
+                let target = self.target(table_name)?;
+                let rows = self.copy(target.table, columns)?;
+                (Command::Copy, target, WriteKind::Insert(rows, None), None)
             }
             other => return refuse_statement(other),
         };
+        let table = target.table;
+        let shown_by = if command == Command::Delete { Vec::new() } else { self.check_options(&target)? };
         fields.iter_mut().try_for_each(|fields| self.presented(fields))?;
         let returning = fields
             .as_ref()
@@ -169,26 +191,12 @@ impl<'a> Binder<'a> {
                 table: schema.writer(table.id)?,
                 kind,
                 returning,
+                shown_by,
                 streams,
                 at_once,
             })),
             fields,
         ))
-    }
-
-    fn target(&mut self, name: &ObjectName) -> Result<(&'a Table, String)> {
-        let name = syntax::object_name(name)?;
-        if system::table(&name, self.path).is_some() {
-            return refuse(format_args!("writing to the system table {name}"));
-        }
-        match self.catalog.find(&name, self.path) {
-            None => Err(no_relation(&name.to_string())),
-            Some(Relation::View(_)) => refuse("writing through a view"),
-            Some(Relation::Table(Table { query: Some(_), .. })) => {
-                fail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{name}\"")
-            }
-            Some(_) => Ok((self.catalog.table_named(&name, self.path)?, name.name)),
-        }
     }
 
     pub(super) fn returning(
@@ -248,25 +256,34 @@ impl<'a> Binder<'a> {
 
     pub(super) fn assignments(
         &mut self,
-        table: &Table,
+        target: &Target,
         list: &[ast::Assignment],
     ) -> Result<(Vec<usize>, Vec<Typed>)> {
-        let (mut positions, mut values) = (Vec::new(), Vec::new());
-        for ast::Assignment { target, value } in list {
-            let pairs: Vec<_> = match (target, value) {
-                (AssignmentTarget::ColumnName(name), value) => vec![(name, value)],
-                (AssignmentTarget::Tuple(names), Expr::Tuple(values)) if names.len() == values.len() => {
-                    names.iter().zip(values).collect()
+        let (table, mut positions, mut values) = (target.table, Vec::new(), Vec::new());
+        for ast::Assignment { target: names, value } in list {
+            let (names, given): (_, Vec<_>) = match (names, value) {
+                (AssignmentTarget::ColumnName(name), value) => (std::slice::from_ref(name), vec![Ok(value)]),
+                (AssignmentTarget::Tuple(names), Expr::Tuple(values)) => {
+                    (names, values.iter().map(Ok).collect())
                 }
-                (_, Expr::Tuple(_)) => {
-                    fail!(SYNTAX_ERROR, "number of columns does not match number of values")
+                (AssignmentTarget::Tuple(names), Expr::Function(row))
+                    if let call = Call::of(row)?
+                        && call.is_keyword("row") =>
+                {
+                    (names, call.arguments()?.into_iter().map(Ok).collect())
                 }
-                _ => return refuse("setting several columns from one subquery"),
+                (AssignmentTarget::Tuple(names), Expr::Subquery(query)) => {
+                    (names, self.row_subquery(query)?.into_iter().map(Err).collect())
+                }
+                _ => return refuse("setting several columns from anything but a row or a subquery"),
             };
-            for (name, value) in pairs {
+            if names.len() != given.len() {
+                fail!(SYNTAX_ERROR, "number of columns does not match number of values");
+            }
+            for (name, value) in names.iter().zip(given) {
                 // A qualifier would name a column here, of which this would be a field.
                 let (qualifier, name) = syntax::qualified(name)?;
-                let position = table.position(qualifier.as_ref().unwrap_or(&name))?;
+                let position = target.position(qualifier.as_ref().unwrap_or(&name))?;
                 let column = &table.columns[position];
                 if let (Some(_), Type::Composite(_)) = (&qualifier, column.ty) {
                     return refuse("assigning to one field of a composite value");
@@ -281,7 +298,11 @@ impl<'a> Binder<'a> {
                     fail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name);
                 }
                 let earlier_constants = self.constants.found.len();
-                let value = match (self.unless_default(value, Some(column.ty))?, &column.fill) {
+                let value = match value {
+                    Ok(written) => self.unless_default(written, Some(column.ty))?,
+                    Err(selected) => Some(selected),
+                };
+                let value = match (value, &column.fill) {
                     (None, _) => self.fill(column)?,
                     (Some(_), Fill::Generated(_) | Fill::Identity { always: true, sequence: _ }) => {
                         fail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
@@ -298,6 +319,23 @@ impl<'a> Binder<'a> {
         Ok((positions, values))
     }
 
+    /// Each column of a subquery that gives one row at most. SQLite runs it once for each. They all read all of its
+    /// outputs, and so get the same plan and the same row.
+    fn row_subquery(&mut self, query: &ast::Query) -> Result<Vec<Typed>> {
+        let (query, _) = self.expression_subquery(query)?;
+        if query.volatility.is_volatile() {
+            return Err(unrepeatable("in a subquery that sets several columns"));
+        }
+        let (sql, all) =
+            (query.sql(), join((0..query.outputs.len()).map(|at| format!("typeof(c{at})")), " || "));
+        account::spend(sql.len() * query.outputs.len())?;
+        let column = |(at, field): (usize, &Field)| {
+            let sql = format!("(SELECT {}(iif({all} = '', NULL, c{at})) FROM ({sql}))", names::ONLY);
+            Typed { nullable: true, ..field.value.moved_to(sql) }
+        };
+        Ok(query.outputs.iter().enumerate().map(column).collect())
+    }
+
     /// The query behind an UPDATE or a DELETE.
     fn matching(&mut self, change: Change) -> Result<Matching<'a>> {
         let Change {
@@ -312,24 +350,39 @@ impl<'a> Binder<'a> {
         else {
             fail!(SYNTAX_ERROR, "only a table can be changed");
         };
-        let (table, name) = self.target(name)?;
-        let name = alias.map(clauses::alias).transpose()?.map_or(name, |(alias, _)| alias);
+        let changed = self.target(name)?;
+        if !assignments.is_empty() {
+            changed.check_has_columns()?;
+        }
+        let table = changed.table;
+        let name = alias.map(clauses::alias).transpose()?.map_or(changed.name.clone(), |(alias, _)| alias);
         self.note_indexes(table);
         let source = self.new_source();
         let place = Place::Source(&source);
         let target = format!("{} {source}", layout::table(table));
         self.joins = Default::default();
         self.note_entry(&target, Some(table.id), [&table.name, &name]);
-        let mut names = Namespace::of_table(name, table, place);
+        let (mut names, mut conditions) = self.target_row(&changed, &name, place)?;
+        let is_named = alias.is_none() && !changed.is_view();
         names.relations[0].schema =
-            self.catalog.schema_name(table.schema).filter(|_| alias.is_none()).map(String::from);
+            self.catalog.schema_name(table.schema).filter(|_| is_named).map(String::from);
         let (mut from, mut names) = self.sources(others, Some(target), names)?;
 
         let scope = Scope::new(names.clone(), Clause::UPDATE);
         let ((mut filter, (assigned, values)), _) = self.within(scope, |binder| {
-            Ok((binder.where_clause(filter)?, binder.assignments(table, assignments)?))
+            Ok((binder.where_clause(filter)?, binder.assignments(&changed, assignments)?))
         })?;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
+        if !conditions.is_empty() {
+            conditions.extend(filter.strip_prefix(" WHERE ").map(|own| boolean(format!("({own})"))));
+            filter = format!(" WHERE {}", connect(&conditions, "AND").sql);
+        }
+        // What a view computes is worked out afresh from the row that has been written.
+        let mut written = Namespace::default();
+        if changed.is_view() && returning.is_some() {
+            names.visible.drain(..names.relations.remove(0).fields.len());
+            (written, _) = self.row_by_row(|binder| binder.target_row(&changed, &name, Place::Input(0)))?;
+        }
         let mut inputs: Vec<_> =
             (0..layout::row_types(table).len()).map(|at| place.value(table, at)).collect();
         let width = inputs.len();
@@ -341,6 +394,7 @@ impl<'a> Binder<'a> {
             field.value = Typed { direct: slot.direct, nullable: true, ..field.value.moved_to(slot.sql) };
         }
         inputs.splice(width..width, values);
+        written.overlay(names);
 
         let list = join(inputs.iter().map(|input| &input.sql), ", ");
         let mut sql = format!("SELECT {list} FROM {}{filter}", from.join(", "));
@@ -355,17 +409,17 @@ impl<'a> Binder<'a> {
         let types = inputs.iter().map(|input| input.ty).collect();
         Ok(Matching {
             alone: is_plain.then(|| format!("{} AS {source}{filter}", layout::table(table))),
-            table,
+            target: changed,
             sql: finish(&sql),
             types,
             assigned,
-            returning: self.returning(returning, names)?,
+            returning: self.returning(returning, written)?,
         })
     }
 }
 
 struct Matching<'a> {
-    table: &'a Table,
+    target: Target<'a>,
     sql: Sql,
     types: Vec<Type>,
     /// The table and the WHERE, if that reads nothing but the row at hand.

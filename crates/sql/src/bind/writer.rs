@@ -11,7 +11,7 @@ use super::{
     scope::{Clause, Namespace, Scope},
 };
 use crate::{
-    catalog::{Action, Column, Expression, Fill, ForeignKey, Index, Table, Term},
+    catalog::{Action, Column, Expression, Fill, ForeignKey, Index, IndexKind, Table, Term},
     plan::{Assignment, Link, Referrer, Scalar, Sql, Unique, Writer},
     sqlite::layout,
     syntax,
@@ -97,9 +97,12 @@ impl Binder<'_> {
             generated
                 .extend(self.generated(column, table, AT_HAND)?.map(|value| (position, value.into_scalar())));
         }
-        let uniques = table.indexes.iter().filter(|index| index.is_unique());
-        let mut children: Vec<_> =
-            self.catalog.foreign_keys().filter(|(_, key)| key.parent == table.id).collect();
+        let uniques = table.indexes.iter().filter(|index| index.kind != IndexKind::Plain);
+        let mut children: Vec<_> = self
+            .catalog
+            .foreign_keys()
+            .filter(|(_, key)| key.parent == table.id && !key.ignores_parent)
+            .collect();
         children.sort_by_key(|(_, key)| key.id);
         Ok(Writer {
             id: table.id,
@@ -121,15 +124,33 @@ impl Binder<'_> {
     }
 
     fn unique(&mut self, table: &Table, index: &Index) -> Result<Unique> {
-        let (stored, keys) =
-            (self.index_keys(table, index, STORED)?, self.index_keys(table, index, AT_HAND)?);
-        let mut conditions = vec![self.equal(stored, keys.clone())?];
-        if let Some(predicate) = &index.predicate {
-            conditions.push(self.stored_condition(predicate, table, STORED)?);
-            conditions.push(self.stored_condition(predicate, table, AT_HAND)?);
+        let keys = self.index_keys(table, index, AT_HAND)?;
+        Ok(Unique {
+            index: index.id,
+            probe: rows(table, &self.clashes(table, index, [STORED, AT_HAND])?),
+            keys: keys.into_iter().map(|key| (key.ty, key.into_scalar())).collect(),
+            is_probed: index.is_probed(),
+            deferral: index.deferral,
+        })
+    }
+
+    /// That two rows break a unique index or an exclusion constraint, unless they are the same row.
+    pub fn clashes(&mut self, table: &Table, index: &Index, places: [Place; 2]) -> Result<Typed> {
+        let (left, right) =
+            (self.index_keys(table, index, places[0])?, self.index_keys(table, index, places[1])?);
+        let mut conditions = Vec::new();
+        for ((left, right), key) in left.into_iter().zip(right).zip(&index.keys) {
+            conditions.push(match index.nulls_are_equal {
+                true => Typed::new(format!("({} IS {})", left.collated(), right.collated()), Type::Bool),
+                false => self.operator(left, key.operator.as_deref().unwrap_or("="), right)?,
+            });
         }
-        let keys = keys.into_iter().map(|key| (key.ty, key.into_scalar())).collect();
-        Ok(Unique { index: index.id, probe: rows(table, &connect(&conditions, "AND")), keys })
+        if let Some(predicate) = &index.predicate {
+            for place in places {
+                conditions.push(self.stored_condition(predicate, table, place)?);
+            }
+        }
+        Ok(connect(&conditions, "AND"))
     }
 
     fn equal(&mut self, left: Vec<Typed>, right: Vec<Typed>) -> Result<Typed> {

@@ -8,7 +8,6 @@ use super::{
     constraint::{check_constraint_name, check_durability, no_constraint, without_repeats},
     drop::may_go,
     index::duplicated,
-    parameters::{self, Holder},
     table::{check_column_type, collation},
     tree::{Alteration, ColumnChange, ColumnDefinition, Constraint, Operation, Rule},
 };
@@ -44,7 +43,10 @@ fn pass(operation: &Operation) -> Pass {
         AddColumn { .. } => Pass::AddColumn,
         AlterColumn(_, SetNotNull(true)) => Pass::SetNotNull,
         AddConstraint(_) | AdoptIndex { .. } => Pass::AddConstraint,
-        AlterColumn(_, SetIdentity { .. }) | AlterConstraint { .. } | DisableTriggers | Nothing => Pass::Rest,
+        AlterColumn(_, SetIdentity { .. }) | AlterConstraint { .. } | IgnoreForeignKeys(_) | Nothing => {
+            Pass::Rest
+        }
+        AlterColumn(_, SetStatistics(_) | SetStorage(_)) | SetReplicaIdentity(_) | ClusterOn(_) => Pass::Rest,
         AlterColumn(_, SetDefault(Some(_)) | AddIdentity(_)) | ValidateConstraint(_) => Pass::Rest,
         SetParameters(_) | ResetParameters(_) | SetUnlogged(_) => Pass::Rest,
     }
@@ -105,6 +107,9 @@ impl Definer<'_> {
             }
             (Alteration::RenameColumn(old, new), _) => self.rename_column(relation.id(), old, new),
             (Alteration::Sequence(options), _) => self.alter_sequence(relation.id(), options),
+            (Alteration::Parameters(given, sets), _) => {
+                self.alter_parameters(relation.of_kind(kind)?.id(), given, *sets)
+            }
             (Alteration::RenameConstraint(old, new), Relation::Table(table)) => {
                 self.rename_constraint(table.id, old, new)
             }
@@ -164,17 +169,12 @@ impl Definer<'_> {
                 }
             },
             Operation::AlterColumn(name, change) => self.alter_column(id, table.position(name)?, change)?,
-            Operation::SetParameters(given) => {
-                let kept = &mut self.catalog.table_mut(id).parameters;
-                parameters::reset(kept, given);
-                kept.extend(parameters::checked(Holder::Table, given)?);
+            Operation::SetParameters(given) => self.alter_parameters(id, given, true)?,
+            Operation::ResetParameters(given) => self.alter_parameters(id, given, false)?,
+            Operation::SetReplicaIdentity(identity) => {
+                self.catalog.table_mut(id).replica_identity = *identity
             }
-            Operation::ResetParameters(given) if given.iter().any(|(_, value)| value.is_some()) => {
-                fail!(SYNTAX_ERROR, "RESET must not include values for parameters")
-            }
-            Operation::ResetParameters(given) => {
-                parameters::reset(&mut self.catalog.table_mut(id).parameters, given)
-            }
+            Operation::ClusterOn(name) => self.cluster_on(id, name.as_deref())?,
             Operation::AlterConstraint { name, deferrable, deferred } => {
                 let Some(at) = table.foreign_keys.iter().position(|key| key.name == *name) else {
                     if table.has_constraint(name) {
@@ -200,15 +200,15 @@ impl Definer<'_> {
             Operation::AdoptIndex { name, primary, index } => {
                 self.adopt_index(id, index, name.as_deref(), *primary)?
             }
-            Operation::DisableTriggers
-                if self.catalog.foreign_keys().any(|(child, key)| child.id == id || key.parent == id) =>
-            {
-                return Err(SqlError::unsupported(
-                    "disabling foreign keys",
-                    "Make them deferrable, or drop them for now.",
-                ));
+            Operation::IgnoreForeignKeys(ignores) => {
+                for table in &mut self.catalog.tables {
+                    for key in &mut table.foreign_keys {
+                        key.ignores_child = if table.id == id { *ignores } else { key.ignores_child };
+                        key.ignores_parent = if key.parent == id { *ignores } else { key.ignores_parent };
+                    }
+                }
             }
-            Operation::DisableTriggers | Operation::Nothing => {}
+            Operation::Nothing => {}
             Operation::SetUnlogged(unlogged) => {
                 self.catalog.table_mut(id).unlogged = *unlogged;
                 let owned = self
@@ -271,7 +271,7 @@ impl Definer<'_> {
                 layout::locator(table).into_iter().try_for_each(not_null)?;
                 return self.rebuild(id, None);
             }
-            Rule::Key(_) => {
+            Rule::Key(_) | Rule::Exclusion(_) => {
                 return self.store_index(table, table.indexes.last().expect("it was just declared"));
             }
             Rule::Check { .. } => table.checks.last().map(|check| check.name.clone()),
@@ -304,7 +304,9 @@ impl Definer<'_> {
             }
             _ => fail!(WRONG_OBJECT_TYPE, "\"{}\" is not a plain unique index", index.name),
         };
-        if primary && table.primary_key().is_some() {
+        if primary && index.nulls_are_equal {
+            return refuse("a primary key on an index that is NULLS NOT DISTINCT");
+        } else if primary && table.primary_key().is_some() {
             fail!(
                 INVALID_TABLE_DEFINITION,
                 "multiple primary keys for table \"{}\" are not allowed",
@@ -391,6 +393,20 @@ impl Definer<'_> {
                 fail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in a primary key")
             }
             (SetNotNull(false), _) => column.not_null = false,
+            (SetStatistics(..-1), _) => fail!(INVALID_PARAMETER, "statistics target is too low"),
+            (SetStatistics(target), _) => column.statistics = (*target >= 0).then_some(*target.min(&10_000)),
+            (SetStorage(storage), _) => {
+                column.storage = Some(match &**storage {
+                    "plain" => 'p',
+                    "external" | "extended" | "main" if column.ty.length() != -1 => {
+                        return refuse(format_args!("storage other than PLAIN for type {}", column.ty));
+                    }
+                    "external" => 'e',
+                    "extended" => 'x',
+                    "main" => 'm',
+                    _ => fail!(INVALID_PARAMETER, "invalid storage type \"{storage}\""),
+                })
+            }
             (AddIdentity(identity), old) => {
                 let fill = self.identity(id, position, identity)?;
                 if !column.not_null || *old != Fill::Null {
@@ -424,7 +440,7 @@ impl Definer<'_> {
             (Retype { data_type, collation: written, using }, _) => {
                 Declared { ty: column.ty, typmod: column.typmod, domain: column.domain } =
                     self.data_type(data_type)?;
-                column.collation = collation(written.as_ref(), column.ty)?;
+                (column.collation, column.storage) = (collation(written.as_ref(), column.ty)?, None);
                 check_column_type(&column)?;
                 let using = using.as_deref().map(|using| self.qualified(using)).transpose()?;
                 return self.retype(id, position, column, using.as_deref());

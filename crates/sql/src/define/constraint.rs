@@ -8,7 +8,7 @@ use super::{
     index::check_width,
     invent,
     parameters::{self, Holder},
-    tree::{Constraint, Reference, Rule, UniqueKey},
+    tree::{Constraint, Indexed, Reference, Rule, UniqueKey},
 };
 use crate::{
     bind::{Place, is_one_family},
@@ -35,7 +35,10 @@ pub fn without_repeats(constraints: &[Constraint]) -> Result<Vec<Constraint>> {
     let mut kept: Vec<(Option<String>, &UniqueKey)> = Vec::new();
     for (name, key) in written {
         account::spend(kept.len())?;
-        match kept.iter_mut().find(|(_, own)| (&own.columns, &own.include) == (&key.columns, &key.include)) {
+        match kept.iter_mut().find(|(_, own)| {
+            (&own.columns, &own.include, own.nulls_are_equal, own.deferral)
+                == (&key.columns, &key.include, key.nulls_are_equal, key.deferral)
+        }) {
             Some((first_name @ None, _)) => *first_name = name,
             Some(_) => {}
             None => kept.push((name, key)),
@@ -69,13 +72,14 @@ impl Definer<'_> {
         match &written.rule {
             Rule::Check { condition, no_inherit } => self.declare_check(&declared, condition, *no_inherit),
             Rule::Key(key) => self.declare_key(&declared, key),
+            Rule::Exclusion(indexed) => self.declare_exclusion(&declared, indexed),
             Rule::Foreign(key) => self.declare_foreign_key(&declared, key),
         }
     }
 
     /// A key's constraint shares its name with its index, so no relation may have that name either.
     fn constraint_name(&self, declared: &Declared, columns: &[&str], label: &str) -> Result<String> {
-        let (table, is_key) = (self.catalog.table(declared.table), matches!(label, "key" | "pkey"));
+        let (table, is_key) = (self.catalog.table(declared.table), matches!(label, "key" | "pkey" | "excl"));
         let is_taken = |name: &str| {
             self.catalog.tables.iter().any(|other| other.schema == table.schema && other.has_constraint(name))
                 || (is_key && self.catalog.find_in(table.schema, name).is_some())
@@ -95,8 +99,18 @@ impl Definer<'_> {
         Ok(())
     }
 
+    fn declare_exclusion(&mut self, declared: &Declared, indexed: &Indexed) -> Result<()> {
+        let table = self.catalog.table(declared.table);
+        let mut index = Index { id: declared.id, ..self.index_of(table, IndexKind::Exclusion, indexed)? };
+        let names = index_column_names(table, &index);
+        index.name =
+            self.constraint_name(declared, &Vec::from_iter(names.iter().map(String::as_str)), "excl")?;
+        self.catalog.table_mut(declared.table).indexes.push(index);
+        Ok(())
+    }
+
     fn declare_key(&mut self, declared: &Declared, key: &UniqueKey) -> Result<()> {
-        let UniqueKey { kind, columns, include, parameters } = key;
+        let UniqueKey { kind, columns, include, parameters, nulls_are_equal, deferral } = key;
         let (table, primary) = (self.catalog.table(declared.table), *kind == IndexKind::PrimaryKey);
         check_width(columns.len() + include.len())?;
         if has_repeats(columns) {
@@ -119,6 +133,9 @@ impl Definer<'_> {
             include,
             method: Method::BTree,
             parameters: parameters::checked(Holder::Index(Method::BTree), parameters)?,
+            nulls_are_equal: *nulls_are_equal,
+            deferral: *deferral,
+            is_clustered: false,
         };
         let names = index_column_names(table, &index);
         index.name = match primary {
@@ -175,6 +192,8 @@ impl Definer<'_> {
             deferrable,
             deferred,
             validated: declared.table_is_new,
+            ignores_child: false,
+            ignores_parent: false,
         };
         self.check_key_types(table, &key)?;
         self.catalog.table_mut(declared.table).foreign_keys.push(key);
@@ -256,7 +275,20 @@ fn referenced(parent: &Table, names: &[String]) -> Result<(Id, Vec<usize>)> {
     let fits = |index: &&Index| {
         index.predicate.is_none() && index.keys.len() == columns.len() && index.makes_unique(&columns)
     };
-    match parent.indexes.iter().find(fits).filter(|_| !has_repeats(names)) {
+    match parent
+        .indexes
+        .iter()
+        .filter(fits)
+        .min_by_key(|it| it.deferral.deferrable)
+        .filter(|_| !has_repeats(names))
+    {
+        Some(index) if index.deferral.deferrable => {
+            fail!(
+                WRONG_OBJECT_STATE,
+                "cannot use a deferrable unique constraint for referenced table \"{}\"",
+                parent.name
+            )
+        }
         Some(index) => Ok((index.id, columns)),
         None => fail!(
             INVALID_FOREIGN_KEY,

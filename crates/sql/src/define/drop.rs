@@ -161,8 +161,7 @@ impl Definer<'_> {
         let dropped = indexes.extract_if(.., |index| index.id == id).next().expect("the table has the index");
         match dropped.kind {
             IndexKind::PrimaryKey => self.rebuild(table, None),
-            _ if !dropped.method.is_built() => Ok(()),
-            _ => self.sqlite(&format!("DROP INDEX {}", layout::index(id))),
+            _ => self.sqlite(&format!("DROP INDEX IF EXISTS {}", layout::index(id))),
         }
     }
 

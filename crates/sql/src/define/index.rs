@@ -1,12 +1,12 @@
 //! Indexes, in the catalog and in SQLite.
 
-use values::{Result, SqlError, SqlState, Type, fail};
+use values::{Category, Result, SqlError, SqlState, Type, fail};
 
 use super::{
     Definer, Purpose, STORED, invent,
     parameters::{self, Holder},
     table::collation,
-    tree::{IndexKey, NewIndex},
+    tree::{IndexKey, Indexed, NewIndex},
 };
 use crate::{
     bind::{Place, Typed},
@@ -43,34 +43,13 @@ fn operator_class(written: Option<&str>, ty: Type) -> Result<Option<String>> {
 
 impl Definer<'_> {
     pub(super) fn create_index(&mut self, written: &NewIndex) -> Result<()> {
-        let NewIndex { name, if_not_exists, table, unique, method, keys, include, parameters, predicate } =
-            written;
-        let table = self.table_named(table)?;
-        let predicate =
-            predicate.as_ref().map(|expr| self.row_expression(expr, table.id, Purpose::Predicate));
-        let width = keys.len() + include.len();
-        check_width(width)?;
-        let takes_one_key = matches!(method, Method::Hash | Method::SpGist);
-        let includes = matches!(method, Method::BTree | Method::Gist | Method::SpGist);
-        if (*unique && *method != Method::BTree)
-            || (takes_one_key && keys.len() > 1)
-            || (!includes && !include.is_empty())
-        {
-            return refuse(format_args!(
-                "an index USING {} that is unique, or has these columns,",
-                method.name()
-            ));
+        let NewIndex { name, if_not_exists, table, unique, nulls_are_equal, indexed } = written;
+        let (table, method) = (self.table_named(table)?, indexed.method);
+        if *nulls_are_equal && (!unique || table.query.is_some()) {
+            return refuse("NULLS NOT DISTINCT in anything but a unique index of a table");
         }
-        let mut index = Index {
-            id: 0,
-            name: String::new(),
-            kind: if *unique { IndexKind::Unique } else { IndexKind::Plain },
-            predicate: predicate.transpose()?,
-            parameters: parameters::checked(Holder::Index(*method), parameters)?,
-            keys: keys.iter().map(|key| self.key(table, *method, key)).collect::<Result<_>>()?,
-            include: table.positions(include)?,
-            method: *method,
-        };
+        let kind = if *unique { IndexKind::Unique } else { IndexKind::Plain };
+        let mut index = Index { nulls_are_equal: *nulls_are_equal, ..self.index_of(table, kind, indexed)? };
         self.check_nothing_pending(table.id, "CREATE INDEX")?;
         let name = name.clone().unwrap_or_else(|| {
             let columns = index_column_names(table, &index);
@@ -93,14 +72,65 @@ impl Definer<'_> {
         Ok(())
     }
 
+    /// Still without its oid and its name.
+    pub(super) fn index_of(&self, table: &Table, kind: IndexKind, indexed: &Indexed) -> Result<Index> {
+        let Indexed { method, keys, include, parameters, predicate } = indexed;
+        let predicate =
+            predicate.as_ref().map(|expr| self.row_expression(expr, table.id, Purpose::Predicate));
+        let width = keys.len() + include.len();
+        check_width(width)?;
+        let takes_one_key = matches!(method, Method::Hash | Method::SpGist);
+        let includes = matches!(method, Method::BTree | Method::Gist | Method::SpGist);
+        if (kind == IndexKind::Unique && *method != Method::BTree)
+            || (takes_one_key && keys.len() > 1)
+            || (!includes && !include.is_empty())
+        {
+            return refuse(format_args!(
+                "an index USING {} that is unique, or has these columns,",
+                method.name()
+            ));
+        }
+        Ok(Index {
+            id: 0,
+            name: String::new(),
+            kind,
+            predicate: predicate.transpose()?,
+            parameters: parameters::checked(Holder::Index(*method), parameters)?,
+            keys: keys.iter().map(|key| self.key(table, *method, key)).collect::<Result<_>>()?,
+            include: table.positions(include)?,
+            method: *method,
+            nulls_are_equal: false,
+            deferral: Default::default(),
+            is_clustered: false,
+        })
+    }
+
+    pub(super) fn cluster_on(&mut self, table: Id, name: Option<&str>) -> Result<()> {
+        let indexes = &mut self.catalog.table_mut(table).indexes;
+        let fits = |it: &Index| it.predicate.is_none() && matches!(it.method, Method::BTree | Method::Gist);
+        if name.is_some_and(|name| !indexes.iter().any(|index| index.name == name && fits(index))) {
+            return refuse("clustering on anything but a whole B-tree or GiST index of the table");
+        }
+        indexes.iter_mut().for_each(|index| index.is_clustered = Some(&*index.name) == name);
+        Ok(())
+    }
+
     fn key(&self, table: &Table, method: Method, key: &IndexKey) -> Result<Key> {
-        let IndexKey { expr, collation: written, operator_class: class, descending, nulls_first } = key;
+        let IndexKey { expr, collation: written, operator_class: class, descending, nulls_first, operator } =
+            key;
         let expression = self.row_expression(expr, table.id, Purpose::Key)?;
         let value = self.binder().stored(&expression, table, STORED)?;
         let operator_class = match method.is_built() {
             true => check_ordered(value.ty).and_then(|()| operator_class(class.as_deref(), value.ty))?,
             false => self.unbuilt_class(method, class.as_deref(), value.ty)?,
         };
+        // An operator class has only some of its type's operators.
+        let is_range = value.ty.category() == Category::Range;
+        if operator.as_deref().is_some_and(|it| {
+            if it == "&&" { !is_range && operator_class.is_none() } else { it == "<>" && is_range }
+        }) {
+            return refuse(format_args!("this operator on type {} in an exclusion constraint", value.ty));
+        }
         let is_just = |position| {
             let column = STORED.value(table, position);
             (&column.sql, column.ty, column.typmod) == (&value.sql, value.ty, value.typmod)
@@ -112,6 +142,7 @@ impl Definer<'_> {
         Ok(Key {
             term,
             descending: *descending,
+            operator: operator.clone(),
             nulls_first: *nulls_first,
             collation: collation(written.as_ref(), value.ty)?,
             operator_class,
@@ -127,15 +158,18 @@ impl Definer<'_> {
     pub(super) fn store_index(&self, table: &Table, index: &Index) -> Result<()> {
         let mut binder = self.binder();
         let keys = binder.index_keys(table, index, Place::Bare)?;
-        if !index.method.is_built() {
-            let mut keys = keys.iter().zip(&index.keys);
-            return keys.try_for_each(|(value, key)| {
-                self.unbuilt_class(index.method, key.operator_class.as_deref(), value.ty).map(drop)
-            });
-        }
         for (value, key) in keys.iter().zip(&index.keys) {
-            check_ordered(value.ty)?;
-            operator_class(key.operator_class.as_deref(), value.ty)?;
+            match index.method.is_built() {
+                true => check_ordered(value.ty)
+                    .and_then(|()| operator_class(key.operator_class.as_deref(), value.ty))?,
+                false => self.unbuilt_class(index.method, key.operator_class.as_deref(), value.ty)?,
+            };
+        }
+        // Of an exclusion constraint, the keys that must be equal are built, to find a row's rivals by.
+        let is_built = |(_, key): &(_, &Key)| index.method.is_built() || key.operator.as_deref() == Some("=");
+        let keys = Vec::from_iter(keys.iter().zip(&index.keys).filter(is_built));
+        if keys.is_empty() {
+            return self.check_rivals(table, index);
         }
         if index.kind == IndexKind::PrimaryKey {
             return Ok(());
@@ -146,16 +180,42 @@ impl Definer<'_> {
                 if value.sql.starts_with('\'') { format!("+{}", value.collated()) } else { value.collated() };
             value + if key.descending { " DESC" } else { "" }
         };
-        let keys = keys.iter().zip(&index.keys).map(spell).collect::<Vec<_>>().join(", ");
-        let (unique, filter) =
-            (if index.is_unique() { "UNIQUE " } else { "" }, binder.index_filter(table, index, Place::Bare)?);
+        let keys = keys.into_iter().map(spell).collect::<Vec<_>>().join(", ");
+        let (unique, filter) = (
+            if index.is_unique() && !index.deferral.deferrable { "UNIQUE " } else { "" },
+            binder.index_filter(table, index, Place::Bare)?,
+        );
         self.runner.connection.offer_root()?;
         self.sqlite(&format!(
             "CREATE {unique}INDEX {} ON {} ({keys}){filter}",
             layout::index(index.id),
             layout::table(table)
         ))
-        .map_err(|error| duplicated(error, table, index))
+        .map_err(|error| duplicated(error, table, index))?;
+        self.check_rivals(table, index)
+    }
+
+    /// Checks the rows against a constraint that SQLite's index does not keep.
+    fn check_rivals(&self, table: &Table, index: &Index) -> Result<()> {
+        if !index.is_probed() {
+            return Ok(());
+        }
+        let other = Place::Source("other");
+        let clashes = self.binder().clashes(table, index, [other, STORED])?.sql;
+        let differs =
+            |at| format!("{} <> {}", other.value(table, at).collated(), STORED.value(table, at).collated());
+        let is_another = Vec::from_iter(layout::locator(table).into_iter().map(differs)).join(" OR ");
+        let rivals =
+            format!("SELECT 1 FROM {} other WHERE {clashes} AND ({is_another})", layout::table(table));
+        if !self.any_row(table, &format!("EXISTS ({rivals})"))? {
+            return Ok(());
+        } else if index.is_unique() {
+            return Err(duplicated(SqlError::new(SqlState::UNIQUE_VIOLATION, ""), table, index));
+        }
+        let message = format!("could not create exclusion constraint \"{}\"", index.name);
+        Err(SqlError::new(SqlState::EXCLUSION_VIOLATION, message)
+            .with_table(&table.name)
+            .with_constraint(&index.name))
     }
 }
 

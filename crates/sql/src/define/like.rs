@@ -31,8 +31,9 @@ impl Definer<'_> {
             (source.id(), source.columns().to_vec(), matches!(source, Relation::View(_)));
         for (at, column) in columns.into_iter().enumerate().filter(|(_, column)| !column.dropped) {
             let not_null = column.not_null && !is_view;
-            let position =
-                self.push_column(table, Column { fill: Fill::Null, not_null, ..column.clone() })?;
+            let storage = column.storage.filter(|_| like.has("storage"));
+            let copy = Column { fill: Fill::Null, not_null, statistics: None, storage, ..column.clone() };
+            let position = self.push_column(table, copy)?;
             self.catalog.table_mut(table).columns[position].fill = match column.fill {
                 Fill::Default(_) | Fill::Serial(_) if like.has("defaults") => column.fill,
                 Fill::Generated(_) if like.has("generated") => column.fill,
@@ -113,13 +114,14 @@ impl Definer<'_> {
                 }
                 IndexKind::PrimaryKey => ("pkey", Vec::new()),
                 IndexKind::UniqueConstraint => ("key", index_column_names(table, &index)),
+                IndexKind::Exclusion => ("excl", index_column_names(table, &index)),
                 IndexKind::Plain | IndexKind::Unique => ("idx", index_column_names(table, &index)),
             };
             let is_taken =
                 |name: &str| self.catalog.find_in(table.schema, name).is_some() || table.has_constraint(name);
             let name =
                 invent(&table.name, &Vec::from_iter(columns.iter().map(String::as_str)), label, is_taken);
-            index.name = self.free(table.schema, name)?;
+            (index.name, index.is_clustered) = (self.free(table.schema, name)?, false);
             let old = std::mem::replace(&mut index.id, self.catalog.new_id());
             copies.push((old, index.id));
             self.catalog.table_mut(id).indexes.push(index);

@@ -1,6 +1,7 @@
 //! Index methods other than B-trees, and which operator classes they have.
 //!
-//! Such an index is recorded and not built. None can be unique, so it could only have made some queries faster.
+//! Such an index is recorded and not built. None can be unique, so it could only have made some queries faster. An
+//! exclusion constraint is kept all the same, by looking for the rivals of each row.
 
 use values::{Category, Result, Type, fail};
 
@@ -17,7 +18,9 @@ fn class(
     ty: Type,
 ) -> Result<(Option<&'static str>, Option<&'static str>)> {
     let is_text = ty.category() == Category::String;
-    let is_scalar = ty.is_ordered() && !ty.is_array() && !matches!(ty, Type::Jsonb | Type::Citext);
+    let is_range = ty.category() == Category::Range;
+    let is_scalar =
+        ty.is_ordered() && !is_range && !ty.is_array() && !matches!(ty, Type::Jsonb | Type::Citext);
     Ok(match (method, written, ty) {
         (Method::Gin, None | Some("jsonb_ops"), Type::Jsonb) => (None, None),
         (Method::Gin, Some("jsonb_path_ops"), Type::Jsonb) => (Some("jsonb_path_ops"), None),
@@ -25,6 +28,7 @@ fn class(
         (Method::Gin, Some("gin_trgm_ops"), _) if is_text => (Some("gin_trgm_ops"), Some("pg_trgm")),
         (Method::Gist, Some("gist_trgm_ops"), _) if is_text => (Some("gist_trgm_ops"), Some("pg_trgm")),
         (Method::Gist, Some("inet_ops"), Type::Inet | Type::Cidr) => (Some("inet_ops"), None),
+        (Method::Gist | Method::SpGist, None | Some("range_ops"), _) if is_range => (None, None),
         (Method::Gin, None, _) if is_scalar => (None, Some("btree_gin")),
         (Method::Gist, None, _) if is_scalar => (None, Some("btree_gist")),
         (Method::Brin, None, _) if is_scalar && !matches!(ty, Type::Bool | Type::Enum(_)) => (None, None),

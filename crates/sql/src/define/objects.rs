@@ -224,7 +224,7 @@ impl Definer<'_> {
                     index.name
                 ));
             }
-            self.sqlite(&format!("DROP INDEX {}", layout::index(index.id)))?;
+            self.sqlite(&format!("DROP INDEX IF EXISTS {}", layout::index(index.id)))?;
             self.store_index(table, index)?;
         }
         Ok(())

@@ -1,10 +1,13 @@
 //! Storage parameters, as in `WITH (fillfactor = 70)`. They tune what we do not have, so they change
-//! nothing. But they are checked, and kept for the catalogs to show.
+//! nothing. But they are checked, and kept for the catalogs to show. As in PostgreSQL, a view's CHECK OPTION is kept among them.
 
 use values::{Result, Type, fail};
 
-use super::tree::Parameter;
-use crate::{catalog::Method, syntax::refuse};
+use super::{Definer, tree::Parameter};
+use crate::{
+    catalog::{Id, Method},
+    syntax::refuse,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Holder {
@@ -18,6 +21,7 @@ enum Takes {
     Integer(i32),
     Percentage,
     Real,
+    CheckOption,
 }
 
 fn takes(holder: Holder, name: &str) -> Option<Takes> {
@@ -32,6 +36,7 @@ fn takes(holder: Holder, name: &str) -> Option<Takes> {
             Takes::Boolean
         }
         (View, Err("security_barrier" | "security_invoker")) => Takes::Boolean,
+        (View, Err("check_option")) => Takes::CheckOption,
         (Table, Ok("vacuum_threshold" | "analyze_threshold")) => Takes::Integer(i32::MAX),
         (Table, Err("parallel_workers")) => Takes::Integer(1024),
         (Table, Ok("vacuum_scale_factor" | "vacuum_insert_scale_factor" | "analyze_scale_factor")) => {
@@ -41,9 +46,30 @@ fn takes(holder: Holder, name: &str) -> Option<Takes> {
     })
 }
 
-/// Takes the named ones out of `kept`, in which each is written `name=value`.
-pub fn reset(kept: &mut Vec<String>, parameters: &[Parameter]) {
-    kept.retain(|old| !parameters.iter().any(|(name, _)| old.split('=').next() == Some(name)));
+impl Definer<'_> {
+    /// SET or RESET, for a table, a view or an index.
+    pub(super) fn alter_parameters(&mut self, id: Id, given: &[Parameter], sets: bool) -> Result<()> {
+        if !sets && given.iter().any(|(_, value)| value.is_some()) {
+            fail!(SYNTAX_ERROR, "RESET must not include values for parameters");
+        }
+        let views = self.catalog.views.iter_mut().map(|view| (view.id, Holder::View, &mut view.parameters));
+        let mut all = Vec::from_iter(views);
+        for table in &mut self.catalog.tables {
+            all.push((table.id, Holder::Table, &mut table.parameters));
+            all.extend(
+                table.indexes.iter_mut().map(|it| (it.id, Holder::Index(it.method), &mut it.parameters)),
+            );
+        }
+        for (_, holder, kept) in all.into_iter().filter(|(own, ..)| *own == id) {
+            kept.retain(|old| !given.iter().any(|(name, _)| old.split('=').next() == Some(name)));
+            kept.extend(checked(holder, if sets { given } else { &[] })?);
+        }
+        self.catalog
+            .views
+            .iter()
+            .filter(|view| view.id == id)
+            .try_for_each(|view| self.check_check_option(view))
+    }
 }
 
 /// As the catalog keeps them.
@@ -57,6 +83,10 @@ pub fn checked(holder: Holder, parameters: &[Parameter]) -> Result<Vec<String>> 
             // The default of old versions, which their dumps spell out.
             None if holder == Holder::Table && name == "oids" && value == "false" => continue,
             None => return refuse(format_args!("the storage parameter \"{name}\"")),
+            Some(Takes::CheckOption) if value != value.to_lowercase() => {
+                return refuse("check_option in capitals");
+            }
+            Some(Takes::CheckOption) => ["local", "cascaded"].contains(&value),
             Some(Takes::Boolean) => is_boolean,
             Some(Takes::Integer(most)) => within(0.0, most.into()),
             Some(Takes::Percentage) => within(10.0, 100.0),

@@ -5,7 +5,7 @@ use values::{Env, Result, SqlError, SqlState, Type};
 
 use super::{Definer, STORED, alter::generated_from, refuse_subquery, rename::expressions};
 use crate::{
-    catalog::{Column, Expression, Fill, Id, Index, Part},
+    catalog::{Column, Expression, Fill, Id, Index, IndexKind, Part},
     sqlite::layout::DEFERRED,
     syntax::refuse,
     system::spell::{self, Style},
@@ -38,7 +38,10 @@ impl Definer<'_> {
             _ => error,
         })?;
         let in_expression = |index: &Index| {
-            index.mentions(position) && (index.predicate.is_some() || index.columns().is_none())
+            index.mentions(position)
+                && (index.predicate.is_some()
+                    || index.columns().is_none()
+                    || index.kind == IndexKind::Exclusion)
         };
         let same_cells = value.sql == old.sql
             && value.ty.collation() == old.ty.collation()
@@ -85,8 +88,15 @@ impl Definer<'_> {
         remade.sort_unstable();
         for (old, child) in remade {
             let (new, keys) = (self.catalog.new_id(), &mut self.catalog.table_mut(child).foreign_keys);
-            keys.iter_mut().filter(|key| key.id == old).for_each(|key| key.id = new);
+            keys.iter_mut()
+                .filter(|key| key.id == old)
+                .for_each(|key| (key.id, key.ignores_child, key.ignores_parent) = (new, false, false));
             keys.sort_by_key(|key| key.id);
+            self.catalog
+                .constraint_comments
+                .iter_mut()
+                .filter(|(id, _)| *id == old)
+                .for_each(|(id, _)| *id = new);
         }
         let age =
             |index: &Index| (index.mentions(position), index.mentions(position) && !index.is_constraint());

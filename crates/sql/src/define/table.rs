@@ -89,7 +89,9 @@ impl Definer<'_> {
         let is_check = |constraint: &&Constraint| matches!(constraint.rule, Rule::Check { .. });
         let is_foreign = |constraint: &&Constraint| matches!(constraint.rule, Rule::Foreign(_));
         let keys = without_repeats(constraints)?;
-        for constraint in constraints.iter().filter(is_check).chain(&keys) {
+        let exclusions =
+            constraints.iter().filter(|constraint| matches!(constraint.rule, Rule::Exclusion(_)));
+        for constraint in constraints.iter().filter(is_check).chain(&keys).chain(exclusions) {
             self.declare_constraint(id, constraint, true)?;
         }
         for (source, like) in sources.into_iter().zip(likes) {

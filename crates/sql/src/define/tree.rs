@@ -7,7 +7,7 @@ use sqlparser::ast::{self, DataType, Expr, Query};
 
 use crate::{
     Command, Object,
-    catalog::{Action, IndexKind, Method, Name},
+    catalog::{Action, Deferral, IndexKind, Method, Name},
 };
 
 pub enum Definition {
@@ -164,6 +164,7 @@ pub struct Constraint {
 pub enum Rule {
     Check { condition: Box<Expr>, no_inherit: bool },
     Key(UniqueKey),
+    Exclusion(Box<Indexed>),
     Foreign(Reference),
 }
 
@@ -173,6 +174,8 @@ pub struct UniqueKey {
     pub columns: Vec<String>,
     pub include: Vec<String>,
     pub parameters: Vec<Parameter>,
+    pub nulls_are_equal: bool,
+    pub deferral: Deferral,
 }
 
 pub struct Reference {
@@ -192,6 +195,12 @@ pub struct NewIndex {
     pub if_not_exists: bool,
     pub table: Name,
     pub unique: bool,
+    pub nulls_are_equal: bool,
+    pub indexed: Indexed,
+}
+
+/// What an index and an exclusion constraint have in common.
+pub struct Indexed {
     pub method: Method,
     pub keys: Vec<IndexKey>,
     pub include: Vec<String>,
@@ -205,6 +214,7 @@ pub struct IndexKey {
     pub operator_class: Option<String>,
     pub descending: bool,
     pub nulls_first: bool,
+    pub operator: Option<String>,
 }
 
 pub struct NewView {
@@ -240,6 +250,8 @@ pub enum Alteration {
     RenameColumn(String, String),
     RenameConstraint(String, String),
     Sequence(Box<SequenceOptions>),
+    /// Those of a view or an index, and whether they are set or reset.
+    Parameters(Vec<Parameter>, bool),
     Table(Vec<Operation>),
 }
 
@@ -276,14 +288,18 @@ pub enum Operation {
         primary: bool,
         index: String,
     },
-    /// DISABLE TRIGGER ALL, which in PostgreSQL stops foreign keys from being checked.
-    DisableTriggers,
+    /// DISABLE or ENABLE TRIGGER ALL. PostgreSQL keeps foreign keys with triggers, and we have no others.
+    IgnoreForeignKeys(bool),
+    SetReplicaIdentity(Option<char>),
+    ClusterOn(Option<String>),
     Nothing,
 }
 
 pub enum ColumnChange {
     SetDefault(Option<Box<Expr>>),
     SetNotNull(bool),
+    SetStatistics(i64),
+    SetStorage(String),
     AddIdentity(Box<Identity>),
     SetIdentity { always: Option<bool>, options: Box<SequenceOptions> },
     DropIdentity { if_exists: bool },

@@ -101,7 +101,11 @@ impl Definer<'_> {
         };
         self.catalog.views.retain(|view| view.id != id);
         self.catalog.views.push(View { id, schema, name, query, columns, uses, sources, parameters });
-        Ok(())
+        self.check_check_option(self.catalog.views.last().expect("it was just added"))
+    }
+
+    pub(super) fn check_check_option(&self, view: &View) -> Result<()> {
+        if view.check_option().is_some() { self.binder().check_updatable(view) } else { Ok(()) }
     }
 
     /// A relation, and every view that reads it at any remove.

@@ -99,6 +99,7 @@ impl Explainer<'_> {
                     WriteKind::Insert(..) => ("Insert", None),
                     WriteKind::Update(sql, ..) => ("Update", Some(sql)),
                     WriteKind::Delete(sql, ..) => ("Delete", Some(sql)),
+                    WriteKind::Merge(sql, ..) => ("Merge", Some(sql)),
                 };
                 (
                     format!(

@@ -1,4 +1,4 @@
-//! Foreign keys. They are due when a statement ends or, if deferred, when its transaction does.
+//! Foreign keys and deferrable unique keys. They are due when a statement ends or, if deferred, when its transaction does.
 //!
 //! A deferred key that is broken for now is noted in a table of the database itself. So the note
 //! travels with the transaction's private image from one run to the next, and is rolled back with it.
@@ -13,7 +13,7 @@ use super::{
     table::{Change, Changer, identity},
 };
 use crate::{
-    catalog::{Action, Catalog, Fill, ForeignKey, Id, Table},
+    catalog::{Action, Catalog, Fill, ForeignKey, Id, Relation, Table},
     plan::{Link, Referrer, Writer},
     schema::Schema,
     sqlite::{Connection, failure, layout::DEFERRED},
@@ -24,6 +24,8 @@ pub enum Unsettled {
     Orphan(Arc<Writer>, usize, Row),
     /// A row that others may refer to, and what became of it.
     Parent(Arc<Writer>, Row, Option<Row>),
+    /// A row whose key another had, for the deferrable index at this position, when it was written.
+    Duplicate(Arc<Writer>, usize, Row),
 }
 
 /// What else a transaction notes of a deferrable key.
@@ -102,7 +104,7 @@ impl Changer<'_> {
     /// Notes what a change asks of foreign keys. A parent found now will do: should the statement
     /// remove it later, that change is noted too.
     pub(super) fn changed(&mut self, table: &Arc<Writer>, old: Option<Row>, new: Option<Row>) -> Result<()> {
-        for (index, link) in table.parents.iter().enumerate() {
+        for (index, link) in table.parents.iter().enumerate().filter(|(_, link)| !link.key.ignores_child) {
             let mut moved = new.as_ref().filter(|new| differs(table, &link.key.columns, new, old.as_ref()));
             if let (false, None, Some(old), Some(new)) = (link.key.validated, moved, &old, &new)
                 && self.rewrites_orphan(table, link, old, new)?
@@ -158,6 +160,14 @@ impl Changer<'_> {
                         return Err(self.no_parent(table.id, &link.key, &row));
                     }
                 }
+                Unsettled::Duplicate(table, index, row) => {
+                    let unique = &table.uniques[index];
+                    if self.is_deferred(unique.index, unique.deferral.deferred)? {
+                        self.note_broken(unique.index, &row)?;
+                    } else if let Some(error) = self.still_duplicate(&table, unique, &row)? {
+                        return Err(error);
+                    }
+                }
                 Unsettled::Parent(table, old, new) => {
                     for referrer in &table.children {
                         if is_respelt(&table, &referrer.key.parent_columns, &old, new.as_ref()) {
@@ -175,22 +185,20 @@ impl Changer<'_> {
         Ok(!self.runner.exists(&link.parent_exists, row)? && self.runner.exists(&link.sibling_exists, row)?)
     }
 
-    fn is_deferred(&self, key: &ForeignKey) -> Result<bool> {
-        if !key.deferrable {
-            return Ok(false);
-        }
+    /// For a deferrable key, which is `initially` deferred or not.
+    fn is_deferred(&self, key: Id, initially: bool) -> Result<bool> {
         let connection = self.runner.connection;
         let by_session = connection.context().settings.as_ref().and_then(|settings| settings.all_deferred);
-        Ok(match by_session.unwrap_or(key.deferred) {
-            true => !Mark::Immediate.is_on(connection, key.id)?,
-            false => Mark::Deferred.is_on(connection, key.id)?,
+        Ok(match by_session.unwrap_or(initially) {
+            true => !Mark::Immediate.is_on(connection, key)?,
+            false => Mark::Deferred.is_on(connection, key)?,
         })
     }
 
     fn note_pending(&mut self, key: &ForeignKey, side: Mark) -> Result<()> {
         if key.deferrable && !self.noted.contains(&(key.id, side)) {
             self.noted.push((key.id, side));
-            if self.is_deferred(key)? {
+            if self.is_deferred(key.id, key.deferred)? {
                 side.put_on(self.runner.connection, key.id)?;
             }
         }
@@ -199,14 +207,19 @@ impl Changer<'_> {
 
     /// Returns whether the key may stay broken for now.
     fn defer(&self, key: &ForeignKey, row: &Row) -> Result<bool> {
-        let (connection, deferred) = (self.runner.connection, self.is_deferred(key)?);
+        let deferred = key.deferrable && self.is_deferred(key.id, key.deferred)?;
         if deferred {
-            let values: Vec<_> = key.columns.iter().map(|&position| &row[position]).collect();
-            let values = postcard::to_stdvec(&values).expect("plain data serializes");
-            connection
-                .execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)"), (key.id, values))?;
+            self.note_broken(key.id, &Vec::from_iter(key.columns.iter().map(|&position| &row[position])))?;
         }
         Ok(deferred)
+    }
+
+    /// With a foreign key's values, or for a unique key the whole row.
+    fn note_broken(&self, key: Id, values: &[impl serde::Serialize]) -> Result<()> {
+        let values = postcard::to_stdvec(values).expect("plain data serializes");
+        self.runner
+            .connection
+            .execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)"), (key, values))
     }
 
     /// Deals with the rows that referred to `old`.
@@ -306,6 +319,15 @@ pub fn check_deferred(connection: &Connection, schema: &Schema, only: Option<Id>
         if values.len() < 2 || id == NO_KEY {
             continue;
         }
+        if let (Some(Relation::Index(table, _)), Ok(row)) =
+            (schema.catalog.find_id(id), postcard::from_bytes(&values))
+        {
+            let writer = schema.writer(table.id)?;
+            let unique =
+                writer.uniques.iter().find(|unique| unique.index == id).expect("the table has the index");
+            changer.still_duplicate(&writer, unique, &row)?.map_or(Ok(()), Err)?;
+            continue;
+        }
         let key = schema.catalog.foreign_keys().find(|(_, key)| key.id == id);
         let (Some((table, key)), Ok(values)) = (key, postcard::from_bytes::<Row>(&values)) else {
             fail!(CORRUPT, "a note of a deferred foreign key is damaged");
@@ -327,6 +349,13 @@ pub fn has_pending_checks(connection: &Connection, catalog: &Catalog, table: Id)
             if own == table && side.is_on(connection, key.id)? {
                 return Ok(true);
             }
+        }
+    }
+    let broken = format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = ? AND length(value) > 1");
+    let indexes = catalog.tables.iter().filter(|own| own.id == table).flat_map(|table| &table.indexes);
+    for index in indexes.filter(|index| index.deferral.deferrable) {
+        if connection.prepare(&broken)?.exists([index.id]).map_err(failure)? {
+            return Ok(true);
         }
     }
     Ok(false)

@@ -4,6 +4,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::ControlFlow,
     sync::Arc,
 };
 
@@ -100,6 +101,7 @@ impl<'a> Changer<'a> {
         match change {
             Change::Insert(new) => {
                 self.check(table, &new)?;
+                self.probe(table, None, &new)?;
                 let values = (0..table.width).map(|position| at(table, &new)(&position));
                 self.execute(&table.insert, values)
                     .map_err(|error| self.explain(error, table, None, &new))?;
@@ -107,6 +109,7 @@ impl<'a> Changer<'a> {
             }
             Change::Update { old, new, assignment } => {
                 self.check(table, &new)?;
+                self.probe(table, Some(&old), &new)?;
                 let values = assignment
                     .stored
                     .iter()
@@ -166,7 +169,35 @@ impl<'a> Changer<'a> {
             return error;
         }
         let duplicate = |unique| self.duplicate(table, unique, old, new).unwrap_or_else(Some);
-        table.uniques.iter().find_map(duplicate).unwrap_or(error)
+        table.uniques.iter().filter(|unique| !unique.deferral.deferrable).find_map(duplicate).unwrap_or(error)
+    }
+
+    /// Keeps the constraints that SQLite's indexes cannot. A deferrable one is only noted for now.
+    fn probe(&mut self, table: &Arc<Writer>, old: Option<&Row>, new: &Row) -> Result<()> {
+        for (at, unique) in table.uniques.iter().enumerate().filter(|(_, unique)| unique.is_probed) {
+            match self.duplicate(table, unique, old, new)? {
+                None => {}
+                Some(_) if unique.deferral.deferrable => {
+                    self.unsettled.push_back(Unsettled::Duplicate(table.clone(), at, new.clone()))
+                }
+                // An older index may object too.
+                Some(error) => {
+                    return Err(self.explain(
+                        SqlError::new(SqlState::UNIQUE_VIOLATION, error.message),
+                        table,
+                        old,
+                        new,
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The error for a deferrable index, if several rows still have the key of this one.
+    pub fn still_duplicate(&self, table: &Writer, unique: &Unique, row: &Row) -> Result<Option<SqlError>> {
+        let first = self.runner.first(&unique.probe, Inputs::of(row), &table.types)?;
+        first.map_or(Ok(None), |first| self.duplicate(table, unique, Some(&first), row))
     }
 
     /// The error for this index, if some row other than `old` has the key of `new`.
@@ -177,10 +208,13 @@ impl<'a> Changer<'a> {
         old: Option<&Row>,
         new: &Row,
     ) -> Result<Option<SqlError>> {
-        let holder = self.runner.first(&unique.probe, Inputs::of(new), &table.types)?;
-        let is_another = |holder: &Row| old.is_none_or(|old| identity(table, old) != identity(table, holder));
-        let (Some(_), Some(Relation::Index(definition, index))) =
-            (holder.filter(is_another), self.schema.catalog.find_id(unique.index))
+        let mut has_rival = false;
+        self.runner.each(&unique.probe, Inputs::of(new), &table.types, |holder| {
+            has_rival = old.is_none_or(|old| identity(table, old) != identity(table, holder));
+            Ok(if has_rival { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        let Some(Relation::Index(definition, index)) =
+            has_rival.then(|| self.schema.catalog.find_id(unique.index)).flatten()
         else {
             return Ok(None);
         };
@@ -192,11 +226,18 @@ impl<'a> Changer<'a> {
         let values = unique.keys.iter().map(|(_, key)| self.runner.value(key, Inputs::of(new)));
         let values = values.collect::<Result<Row>>()?;
         let values = self.spell(unique.keys.iter().map(|(ty, _)| *ty).zip(&values));
-        let message = format!("duplicate key value violates unique constraint \"{}\"", index.name);
-        let error = SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+        let (state, violation, detail) = match index.is_unique() {
+            true => (SqlState::UNIQUE_VIOLATION, "duplicate key value violates unique", "already exists"),
+            false => (
+                SqlState::EXCLUSION_VIOLATION,
+                "conflicting key value violates exclusion",
+                "conflicts with existing key",
+            ),
+        };
+        let error = SqlError::new(state, format!("{violation} constraint \"{}\"", index.name))
             .with_table(&definition.name)
             .with_constraint(&index.name)
-            .with_detail(format!("Key ({names})=({values}) already exists."));
+            .with_detail(format!("Key ({names})=({values}) {detail}."));
         Ok(Some(error))
     }
 

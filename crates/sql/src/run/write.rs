@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Arguments, Piece,
-    plan::{NewRows, OnConflict, Step, Unique, Write, WriteKind, Writer},
+    plan::{NewRows, OnConflict, Step, Then, Unique, When, Write, WriteKind, Writer},
     syntax::refuse,
 };
 
@@ -136,7 +136,8 @@ impl Changer<'_> {
         })?;
         let mut waiting = waiting.into_iter();
         while let Some(change) = waiting.next() {
-            let is_followed = matches!(waiting.as_slice(), [Change::Update { .. }, ..]);
+            let is_merge = matches!(write.kind, WriteKind::Merge(..));
+            let is_followed = is_merge || matches!(waiting.as_slice(), [Change::Update { .. }, ..]);
             let row = is_followed.then(|| change.row().clone());
             match (self.make(&mut progress, change), row) {
                 (Err(error), Some(row))
@@ -159,9 +160,10 @@ impl Changer<'_> {
         for unique in &table.uniques {
             let holder = |row| self.holder(table, unique, row);
             let Some(blocker) = holder(row)? else { continue };
-            let is_blocker = |change: &&Change| matches!(change, Change::Update { old, .. } if identity(table, old) == blocker);
+            let is_blocker = |change: &&Change| matches!(change, Change::Update { old, .. } | Change::Delete(old) if identity(table, old) == blocker);
             if let Some(change) = to_come.iter().find(is_blocker)
-                && holder(change.row())?.is_none_or(|holder| holder != blocker)
+                && (matches!(change, Change::Delete(_))
+                    || holder(change.row())?.is_none_or(|holder| holder != blocker))
             {
                 return Ok(true);
             }
@@ -187,6 +189,25 @@ impl Changer<'_> {
             change = resolved;
             self.report(progress, &change, &[])?;
         }
+        // The table's own constraints come first.
+        let hidden = self.hiding_view(progress.write, change.row())?;
+        self.store(progress, change)?;
+        hidden.map_or(Ok(()), Err)
+    }
+
+    /// The error for the first view WITH CHECK OPTION that would not show this row.
+    fn hiding_view(&self, write: &Write, row: &Row) -> Result<Option<SqlError>> {
+        for (view, condition) in &write.shown_by {
+            if self.runner.value(condition, Inputs::of(row))? != Value::Bool(true) {
+                let message = format!("new row violates check option for view \"{view}\"");
+                return Ok(Some(SqlError::new(SqlState::CHECK_OPTION_VIOLATION, message)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn store<'p>(&mut self, progress: &mut Progress<'p, '_, '_>, change: Change<'p>) -> Result<()> {
+        let (table, clause) = (&progress.write.table, progress.write.on_conflict());
         if let Some(later) = &mut progress.later {
             later.push((table, change.clone()));
             if clause.is_none() {
@@ -255,7 +276,54 @@ impl Changer<'_> {
                 let others = found.split_off(width);
                 visit(self, Change::Delete(std::mem::take(found)), &others).map(ControlFlow::Continue)
             }),
+            WriteKind::Merge(sql, types, clauses) => {
+                let mut changed = BTreeSet::new();
+                runner.each(sql, none, types, |found| {
+                    if let Some(change) = self.merged(table, clauses, found, &mut changed)? {
+                        visit(self, change, &[])?;
+                    }
+                    Ok(ControlFlow::Continue(()))
+                })
+            }
         }
+    }
+
+    /// What the first clause of a MERGE that applies makes of a row of its query.
+    fn merged<'p>(
+        &self,
+        table: &Writer,
+        clauses: &'p [When],
+        found: &Row,
+        changed: &mut BTreeSet<Vec<u8>>,
+    ) -> Result<Option<Change<'p>>> {
+        let (runner, inputs, old) = (self.runner, Inputs::of(found), &found[..table.types.len()]);
+        let is_matched = !old[table.locator[0]].is_null();
+        for When { condition, then, .. } in clauses.iter().filter(|clause| clause.is_matched == is_matched) {
+            if let Some(condition) = condition
+                && runner.value(condition, inputs)? != Value::Bool(true)
+            {
+                continue;
+            }
+            if matches!(then, Then::Update(..) | Then::Delete) && !changed.insert(identity(table, old)) {
+                let message = "MERGE command cannot affect row a second time";
+                return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message)
+                    .with_hint("Ensure that not more than one source row matches any one target row."));
+            }
+            return Ok(match then {
+                Then::Insert(values) => {
+                    let mut row = runner.values(values, inputs)?;
+                    row.resize(old.len(), Value::Null);
+                    self.generate(table, &mut row)?;
+                    Some(Change::Insert(row))
+                }
+                Then::Update(values, assignment) => {
+                    Some(self.updated(table, old.to_vec(), assignment, runner.values(values, inputs)?)?)
+                }
+                Then::Delete => Some(Change::Delete(old.to_vec())),
+                Then::Nothing => None,
+            });
+        }
+        Ok(None)
     }
 
     /// What ON CONFLICT makes of a proposed row. `affected` are the rows that the statement has written.

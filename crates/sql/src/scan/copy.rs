@@ -76,8 +76,10 @@ pub fn parse(mut cursor: Cursor, mut scan: impl FnMut(&[Token]) -> Result<Query>
     };
     let query = match (&target[1..], direction) {
         ([open, inner @ .., _], Direction::Out) if open.kind == Kind::Open && !inner.is_empty() => {
-            let writes =
-                matches!(inner[0].kind, Kind::Word(Keyword::Insert | Keyword::Update | Keyword::Delete));
+            let writes = matches!(
+                inner[0].kind,
+                Kind::Word(Keyword::Insert | Keyword::Update | Keyword::Delete | Keyword::Merge)
+            );
             if writes && !inner.iter().any(|token| token.text(cursor.text).eq_ignore_ascii_case("returning"))
             {
                 return Err(SqlError::unsupported("COPY of a statement without rows", "Add RETURNING."));

@@ -15,7 +15,7 @@ pub const EXPLAIN_ANALYZE: &str = "EXPLAIN ANALYZE ";
 
 /// What follows EXPLAIN.
 pub fn explain(mut cursor: Cursor, query: impl FnOnce(&[Token]) -> Result<Query>) -> Result<Query> {
-    const STARTS: &[&str] = &["select", "with", "values", "table", "insert", "update", "delete"];
+    const STARTS: &[&str] = &["select", "with", "values", "table", "insert", "update", "delete", "merge"];
     let (mut runs, mut ahead) = (cursor.eat_any(&["analyze", "analyse"]), cursor);
     if !runs && ahead.eat("(") && !{ ahead }.eat_any(STARTS) && !{ ahead }.eat("(") {
         cursor = ahead;

@@ -148,6 +148,8 @@ struct Frame {
     /// A comma is followed by a common table's name.
     lists_common_tables: bool,
     recursive: bool,
+    /// The next USING is followed by the source of a MERGE.
+    is_merge: bool,
     /// The token that names the common table being defined, which is not yet in scope.
     defining: Option<usize>,
     /// How many common tables were in scope outside.
@@ -439,6 +441,11 @@ impl Walk {
                     self.wanted = Wanted::Table;
                 }
             }
+            Keyword::Merge if starts_statement && after == Some(Kind::Word(Keyword::Into)) => {
+                self.begin_query();
+                self.frame.is_merge = true;
+            }
+            Keyword::Using if std::mem::take(&mut self.frame.is_merge) => self.wanted = Wanted::Source,
             Keyword::Into => {
                 self.writes = true;
                 self.wanted = Wanted::Table;

@@ -3,7 +3,7 @@
 
 use values::{Result, SqlError};
 
-use super::{control, cursor::Cursor};
+use super::{Control, control, cursor::Cursor};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Right {
@@ -35,6 +35,13 @@ pub enum RoleAction {
     Revoke {
         database: Option<String>,
         right: Right,
+    },
+    /// A GRANT or REVOKE on some of the objects of the client's own database. It changes nothing, and fails unless the
+    /// role's right on the whole database already makes it so.
+    Confirm {
+        database: String,
+        right: Right,
+        is_granted: bool,
     },
     /// No values stands for FROM CURRENT.
     Set {
@@ -93,6 +100,62 @@ pub fn changes_nothing(cursor: &mut Cursor, sees_schemas: bool) -> Option<&'stat
     };
     cursor.rest = &[];
     Some(tag)
+}
+
+/// A GRANT or REVOKE on tables, sequences or functions, be they those of today or of the future. The session
+/// fills in the database.
+pub fn on_objects(cursor: &mut Cursor) -> Result<Option<Control>> {
+    const WRITES: &[&str] = &["insert", "update", "delete", "truncate", "references", "trigger", "usage"];
+    let mut ahead = *cursor;
+    let is_default = ahead.eat("alter default privileges");
+    while is_default && ahead.eat_any(&["for role", "for user", "in schema"]) {
+        ahead.list(name)?;
+    }
+    let is_granted = ahead.eat("grant");
+    if !is_granted && !ahead.eat("revoke") {
+        return Ok(None);
+    }
+    let privilege = |cursor: &mut Cursor| match cursor.eat_any(&["all privileges", "all"]) {
+        true => Ok(vec![Right::Read, Right::Write]),
+        false if cursor.eat_any(&["select", "execute"]) => Ok(vec![Right::Read]),
+        false => cursor.expect(WRITES).map(|_| vec![Right::Write]),
+    };
+    let Some(rights) = ahead.list(privilege).ok().filter(|_| ahead.eat("on")) else { return Ok(None) };
+    let rights = rights.into_iter().flatten();
+    let right = if is_granted { rights.max() } else { rights.min() }.expect("a list is not empty");
+    let relation = |cursor: &mut Cursor| {
+        let mut written = values::quote_identifier(&name(cursor)?);
+        if cursor.eat(".") {
+            written = format!("{written}.{}", values::quote_identifier(&name(cursor)?));
+        }
+        Ok(written)
+    };
+    let relations = match is_default {
+        true if ahead.eat_any(&["tables", "sequences", "functions"]) => Vec::new(),
+        true => return Ok(None),
+        false
+            if ahead.eat_any(&[
+                "all tables in schema",
+                "all sequences in schema",
+                "all functions in schema",
+            ]) =>
+        {
+            ahead.list(name).map(|_| Vec::new())?
+        }
+        false => {
+            ahead.eat_any(&["table", "sequence"]);
+            ahead.list(relation).unwrap_or_default()
+        }
+    };
+    let roles = ahead.eat(if is_granted { "to" } else { "from" }).then(|| ahead.list(role)).transpose()?;
+    let is_plain = |roles: &Vec<String>| ahead.rest.is_empty() && !roles.iter().any(|role| role == "public");
+    let Some(roles) = roles.filter(is_plain) else { return Ok(None) };
+    *cursor = ahead;
+    let confirm = RoleAction::Confirm { database: String::new(), right, is_granted };
+    let changes = roles.iter().flat_map(|role| of(role, [RoleAction::Require, confirm.clone()])).collect();
+    let tag = if is_granted { "GRANT" } else { "REVOKE" };
+    let tag = if is_default { "ALTER DEFAULT PRIVILEGES" } else { tag };
+    Ok(Some(Control::Privileges { tag, changes, relations }))
 }
 
 /// The command tag and the changes. `None` if the statement is not about roles.

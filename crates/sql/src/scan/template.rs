@@ -44,10 +44,12 @@ pub fn query(
     walk: &mut Walk,
     template: &mut String,
 ) -> Result<Query> {
-    use Keyword::{Delete, Insert, Select, Table, Update, Values, With};
+    use Keyword::{Delete, Insert, Merge, Select, Table, Update, Values, With};
     let first = tokens[0].kind;
-    let is_data =
-        matches!(first, Kind::Open | Kind::Word(Select | Values | Table | With | Insert | Update | Delete));
+    let is_data = matches!(
+        first,
+        Kind::Open | Kind::Word(Select | Values | Table | With | Insert | Update | Delete | Merge)
+    );
     let parameters = match !is_data
         && tokens.iter().take(4).any(|token| token.text(text).eq_ignore_ascii_case("function"))
     {

@@ -7,8 +7,8 @@ use values::{Result, SqlError, quote_identifier as quote};
 use super::spell::{self, Style};
 use crate::{
     catalog::{
-        Action, Column, Expression, Fill, ForeignKey, Id, Index, IndexKind, Key, Relation, STORED_PATH,
-        Table, Term, View,
+        Action, Column, Deferral, Expression, Fill, ForeignKey, Id, Index, IndexKind, Key, Relation,
+        STORED_PATH, Table, Term, View,
     },
     define,
     sqlite::context::Context,
@@ -127,7 +127,8 @@ impl<'a> Describer<'a> {
         index.keys.iter().map(key).chain(table.names(&index.include).into_iter().map(quote)).collect()
     }
 
-    pub fn index(self, table: &Table, index: &Index) -> String {
+    /// An index from its method to its storage parameters.
+    fn indexed(self, table: &Table, index: &Index) -> String {
         let with_options = |(mut text, key): (String, &Key)| {
             let inherited =
                 if let Term::Column(at) = key.term { table.columns[at].collation.as_ref() } else { None };
@@ -147,21 +148,14 @@ impl<'a> Describer<'a> {
                 None => name.clone(),
             };
             text.extend(key.operator_class.iter().map(|name| format!(" {}", class(name))));
-            text + direction(key.descending, key.nulls_first)
+            text += direction(key.descending, key.nulls_first);
+            text + &key.operator.as_ref().map_or(String::new(), |operator| format!(" WITH {operator}"))
         };
         let keys: Vec<_> =
             self.index_columns(table, index).into_iter().zip(&index.keys).map(with_options).collect();
-        let on = match self.pretty {
-            true => self.context.visible_name(Relation::Table(table)),
-            false => self.context.qualified_name(table.schema, &table.name),
-        };
-        let (unique, method) = (if index.is_unique() { "UNIQUE " } else { "" }, index.method.name());
-        let mut text = format!(
-            "CREATE {unique}INDEX {} ON {on} USING {method} ({})",
-            quote(&index.name),
-            keys.join(", ")
-        );
+        let mut text = format!("USING {} ({})", index.method.name(), keys.join(", "));
         text += &included(table, index);
+        text += if index.nulls_are_equal { " NULLS NOT DISTINCT" } else { "" };
         if !index.parameters.is_empty() {
             let spell = |(name, value): (&str, &str)| match quote(value) == value {
                 true => format!("{name}={value}"),
@@ -171,6 +165,19 @@ impl<'a> Describer<'a> {
                 index.parameters.iter().filter_map(|both| both.split_once('=')).map(spell).collect();
             text += &format!(" WITH ({})", parameters.join(", "));
         }
+        text
+    }
+
+    pub fn index(self, table: &Table, index: &Index) -> String {
+        let on = match self.pretty {
+            true => self.context.visible_name(Relation::Table(table)),
+            false => self.context.qualified_name(table.schema, &table.name),
+        };
+        let mut plain = index.clone();
+        plain.keys.iter_mut().for_each(|key| key.operator = None);
+        let unique = if index.is_unique() { "UNIQUE " } else { "" };
+        let mut text =
+            format!("CREATE {unique}INDEX {} ON {on} {}", quote(&index.name), self.indexed(table, &plain));
         text.extend(
             index.predicate.iter().map(|predicate| format!(" WHERE {}", self.condition(table, predicate))),
         );
@@ -200,9 +207,20 @@ impl<'a> Describer<'a> {
     pub fn constraint(self, id: Id) -> Option<String> {
         self.context.catalog.tables.iter().find_map(|table| {
             if let Some(index) = table.indexes.iter().find(|index| index.id == id && index.is_constraint()) {
-                let kind = if index.kind == IndexKind::PrimaryKey { "PRIMARY KEY" } else { "UNIQUE" };
+                let kind = match index.kind {
+                    IndexKind::Exclusion => {
+                        let condition = |predicate| format!(" WHERE ({})", self.condition(table, predicate));
+                        let condition = index.predicate.as_ref().map_or(String::new(), condition);
+                        return Some(format!("EXCLUDE {}{condition}", self.indexed(table, index)));
+                    }
+                    IndexKind::PrimaryKey => "PRIMARY KEY",
+                    _ if index.nulls_are_equal => "UNIQUE NULLS NOT DISTINCT",
+                    _ => "UNIQUE",
+                };
+                let Deferral { deferrable, deferred } = index.deferral;
+                let flags = flags(&[(deferrable, " DEFERRABLE"), (deferred, " INITIALLY DEFERRED")]);
                 return Some(format!(
-                    "{kind} ({}){}",
+                    "{kind} ({}){}{flags}",
                     list(table, &index.columns()?),
                     included(table, index)
                 ));

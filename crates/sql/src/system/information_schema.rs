@@ -43,14 +43,15 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "views",
-        columns: "check_option=NONE is_trigger_updatable=NO is_trigger_deletable=NO is_trigger_insertable_into=NO",
+        columns: "is_trigger_updatable=NO is_trigger_deletable=NO is_trigger_insertable_into=NO",
         rows: |context| {
             let of = |view: &catalog::View| {
                 let writable = yes(updatable::is_writable(&context.catalog, Relation::View(view)));
                 of_table(
                     context,
                     Relation::View(view),
-                    row![view_definition: view.id.to_string(), is_updatable: writable, is_insertable_into: writable],
+                    row![view_definition: view.id.to_string(), check_option: view.check_option().unwrap_or("none").to_uppercase(),
+                         is_updatable: writable, is_insertable_into: writable],
                 )
             };
             context.catalog.views.iter().map(of).collect()
@@ -103,10 +104,14 @@ pub const TABLES: &[Table] = &[
         columns: "enforced=YES",
         rows: |context| {
             let of = |own: Constraint| {
+                let index =
+                    own.table.indexes.iter().find(|index| index.is_constraint() && index.name == own.name);
+                let catalog::Deferral { deferrable, deferred } =
+                    index.map(|index| index.deferral).unwrap_or_default();
                 let (deferrable, deferred) =
-                    own.foreign.map_or((false, false), |key| (key.deferrable, key.deferred));
+                    own.foreign.map_or((deferrable, deferred), |key| (key.deferrable, key.deferred));
                 own.row(context, own.table, row![constraint_type: own.kind, is_deferrable: yes(deferrable), initially_deferred: yes(deferred),
-                    nulls_distinct: (own.kind == "UNIQUE").then_some("YES")])
+                    nulls_distinct: (own.kind == "UNIQUE").then_some(yes(index.is_some_and(|index| !index.nulls_are_equal)))])
             };
             let mut rows: Vec<_> = constraints(context).map(of).collect();
             for table in &context.catalog.tables {
@@ -333,7 +338,18 @@ fn of_table(context: &Context, relation: Relation, rest: Row) -> Row {
 }
 
 fn column(context: &Context, relation: Relation, position: usize, column: &Column) -> Row {
-    let Column { name, ty, typmod: _, not_null, fill, collation, dropped: _, domain } = column;
+    let Column {
+        name,
+        ty,
+        typmod: _,
+        not_null,
+        fill,
+        collation,
+        dropped: _,
+        domain,
+        statistics: _,
+        storage: _,
+    } = column;
     let chain = context.catalog.domains(*domain);
     let not_null = *not_null || chain.last().is_some_and(|(_, domain)| domain.not_null);
     let table = if let Relation::Table(table) = relation { Some(table) } else { None };
@@ -397,10 +413,11 @@ impl Constraint<'_> {
 
 fn constraints(context: &Context) -> impl Iterator<Item = Constraint<'_>> {
     context.catalog.tables.iter().flat_map(|table| {
-        let keys = table.indexes.iter().filter(|index| index.is_constraint()).map(|index| {
-            let kind = if index.kind == IndexKind::PrimaryKey { "PRIMARY KEY" } else { "UNIQUE" };
-            (&index.name, kind, index.columns().unwrap_or_default(), None)
-        });
+        let keys =
+            table.indexes.iter().filter(|index| index.is_constraint() && index.is_unique()).map(|index| {
+                let kind = if index.kind == IndexKind::PrimaryKey { "PRIMARY KEY" } else { "UNIQUE" };
+                (&index.name, kind, index.columns().unwrap_or_default(), None)
+            });
         keys.chain(
             table.checks.iter().map(|check| (&check.name, "CHECK", check.condition.columns.clone(), None)),
         )

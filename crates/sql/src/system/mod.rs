@@ -30,6 +30,7 @@ pub use describe::index_column_names;
 pub use functions::{Builtin, builtin};
 pub use postgres::type_named;
 pub use table::{SystemColumn, SystemTable, columns, shelve, table};
+pub use updatable::spans_rows;
 
 use crate::{catalog::Id, namespace::SYSTEM_SCHEMAS, sqlite::context::Context};
 

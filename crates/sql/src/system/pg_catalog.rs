@@ -29,7 +29,8 @@ pub const TABLES: &[Table] = &[
         columns: "relowner=10 reltuples=-1 relpersistence=p relispopulated=t relreplident=n",
         rows: |context| {
             let system = table::ALL.iter().map(|table| {
-                row![oid: table.oid, relname: table.name, relnamespace: table.schema, relkind: if table.is_view { "v" } else { "r" }]
+                row![oid: table.oid, relname: table.name, relnamespace: table.schema, relkind: if table.is_view { "v" } else { "r" },
+                     relam: if table.is_view { 0 } else { HEAP }]
             });
             let composites = context.catalog.composites().map(|(object, own)| {
 row![oid: own.relation, relname: &object.name, relnamespace: object.schema, reltype: object.id, relkind: "c", relnatts: own.fields.len()]
@@ -61,7 +62,7 @@ row![oid: own.relation, relname: &object.name, relnamespace: object.schema, relt
     },
     Table {
         name: "pg_attribute",
-        columns: "attstattarget=-1 attcacheoff=-1 attislocal=t",
+        columns: "attcacheoff=-1 attislocal=t",
         rows: |context| {
             let fields =
                 context.catalog.composites().flat_map(|(_, own)| attribute_rows(own.relation, &own.fields));
@@ -104,7 +105,7 @@ row![oid: own.relation, relname: &object.name, relnamespace: object.schema, relt
     },
     Table {
         name: "pg_index",
-        columns: "indimmediate=t indisvalid=t indisready=t indislive=t",
+        columns: "indisvalid=t indisready=t indislive=t",
         rows: |context| indexes(context).map(|(table, own)| index(context, table, own)).collect(),
     },
     Table {
@@ -129,6 +130,15 @@ row![oid: own.relation, relname: &object.name, relnamespace: object.schema, relt
                      seqmax: own.max, seqmin: own.min, seqcache: own.cache, seqcycle: own.cycle]
             };
             context.catalog.sequences.iter().map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_range",
+        columns: "",
+        rows: |_| {
+            Type::scalars()
+                .filter_map(|ty| Some(row![rngtypid: ty.oid(), rngsubtype: ty.subtype()?.oid()]))
+                .collect()
         },
     },
     Table { name: "pg_depend", columns: "", rows: depend::rows },
@@ -242,10 +252,12 @@ pub fn comments(catalog: &Catalog) -> impl Iterator<Item = (&'static str, Id, us
 fn operator_class(index: &catalog::Index, key: &catalog::Key, ty: Type) -> Id {
     const ANY_ARRAY: Id = 2277;
     const ANY_ENUM: Id = 3500;
+    const ANY_RANGE: Id = 3831;
     let indexed_as = match ty {
         Type::Varchar | Type::Citext => Type::Text.oid(),
         Type::Cidr => Type::Inet.oid(),
         _ if ty.is_array() => ANY_ARRAY,
+        _ if ty.category() == Category::Range => ANY_RANGE,
         _ if ty.category() as u8 == b'E' => ANY_ENUM,
         _ => ty.oid(),
     };
@@ -270,6 +282,7 @@ pub fn indexes(context: &Context) -> impl Iterator<Item = (&catalog::Table, &cat
 /// PostgreSQL keeps foreign keys with triggers, and psql looks for them only if there are any.
 pub fn is_linked(context: &Context, table: &catalog::Table) -> bool {
     context.catalog.foreign_keys().any(|(child, key)| child.id == table.id || key.parent == table.id)
+        || table.indexes.iter().any(|index| index.deferral.deferrable)
 }
 
 fn class(context: &Context, relation: Relation) -> Row {
@@ -277,7 +290,7 @@ fn class(context: &Context, relation: Relation) -> Row {
         Relation::Table(table) => {
             let own = row![relkind: if table.query.is_some() { "m" } else { "r" }, relispopulated: !table.is_unpopulated, relhasrules: table.query.is_some(),
                 relam: HEAP, relnatts: table.columns.len(), relhasindex: !table.indexes.is_empty(),
-                relchecks: table.checks.len(), relhastriggers: is_linked(context, table), relreplident: "d"];
+                relchecks: table.checks.len(), relhastriggers: is_linked(context, table), relreplident: table.replica_identity.unwrap_or('d').to_string()];
             (table.unlogged, &table.parameters[..], own)
         }
         Relation::Index(table, index) => {
@@ -319,13 +332,25 @@ pub fn storage(ty: Type) -> &'static str {
 
 fn attribute_rows(relation: Id, columns: &[Column]) -> Vec<Row> {
     let of = |(at, column): (usize, &Column)| {
-        let Column { name, ty, typmod, not_null, fill, dropped, collation: chosen, domain } = column;
+        let Column {
+            name,
+            ty,
+            typmod,
+            not_null,
+            fill,
+            dropped,
+            collation: chosen,
+            domain,
+            statistics,
+            storage: stored,
+        } = column;
         let identity = match fill {
             Fill::Identity { always, .. } => ["d", "a"][usize::from(*always)],
             _ => "",
         };
         row![attrelid: relation, attname: name, atttypid: if *dropped { 0 } else { column.declared().oid() }, attlen: i32::from(ty.length()),
-             attnum: at + 1, attndims: i32::from(ty.is_array()), atttypmod: domain.map_or(typmod.0, |_| -1), attstorage: storage(*ty), attbyval: (1..=8).contains(&ty.length()),
+             attnum: at + 1, attndims: i32::from(ty.is_array()), atttypmod: domain.map_or(typmod.0, |_| -1), attstorage: stored.map_or(storage(*ty).into(), String::from),
+             attstattarget: if *dropped { 0 } else { statistics.unwrap_or(-1) }, attbyval: (1..=8).contains(&ty.length()),
              attalign: postgres::TYPES.iter().find(|it| postgres::oid(it[0]) == ty.oid()).map_or("i", |it| it[6]), attnotnull: *not_null,
              atthasdef: !matches!(fill, Fill::Null | Fill::Identity { .. }), attidentity: identity,
              attgenerated: if matches!(fill, Fill::Generated(_)) { "s" } else { "" }, attisdropped: *dropped, attcollation: collation(*ty, chosen.as_deref())]
@@ -367,10 +392,12 @@ fn index_columns(context: &Context, table: &catalog::Table, index: &catalog::Ind
 
 /// One of PostgreSQL's own types, and that of arrays of it.
 fn system_type(record: &[&str]) -> Vec<Row> {
-    let own =
-        [recorded(postgres::TYPE_COLUMNS, record), row![typbyval: ["1", "2", "4", "8"].contains(&record[2])]]
-            .concat();
-    let array = row![oid: record[9], typname: format!("_{}", record[1]), typlen: -1, typtype: record[3], typelem: record[0],
+    let own = [
+        recorded(postgres::TYPE_COLUMNS, record),
+        row![typbyval: ["1", "2", "4", "8"].contains(&record[2]) && record[1] != "macaddr8"],
+    ]
+    .concat();
+    let array = row![oid: record[9], typname: format!("_{}", record[1]), typlen: -1, typtype: record[3].replace('r', "b"), typelem: record[0],
         typcategory: if record[3] == "p" { "P" } else { "A" }, typalign: if record[6] == "d" { "d" } else { "i" }, typstorage: "x",
         typcollation: record[10], typinput: 750, typoutput: 751, typreceive: 2400, typsend: 2401];
     if record[9] == "0" { vec![own] } else { vec![own, array] }
@@ -394,6 +421,8 @@ fn index(context: &Context, table: &catalog::Table, index: &catalog::Index) -> R
         index.keys.iter().zip(&columns).map(|(key, own)| operator_class(index, key, own.ty)).collect();
     row![indexrelid: index.id, indrelid: table.id, indnatts: numbers.len(), indnkeyatts: count, indisunique: index.is_unique(),
          indisprimary: index.kind == IndexKind::PrimaryKey, indkey: numbers, indoption: options, indclass: classes,
+         indisexclusion: index.kind == IndexKind::Exclusion, indimmediate: !index.deferral.deferrable,
+         indnullsnotdistinct: index.nulls_are_equal, indisclustered: index.is_clustered,
          indcollation: collations, indexprs: describe::tree(context, expressions),
          indpred: describe::tree(context, |it| Some(it.condition(table, index.predicate.as_ref()?)))]
 }
@@ -409,8 +438,14 @@ fn constraints(context: &Context, table: &catalog::Table) -> Vec<Row> {
         Action::SetDefault => "d",
     };
     let keys = table.indexes.iter().filter(|index| index.is_constraint()).map(|index| {
-        row![oid: index.id, conname: &index.name, contype: if index.kind == IndexKind::PrimaryKey { "p" } else { "u" },
-             conrelid: table.id, conindid: index.id, connoinherit: true, conkey: index.columns().as_deref().map(numbers)]
+        let kind = match index.kind {
+            IndexKind::PrimaryKey => "p",
+            IndexKind::Exclusion => "x",
+            _ => "u",
+        };
+        let number = |key: &catalog::Key| if let Term::Column(position) = key.term { position + 1 } else { 0 };
+        row![oid: index.id, conname: &index.name, contype: kind, condeferrable: index.deferral.deferrable, condeferred: index.deferral.deferred,
+             conrelid: table.id, conindid: index.id, connoinherit: true, conkey: Vec::from_iter(index.keys.iter().map(number))]
     });
     let checks = table.checks.iter().map(|check| {
         row![oid: check.id, conname: &check.name, contype: "c", conrelid: table.id, convalidated: check.validated,

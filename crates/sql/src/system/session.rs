@@ -127,6 +127,23 @@ pub const BUILTINS: &[Builtin] = &[
     }),
     // Behind `has_table_privilege` and its kin: the catalog that lists the object, the role, the object, the rights.
     define("pg_has_privilege", &[Text, Text, Oid, Text], Bool, has_privilege),
+    // These hand a relation's oid back if it has the column.
+    define("pg_if_has_attnum", &[Oid, Type::Int2], Oid, |context, arguments| {
+        let has_it = match arguments[1].int() {
+            -6..0 => true,
+            number => column_names(context, id(arguments))
+                .get((number - 1) as usize)
+                .is_some_and(|name| !is_dropped(name)),
+        };
+        Ok(if has_it { arguments[0].clone() } else { Value::Null })
+    }),
+    define("pg_if_has_attname", &[Oid, Text], Oid, |context, arguments| {
+        let (names, name) = (column_names(context, id(arguments)), arguments[1].text());
+        if !names.is_empty() && !names.contains(&name) && !crate::catalog::SYSTEM_COLUMNS.contains(&name) {
+            fail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
+        }
+        Ok(if is_dropped(name) { Value::Null } else { arguments[0].clone() })
+    }),
     define("pg_own_database", &[Text], Oid, |context, it| {
         let own = oid_of(&context.database);
         match it[0].text() == context.database || it[0].text() == own.to_string() {
@@ -208,6 +225,21 @@ pub fn known_role(context: &Context, name: &str) -> Result<Id> {
     }
 }
 
+fn column_names(context: &Context, relation: Id) -> Vec<&str> {
+    match table::ALL.iter().find(|table| table.oid == relation) {
+        Some(table) => {
+            table.columns.iter().map(|column| column.name).filter(|name| *name != "tableoid").collect()
+        }
+        None => {
+            context.catalog.find_id(relation).iter().flat_map(|it| it.columns()).map(|it| &*it.name).collect()
+        }
+    }
+}
+
+fn is_dropped(column: &str) -> bool {
+    column.starts_with("........pg.dropped.")
+}
+
 /// A role may read all of a database, or do anything in it.
 fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     const RIGHTS: [(&str, &str, &str); 7] = [
@@ -244,7 +276,10 @@ fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
         let written = written.trim().to_ascii_uppercase();
         let right = written.trim_end_matches(" WITH GRANT OPTION").trim_end_matches(" WITH ADMIN OPTION");
         let is_in = |rights: &str| rights.split_whitespace().any(|own| own == right);
-        if !is_in(reading) && !is_in(writing) {
+        // No version since 8.2 has this right, but all take its name.
+        if (kind, right) == ("table", "RULE") {
+            continue;
+        } else if !is_in(reading) && !is_in(writing) {
             fail!(INVALID_PARAMETER, "unrecognized privilege type: \"{written}\"");
         }
         holds |= (is_in(reading) || may_write) && (right == written || role == ADMINISTRATOR);

@@ -17,7 +17,7 @@ const EMPTY: &str = "pg_aggregate pg_amop pg_amproc pg_auth_members pg_cast pg_c
     pg_default_acl pg_event_trigger pg_foreign_data_wrapper pg_foreign_server pg_foreign_table \
     pg_group pg_inherits pg_largeobject pg_largeobject_metadata pg_operator pg_opfamily \
     pg_parameter_acl pg_partitioned_table pg_policies pg_policy pg_prepared_xacts pg_publication \
-    pg_publication_namespace pg_publication_rel pg_publication_tables pg_range pg_replication_origin \
+    pg_publication_namespace pg_publication_rel pg_publication_tables pg_replication_origin \
     pg_replication_slots pg_rules pg_seclabel pg_seclabels pg_shdepend pg_shdescription pg_shseclabel \
     pg_stat_replication pg_stat_subscription pg_stat_wal_receiver pg_statistic pg_statistic_ext \
     pg_statistic_ext_data pg_stats pg_stats_ext pg_subscription pg_subscription_rel pg_transform pg_trigger \

@@ -1,5 +1,4 @@
-//! Which columns of a view PostgreSQL could write through. We refuse such writes, but the catalogs still
-//! describe the view as PostgreSQL's do.
+//! Which columns of a view can be written through, as far as its words tell. That is all that the catalogs need.
 
 use std::ops::ControlFlow;
 
@@ -85,7 +84,7 @@ fn outputs(catalog: &Catalog, view: &View, views: usize) -> Option<Vec<bool>> {
 }
 
 /// Whether an output calls an aggregate, a window function or one that returns a set, outside any subquery.
-fn spans_rows(item: &SelectItem) -> bool {
+pub fn spans_rows(item: &impl ast::Visit) -> bool {
     struct Finder {
         subqueries: usize,
     }

@@ -2,6 +2,7 @@
 
 mod numbers;
 mod ordered;
+mod pairs;
 mod values;
 
 use std::{collections::VecDeque, sync::LazyLock};
@@ -23,7 +24,7 @@ type Aggregates = Table<Start>;
 pub type Aggregate = Routine<Start>;
 
 pub(crate) static AGGREGATES: LazyLock<Aggregates> =
-    LazyLock::new(|| Table::build(&[numbers::add, ordered::add, values::add]));
+    LazyLock::new(|| Table::build(&[numbers::add, ordered::add, pairs::add, values::add]));
 
 fn start<State: Fold + Default + 'static>() -> Box<dyn Fold> {
     Box::<State>::default()

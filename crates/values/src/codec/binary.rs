@@ -4,7 +4,12 @@ use account::Metered;
 use bytes::BufMut;
 
 use super::array::unsupported_shape;
-use crate::{Env, Interval, Numeric, Result, Type, Value, fail, network::Network, time};
+use crate::{
+    Env, Interval, Numeric, Range, Result, Type, Value, fail,
+    network::Network,
+    range::{Bound, subtype},
+    time,
+};
 
 const JSONB_VERSION: u8 = 1;
 
@@ -70,7 +75,7 @@ impl Type {
             Self::Interval => {
                 Interval { micros: reader.i64()?, days: reader.i32()?, months: reader.i32()? }.into()
             }
-            Self::Jsonb => match reader.array()? {
+            Self::Jsonb | Self::JsonPath => match reader.array()? {
                 [JSONB_VERSION] => self.read_text(reader.rest(), env)?,
                 [version] => fail!(INTERNAL, "unsupported jsonb version number {version}"),
             },
@@ -82,6 +87,12 @@ impl Type {
                     "Send it as text, or as ROW($1, $2).",
                 ));
             }
+            Self::Int4Range
+            | Self::Int8Range
+            | Self::NumRange
+            | Self::DateRange
+            | Self::TsRange
+            | Self::TstzRange => read_range(self, &mut reader, env)?.into(),
             Self::Inet | Self::Cidr => Network::read(self, reader.rest())?.into_value(self),
             Self::Unknown
             | Self::Void
@@ -118,16 +129,50 @@ impl Type {
             }
             (Self::Char, Value::Text(text)) => out.put_u8(text.bytes().next().unwrap_or(0)),
             (Self::Inet | Self::Cidr, _) => out.put_slice(&Network::held(value).bytes(self)),
-            (Self::Jsonb, Value::Text(text)) => {
+            (Self::Jsonb | Self::JsonPath, Value::Text(text)) => {
                 out.put_u8(JSONB_VERSION);
                 out.put_slice(text.as_bytes());
             }
             (_, Value::Text(text)) => out.put_slice(text.as_bytes()),
             (_, Value::Bytes(bytes)) => out.put_slice(bytes),
+            (_, Value::Range(range)) => write_range(self, range, out),
             (_, Value::Array(items)) => {
                 write_array(self.element().expect("an array has an array type"), items, out)
             }
         }
+    }
+}
+
+/// The flags that lead a range. The upper bound's are one place higher than the lower's.
+const EMPTY: u8 = 1;
+const INCLUSIVE: u8 = 2;
+const INFINITE: u8 = 8;
+
+fn read_range(ty: Type, reader: &mut Reader, env: &Env) -> Result<Range> {
+    let [flags] = reader.array()?;
+    if flags & EMPTY != 0 {
+        return Ok(Range::EMPTY);
+    }
+    let mut bound = |is_upper: bool| {
+        let has = |flag: u8| flags & flag << u8::from(is_upper) != 0;
+        let length = if has(INFINITE) { None } else { Some(reader.i32()? as usize) };
+        let value = length.map(|length| subtype(ty).read_binary(reader.take(length)?, env)).transpose()?;
+        Ok::<_, crate::SqlError>(Bound { value: value.into(), is_inclusive: has(INCLUSIVE), is_upper })
+    };
+    Range::new(ty, bound(false)?, bound(true)?)
+}
+
+fn write_range(ty: Type, range: &Range, out: &mut impl BufMut) {
+    let flags = |bound: &Bound| {
+        (u8::from(bound.is_inclusive) * INCLUSIVE + u8::from(bound.value.is_null()) * INFINITE)
+            << u8::from(bound.is_upper)
+    };
+    out.put_u8(range.bounds().iter().map(flags).reduce(|lower, upper| lower | upper).unwrap_or(EMPTY));
+    for bound in range.bounds().iter().filter(|bound| !bound.value.is_null()) {
+        let mut bytes = Vec::new();
+        subtype(ty).write_binary(&bound.value, &mut bytes);
+        out.put_i32(bytes.len() as i32);
+        out.put_slice(&bytes);
     }
 }
 

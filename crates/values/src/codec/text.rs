@@ -6,8 +6,8 @@ use bytes::BufMut;
 
 use super::{array, chunks, float, invalid_text, to_hex, trim, utf8};
 use crate::{
-    Env, Interval, MAX_NAME_BYTES, Numeric, Result, SqlError, Type, Value, fail, functions::integer, json,
-    network::Network, time,
+    Env, Interval, MAX_NAME_BYTES, Numeric, Range, Result, SqlError, Type, Value, fail, functions::integer,
+    json, network::Network, time,
 };
 
 impl Type {
@@ -22,6 +22,12 @@ impl Type {
             | Self::Enum(_)
             | Self::Composite(_) => text.into(),
             Self::Inet | Self::Cidr => Network::parse(self, text)?.into_value(self),
+            Self::Int4Range
+            | Self::Int8Range
+            | Self::NumRange
+            | Self::DateRange
+            | Self::TsRange
+            | Self::TstzRange => Range::parse(self, text, env)?.into(),
             Self::Void => "".into(),
             Self::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
             Self::Char => match text.chars().next() {
@@ -41,6 +47,7 @@ impl Type {
             }
             Self::Interval => Interval::parse(text)?.into(),
             Self::Json => json::validate(text).map(|()| text)?.into(),
+            Self::JsonPath => json::path::canonical(text)?.into(),
             Self::Jsonb => {
                 json::Json::parse(text).map_err(|error| json::first_mistake(text, error))?.into_value()?
             }
@@ -80,6 +87,7 @@ impl Type {
                 [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-")
             }
             Value::Bytes(bytes) => to_hex("\\x", bytes),
+            Value::Range(range) => range.spell(self, env),
             Value::Array(items) => {
                 array::spell(self.element().expect("an array has an array type"), items, env)
             }

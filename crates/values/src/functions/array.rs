@@ -5,7 +5,7 @@ use std::{cmp::Ordering, collections::BTreeSet};
 use account::{BYTES_PER_STEP, Metered};
 
 use super::{Generators, Scalars, compare::ordered, rows, text};
-use crate::{Result, Type, Value, routine::Call};
+use crate::{Result, SqlError, Type, Value, fail, routine::Call};
 
 pub fn add(table: &mut Scalars) {
     table
@@ -39,18 +39,51 @@ pub fn add(table: &mut Scalars) {
     table.refuse("@>(foreign, any) -> bool");
     table.refuse("<@(any, foreign) -> bool");
     table
-        .add("array_position(anycompatiblearray, anycompatible) -> int4", |call| {
+        .add("array_position(anycompatiblearray, anycompatible[, int4]) -> int4", |call| {
             let Value::Array(items) = &call[0] else { return Ok(Value::Null) };
-            let element = ordered_element(call)?;
-            Ok(items
-                .iter()
-                .metered()
-                .position(|item| element.compare(item, &call[1]).is_eq())
-                .map(|at| at as i64 + 1)
-                .into())
+            let start = match call.get(2) {
+                // PostgreSQL looks at the start only if there is something to find.
+                Some(Value::Null) if items.iter().any(|item| item.is_null() || !call[1].is_null()) => {
+                    fail!(NULL_NOT_ALLOWED, "initial position must not be null")
+                }
+                Some(&Value::Int(start)) => start,
+                _ => 1,
+            };
+            Ok(positions(call)?.find(|&at| at >= start).into())
         })
         .takes_nulls();
-    table.refuse("array_position(anycompatiblearray, anycompatible, int4) -> int4");
+    table
+        .add("array_positions(anycompatiblearray, anycompatible) -> int4[]", |call| {
+            if call[0].is_null() {
+                Ok(Value::Null)
+            } else {
+                Value::gather(positions(call)?.map(|at| Ok(at.into())))
+            }
+        })
+        .takes_nulls();
+    table.add("array_dims(anyarray) -> text", |call| {
+        Ok(extent(call).map(|length| format!("[1:{length}]")).into())
+    });
+    table.add("trim_array(anyarray, int4) -> anyarray", |call| {
+        let items = call[0].array();
+        match usize::try_from(call[1].int()).ok().and_then(|count| items.len().checked_sub(count)) {
+            Some(kept) => Ok(items[..kept].to_vec().into()),
+            None => fail!(
+                ARRAY_SUBSCRIPT_ERROR,
+                "number of elements to trim must be between 0 and {}",
+                items.len()
+            ),
+        }
+    });
+    table
+        .add("array_fill(anyelement, int4[]) -> anyarray", |call| match &call[1] {
+            Value::Array(lengths) if let [Value::Int(length @ 0..1_000_000)] = lengths[..] => {
+                Value::gather((0..length).map(|_| call[0].copy()))
+            }
+            _ => Err(SqlError::unsupported("this shape in array_fill", "Give one length, below a million.")),
+        })
+        .takes_nulls();
+    table.refuse("array_fill(anyelement, int4[], int4[]) -> anyarray");
     table
         .add("array_remove(anycompatiblearray, anycompatible) -> anycompatiblearray", |call| {
             let Value::Array(items) = &call[0] else { return Ok(Value::Null) };
@@ -106,8 +139,10 @@ pub fn add_generators(table: &mut Generators) {
             }))
         })
         .takes_nulls();
-    table.add("generate_subscripts(anyarray, int4) -> int4", |call| Ok(rows(1..=extent(call).unwrap_or(0))));
-    table.refuse("generate_subscripts(anyarray, int4, bool) -> int4");
+    table.add("generate_subscripts(anyarray, int4[, bool]) -> int4", |call| {
+        let subscripts = 1..=extent(call).unwrap_or(0);
+        Ok(if call.get(2).is_some_and(Value::bool) { rows(subscripts.rev()) } else { rows(subscripts) })
+    });
     // psql asks this of every table with a foreign key. No table is a partition.
     table.add("pg_partition_ancestors(oid) -> oid", |_| Ok(rows(Vec::<Value>::new())));
 }
@@ -118,6 +153,12 @@ fn element(call: &Call) -> Type {
 
 fn ordered_element(call: &Call) -> Result<Type> {
     ordered(call.types[0]).map(|_| element(call))
+}
+
+/// Where the array has the second argument, counting from 1.
+fn positions<'a>(call: &'a Call) -> Result<impl Iterator<Item = i64> + 'a> {
+    let (element, items) = (ordered_element(call)?, (1..).zip(call[0].array()).metered());
+    Ok(items.filter(move |(_, item)| element.compare(item, &call[1]).is_eq()).map(|(at, _)| at))
 }
 
 /// The length along the dimension asked for. An empty array has no dimensions.

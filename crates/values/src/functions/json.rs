@@ -6,7 +6,9 @@ use account::Metered;
 
 use super::{Generators, Scalars, rows};
 use crate::{
-    Result, Type, Value, fail,
+    Result, Type, Value,
+    error::check_size,
+    fail,
     json::{self, Json, Key, Level},
     routine::Call,
 };
@@ -43,6 +45,7 @@ pub fn add(table: &mut Scalars) {
             .takes_nulls()
             .stable();
         table.add(&format!("{ty}_build_object([any...]) -> {ty}"), build_object).takes_nulls().stable();
+        table.add(&format!("{ty}_object(text[][, text[]]) -> {ty}"), object_of_texts);
     }
     table
         .add("array_to_json(anyarray) -> json", |call| json::document(call.result, encode(call, 0)))
@@ -61,18 +64,18 @@ pub fn add(table: &mut Scalars) {
         .takes_nulls()
         .stable();
 
-    table.add("@>(jsonb, jsonb) -> bool", |call| contains(&call[0], &call[1]));
-    table.add("<@(jsonb, jsonb) -> bool", |call| contains(&call[1], &call[0]));
+    table.add("@> jsonb_contains(jsonb, jsonb) -> bool", |call| contains(&call[0], &call[1]));
+    table.add("<@ jsonb_contained(jsonb, jsonb) -> bool", |call| contains(&call[1], &call[0]));
     table.add("? jsonb_exists(jsonb, text) -> bool", |call| Ok(has(&parse(call, 0)?, call[1].text()).into()));
-    table.add("?|(jsonb, text[]) -> bool", |call| {
+    table.add("?| jsonb_exists_any(jsonb, text[]) -> bool", |call| {
         parse(call, 0).map(|json| keys(call).any(|key| has(&json, key)).into())
     });
     table.refuse("?|(foreign, foreign) -> bool");
-    table.add("?&(jsonb, text[]) -> bool", |call| {
+    table.add("?& jsonb_exists_all(jsonb, text[]) -> bool", |call| {
         parse(call, 0).map(|json| keys(call).all(|key| has(&json, key)).into())
     });
 
-    table.add("||(jsonb, jsonb) -> jsonb", concatenate);
+    table.add("|| jsonb_concat(jsonb, jsonb) -> jsonb", concatenate);
     table.add("-(jsonb, text) -> jsonb", |call| without_keys(parse(call, 0)?, &[call[1].text()]));
     table.add("-(jsonb, text[]) -> jsonb", |call| {
         without_keys(parse(call, 0)?, &keys(call).collect::<Vec<_>>())
@@ -84,9 +87,16 @@ pub fn add(table: &mut Scalars) {
         position(call[1].int(), items.len()).map(|at| items.remove(at));
         Json::Array(items).into_value()
     });
-    table.add("#-(jsonb, text[]) -> jsonb", |call| edit(call, Edit::Remove));
+    table.add("#- jsonb_delete_path(jsonb, text[]) -> jsonb", |call| edit(call, Edit::Remove));
     table.add("jsonb_set(jsonb, text[], jsonb[, bool]) -> jsonb", |call| {
         edit(call, Edit::Set { to: parse(call, 2)?, create: call.get(3).is_none_or(Value::bool) })
+    });
+    table.add("jsonb_insert(jsonb, text[], jsonb[, bool]) -> jsonb", |call| {
+        edit(call, Edit::Insert { new: parse(call, 2)?, after: call.get(3).is_some_and(Value::bool) })
+    });
+    table.add("jsonb_pretty(jsonb) -> text", |call| {
+        let mut text = String::new();
+        indent(&parse(call, 0)?, 0, &mut text).map(|()| text.into())
     });
     table.add("jsonb_strip_nulls(jsonb) -> jsonb", |call| {
         let mut json = parse(call, 0)?;
@@ -268,12 +278,13 @@ fn without_keys(mut json: Json, keys: &[&str]) -> Result<Value> {
 enum Edit {
     Remove,
     Set { to: Json, create: bool },
+    Insert { new: Json, after: bool },
 }
 
 /// Edits the end of a path. If the path leads nowhere, nothing changes.
 fn edit(call: &Call, edit: Edit) -> Result<Value> {
     let mut json = parse(call, 0)?;
-    let creates = matches!(edit, Edit::Set { create: true, .. });
+    let creates = matches!(edit, Edit::Set { create: true, .. } | Edit::Insert { .. });
     match call[0].text() {
         _ if json.is_scalar() => fail!(INVALID_PARAMETER, "cannot follow a path in a scalar"),
         "{}" | "[]" if !creates => {}
@@ -292,7 +303,10 @@ fn edit_at(json: &mut Json, path: &[Value], edit: Edit) -> Result<()> {
                 (Some(member), edit) if !rest.is_empty() => edit_at(member, rest, edit)?,
                 (Some(_), Edit::Remove) => drop(members.remove(&key)),
                 (Some(member), Edit::Set { to, .. }) => *member = to,
-                (None, Edit::Set { to, create: true }) if rest.is_empty() => drop(members.insert(key, to)),
+                (Some(_), Edit::Insert { .. }) => fail!(INVALID_PARAMETER, "cannot replace existing key"),
+                (None, Edit::Set { to, create: true } | Edit::Insert { new: to, .. }) if rest.is_empty() => {
+                    drop(members.insert(key, to))
+                }
                 (None, _) => {}
             }
         }
@@ -304,7 +318,8 @@ fn edit_at(json: &mut Json, path: &[Value], edit: Edit) -> Result<()> {
                 (Some(at), edit) if !rest.is_empty() => edit_at(&mut items[at], rest, edit)?,
                 (Some(at), Edit::Remove) => drop(items.remove(at)),
                 (Some(at), Edit::Set { to, .. }) => items[at] = to,
-                (None, Edit::Set { to, create: true }) if rest.is_empty() => {
+                (Some(at), Edit::Insert { new, after }) => items.insert(at + usize::from(after), new),
+                (None, Edit::Set { to, create: true } | Edit::Insert { new: to, .. }) if rest.is_empty() => {
                     items.insert(if index < 0 { 0 } else { items.len() }, to)
                 }
                 (None, _) => {}
@@ -324,4 +339,43 @@ fn strip_nulls(json: &mut Json) {
         }
         _ => {}
     }
+}
+
+fn indent(json: &Json, depth: usize, out: &mut String) -> Result<()> {
+    let (brackets, parts): (_, Vec<_>) = match json {
+        Json::Array(items) => (['[', ']'], items.iter().map(|item| (None, item)).collect()),
+        Json::Object(members) => (['{', '}'], members.iter().map(|(key, it)| (Some(key), it)).collect()),
+        scalar => {
+            *out += &scalar.to_string();
+            return Ok(());
+        }
+    };
+    out.push(brackets[0]);
+    for (at, (key, part)) in parts.into_iter().enumerate() {
+        *out += &format!("{}\n{}", if at > 0 { "," } else { "" }, "    ".repeat(depth + 1));
+        out.extend(key.map(|key| json::quote(key.text()) + ": "));
+        indent(part, depth + 1, out)?;
+        check_size(out.len())?;
+    }
+    *out += &format!("\n{}{}", "    ".repeat(depth), brackets[1]);
+    Ok(())
+}
+
+/// From keys and values in turn, or from an array of each.
+fn object_of_texts(call: &Call) -> Result<Value> {
+    let (keys, values): (Vec<_>, Vec<_>) = match call.get(1) {
+        Some(values) => (call[0].array().iter().collect(), values.array().iter().collect()),
+        None => {
+            (call[0].array().iter().step_by(2).collect(), call[0].array().iter().skip(1).step_by(2).collect())
+        }
+    };
+    if keys.len() != values.len() {
+        fail!(ARRAY_SUBSCRIPT_ERROR, "there must be as many keys as values");
+    } else if keys.iter().any(|key| key.is_null()) {
+        fail!(NULL_NOT_ALLOWED, "null value not allowed for object key");
+    }
+    let encode = |text| json::encode(Type::Text, text, call.env);
+    let members =
+        keys.into_iter().zip(values).map(|(key, value)| format!("{} : {}", encode(key), encode(value)));
+    json::document(call.result, format!("{{{}}}", super::text::join(members, ", ")?.text()))
 }

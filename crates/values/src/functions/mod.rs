@@ -24,11 +24,13 @@ mod extension;
 pub(crate) mod float;
 pub(crate) mod integer;
 mod json;
+mod json_path;
 mod network;
 mod number_template;
 mod numeric;
 mod pattern;
 mod quoting;
+mod range;
 mod regex;
 mod series;
 pub(crate) mod text;
@@ -38,6 +40,7 @@ use std::sync::LazyLock;
 
 pub use extension::{EXTENSIONS, Extension};
 pub use quoting::quote_identifier;
+pub(crate) use regex::Pattern;
 
 use crate::{
     Function, Result, Rows, SetFunction, Type, Value,
@@ -58,11 +61,13 @@ pub(crate) static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
         float::add,
         integer::add,
         json::add,
+        json_path::add,
         network::add,
         number_template::add,
         numeric::add,
         pattern::add,
         quoting::add,
+        range::add,
         text::add,
         time::add,
     ])
@@ -71,6 +76,7 @@ static GENERATORS: LazyLock<Generators> = LazyLock::new(|| {
     Table::build(&[
         array::add_generators,
         json::add_generators,
+        json_path::add_generators,
         pattern::add_generators,
         series::add_generators,
     ])

@@ -32,7 +32,13 @@ pub fn add(table: &mut Scalars) {
     table.add("ceil ceiling(numeric) -> numeric", |call| unary(call, |x| x.map(|x| -&(-x).floor())));
     table.add("width_bucket(numeric, numeric, numeric, int4) -> int4", width_bucket);
     table.refuse("width_bucket(float8, float8, float8, int4) -> int4");
-    table.refuse("width_bucket(anyelement, anyarray) -> int4");
+    table.add("width_bucket(anycompatible, anycompatiblearray) -> int4", among_thresholds);
+    table.add("factorial(int8) -> numeric", |call| match call[0].int() {
+        count @ 0..=32_177 => (1..=count)
+            .try_fold(Numeric::from(1), |product, next| product.multiply(&next.into()))
+            .map(Value::from),
+        _ => crate::fail!(OUT_OF_RANGE, "factorial is undefined, or overflows"),
+    });
     table.add("trim_scale(numeric) -> numeric", |call| unary(call, |x| x.map(Decimal::trim)));
     table.add("scale(numeric) -> int4", |call| Ok(call[0].numeric().finite().map(Decimal::scale).into()));
     table.add("min_scale(numeric) -> int4", |call| {
@@ -61,6 +67,25 @@ fn width_bucket(call: &Call) -> Result<Value> {
         crate::cast::convert(&whole, crate::Type::Numeric, crate::Type::Int8, call.env)?.int() + 1
     };
     super::integer::fit(crate::Type::Int4, Some(bucket))
+}
+
+/// PostgreSQL's own binary search, which gives its answers even for thresholds that are out of order.
+fn among_thresholds(call: &Call) -> Result<Value> {
+    let thresholds = call[1].array();
+    if thresholds.iter().any(Value::is_null) {
+        crate::fail!(NULL_NOT_ALLOWED, "thresholds array must not contain NULLs");
+    }
+    super::compare::check_order_is_known(call.types[0])?;
+    let (ty, mut left, mut right) = (super::compare::ordered(call.types[0])?, 0, thresholds.len());
+    let is_nan = |value: &Value| ty == crate::Type::Float8 && value.float().is_nan();
+    while left < right {
+        let middle = (left + right) / 2;
+        match !is_nan(&call[0]) && ty.compare(&call[0], &thresholds[middle]).is_lt() {
+            true => right = middle,
+            false => left = middle + 1,
+        }
+    }
+    Ok(Value::Int(left as i64))
 }
 
 fn unary(call: &Call, operation: fn(&Numeric) -> Result<Numeric>) -> Result<Value> {

@@ -1,5 +1,7 @@
 //! LIKE, SIMILAR TO, and the functions that take a regular expression.
 
+use std::ops::Range;
+
 use account::Metered;
 
 use super::{Generators, Scalars, automaton::Groups, regex::Pattern, rows, text::lower};
@@ -42,28 +44,61 @@ pub fn add(table: &mut Scalars) {
     table.add("regexp_match(text, text[, text]) -> text[]", |call| {
         Ok(first_groups(call, flags(call, 2))?.into())
     });
-    table.add("regexp_replace(text, text, text[, text]) -> text", replace);
+    table.add("regexp_replace(text, text, text[, text]) -> text", |call| {
+        replace(call, 1, usize::from(!flags(call, 3).contains('g')), flags(call, 3))
+    });
+    table.add("regexp_replace(text, text, text, int4[, int4][, text]) -> text", |call| {
+        let (start, Ok(only)) = (positive(call, 3)?, usize::try_from(call.get(4).map_or(1, Value::int)))
+        else {
+            fail!(INVALID_PARAMETER, "invalid value for parameter \"n\"")
+        };
+        replace(call, start, only, flags(call, 5))
+    });
     table.refuse("substring(text, text, text) -> text");
-    table.refuse("regexp_replace(text, text, text, int4[, int4][, text]) -> text");
     table.add("regexp_split_to_array(text, text[, text]) -> text[]", |call| split(call).map(Value::Array));
-    table.add("regexp_count(text, text) -> int4", |call| {
+    table.add("regexp_count(text, text[, int4][, text]) -> int4", |call| {
         let mut count = 0;
-        each_match(call, "", |_| {
+        each_match_from(call, positive(call, 2)?, flags(call, 3), |_| {
             count += 1;
-            Ok(())
+            Ok(true)
         })?;
         Ok(Value::Int(count))
     });
-    table.refuse("regexp_count(text, text, int4[, text]) -> int4");
-    table.add("regexp_substr(text, text) -> text", |call| {
-        let (text, pattern) = (call[0].text(), Pattern::compile(call[1].text(), "")?);
-        Ok(pattern
-            .find(&mut pattern.search(text)?, 0)?
-            .and_then(|groups| groups[0].clone())
-            .map(|range| &text[range])
-            .into())
+    table.add("regexp_substr(text, text[, int4][, int4][, text][, int4]) -> text", |call| {
+        Ok(nth_match(call, 4)?.map(|range| &call[0].text()[range]).into())
     });
-    table.refuse("regexp_substr(text, text, int4[, int4][, text][, int4]) -> text");
+    table.add("regexp_instr(text, text[, int4][, int4][, int4][, text][, int4]) -> int4", |call| {
+        let wants_end = match call.get(4).map_or(0, Value::int) {
+            option @ (0 | 1) => option == 1,
+            option => fail!(INVALID_PARAMETER, "invalid value for parameter \"endoption\": {option}"),
+        };
+        let place = nth_match(call, 5)?.map(|range| if wants_end { range.end } else { range.start });
+        Ok(Value::Int(place.map_or(0, |bytes| call[0].text()[..bytes].chars().count() as i64 + 1)))
+    });
+}
+
+/// An argument that counts from 1, which is also its default.
+fn positive(call: &Call, at: usize) -> Result<usize> {
+    match call.get(at).map_or(1, Value::int) {
+        number @ 1.. => Ok(number as usize),
+        number => fail!(INVALID_PARAMETER, "invalid value for parameter: {number}"),
+    }
+}
+
+/// The place of a match, or of the group that is asked for after the flags.
+fn nth_match(call: &Call, flags_at: usize) -> Result<Option<Range<usize>>> {
+    let (start, mut left, mut found) = (positive(call, 2)?, positive(call, 3)?, None);
+    let Ok(group) = usize::try_from(call.get(flags_at + 1).map_or(0, Value::int)) else {
+        fail!(INVALID_PARAMETER, "invalid value for parameter \"subexpr\"")
+    };
+    each_match_from(call, start, flags(call, flags_at), |groups| {
+        left -= 1;
+        // In a pattern without groups, the first is the whole.
+        let group = if groups.len() == 1 && group == 1 { 0 } else { group };
+        found = groups.get(group).cloned().flatten().filter(|_| left == 0);
+        Ok(left > 0)
+    })?;
+    Ok(found)
 }
 
 pub fn add_generators(table: &mut Generators) {
@@ -83,12 +118,23 @@ pub fn add_generators(table: &mut Generators) {
 }
 
 fn each_match(call: &Call, flags: &str, mut visit: impl FnMut(&Groups) -> Result<()>) -> Result<()> {
+    each_match_from(call, 1, flags, |groups| visit(groups).map(|()| true))
+}
+
+/// From the character at `start`, for as long as `visit` wants more.
+fn each_match_from(
+    call: &Call,
+    start: usize,
+    flags: &str,
+    mut visit: impl FnMut(&Groups) -> Result<bool>,
+) -> Result<()> {
     let (text, pattern) = (call[0].text(), Pattern::compile(call[1].text(), flags)?);
-    let (mut search, mut from) = (pattern.search(text)?, 0);
+    let mut starts = text.char_indices().map(|(at, _)| at).chain([text.len()]);
+    let (mut search, mut from) = (pattern.search(text)?, starts.nth(start - 1).unwrap_or(usize::MAX));
     while from <= text.len()
         && let Some(groups) = pattern.find(&mut search, from)?
+        && visit(&groups)?
     {
-        visit(&groups)?;
         let whole = groups[0].clone().expect("group 0 is the match");
         from = whole.end
             + if whole.is_empty() { text[whole.end..].chars().next().map_or(1, char::len_utf8) } else { 0 };
@@ -224,14 +270,14 @@ fn first_groups(call: &Call, flags: &str) -> Result<Option<Vec<Value>>> {
     pattern.find(&mut pattern.search(text)?, 0)?.map(|groups| captured(text, &groups)).transpose()
 }
 
-fn replace(call: &Call) -> Result<Value> {
-    let (text, flags) = (call[0].text(), flags(call, 3));
-    let pattern = Pattern::compile(call[1].text(), &flags.replace('g', ""))?;
-    let mut out = String::new();
-    let (mut search, mut copied, mut from) = (pattern.search(text)?, 0, 0);
-    while from <= text.len()
-        && let Some(groups) = pattern.find(&mut search, from)?
-    {
+/// Replaces the match with this number, or with zero all of them.
+fn replace(call: &Call, start: usize, only: usize, flags: &str) -> Result<Value> {
+    let (text, mut out, mut copied, mut count) = (call[0].text(), String::new(), 0, 0);
+    each_match_from(call, start, &flags.replace('g', ""), |groups| {
+        count += 1;
+        if count < only {
+            return Ok(true);
+        }
         let whole = groups[0].clone().expect("group 0 is the match");
         out += &text[copied..whole.start];
         let mut chars = call[2].text().chars();
@@ -253,11 +299,7 @@ fn replace(call: &Call) -> Result<Value> {
             check_size(out.len())?;
         }
         copied = whole.end;
-        if !flags.contains('g') {
-            break;
-        }
-        from = copied
-            + if whole.is_empty() { text[copied..].chars().next().map_or(1, char::len_utf8) } else { 0 };
-    }
+        Ok(only == 0)
+    })?;
     Ok((out + &text[copied..]).into())
 }

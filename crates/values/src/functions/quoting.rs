@@ -1,10 +1,12 @@
 //! Quoting text for use in SQL, and `format`.
 
-use account::Metered;
-
 use super::Scalars;
 use crate::{
-    Result, SqlError, Type, Value, cast::convert, codec::replace_chars, error::check_size, fail,
+    Result, Type, Value,
+    cast::convert,
+    codec::replace_chars,
+    error::{check_size, make_room},
+    fail,
     routine::Call,
 };
 
@@ -17,6 +19,7 @@ pub fn add(table: &mut Scalars) {
         table.add(&format!("quote_literal({ty}) -> text"), quote_value);
         table.add(&format!("quote_nullable({ty}) -> text"), quote_value).takes_nulls();
     }
+    table.add("parse_ident(text[, bool]) -> text[]", parse_ident);
     table.add("format(text[, any...]) -> text", format).takes_nulls().stable();
 }
 
@@ -42,40 +45,110 @@ fn quote_value(call: &Call) -> Result<Value> {
     Ok(if text.is_null() { "NULL".into() } else { quote_literal(text.text()).into() })
 }
 
+/// Each specifier is `%[position$][-][width]type`, where the width may be `*` or `*position$`.
 fn format(call: &Call) -> Result<Value> {
     let Value::Text(template) = &call[0] else { return Ok(Value::Null) };
-    let mut args = call
-        .iter()
-        .zip(call.types)
-        .skip(1)
-        .map(|(value, ty)| (!value.is_null()).then(|| ty.to_text(value, call.env)));
-    let mut out = String::new();
-    let mut chars = template.chars().metered();
-    while let Some(c) = chars.next() {
-        if c != '%' {
-            out.push(c);
+    let (mut out, mut rest, mut next) = (String::new(), &**template, 1);
+    let mut argument = |position: Option<usize>| -> Result<Option<String>> {
+        let at = position.unwrap_or(next);
+        next = at + 1;
+        match call.get(at).filter(|_| at > 0) {
+            Some(value) => Ok((!value.is_null()).then(|| call.types[at].to_text(value, call.env))),
+            None => fail!(INVALID_PARAMETER, "format() has no argument {at}"),
+        }
+    };
+    while let Some((plain, specifier)) = rest.split_once('%') {
+        out += plain;
+        rest = specifier;
+        account::spend(1)?;
+        if eat(&mut rest, '%') {
+            out.push('%');
             continue;
         }
-        match chars.next() {
-            Some('%') => out.push('%'),
-            Some('0'..='9' | '-' | '*') => {
-                return Err(SqlError::unsupported(
-                    "a position or width in format()",
-                    "Use plain %s, %I and %L, and lpad().",
-                ));
+        let (mut position, mut width, mut is_left) = (None, number(&mut rest)?.map(i64::from), false);
+        if width.is_none() || eat(&mut rest, '$') {
+            position = width.map(|position| position as usize);
+            while eat(&mut rest, '-') {
+                is_left = true;
             }
-            Some(kind @ ('s' | 'I' | 'L')) => match (kind, args.next()) {
-                (_, None) => fail!(INVALID_PARAMETER, "too few arguments for format()"),
-                ('s', Some(text)) => out.extend(text),
-                ('L', Some(text)) => out += &text.map_or("NULL".into(), |text| quote_literal(&text)),
-                (_, Some(Some(name))) => out += &quote_identifier(&name),
-                (_, Some(None)) => {
-                    fail!(NULL_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier")
+            width = number(&mut rest)?.map(i64::from);
+            if width.is_none() && eat(&mut rest, '*') {
+                let position = number(&mut rest)?.map(|position| position as usize);
+                if position.is_some() && !eat(&mut rest, '$') || !rest.starts_with(['s', 'I', 'L']) {
+                    fail!(INVALID_PARAMETER, "unrecognized or unterminated format() type specifier");
                 }
-            },
-            _ => fail!(INVALID_PARAMETER, "unrecognized format() type specifier"),
+                let given = argument(position)?.map(|text| Type::Int4.parse_text(&text, call.env));
+                width = given.transpose()?.map(|width| width.int());
+            }
         }
-        check_size(out.len())?;
+        let Some(kind) = ['s', 'I', 'L'].into_iter().find(|&kind| eat(&mut rest, kind)) else {
+            fail!(INVALID_PARAMETER, "unrecognized or unterminated format() type specifier")
+        };
+        let text = match (kind, argument(position)?) {
+            ('s', text) => text.unwrap_or_default(),
+            ('L', text) => text.map_or("NULL".into(), |text| quote_literal(&text)),
+            (_, Some(name)) => quote_identifier(&name),
+            (_, None) => fail!(NULL_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier"),
+        };
+        let width = width.unwrap_or(0);
+        if width == i64::from(i32::MIN) {
+            fail!(OUT_OF_RANGE, "number is out of range");
+        }
+        let blanks = (width.unsigned_abs() as usize).saturating_sub(text.chars().count());
+        make_room(out.len() + text.len() + blanks)?;
+        let blanks = " ".repeat(blanks);
+        out.extend(if is_left || width < 0 { [text, blanks] } else { [blanks, text] });
     }
-    Ok(out.into())
+    Ok((out + rest).into())
+}
+
+fn eat(rest: &mut &str, sign: char) -> bool {
+    rest.strip_prefix(sign).map(|after| *rest = after).is_some()
+}
+
+fn number(rest: &mut &str) -> Result<Option<i32>> {
+    let digits;
+    (digits, *rest) = rest.split_at(rest.find(|c: char| !c.is_ascii_digit()).unwrap_or(rest.len()));
+    match digits.parse() {
+        Err(_) if !digits.is_empty() => fail!(OUT_OF_RANGE, "number is out of range"),
+        number => Ok(number.ok()),
+    }
+}
+
+/// Splits a qualified name. Unless it is strict, it ignores whatever follows the last part.
+fn parse_ident(call: &Call) -> Result<Value> {
+    let (mut rest, mut parts) = (call[0].text(), Vec::new());
+    let invalid =
+        || fail!(INVALID_PARAMETER, "string is not a valid identifier: \"{:.200}\"", call[0].text());
+    let is_letter = |c: char| c.is_ascii_alphabetic() || c == '_' || !c.is_ascii();
+    let is_blank = [' ', '\t', '\n', '\r', '\x0c'];
+    while parts.is_empty() || eat(&mut rest, '.') {
+        rest = rest.trim_start_matches(is_blank);
+        let mut part = String::new();
+        if eat(&mut rest, '"') {
+            loop {
+                account::spend(1)?;
+                let Some((inside, after)) = rest.split_once('"') else { return invalid() };
+                (part, rest) = (part + inside, after);
+                if !eat(&mut rest, '"') {
+                    break;
+                }
+                part.push('"');
+            }
+        } else if rest.starts_with(is_letter) {
+            let after = rest.trim_start_matches(|c: char| is_letter(c) || c.is_ascii_digit() || c == '$');
+            (part, rest) = (rest[..rest.len() - after.len()].to_ascii_lowercase(), after);
+        }
+        if part.is_empty() {
+            return invalid();
+        }
+        parts.push(part.into());
+        check_size(parts.len() * size_of::<Value>())?;
+        rest = rest.trim_start_matches(is_blank);
+    }
+    if rest.is_empty() || call.get(1) == Some(&Value::Bool(false)) {
+        Ok(Value::Array(parts))
+    } else {
+        invalid()
+    }
 }

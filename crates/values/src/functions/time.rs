@@ -4,7 +4,7 @@ use num_traits::ToPrimitive;
 
 use super::Scalars;
 use crate::{
-    Interval, Numeric, Result, Type, Value, Zone,
+    Interval, Numeric, Result, SqlError, Type, Value, Zone,
     cast::convert,
     error::{division_by_zero, wraps_around},
     fail,
@@ -13,7 +13,9 @@ use crate::{
         Civil, DAY, HOUR, MINUTE, SECOND, UNIX_EPOCH, check_date, check_timestamp, date_and_time,
         fields::{self, Unit},
         input::time_of_day,
-        is_finite, now, out_of_range, template, zone_of,
+        is_finite, now, out_of_range, template,
+        template_input::{self, Moment},
+        zone_of,
     },
 };
 
@@ -162,14 +164,19 @@ fn parts(table: &mut Scalars) {
     table.add("date_trunc(text, interval) -> interval", |call| {
         Ok(fields::truncate_interval(call[0].text(), call[1].interval())?.into())
     });
-    table.refuse("to_char(interval, text) -> text");
+    table
+        .add("to_char(interval, text) -> text", |call| match call[1].text() {
+            "" => Ok(Value::Null),
+            pattern => template::format_interval(pattern, call[0].interval()).map(Value::from),
+        })
+        .stable();
 
     table.add("timezone(text, timestamp) -> timestamptz", |call| at_time_zone(call, Zone::to_instant));
     table.add("timezone(text, timestamptz) -> timestamp", |call| {
         at_time_zone(call, |zone, instant| check_timestamp(zone.to_local(instant).into()))
     });
-    table.refuse("timezone(interval, timestamp) -> timestamptz");
-    table.refuse("timezone(interval, timestamptz) -> timestamp");
+    table.add("timezone(interval, timestamp) -> timestamptz", |call| at_offset(call, -1));
+    table.add("timezone(interval, timestamptz) -> timestamp", |call| at_offset(call, 1));
     table.refuse("timezone(text, time) -> time");
     table.refuse("timezone(interval, time) -> time");
 }
@@ -185,7 +192,18 @@ fn makers(table: &mut Scalars) {
             Ok(call.env.zone.to_instant(make_timestamp(call)?)?.into())
         })
         .stable();
-    table.refuse("make_timestamptz(int4, int4, int4, int4, int4, float8, text) -> timestamptz");
+    table
+        .add("make_timestamptz(int4, int4, int4, int4, int4, float8, text) -> timestamptz", |call| {
+            let (local, name) = (make_timestamp(call)?, call[6].text());
+            if !name.starts_with(char::is_alphabetic) {
+                return Err(SqlError::unsupported(
+                    "a zone without a name in make_timestamptz",
+                    "Name a region.",
+                ));
+            }
+            Ok(Zone::mentioned(name)?.to_instant(local)?.into())
+        })
+        .stable();
     table.add(
         "make_interval([int4][, int4][, int4][, int4][, int4][, int4][, float8]) -> interval",
         |call| {
@@ -213,13 +231,16 @@ fn makers(table: &mut Scalars) {
     });
     table
         .add("to_date(text, text) -> date", |call| {
-            Ok(template::parse(call[1].text(), call[0].text())?.0.into())
+            Ok(check_date(template_input::parse(call[1].text(), call[0].text())?.days)?.into())
         })
         .stable();
     table
         .add("to_timestamp(text, text) -> timestamptz", |call| {
-            let (days, time) = template::parse(call[1].text(), call[0].text())?;
-            Ok(call.env.zone.to_instant(date_and_time(days, time)?)?.into())
+            let Moment { days, time, offset } = template_input::parse(call[1].text(), call[0].text())?;
+            let local = date_and_time(days, time)?;
+            Ok(offset
+                .map_or_else(|| call.env.zone.to_instant(local), |it| check_timestamp((local - it).into()))?
+                .into())
         })
         .stable();
 }
@@ -300,6 +321,17 @@ fn truncate(call: &Call, zone: &Zone) -> Result<Value> {
 fn at_time_zone(call: &Call, translate: fn(&Zone, i64) -> Result<i64>) -> Result<Value> {
     let moment = call[1].int();
     Ok(if is_finite(moment) { translate(&Zone::mentioned(call[0].text())?, moment)? } else { moment }.into())
+}
+
+fn at_offset(call: &Call, sign: i128) -> Result<Value> {
+    match (call[0].interval(), call[1].int()) {
+        (_, moment) if !is_finite(moment) => Ok(moment.into()),
+        (Interval { months: 0, days: 0, micros }, moment) => {
+            let seconds = i32::try_from(micros / SECOND).map_err(|_| wraps_around("an offset"))?;
+            Ok(check_timestamp(i128::from(moment) + sign * i128::from(i64::from(seconds) * SECOND))?.into())
+        }
+        _ => fail!(INVALID_PARAMETER, "interval time zone must not include months or days"),
+    }
 }
 
 /// A negative year is BC.

@@ -2,6 +2,7 @@
 //! are text and one [`Level`] at a time can be read from either without parsing the rest.
 
 mod long;
+pub mod path;
 
 use std::{cmp::Ordering, collections::BTreeMap, fmt};
 
@@ -182,6 +183,12 @@ pub enum Json {
 /// Shorter keys come first.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key(usize, String);
+
+impl Key {
+    pub fn text(&self) -> &str {
+        &self.1
+    }
+}
 
 impl From<&str> for Key {
     fn from(key: &str) -> Self {

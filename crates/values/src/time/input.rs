@@ -4,8 +4,11 @@
 //! the usual written ones. Other text is an error if it could be nothing, and otherwise refused.
 
 use super::{
-    Civil, DAY, HOUR, MINUTE, SECOND, UNIX_EPOCH, Zone, calendar::MONTHS, check_date, check_timestamp, now,
-    scanner::Scanner, zone_of,
+    Civil, DAY, HOUR, MINUTE, SECOND, UNIX_EPOCH, Zone,
+    calendar::{MONTHS, WEEKDAYS},
+    check_date, check_timestamp, now,
+    scanner::Scanner,
+    zone_of,
 };
 use crate::{Env, Result, SqlError, SqlState, Type, codec::trim, fail};
 
@@ -127,13 +130,25 @@ fn is_letter(c: char) -> bool {
 
 fn scan(text: &str) -> Option<Written<'_>> {
     let mut scanner = Scanner::new(text);
-    let mut written = Written {
-        date: scanner.attempt(numeric_date).or_else(|| scanner.attempt(worded_date)),
+    // The day of the week is not checked.
+    let has_weekday =
+        scanner.attempt(|it| named(it, &WEEKDAYS).filter(|_| it.eat(",") | it.spaces())).is_some();
+    let mut written = scanner.attempt(year_after_clock).unwrap_or_else(|| Written {
+        date: scanner
+            .attempt(|it| numeric_date(it).filter(|_| !has_weekday))
+            .or_else(|| scanner.attempt(worded_date)),
         ..Written::default()
-    };
-    written.clock = scanner.attempt(|scanner| {
-        (written.date.is_none() || scanner.eat("T") || scanner.spaces()).then(|| scanner.clock())?
     });
+    if has_weekday && written.date.is_none() {
+        return None;
+    } else if written.clock.is_none() {
+        written.clock = scanner.attempt(|scanner| {
+            let is_apart = written.date.is_none() || scanner.eat("T") || scanner.spaces();
+            is_apart.then(|| {
+                scanner.attempt(Scanner::clock).or_else(|| written.date.and(compact_clock(scanner)))
+            })?
+        });
+    }
     while !scanner.is_done() {
         let apart = scanner.spaces() || written.clock.is_some();
         let zoned = written.offset.is_some() || written.zone.is_some();
@@ -161,6 +176,22 @@ fn scan(text: &str) -> Option<Written<'_>> {
         }
     }
     Some(written)
+}
+
+/// `Jan 31 12:00:00 2026`, as C's library writes it.
+fn year_after_clock<'a>(scanner: &mut Scanner) -> Option<Written<'a>> {
+    let month = month(scanner)?;
+    let day = scanner.spaces().then(|| short_number(scanner))??;
+    let clock = scanner.spaces().then(|| scanner.clock())??;
+    let year = scanner.spaces().then(|| full_year(scanner))??;
+    Some(Written { date: Some(Civil { year, month, day }), clock: Some(clock), ..Written::default() })
+}
+
+/// `120000`. PostgreSQL does not check the fields of this form, so one that is out of range is not read.
+fn compact_clock(scanner: &mut Scanner) -> Option<[i64; 4]> {
+    let digits: i64 = Some(scanner.digits()).filter(|digits| digits.len() == 6)?.parse().ok()?;
+    let clock = [digits / 10_000, digits / 100 % 100, digits % 100, 0];
+    (time_of_day(clock, None).is_some() && !scanner.rest.starts_with('-')).then_some(clock)
 }
 
 /// `2026-01-31`, `20260131` or `1/31/2026`.
@@ -198,8 +229,13 @@ fn worded_date(scanner: &mut Scanner) -> Option<Civil> {
 }
 
 fn month(scanner: &mut Scanner) -> Option<i64> {
+    named(scanner, &MONTHS)
+}
+
+/// The number of one of these names, which may be cut to three letters.
+fn named(scanner: &mut Scanner, names: &[&str]) -> Option<i64> {
     let word = scanner.word();
-    MONTHS
+    names
         .iter()
         .zip(1..)
         .find(|(name, _)| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word))

@@ -10,6 +10,7 @@ mod interval_input;
 pub(crate) mod output;
 mod scanner;
 pub(crate) mod template;
+pub(crate) mod template_input;
 mod zone;
 
 pub(crate) use calendar::Civil;

@@ -3,13 +3,11 @@
 use account::Metered;
 
 use super::{
-    Civil, DAY, HOUR, MINUTE, SECOND, Zone,
+    Civil, DAY, FIRST_DAY, HOUR, Interval, MINUTE, SECOND, Zone,
     calendar::{MONTHS, WEEKDAYS, iso_week, monday, weekday},
-    input::time_of_day,
     output,
-    scanner::Scanner,
 };
-use crate::{Result, SqlError, fail};
+use crate::{Result, SqlError};
 
 /// All of PostgreSQL's patterns, even those that we refuse, so that none is taken for plain text.
 /// Where one starts another, the longer comes first.
@@ -19,24 +17,27 @@ const PATTERNS: &str = "A.D. A.M. AD AM B.C. BC CC DAY DDD DD DY D FF1 FF2 FF3 F
 /// Each is looked for among all the patterns.
 const STEPS_PER_PIECE: usize = 50;
 
-enum Piece<'a> {
+pub(super) enum Piece<'a> {
     Text(char),
+    Quoted(char),
     /// `FM` turns the padding off. A name is written in the case of the spelling.
     Pattern {
         name: &'static str,
         spelling: &'a str,
         padded: bool,
+        /// `TH` or `th`, if one follows.
+        ordinal: Option<&'static str>,
     },
 }
 
-fn refusal(what: &str) -> SqlError {
+pub(super) fn refusal(what: &str) -> SqlError {
     SqlError::unsupported(
         format_args!("\"{what}\" in a date template"),
         "Use patterns such as YYYY, MM, Mon, DD, HH24, MI and SS.",
     )
 }
 
-fn pieces(template: &str) -> Result<Vec<Piece<'_>>> {
+pub(super) fn pieces(template: &str) -> Result<Vec<Piece<'_>>> {
     let mut pieces = Vec::new();
     let mut rest = template;
     while !rest.is_empty() {
@@ -54,15 +55,17 @@ fn pieces(template: &str) -> Result<Vec<Piece<'_>>> {
         });
         if let Some((name, spelling)) = found {
             rest = &rest[name.len()..];
-            if prefix.eq_ignore_ascii_case("TM")
-                || ["TH", "th", "SP"].iter().any(|suffix| rest.starts_with(suffix))
-            {
+            // Names are never translated, so TM only does for them what FM does.
+            let is_name = matches!(name, "MONTH" | "MON" | "DAY" | "DY");
+            if prefix.eq_ignore_ascii_case("TM") && !is_name || rest.starts_with("SP") {
                 return Err(refusal(template));
             }
-            pieces.push(Piece::Pattern { name, spelling, padded: prefix.is_empty() });
+            let ordinal = ["TH", "th"].into_iter().find(|suffix| rest.starts_with(suffix));
+            rest = &rest[ordinal.map_or(0, str::len)..];
+            pieces.push(Piece::Pattern { name, spelling, padded: prefix.is_empty(), ordinal });
         } else if let Some(quoted) = rest.strip_prefix('"') {
             let (text, after) = quoted.split_once('"').unwrap_or((quoted, ""));
-            pieces.extend(text.chars().metered().map(Piece::Text));
+            pieces.extend(text.chars().metered().map(Piece::Quoted));
             rest = after;
         } else {
             let mut chars = rest.chars();
@@ -81,14 +84,23 @@ pub fn format(template: &str, instant: i64, zone: &Zone) -> Result<String> {
     let (month, day) = (MONTHS[civil.month as usize - 1], WEEKDAYS[weekday(days) as usize]);
     let mut out = String::new();
     for piece in pieces(template)?.into_iter().metered() {
-        let (name, spelling, padded) = match piece {
-            Piece::Text(text) => {
+        let (name, spelling, padded, ordinal) = match piece {
+            Piece::Text(text) | Piece::Quoted(text) => {
                 out.push(text);
                 continue;
             }
-            Piece::Pattern { name, spelling, padded } => (name, spelling, padded),
+            Piece::Pattern { name, spelling, padded, ordinal } => (name, spelling, padded, ordinal),
         };
-        let number = |number: i64, width: usize| format!("{number:00$}", if padded { width } else { 0 });
+        let number = |number: i64, width: usize| {
+            let suffix = match (number % 10, number % 100 / 10) {
+                (last @ 1..=3, ..=0 | 2..) => ["st", "nd", "rd"][last as usize - 1],
+                _ => "th",
+            };
+            let suffix = ordinal.map_or(String::new(), |case| {
+                if case == "TH" { suffix.to_uppercase() } else { suffix.into() }
+            });
+            format!("{number:00$}{suffix}", if padded { width } else { 0 })
+        };
         let word = |word: &str, width: usize| {
             let word = format!("{word:0$}", if padded { width } else { 0 });
             match spelling {
@@ -101,6 +113,10 @@ pub fn format(template: &str, instant: i64, zone: &Zone) -> Result<String> {
             "YYYY" => number(of_era(civil.year), 4),
             "YYY" | "YY" | "Y" => number(of_era(civil.year) % 10i64.pow(name.len() as u32), name.len()),
             "IYYY" => number(of_era(iso_week(days).0), 4),
+            "IYY" | "IY" | "I" => number(of_era(iso_week(days).0) % 10i64.pow(name.len() as u32), name.len()),
+            "CC" if civil.year > 0 => number((civil.year + 99) / 100, 2),
+            "J" => number(days - FIRST_DAY, 0),
+            "A.D." | "B.C." => word(if civil.year > 0 { "A.D." } else { "B.C." }, 0),
             "AD" | "BC" => word(if civil.year > 0 { "AD" } else { "BC" }, 0),
             "Q" => number((civil.month + 2) / 3, 1),
             "MM" => number(civil.month, 2),
@@ -118,10 +134,20 @@ pub fn format(template: &str, instant: i64, zone: &Zone) -> Result<String> {
             "HH24" => number(time / HOUR, 2),
             "HH12" | "HH" => number((time / HOUR + 11) % 12 + 1, 2),
             "AM" | "PM" => word(if time < 12 * HOUR { "AM" } else { "PM" }, 0),
+            "A.M." | "P.M." => word(if time < 12 * HOUR { "A.M." } else { "P.M." }, 0),
+            "SSSS" | "SSSSS" => number(time / SECOND, 0),
             "MI" => number(time % HOUR / MINUTE, 2),
             "SS" => number(time % MINUTE / SECOND, 2),
+            _ if ordinal.is_some() => return Err(refusal(spelling)),
             "MS" => format!("{:03}", time % SECOND / 1000),
             "US" => format!("{:06}", time % SECOND),
+            _ if let Some(&[digits]) = name.as_bytes().strip_prefix(b"FF") => {
+                format!("{:06}", time % SECOND)[..usize::from(digits - b'0')].into()
+            }
+            "TZH" => {
+                format!("{}{:02}", if local < instant { '-' } else { '+' }, (local - instant).abs() / HOUR)
+            }
+            "TZM" => format!("{:02}", (local - instant).abs() % HOUR / MINUTE),
             "OF" if padded => output::offset((local - instant) / MINUTE * MINUTE),
             _ => return Err(refusal(spelling)),
         };
@@ -129,47 +155,32 @@ pub fn format(template: &str, instant: i64, zone: &Zone) -> Result<String> {
     Ok(out)
 }
 
-/// The day and time of day in text that follows its template closely. PostgreSQL has many rules for
-/// text that does not, and that we refuse.
-pub fn parse(template: &str, text: &str) -> Result<(i64, i64)> {
-    const FIELDS: [&str; 6] = ["YYYY", "MM", "DD", "HH24", "MI", "SS"];
-    let loose = || {
-        SqlError::unsupported(
-            format_args!("reading \"{text}\" as \"{template}\""),
-            "Make the text match the template exactly.",
-        )
-    };
-    let mut scanner = Scanner::new(text);
-    let mut fields = [None; 6];
+/// The patterns that mean something for a length of time.
+pub fn format_interval(template: &str, Interval { months, days, micros }: Interval) -> Result<String> {
+    let mut out = String::new();
     for piece in pieces(template)?.into_iter().metered() {
-        let (name, value) = match piece {
-            Piece::Text(expected)
-                if scanner.eat(expected.encode_utf8(&mut [0; 4])) && !expected.is_ascii_digit() =>
-            {
+        let (name, spelling, padded) = match piece {
+            Piece::Text(text) | Piece::Quoted(text) => {
+                out.push(text);
                 continue;
             }
-            Piece::Pattern { name: "MON", .. } => (
-                "MM",
-                MONTHS.iter().zip(1..).find(|(month, _)| scanner.eat(&month[..3])).map(|(_, month)| month),
-            ),
-            Piece::Pattern { name, padded: true, .. } => {
-                let digits = scanner.rest.get(..if name == "YYYY" { 4 } else { 2 }).ok_or_else(loose)?;
-                scanner.eat(digits);
-                (name, digits.parse().ok().filter(|_| digits.bytes().all(|byte| byte.is_ascii_digit())))
-            }
-            _ => return Err(loose()),
+            Piece::Pattern { ordinal: Some(suffix), .. } => return Err(refusal(suffix)),
+            Piece::Pattern { name, spelling, padded, ordinal: None } => (name, spelling, padded),
         };
-        let at = FIELDS.iter().position(|&field| field == name).ok_or_else(|| refusal(name))?;
-        if fields[at].replace(value.filter(|&value| at > 2 || value > 0).ok_or_else(loose)?).is_some() {
-            return Err(loose());
-        }
+        let (number, width) = match name {
+            "YYYY" => (i64::from(months / 12), 4),
+            "MM" => (i64::from(months % 12), 2),
+            "DD" => (i64::from(days), 2),
+            "HH24" => (micros / HOUR, 2),
+            "MI" => (micros % HOUR / MINUTE, 2),
+            "SS" => (micros % MINUTE / SECOND, 2),
+            "MS" if padded => (micros % SECOND / 1000, 3),
+            "US" if padded => (micros % SECOND, 6),
+            _ => return Err(refusal(spelling)),
+        };
+        // A sign takes the place of a digit only in these.
+        let width = width + usize::from(number < 0 && !matches!(name, "DD" | "MS" | "US"));
+        out += &format!("{number:00$}", if padded { width } else { 0 });
     }
-    let (true, [Some(year), month, day, hours, minutes, seconds]) = (scanner.is_done(), fields) else {
-        return Err(loose());
-    };
-    let clock = [hours, minutes, seconds, None].map(Option::unwrap_or_default);
-    match (Civil::checked(year, month.unwrap_or(1), day.unwrap_or(1)), time_of_day(clock, None)) {
-        (Some(date), Some(time)) if clock[0] < 24 && clock[2] < 60 => Ok((date.to_days(), time)),
-        _ => fail!(DATETIME_OVERFLOW, "date/time field value out of range: \"{text}\""),
-    }
+    Ok(out)
 }

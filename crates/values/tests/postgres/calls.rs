@@ -22,6 +22,7 @@ const MAX_ROWS: usize = 20;
 const ANY: u32 = 2276;
 const ANY_ELEMENT: [u32; 3] = [2283, 2776, 5077];
 const ANY_ARRAY: [u32; 2] = [2277, 5078];
+const ANY_RANGE: u32 = 3831;
 const TEXT_ARRAY: u32 = 1009;
 
 /// One of PostgreSQL's overloads.
@@ -57,7 +58,8 @@ impl Signature {
     }
     /// With random types for the polymorphic ones. None if it needs a type that we lack.
     fn instance(&self, random: &mut StdRng) -> Option<Vec<Type>> {
-        let scalars: Vec<_> = types().into_iter().filter(|ty| !ty.is_array()).collect();
+        let fits = |ty: &Type| !ty.is_array() && (ty.range().is_some() || !self.oids.contains(&ANY_RANGE));
+        let scalars: Vec<_> = types().into_iter().filter(fits).collect();
         let element = *scalars.choose(random).unwrap();
         let concrete = |&oid| match oid {
             ANY => {
@@ -66,6 +68,7 @@ impl Signature {
             }
             _ if ANY_ELEMENT.contains(&oid) => Some(vec![element]),
             _ if ANY_ARRAY.contains(&oid) => Some(vec![element.array()?]),
+            ANY_RANGE => Some(vec![element.range()?]),
             TEXT_ARRAY if self.name.contains("extract_path") => Some(vec![Type::Text; 2]),
             _ => Some(vec![Type::from_oid(oid)?]),
         };
@@ -231,7 +234,12 @@ async fn overloads_are_picked_as_postgres_picks_them() {
     for (name, types) in calls {
         let nulls: Vec<_> = types.iter().map(|&ty| literal(None, ty)).collect();
         let ours = resolve(&name, &types).map(|(_, result)| (result, Value::Null));
-        oracle.claim(&name, &format!("(SELECT {} LIMIT 0)", call_sql(&name, &nulls)), ours);
+        // A few functions fail on NULL, so where it can the call stands in an arm that is never evaluated.
+        let call = match call_sql(&name, &nulls) {
+            call if is_aggregate(&name) || is_set_function(&name) => call,
+            call => format!("CASE WHEN false THEN {call} END"),
+        };
+        oracle.claim(&name, &format!("(SELECT {call} LIMIT 0)"), ours);
     }
     for _ in scaled(3000) {
         let first = *pool.choose(&mut random).unwrap();

@@ -36,7 +36,8 @@ pub fn edges(ty: Type) -> &'static str {
              4714-11-24 BC;4714-11-23 BC;0000-01-01;10000-07-01;294276-12-31 23:59:59;294277-01-01;5874897-12-31;epoch;infinity;-infinity;\
              2026-13-01;2026-01-31 25:00;2026-01-31 12:00+16;\
              2026-01-31 12:00+15:59:59;2026-01-31 23:59:60.5;2026-01-31 24:00:01;2026-01-31 00:00 AM;2026-01-31 13:00 AM;26-01-31;1/2/69;1/2/70;\
-             2026-031;2026.031;J2451545;20260131T120000;260131;Sat Jan 31 12:00:00 2026;2026-01-31 12:00 zulu;2026-01-31 12:00 UTC+3;\
+             2026-031;2026.031;J2451545;20260131T120000;260131;Sat Jan 31 12:00:00 2026;Sat, 31 Jan 2026 12:00:00 GMT;Mon Feb 10 17:32:01.5 1997 PST;20260131 120000+02;\
+             2026-01-31 12:00 zulu;2026-01-31 12:00 UTC+3;\
              2026-01-31 12:00 Mars/Olympus;2026-01-31 AD;0004-02-29 BC;0005-02-29 BC;1900-02-29;1582-10-10;0099-12-31;1000-01-01;2001-01-01;\
              9999-12-31 23:59:59.9999995;294276-12-31 23:59:59.9999999;294247-01-10 04:00:54.775807;+infinity;5874898-01-01;\
              soon;"
@@ -45,6 +46,11 @@ pub fn edges(ty: Type) -> &'static str {
             "10.0.0.1;10.0.0.0/8;10.0.0.1/8;10.1.0.0/16;10.0.0.0/32;9.255.255.255;0.0.0.0/0;255.255.255.255;224.0.0.0;192.168.1.0/24;\
              ::;::1;::/0;::1.2.3.4;::ffff:1.2.3.4;::2;1:0:0:2:0:0:3:4;2001:DB8::/32;2001:db8::1/64;1:2:3:4:5:6:7:0;1:2:3:4:5:6:7::;\
              10/8;10.1;010.0.0.1;1.2.3.256;1.2.3.4/33;::1/129;1.2.3.4/;1.2.3.4/+8; 1.2.3.4;1::2::3;host;"
+        }
+        _ if ty.subtype().is_some() => {
+            r#"empty; EMPTY ;(,);[,];[1,);(,2];[1,1];[1,1);(1,2);[1,3);(1.0,3.00];[3,5];[2,1];["1", 2);["",2];[1,2;[1,2,3];1,2;[1,2)x;
+             [\1,"2""");[0,2147483647];[NaN,NaN];[2026-01-01,2026-02-01);["2026-01-15 12:00+02",infinity];(-infinity,2026-02-01];
+             (2026-01-31,2026-02-01);[2026-02-01,);[infinity,infinity];[2026-01-01,5874897-12-31];"#
         }
         Type::Time => {
             "00:00;12:00:00;23:59:59.999999;24:00;1:2:3.5;04:05 PM;12:30 am;13:00 pm;04:05:06+02;04:05:06Z;2026-01-31 10:00;25:00;allballs;24:00:00.000001;23:59:60;23:59:59.9999999;12:60;1200;120000;T12:00;12:00 Europe/Paris;12:00:00.;1:2.5;noon;"
@@ -63,6 +69,12 @@ pub fn edges(ty: Type) -> &'static str {
              {"a":1};{"a": null};{"b":2,"a":1,"a":3};{"aa":1, "b":{"a":[1,2,{"b":null}]}};{"a":{"b":"c"},"1":true}; [1.00] ;{"a"};[1,];01;
              "\u0000";{"\u0000":1};"\u001f\u007f\/\b";1e1000;1e-1000;-0;1E+2;1.;-;tru;9223372036854775808;0.5;{"":{"":[]}};
              [null,{"a":null},[null]];{"é":1,"z":2,"ab":3};[[1,[2,[3]]],1,1];{"0":[0],"-1":1};1 2;'a';"#
+        }
+        Type::JsonPath => {
+            r#"$;strict $;$.a;strict $.a;lax $.a.b;$.*;strict $.*;$[*];strict $[*];$[0];strict $[1 to last];$[last - 1, 0];$.**;$.**{1};strict $.**.a;
+             $.**{last};$.**{1 to 2}[0];$[*] ? (@ > 0);$ ? (@.a == 1 || @.b != null);strict $ ? (!(@[*] == 1) && exists (@.a));$.a + 1;-$[*];$ * 2 / (1 - $[0]);
+             $.size();strict $.size();$.**.type();$[*].abs().floor();$.ceiling();$.double();$.a == 1;($[*] > 0) is unknown;$ starts with "a";
+             $[*] like_regex "^A" flag "i";$a;$[$a];1.50;.5e1;(1).type();1.type();"a\n";null;@;last;$.;$ ? (1);1 == 1 == 1;(1 + 2).abs() * 3;$."a b";"#
         }
         Type::Array(_) => {
             r#"{};{ };{1};{1,2,3};{ 1 , NULL };{"1",null,"NULL"};{a b,"c,d","e\"f",\,,""};{1,};{,};{1;1;{{1}};{"a"b};{a,b};{b,a,0};{a,-1}"#
@@ -87,29 +99,37 @@ fn meaningful(name: &str, at: usize) -> Option<&'static str> {
             "YYYY-MM-DD;YYYY-MM-DD\"T\"HH24:MI:SS.MS OF;Mon DD, YYYY;FMMonth FMDD;Day DY dy MONTH;HH12:MI am US;IYYY-IW-ID Q WW W DDD D;\
              YY Y BC;yyyymm;at;DDth;;999;999.99;9,999,990.00;FM999,999.00;FM999.99;FM990.90;0000;FM0000;90,009;9G999D9;FM999999999999999999999;\
              Y,YYY YYY IYY IY I CC J IDDD SSSS SSSSS;RM rm FMRM;FF1 FF3 FF6 FMMS;A.M. p.m. B.C. ad;TZ tz TZH:TZM;FMHH FMHH24 FMMI FMSS FMYYYY FMDDD;\
-             DDTH FMDDth;TMMonth TMDay;FX YYYY;\\\"YYYY\\\";\"a\\\"b\" \"open;é日DD;HH24h;Y Y Y;month mon MON day DAY Dy;fmdd hh24 mi ss ms us;\
+             HH24:MI:SS.MS US DD MM YYYY FMHH24;IYY IY I CC J SSSS FF2 TZH:TZM;DDTH FMDDth;TMMonth TMDay;FX YYYY;\\\"YYYY\\\";\"a\\\"b\" \"open;é日DD;HH24h;Y Y Y;month mon MON day DAY Dy;fmdd hh24 mi ss ms us;\
              S999;999S;999MI;MI999;999PR;SG999;PL999;L999;9.99EEEE;RN;999th;99V99;.99;FM.99;9.;FM9.;0.0;FM9;9 9;9,;,9;9.9.9;$9.99;B999;\
              FM0.099;9990999.9;99999999999999999999.99999999999999999999;0;9;FM;D9;9G9"
         }
         ("to_date" | "to_timestamp", 0) => {
             "2026-01-31;2026-02-30;20260131;31/01/2026;31 Jan 2026;2026-03-08 02:30:00;2026-01;2026-13-01;\
              26-1-5;0000-01-01;-44-03-15; 2026-01-31 ;2026-01-31x;2026/01/31;2026--01--31;31 JANUARY 2026;31 jan 26;2026-00-00;99999-01-01;\
-             2026-01-31 24:00:00;2026-01-31 12:60:00;2026-01-31 1:2:3;2026-01-31 13:00:00 PM;2026-01-31 12:00:00.5;2026131;5874898-01-01"
+             2026-01-31 24:00:00;2026-01-31 12:60:00;2026-01-31 1:2:3;2026-01-31 13:00:00 PM;2026-01-31 12:00:00.5;2026131;5874898-01-01;\
+             2026-01-31T12:00:00-05;2026-01-31 12:00:00.123456 -05:30;02-30;Sat, 31 Jan 2026 BC;2026 - 01;2026   1"
         }
         ("to_date" | "to_timestamp", 1) => {
             "YYYY-MM-DD;YYYYMMDD;DD/MM/YYYY;DD Mon YYYY;YYYY-MM-DD HH24:MI:SS;YYYY-MM;\
-             YY-MM-DD;DD Month YYYY;YYYY MM DD;YYYY-MM-DD HH12:MI:SS AM;YYYY-MM-DD HH24:MI:SS.MS;FXYYYY-MM-DD;YYYY-DDD;YYYY-MM-MM;yyyy-mm-dd"
+             YY-MM-DD;DD Month YYYY;YYYY MM DD;YYYY-MM-DD HH12:MI:SS AM;YYYY-MM-DD HH24:MI:SS.MS;FXYYYY-MM-DD;YYYY-DDD;YYYY-MM-MM;yyyy-mm-dd;\
+             YYYY-MM-DD HH24:MI:SS.US TZH:TZM;YYYY-MM-DD\"T\"HH24:MI:SSTZH;MM-DD;YYMMDD;FMYYYYMM;Dy, DD Mon YYYY BC;YYYY  MM;xYYYYxMMxDD"
         }
         ("~~" | "!~~" | "~~*" | "!~~*", 1) | ("like_escape" | "similar_to_escape", 0) => {
             r"%;a%;%c;%b%;_;a_c;%_;_%_;A%;É%;%X%X%;a\%;\_;a\\b;a\;%\;;abc;(a|b)%;[a-c]+;aX%;%%_%;___;_😀_;%ß;%İ%;%Σ%;\a;a*;a?b;a{2,};.;^a$;[%_];[^a];[[:alpha:]]%;[];(;a|;%#b#%"
         }
-        ("~" | "!~" | "~*" | "!~*" | "regexp_like" | "regexp_match" | "regexp_replace" | "substring", 1) => {
+        ("~" | "!~" | "~*" | "!~*" | "regexp_like" | "regexp_match" | "regexp_replace" | "substring", 1)
+        | ("regexp_count" | "regexp_substr" | "regexp_instr", 1) => {
             r";a;^a;c$;^$;.;a.c;b*;a|ab;(a)(b)?;(X.)+;[a-c]+;[^a-z];[]a];[a-];\d+;\w+;\s;\W;[[:alpha:]]+;[[:upper:]];[\d.]+;a{1,2};a{2};\.;\\;é;\yw;.*?b;(;(?:a|b)c;(a)\1;);[;[];[^];[z-a];[a-c-e];[[:nope:]];[[.a.]];[[=a=]];[[:<:]]a;*;a**;a+?;a??;a{;a{,2};a{2,1};a{256};a{0};{1};|;a|;();(|a);(a*)*;(a*)+;(a|ab)(c|bcd)?;(a)|(b);((a)|b)+;^*;$a;a^;\;\A;\Z;\m;\M;\Y;\b;\B;\e;\0;\x61;\u00e9;\141;\cA;\q;\D\S;[\D];[\w-a];[\]];[a&&b];[a~~b];[a--b];[[a];(?i)A;(?=a);(?!a);(?<=a);(?#x)a;***=a.;(?P<n>a);\p{L};\z;a b;#;[[:punct:]];[[:space:]];[[:lower:]]+;[[:digit:][:blank:]];[[:print:]];[^[:alnum:]];ß;İ;σ;[À-ÿ];😀"
         }
         ("regexp_like" | "regexp_match", 2) | ("regexp_replace", 3) => {
             ";i;g;gi;z;c;ic;ci;n;m;s;x;p;w;q;e;b;t"
         }
         ("regexp_replace", 2) => r";-;[\1];\&\&;\\;\x;\;\0;\2\1;\9;$1;é\&",
+        (_, 2) if name.ends_with("range") => "[];[);(];();[;x",
+        ("regexp_count", 3) | ("regexp_substr", 4) | ("regexp_instr" | "regexp_replace", 5) => ";i;g;c;z",
+        ("make_timestamptz", 6) => "UTC;Europe/London;PST;+02;-05:30;2;UTC+3;Mars/Olympus;",
+        ("parse_ident", 0) => r#"a;A.b;"A b".c; a . b ;a.;.a;"a""b";"";a b;a[];1a;é$1;"a;"#,
+        ("pg_size_bytes", 0) => "1;10 kB;1.5MB; -2 gb ;1e3 bytes;1 PB;99999 PB;kB;1 x;.5;1.;+1TB",
         ("encode" | "decode", 1) => "hex;base64;escape;HEX;rot13",
         ("decode", 0) => {
             r";00ff;YQ==;YWJj;YWJ;a\\b;\001;\x00;é;0;0 0;00 ff;Y Q = =;YQ=;Y===;=;YQ==YQ==;YWI=;YR==;\400;\;\8"
@@ -163,6 +183,17 @@ pub fn spelling(random: &mut StdRng, ty: Type) -> String {
         Type::Date | Type::Timestamp | Type::Timestamptz => {
             let [year, month, day] = [1990..2045, 1..13, 1..32].map(|range| random.random_range(range));
             format!("{year}-{month:02}-{day:02} {}", clock(random))
+        }
+        _ if ty.subtype().is_some() => {
+            let choices =
+                if ty.holds_moments() { ";2026-01-01;2026-01-02;2026-01-03;infinity" } else { ";1;2;3;4" };
+            format!(
+                "{}{},{}{}",
+                pick(random, "[;("),
+                pick(random, choices),
+                pick(random, choices),
+                pick(random, "];)")
+            )
         }
         Type::Time => clock(random),
         Type::Interval => format!(
@@ -232,7 +263,7 @@ impl Argument {
 
     fn read(text: &str, ty: Type, env: &Env, name: &str) -> Option<Self> {
         // These would have PostgreSQL make up to a gigabyte, far beyond our limit.
-        let is_size = matches!(name, "repeat" | "lpad" | "rpad") && ty == Type::Int4;
+        let is_size = matches!(name, "repeat" | "lpad" | "rpad" | "factorial") && ty.is_integer();
         let value = ty.parse_text(text, env).ok().filter(|value| !is_size || value.int() < 1000)?;
         Some(Self { value, sql: literal(Some(text), ty) })
     }

@@ -45,3 +45,17 @@ INSERT INTO customers (email, tags, details) VALUES ('a@example.com', '{new,"a b
 INSERT INTO invoices (customer, total, scan) SELECT 1 + n % 2, n * 1.01, '\x00ff' FROM generate_series(1, 20) n;
 INSERT INTO audit.invoices VALUES (7, '2027-01-31 12:00:00.123', 0.1, 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'), (99, NULL, 'NaN', NULL);
 ALTER TABLE audit.invoices ADD FOREIGN KEY (invoice) REFERENCES invoices NOT VALID;
+
+-- Constraints and settings that a dump must carry over.
+CREATE EXTENSION btree_gist;
+CREATE TABLE tariffs (
+    plan text,
+    during tstzrange NOT NULL DEFAULT '(,)',
+    place int UNIQUE DEFERRABLE INITIALLY DEFERRED,
+    code text UNIQUE NULLS NOT DISTINCT,
+    picks jsonpath DEFAULT '$.lines[*] ? (@.cents > 0)',
+    EXCLUDE USING gist (plan WITH =, during WITH &&) WHERE (place > 0)
+);
+ALTER TABLE tariffs ALTER code SET STORAGE external, ALTER plan SET STATISTICS 500, REPLICA IDENTITY FULL, CLUSTER ON tariffs_code_key;
+CREATE VIEW placed_tariffs AS SELECT plan, during, place, code FROM tariffs WHERE place > 0 WITH LOCAL CHECK OPTION;
+INSERT INTO placed_tariffs VALUES ('basic', '[2026-01-01 00:00+00,2026-02-01 00:00+00)', 1, NULL), ('basic', '[2026-02-01 00:00+00,)', 2, 'b');

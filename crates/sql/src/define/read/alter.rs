@@ -10,15 +10,14 @@ use crate::{
 };
 
 /// What else PostgreSQL can do to a relation.
-const OTHER_OPERATIONS: &str = "attach partition, cluster on, depends on, detach partition, enable always, \
+const OTHER_OPERATIONS: &str = "attach partition, depends on, detach partition, enable always, \
     enable replica, enable row level security, enable rule, disable rule, force row level security, inherit, \
-    no depends on, no inherit, not of, of, options, replica identity full, replica identity nothing, \
-    replica identity using, set access method, set tablespace";
+    no depends on, no inherit, not of, of, options, replica identity using, set access method, set tablespace";
 /// These ask for what every table is anyway.
-const NO_OPERATIONS: &str = "disable row level security, no force row level security, replica identity default, \
-    set without cluster, set without oids, enable trigger all, enable trigger user, disable trigger user";
+const NO_OPERATIONS: &str = "disable row level security, no force row level security, \
+    set without oids, enable trigger user, disable trigger user";
 /// What else it can do to a column.
-const OTHER_CHANGES: &str = "options, reset, set compression, set statistics, set storage, set as, set owned, \
+const OTHER_CHANGES: &str = "options, reset, set compression, set as, set owned, \
     set sequence, set (";
 
 impl Reader<'_, '_> {
@@ -41,6 +40,10 @@ impl Reader<'_, '_> {
             && self.eat_any("rename column, rename").is_some()
         {
             self.old_and_new(Alteration::RenameColumn)?
+        } else if matches!(kind, Object::View | Object::Index) && (self.sees("set (") || self.sees("reset ("))
+        {
+            let sets = self.either("set", "reset")?;
+            Alteration::Parameters(self.parameters()?, sets)
         } else if kind == Object::Table {
             Alteration::Table(self.list(Self::operation)?)
         } else {
@@ -63,8 +66,17 @@ impl Reader<'_, '_> {
         self.refuse_any("ALTER TABLE ...", OTHER_OPERATIONS)?;
         Ok(if self.eat_any(NO_OPERATIONS).is_some() {
             Operation::Nothing
-        } else if self.eat("disable trigger all") {
-            Operation::DisableTriggers
+        } else if let Some(words) = self.eat_any("disable trigger all, enable trigger all") {
+            Operation::IgnoreForeignKeys(words.starts_with("disable"))
+        } else if self.eat("replica identity") {
+            let identity = self.eat_any("default, full, nothing").ok_or_else(|| self.unexpected())?;
+            Operation::SetReplicaIdentity(identity.chars().next().filter(|_| identity != "default"))
+        } else if self.eat("set without cluster") {
+            Operation::ClusterOn(None)
+        } else if self.eat("cluster on") {
+            Operation::ClusterOn(Some(self.name()?))
+        } else if self.eat("owner to") {
+            self.role().map(|_| Operation::Nothing)?
         } else if let Some(verb) = self.eat_any("enable, disable") {
             return refuse(format_args!("ALTER TABLE ... {}", verb.to_uppercase()));
         } else if self.eat("alter constraint") {
@@ -160,6 +172,10 @@ impl Reader<'_, '_> {
             ColumnChange::SetDefault(None)
         } else if let Some(words) = self.eat_any("set not null, drop not null") {
             ColumnChange::SetNotNull(words == "set not null")
+        } else if self.eat("set statistics") {
+            ColumnChange::SetStatistics(self.integer()?)
+        } else if self.eat("set storage") {
+            ColumnChange::SetStorage(self.name()?.to_lowercase())
         } else if self.eat("add generated") {
             ColumnChange::AddIdentity(self.identity()?)
         } else if self.eat("drop identity") {

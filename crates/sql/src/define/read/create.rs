@@ -8,7 +8,7 @@ use crate::{
     Object,
     catalog::Method,
     catalog::Name,
-    define::tree::{Definition, IndexKey, NewIndex, NewTable, NewView},
+    define::tree::{Definition, IndexKey, Indexed, NewIndex, NewTable, NewView},
     syntax::{self, refuse, syntax_error},
     temporary::{OnCommit, PG_TEMP},
 };
@@ -99,21 +99,48 @@ impl Reader<'_, '_> {
         let name = (if_not_exists || !self.sees("on")).then(|| self.name()).transpose()?;
         self.expect("on")?;
         let table = self.relation_and_heirs()?;
-        let name_of_method = self.after("using", Self::name)?.unwrap_or_else(|| "btree".into());
-        let Some(method) = Method::ALL.into_iter().find(|method| method.name() == name_of_method) else {
-            return refuse(format_args!("an index USING {name_of_method}"));
-        };
-        let keys = self.bracketed(|reader| reader.list(|reader| reader.index_key(method)))?;
+        let (method, keys) = self.method_and_keys(false)?;
         let included = |reader: &mut Self| match reader.name() {
             Ok(name) if reader.sees(",") || reader.sees(")") => Ok(name),
             _ => refuse("anything but a column after INCLUDE"),
         };
         let include = self.after("include", |reader| reader.bracketed(|reader| reader.list(included)))?;
-        self.nulls_distinct()?;
+        let nulls_are_equal = self.nulls_are_equal();
         let parameters = self.with_parameters()?;
         self.tablespace("tablespace")?;
         let (include, predicate) = (include.unwrap_or_default(), self.after("where", Self::expression)?);
-        Ok(NewIndex { name, if_not_exists, table, unique, method, keys, include, parameters, predicate })
+        let indexed = Indexed { method, keys, include, parameters, predicate };
+        Ok(NewIndex { name, if_not_exists, table, unique, nulls_are_equal, indexed })
+    }
+
+    /// What follows EXCLUDE.
+    pub(super) fn exclusion(&mut self) -> Result<Indexed> {
+        let (method, keys) = self.method_and_keys(true)?;
+        let (include, parameters) =
+            (self.after("include", Self::names)?.unwrap_or_default(), self.with_parameters()?);
+        self.tablespace("using index tablespace")?;
+        let predicate = self.after("where", |reader| reader.bracketed(Self::expression))?;
+        Ok(Indexed { method, keys, include, parameters, predicate })
+    }
+
+    fn method_and_keys(&mut self, has_operators: bool) -> Result<(Method, Vec<IndexKey>)> {
+        let name = self.after("using", Self::name)?.unwrap_or_else(|| "btree".into());
+        let Some(method) = Method::ALL.into_iter().find(|method| method.name() == name) else {
+            return refuse(format_args!("an index USING {name}"));
+        };
+        let key = |reader: &mut Self| {
+            let mut key = reader.index_key(method)?;
+            if has_operators {
+                reader.expect("with")?;
+                let operators = if method == Method::Gist { "=, &&, <>" } else { "=" };
+                match reader.eat_any(operators).filter(|_| method.is_built() || method == Method::Gist) {
+                    Some(operator) => key.operator = Some(operator.into()),
+                    None => return refuse(format_args!("this operator in EXCLUDE USING {name}")),
+                }
+            }
+            Ok(key)
+        };
+        Ok((method, self.bracketed(|reader| reader.list(key))?))
     }
 
     /// A column, a call, or any expression in brackets.
@@ -132,8 +159,9 @@ impl Reader<'_, '_> {
         };
         let collation = self.after("collate", Self::dotted_name)?.or(inner_collation);
 
-        let has_class =
-            ![",", ")", "asc", "desc", "nulls first", "nulls last"].iter().any(|next| self.sees(next));
+        let has_class = ![",", ")", "asc", "desc", "nulls first", "nulls last", "with"]
+            .iter()
+            .any(|next| self.sees(next));
         let operator_class =
             has_class.then(|| syntax::qualified(&self.dotted_name()?)).transpose()?.map(|(_, name)| name);
         if has_class && self.sees("(") {
@@ -145,15 +173,20 @@ impl Reader<'_, '_> {
         }
         let descending = order == Some("desc");
         let nulls_first = nulls.map_or(descending, |nulls| nulls == "nulls first");
-        Ok(IndexKey { expr, collation, operator_class, descending, nulls_first })
+        Ok(IndexKey { expr, collation, operator_class, descending, nulls_first, operator: None })
     }
 
     fn create_view(&mut self, or_replace: bool, temporary: bool) -> Result<NewView> {
-        let (name, columns, parameters) =
+        let (name, columns, mut parameters) =
             (self.new_relation(temporary)?, self.names_if_any()?, self.with_parameters()?);
         self.expect("as")?;
         let query = self.query()?;
-        self.refuse_any("a view", "with check option, with local check option, with cascaded check option")?;
+        if let Some(words) =
+            self.eat_any("with check option, with local check option, with cascaded check option")
+        {
+            let reach = if words.contains("local") { "local" } else { "cascaded" };
+            parameters.push(("check_option".into(), Some(reach.into())));
+        }
         Ok(NewView { name, or_replace, columns, parameters, query })
     }
 }

@@ -30,7 +30,7 @@ use crate::{
 
 /// PostgreSQL's statements that we lack.
 const OTHER_VERBS: &str = "call, cluster, do, import foreign schema, listen, load, \
-    merge, notify, reassign owned, reindex (, reindex database, reindex schema, reindex system, security label";
+    notify, reassign owned, reindex (, reindex database, reindex schema, reindex system, security label";
 /// The kinds of object that we lack.
 const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constraint trigger, conversion, \
     database, default conversion, default privileges, event trigger, foreign data wrapper, \
@@ -39,7 +39,8 @@ const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constrai
     routine, rule, server, statistics, subscription, system, tablespace, text search, transform, \
     trigger, trusted, user mapping";
 /// Those that the library reads, apart from the ones in brackets.
-const DATA_VERBS: [&str; 8] = ["select", "values", "table", "with", "insert", "update", "delete", "copy"];
+const DATA_VERBS: [&str; 9] =
+    ["select", "values", "table", "with", "insert", "update", "delete", "merge", "copy"];
 
 /// `None` for a query or a write, which is left unread.
 pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
@@ -286,10 +287,8 @@ impl Reader<'_, '_> {
         }
     }
 
-    /// Takes the words for the default, and refuses the other choice.
-    fn nulls_distinct(&mut self) -> Result<()> {
-        self.eat("nulls distinct");
-        self.refuse_any("", "nulls not distinct")
+    fn nulls_are_equal(&mut self) -> bool {
+        self.eat_any("nulls distinct, nulls not distinct") == Some("nulls not distinct")
     }
 
     fn sequence_options(&mut self) -> Result<SequenceOptions> {

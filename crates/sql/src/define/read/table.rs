@@ -8,7 +8,7 @@ use values::{Result, fail};
 
 use super::Reader;
 use crate::{
-    catalog::{Action, IndexKind},
+    catalog::{Action, Deferral, IndexKind},
     define::tree::{ColumnDefinition, Constraint, Identity, Like, Reference, Rule, Source, UniqueKey},
     syntax::{refuse, syntax_error},
 };
@@ -119,10 +119,10 @@ impl Reader<'_, '_> {
 
     pub(super) fn table_constraint(&mut self) -> Result<Constraint> {
         let name = self.after("constraint", Self::name)?;
-        if self.sees("exclude") {
-            return refuse("an exclusion constraint");
-        }
-        let rule = self.rule(None)?.ok_or_else(|| self.unexpected())?;
+        let rule = match self.eat("exclude") {
+            true => Rule::Exclusion(self.exclusion()?.into()),
+            false => self.rule(None)?.ok_or_else(|| self.unexpected())?,
+        };
         self.with_attributes(name, rule, false)
     }
 
@@ -133,10 +133,8 @@ impl Reader<'_, '_> {
         Ok(Some(if self.eat("check") {
             Rule::Check { condition: self.bracketed(Self::expression)?, no_inherit: self.eat("no inherit") }
         } else if let Some(words) = self.eat_any("primary key, unique") {
-            let kind = match words {
-                "unique" => self.nulls_distinct().map(|()| IndexKind::UniqueConstraint)?,
-                _ => IndexKind::PrimaryKey,
-            };
+            let kind = if words == "unique" { IndexKind::UniqueConstraint } else { IndexKind::PrimaryKey };
+            let nulls_are_equal = self.nulls_are_equal();
             if beside.is_none() {
                 self.refuse_any("a constraint", "using index")?;
             }
@@ -144,7 +142,14 @@ impl Reader<'_, '_> {
             let include = if beside.is_none() && self.eat("include") { self.names()? } else { Vec::new() };
             let parameters = self.with_parameters()?;
             self.tablespace("using index tablespace")?;
-            Rule::Key(UniqueKey { kind, columns, include, parameters })
+            Rule::Key(UniqueKey {
+                kind,
+                columns,
+                include,
+                parameters,
+                nulls_are_equal,
+                deferral: Deferral::default(),
+            })
         } else if if beside.is_some() { self.sees("references") } else { self.eat("foreign key") } {
             let columns = columns(self)?;
             Rule::Foreign(self.reference(columns)?)
@@ -222,7 +227,12 @@ impl Reader<'_, '_> {
         let deferred = deferred == Some(true);
         match (&mut rule, deferrable.unwrap_or(deferred)) {
             (Rule::Foreign(key), deferrable) => (key.deferrable, key.deferred) = (deferrable, deferred),
-            (Rule::Key(_), true) => return refuse("a deferrable primary key or unique constraint"),
+            (Rule::Key(key), true) if key.kind != IndexKind::PrimaryKey => {
+                key.deferral = Deferral { deferrable: true, deferred }
+            }
+            (Rule::Key(_) | Rule::Exclusion(_), true) => {
+                return refuse("a deferrable primary key or exclusion constraint");
+            }
             (Rule::Check { .. }, true) => return refuse("a deferrable check constraint"),
             (_, false) => {}
         }

@@ -35,7 +35,7 @@ write("relations.txt", (f"{relation} {' '.join(columns)}" for relation, columns 
 write("types.txt", map(" ".join, rows("""
     SELECT oid, typname, typlen, typtype, typcategory, typispreferred, typalign, typstorage, typelem, typarray,
         typcollation, typinput::oid, typoutput::oid, typreceive::oid, typsend::oid, format_type(oid, NULL)
-    FROM pg_type t WHERE typnamespace = 11 AND typtype IN ('b', 'p') AND typname !~ '^_' ORDER BY 1""")))
+    FROM pg_type t WHERE typnamespace = 11 AND typtype IN ('b', 'p', 'r') AND typname !~ '^_' ORDER BY 1""")))
 
 write("functions.txt", (" ".join(row).strip() for row in rows("""
     SELECT oid, proname, prorettype, provolatile, proargtypes FROM pg_proc WHERE oid IN (

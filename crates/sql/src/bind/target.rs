@@ -1,0 +1,228 @@
+//! What a statement writes to: a table, or a view whose rows are each one row of a table.
+//!
+//! Such a view is not bound as a subquery. Its outputs and its condition are bound over the table's own row, wherever
+//! that is to be found, so the write is an ordinary one under other names.
+
+use sqlparser::ast::{self, Expr, ObjectName, SetExpr, TableFactor};
+use values::{Result, SqlError, SqlState, fail};
+
+use super::{
+    Binder, Field, Place, STORED, Typed,
+    clauses::{Clauses, Named, Select},
+    scope::{Clause, Kind, Namespace, Scope, table_fields},
+};
+use crate::{
+    catalog::{Relation, Table, View, no_relation},
+    plan::Scalar,
+    syntax::{self, refuse},
+    system::{self, spans_rows},
+};
+
+/// No query can read through more views than this.
+const MAX_VIEWS: usize = 40;
+
+pub struct Target<'a> {
+    pub table: &'a Table,
+    /// As the statement wrote it.
+    pub name: String,
+    /// The innermost comes first.
+    views: Vec<(&'a View, Box<ast::Query>)>,
+    /// The outermost view's, each with its position in the table unless it is computed.
+    columns: Vec<(&'a str, Option<usize>)>,
+}
+
+impl Target<'_> {
+    pub fn is_view(&self) -> bool {
+        !self.views.is_empty()
+    }
+
+    pub fn position(&self, name: &str) -> Result<usize> {
+        if !self.is_view() {
+            return self.table.position(name);
+        }
+        match self.columns.iter().find(|(own, _)| *own == name) {
+            Some((_, Some(position))) => Ok(*position),
+            Some((_, None)) => Err(SqlError::unsupported(
+                format_args!("writing to column \"{name}\" of view \"{}\"", self.name),
+                "Only those of a view's columns that are columns of its table can be written.",
+            )),
+            None => fail!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", self.name),
+        }
+    }
+
+    pub fn column_names(&self) -> Vec<String> {
+        match self.is_view() {
+            true => self.columns.iter().map(|(name, _)| (*name).into()).collect(),
+            false => self.table.live_columns().map(|(_, column)| column.name.clone()).collect(),
+        }
+    }
+
+    /// For an INSERT or an UPDATE.
+    pub fn check_has_columns(&self) -> Result<()> {
+        match self.is_view() && self.columns.iter().all(|(_, position)| position.is_none()) {
+            true => Err(not_updatable(&self.name)),
+            false => Ok(()),
+        }
+    }
+}
+
+fn not_updatable(view: &str) -> SqlError {
+    SqlError::new(SqlState::WRONG_OBJECT_STATE, format!("cannot change view \"{view}\"")).with_detail(
+        "A view can be written if it selects columns of one table or view, without WITH, DISTINCT, LIMIT, grouping, \
+         windows or set-returning functions.",
+    )
+}
+
+/// The one SELECT of a view, and the one relation that it reads, if it neither merges nor multiplies its rows.
+fn picking(query: &ast::Query) -> Result<Option<(Select<'_>, Named<'_>)>> {
+    let clauses = Clauses::of(query)?;
+    let select = match clauses.body {
+        SetExpr::Select(select) => Select::of(select)?,
+        SetExpr::Table(_) => return refuse("writing through a view that is written with TABLE"),
+        _ => return Ok(None),
+    };
+    let [ast::TableWithJoins { relation: relation @ TableFactor::Table { .. }, joins }] = select.from else {
+        return Ok(None);
+    };
+    let source = Named::of(relation)?;
+    let is_plain = clauses.members.is_empty()
+        && clauses.limit.is_none()
+        && clauses.offset.is_none()
+        && !select.distinct
+        && select.distinct_on.is_empty()
+        && select.group_by.is_empty()
+        && select.having.is_none()
+        && joins.is_empty()
+        && source.arguments.is_none()
+        && !select.outputs.iter().any(spans_rows)
+        && !clauses.order.iter().any(spans_rows);
+    Ok(is_plain.then_some((select, source)))
+}
+
+impl<'a> Binder<'a> {
+    pub(super) fn target(&mut self, name: &ObjectName) -> Result<Target<'a>> {
+        let name = syntax::object_name(name)?;
+        if system::table(&name, self.path).is_some() {
+            return refuse(format_args!("writing to the system table {name}"));
+        }
+        match self.catalog.find(&name, self.path) {
+            None => Err(no_relation(&name.to_string())),
+            Some(Relation::View(view)) => self.view_as_target(view),
+            Some(Relation::Table(Table { query: Some(_), .. })) => {
+                fail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{name}\"")
+            }
+            Some(_) => {
+                let table = self.catalog.table_named(&name, self.path)?;
+                Ok(Target { table, name: name.name, views: Vec::new(), columns: Vec::new() })
+            }
+        }
+    }
+
+    fn view_as_target(&mut self, outermost: &'a View) -> Result<Target<'a>> {
+        let (mut views, mut view) = (Vec::new(), outermost);
+        let table = loop {
+            let query = syntax::query(&view.query)?;
+            let Some((_, source)) = picking(&query)? else { return Err(not_updatable(&view.name)) };
+            let written = syntax::object_name(source.name)?;
+            let Some(source) = view.sources.iter().find(|source| source.written == written) else {
+                return refuse(format_args!("writing to the system table {written}"));
+            };
+            views.insert(0, (view, query));
+            match self.catalog.find_id(source.relation) {
+                Some(Relation::Table(table)) if table.query.is_none() => break table,
+                Some(Relation::View(inner)) if views.len() < MAX_VIEWS => view = inner,
+                Some(Relation::View(_)) => return Err(syntax::too_deep()),
+                _ => return Err(not_updatable(&view.name)),
+            }
+        };
+        let mut target = Target { table, name: outermost.name.clone(), views, columns: Vec::new() };
+        let (fields, _) = self.through_views(&target, STORED)?;
+        let position = |Field { value, .. }: &Field| {
+            let is_just = |own: Typed| {
+                (&own.sql, own.ty, own.typmod, own.domain)
+                    == (&value.sql, value.ty, value.typmod, value.domain)
+                    && own.is_collated_like(value)
+            };
+            table.live_columns().map(|(at, _)| at).find(|&at| is_just(STORED.value(table, at)))
+        };
+        target.columns =
+            outermost.columns.iter().map(|column| &*column.name).zip(fields.iter().map(position)).collect();
+        Ok(target)
+    }
+
+    /// For a view that is given a CHECK OPTION.
+    pub fn check_updatable(&mut self, view: &'a View) -> Result<()> {
+        match self.view_as_target(view).and_then(|target| target.check_has_columns()) {
+            Err(error) if error.state == SqlState::WRONG_OBJECT_STATE => Err(SqlError::unsupported(
+                "WITH CHECK OPTION on a view that cannot be written",
+                "Leave the option out.",
+            )),
+            checked => checked,
+        }
+    }
+
+    /// The target's columns for a row of its table, and each view's condition if it has one.
+    fn through_views(
+        &mut self,
+        target: &Target<'a>,
+        place: Place,
+    ) -> Result<(Vec<Field>, Vec<Option<Typed>>)> {
+        let (mut fields, mut conditions) = (table_fields(target.table, place), Vec::new());
+        for (depth, (view, query)) in target.views.iter().enumerate() {
+            let (select, source) = picking(query)?.expect("the target was made of such views");
+            let written = syntax::object_name(source.name)?;
+            let width = view.sources.iter().find(|source| source.written == written).map_or(0, |it| it.width);
+            match depth {
+                0 => fields.retain(|field| field.origin.is_some_and(|origin| origin.column < Some(width))),
+                _ => fields.truncate(width),
+            }
+            let names = Namespace::aliased(&written.name, Kind::Stored, fields, source.alias)?;
+            let outer = std::mem::replace(&mut self.view_sources, &view.sources);
+            let (outputs, condition) = self.apart(Scope::new(names, Clause::Outputs), |binder| {
+                let condition =
+                    |expr: &Expr| binder.in_clause(Clause::WHERE, |it| it.condition(expr, "WHERE"));
+                let condition = select.filter.map(condition).transpose()?;
+                let outputs = binder.outputs(select.outputs)?.into_iter().zip(&view.columns);
+                let field = |(field, column): (Field, &crate::catalog::Column)| {
+                    Ok(Field::new(&column.name, binder.resolved(field.value)?))
+                };
+                Ok((outputs.map(field).collect::<Result<Vec<_>>>()?, condition))
+            })?;
+            self.view_sources = outer;
+            fields = outputs;
+            conditions.push(condition);
+        }
+        Ok((fields, conditions))
+    }
+
+    /// The target's row under this name, and what must hold of it to be in sight.
+    pub(super) fn target_row(
+        &mut self,
+        target: &Target<'a>,
+        name: &str,
+        place: Place,
+    ) -> Result<(Namespace, Vec<Typed>)> {
+        let (fields, conditions) = self.through_views(target, place)?;
+        Ok((Namespace::of(name.into(), Kind::Stored, fields), conditions.into_iter().flatten().collect()))
+    }
+
+    /// What CHECK OPTION asks of each new row, with the name of the view that would not show it. The innermost comes first.
+    pub(super) fn check_options(&mut self, target: &Target<'a>) -> Result<Vec<(String, Scalar)>> {
+        if target.views.iter().all(|(view, _)| view.check_option().is_none()) {
+            return Ok(Vec::new());
+        }
+        let (earlier_reads, mut checks, mut cascades) = (self.reads.len(), Vec::new(), false);
+        let (_, conditions) = self.row_by_row(|binder| binder.through_views(target, Place::Input(0)))?;
+        for ((view, _), condition) in target.views.iter().zip(conditions).rev() {
+            cascades |= view.check_option() == Some("cascaded");
+            if let Some(mut holds) = condition.filter(|_| cascades || view.check_option().is_some()) {
+                holds.sql = format!("(CASE WHEN {} THEN 1 ELSE 0 END)", holds.sql);
+                checks.insert(0, (view.name.clone(), holds.into_scalar()));
+            }
+        }
+        if self.reads[earlier_reads..].contains(&target.table.id) {
+            return refuse("writing through a view WITH CHECK OPTION that reads its own table in a subquery");
+        }
+        Ok(checks)
+    }
+}
