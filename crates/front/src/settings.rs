@@ -89,7 +89,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("row_security", "on", Kind::Free),
     ("search_path", "\"$user\", public", Kind::Special),
     ("server_version_num", "150000", Kind::Fixed),
-    ("session_replication_role", "origin", Kind::Only(&["origin"])),
+    ("session_replication_role", "origin", Kind::Special),
     ("synchronize_seqscans", "on", Kind::Free),
     ("synchronous_commit", "on", Kind::Free),
     ("transform_null_equals", "off", Kind::Only(OFF)),
@@ -325,6 +325,12 @@ impl Settings {
                 let hint = format!("It stays at \"{}\".", self.get(name)?);
                 return Err(SqlError::unsupported(format_args!("{} = {value}", spelling(name)), hint));
             }
+            "session_replication_role" if is_one_of(value, &["origin", "local", "replica"]) => {
+                let settings = Arc::make_mut(self.for_statements.get_or_insert_default());
+                settings.ignores_foreign_keys = is_one_of(value, &["replica"]);
+                value.to_ascii_lowercase()
+            }
+            "session_replication_role" => return Err(invalid(name, value)),
             "check_function_bodies" => {
                 let checks = boolean(name, value)?;
                 Arc::make_mut(self.for_statements.get_or_insert_default()).trusts_function_bodies = !checks;

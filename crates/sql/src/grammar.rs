@@ -264,7 +264,6 @@ pub fn check_precedence(expr: &Expr) -> Result<()> {
         Expr::BinaryOp { left, op, right: _ } if compares(op) && operator_of(left).is_some_and(compares) => {
             fail!(SYNTAX_ERROR, "syntax error at or near \"{op}\"")
         }
-        Expr::BinaryOp { left: _, op: Overlaps, right: _ } => refuse("OVERLAPS"),
         _ => Ok(()),
     }
 }

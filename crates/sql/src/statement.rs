@@ -112,6 +112,8 @@ pub struct Settings {
     /// What SET CONSTRAINTS ALL last said in this transaction. It ran on one database, but it holds for the
     /// keys of the others too, and for keys that are made later.
     pub all_deferred: Option<bool>,
+    /// `session_replication_role` is `replica`.
+    pub ignores_foreign_keys: bool,
     /// `check_function_bodies` is off.
     pub trusts_function_bodies: bool,
     /// The schemas that unqualified names are looked for in, unless they are the default ones.
@@ -129,6 +131,7 @@ impl Default for Settings {
             time_zone: "UTC".into(),
             prepared_in: None,
             all_deferred: None,
+            ignores_foreign_keys: false,
             trusts_function_bodies: false,
             search_path: None,
             iso_intervals: false,

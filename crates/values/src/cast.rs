@@ -43,7 +43,7 @@ fn least_context(from: Type, to: Type) -> Option<Coercion> {
             }
         }
         (Int2 | Int4 | Int8, Oid) => Implicit,
-        (Oid, Int4 | Int8) => Assignment,
+        (Oid, Int4 | Int8) | (Int4 | Int8 | Numeric, Money) | (Money, Numeric) => Assignment,
         (Int4, Bool | Char) | (Bool | Char, Int4) => Explicit,
         (Text | Varchar | Bpchar, Text | Varchar | Bpchar | Name) | (Name | Char, Text) => Implicit,
         (Text | Varchar | Bpchar, Char) => Assignment,
@@ -74,9 +74,9 @@ pub fn cast(from: Type, to: Type, typmod: Typmod, context: Coercion) -> Result<F
     let stable = match (from.element().unwrap_or(from), to.element().unwrap_or(to)) {
         (from, to) if from == to => false,
         (Date | Timestamp, Date | Time | Timestamp) | (Time | Interval, Time | Interval) => false,
-        (from, to) => {
-            [from, to].iter().any(|ty| ty.holds_moments() || *ty == Interval || ty.subtype().is_some())
-        }
+        (from, to) => [from, to]
+            .iter()
+            .any(|ty| ty.holds_moments() || matches!(ty, Interval | Money) || ty.subtype().is_some()),
     };
     // The two differ only in how they apply a modifier, and one expression should have one name.
     let explicit = context == Coercion::Explicit || typmod == Typmod::NONE;
@@ -137,6 +137,9 @@ pub(crate) fn convert(value: &Value, from: Type, to: Type, env: &Env) -> Result<
         (Float4 | Float8, Float4 | Float8) => {
             float::fit(to, value.float(), value.float().is_infinite(), value.float() == 0.0)?
         }
+        (Int4 | Int8, Money) => integer::fit(to, value.int().checked_mul(100))?,
+        (Numeric, Money) => integer::fit(to, value.numeric().multiply(&100.into())?.to_i64()?)?,
+        (Money, Numeric) => crate::Numeric::Finite(crate::Decimal::new(value.int(), 2)).into(),
         (Int4, Bool) => (value.int() != 0).into(),
         (Bool, Int4) => i64::from(value.bool()).into(),
         (Bool, Text | Varchar | Bpchar | Citext) => value.bool().to_string().into(),

@@ -24,7 +24,7 @@ impl Type {
     /// has no NaN, so we hold that as text, which sorts after every number as NaN should.
     pub fn storage(self) -> &'static str {
         match self {
-            Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid => "INTEGER",
+            Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid | Self::Money => "INTEGER",
             Self::Date | Self::Time | Self::Timestamp | Self::Timestamptz => "INTEGER",
             Self::Float4 | Self::Float8 | Self::Bytea | Self::Uuid => "BLOB",
             _ => "TEXT",

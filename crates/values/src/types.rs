@@ -23,6 +23,8 @@ pub enum Type {
     Numeric,
     Float4,
     Float8,
+    /// A count of cents, written as the C locale writes dollars.
+    Money,
     Text,
     Varchar,
     /// `char(n)`: padded with blanks, which comparisons ignore.
@@ -165,6 +167,7 @@ facts! {
     Jsonb      3802 3807 -1 User     "jsonb"       "jsonb";
     Json        114  199 -1 User     "json"        "json";
     JsonPath   4072 4073 -1 User     "jsonpath"    "jsonpath";
+    Money       790  791  8 Number   "money"       "money";
     Oid          26 1028  4 Number   "oid"         "oid";
     Name         19 1003 64 String   "name"        "name";
     Char         18 1002  1 Internal "char"        "\"char\"";

@@ -3,7 +3,7 @@
 use sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowType,
 };
-use values::{Native, Result, Type, Typmod, Volatility, fail};
+use values::{Coercion, Interval, Native, Result, Type, Typmod, Value, Volatility, fail};
 
 use super::{
     Binder, Typed,
@@ -346,6 +346,33 @@ impl Binder<'_> {
         Ok(window)
     }
 
+    /// An interval in the unit in which a date or a timestamp is held, if it is as long wherever it starts.
+    fn fixed_length(&mut self, offset: &Expr, key: Type) -> Result<i64> {
+        const DAY: i64 = 86_400_000_000;
+        const LONGEST: i64 = 100_000 * DAY;
+        let refusal = || refuse("RANGE with an offset, but for integers and intervals of a fixed length,");
+        if !matches!(key, Type::Date | Type::Timestamp | Type::Timestamptz) {
+            return refusal();
+        }
+        let length = self.inlining(true, |binder| binder.expression(offset))?;
+        if !matches!(length.ty, Type::Unknown | Type::Interval) {
+            return refusal();
+        }
+        let Some(Direct::Constant(Value::Interval(Interval {
+            months: 0,
+            days: days @ 0..100_000,
+            micros: micros @ 0..LONGEST,
+        }))) = self.coerce(length, Type::Interval, Coercion::Implicit)?.direct
+        else {
+            return refusal();
+        };
+        match (key, days, micros) {
+            (Type::Date, _, 0) => Ok(days.into()),
+            (Type::Timestamp, ..) | (Type::Timestamptz, 0, _) => Ok(i64::from(days) * DAY + micros),
+            _ => refusal(),
+        }
+    }
+
     fn frame_bound(
         &mut self,
         bound: &WindowFrameBound,
@@ -359,7 +386,7 @@ impl Binder<'_> {
         };
         match (units, &window.order[..]) {
             (WindowFrameUnits::Range, [key]) if !key.value.ty.is_integer() => {
-                return refuse("RANGE with an offset, over anything but integers,");
+                return Ok(format!("{} {side}", self.fixed_length(offset, key.value.ty)?));
             }
             (WindowFrameUnits::Range, [] | [_, _, ..]) => {
                 fail!(

@@ -294,7 +294,11 @@ impl Binder<'_> {
             return Ok(None);
         }
         let declared @ Declared { ty, .. } = self.type_of_cast(data_type)?;
-        if let Some(row) = self.row_for(expr, ty, Coercion::Explicit)? {
+        let row = match ty {
+            Type::Text | Type::Varchar => self.row_as_text(expr)?,
+            _ => self.row_for(expr, ty, Coercion::Explicit)?,
+        };
+        if let Some(row) = row {
             return self.conform(row, declared, Coercion::Explicit).map(|value| Some(value.into()));
         }
         let (Expr::Array(array), Some(element)) = (syntax::unparenthesized(expr), ty.element()) else {

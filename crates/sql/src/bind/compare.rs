@@ -61,7 +61,11 @@ impl Binder<'_> {
             return refuse("comparing a row with a subquery");
         }
         let right = self.row(right)?;
-        self.compare(left, name, right)
+        match (name, left.len(), right.len()) {
+            ("OVERLAPS", 2, 2) => self.function("overlaps", [left, right].concat()),
+            ("OVERLAPS", ..) => refuse("OVERLAPS of anything but two pairs"),
+            _ => self.compare(left, name, right),
+        }
     }
 
     /// The members of a row constructor, of which there are several, or else the one value.

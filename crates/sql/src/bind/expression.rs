@@ -214,6 +214,9 @@ impl Binder<'_> {
     }
 
     fn null_test(&mut self, operand: &Expr, test: &str) -> Result<Typed> {
+        if let Some(of_members) = self.members_null_test(operand, test)? {
+            return Ok(*of_members);
+        }
         let value = self.expression(operand)?;
         Ok(boolean(match value.ty {
             Type::Composite(_) => self.row_null_test(&value, test)?,
@@ -434,6 +437,7 @@ pub fn column_name(mut expr: &Expr) -> String {
             Expr::Subquery(query) => break first_output(&query.body),
             Expr::Exists { negated: false, subquery: _ } => break Some("exists".into()),
             Expr::Array(_) => break Some("array".into()),
+            Expr::Tuple(_) => break Some("row".into()),
             other => break super::function::special_name(other).map(String::from),
         };
     };

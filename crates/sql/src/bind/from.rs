@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     catalog::{Id, Name, Part, Relation, ViewSource, no_relation},
-    objects::Returns,
+    objects::{Declared, Returns},
     sqlite::{layout, names},
     syntax::{self, refuse},
     system,
@@ -268,12 +268,12 @@ impl Binder<'_> {
                 }
                 Named { name, alias, arguments: Some(arguments), with_ordinality } => {
                     let (name, arguments) = (syntax::object_name(name)?, plain_arguments(arguments)?);
+                    let of_json = name.name.strip_prefix("json_").or(name.name.strip_prefix("jsonb_"));
                     if let (
-                        "json_to_record" | "jsonb_to_record" | "json_to_recordset" | "jsonb_to_recordset",
+                        Some("to_record" | "to_recordset" | "populate_record" | "populate_recordset"),
                         None | Some("pg_catalog"),
-                        Some(alias),
                         false,
-                    ) = (&*name.name, name.schema.as_deref(), alias, with_ordinality)
+                    ) = (of_json, name.schema.as_deref(), with_ordinality)
                     {
                         return self.records(&name.name, &arguments, alias, before, joining);
                     } else if name.schema.is_some() && name.name == "unnest" && arguments.len() > 1 {
@@ -499,16 +499,24 @@ impl Binder<'_> {
         Ok(source)
     }
 
-    /// `jsonb_to_recordset(...) AS t (a int)` and its kin. Each column is a member of an object, read as its type.
+    /// `jsonb_to_recordset(...) AS t (a int)`, `jsonb_populate_recordset(NULL::t, ...)` and their kin. Each column is
+    /// a member of an object, read as its type.
     #[inline(never)]
     fn records(
         &mut self,
         name: &str,
-        arguments: &[&Expr],
-        alias: &TableAlias,
+        mut arguments: &[&Expr],
+        alias: Option<&TableAlias>,
         before: &Namespace,
         joining: &mut Joining,
     ) -> Result<(String, Namespace)> {
+        let (columns, alias) = match name.contains("populate") {
+            true => (self.columns_of_row_type(arguments.split_off_first().copied())?, alias.cloned()),
+            false => (
+                self.defined_columns(alias.map_or(&[], |alias| &alias.columns))?,
+                alias.map(|alias| TableAlias { columns: Vec::new(), ..alias.clone() }),
+            ),
+        };
         let scope = Scope::new(before.clone(), Clause::Plain("functions in FROM"));
         let (arguments, scope) =
             self.within(scope, |binder| binder.expressions(arguments.iter().copied()))?;
@@ -517,40 +525,14 @@ impl Binder<'_> {
             "a volatile argument of this function",
         )])?;
         joining.is_lateral |= scope.references > 0;
-        let calls = [self.generator(&format!("{name}_object"), arguments)?];
+        let calls = [self.generator(&format!("{}_object", name.replace("populate", "to")), arguments)?];
         let source = self.side_by_side(&calls, &[name], false, scope.references > 0);
-        let mut fields = Vec::<Field>::new();
-        for ast::TableAliasColumnDef { name, data_type } in &alias.columns {
-            let Some(data_type) = data_type else { break };
-            let (name, declared) = (syntax::name(name), self.data_type(data_type)?);
-            if fields.iter().any(|field| field.name == name) {
-                fail!(DUPLICATE_COLUMN, "column name \"{name}\" specified more than once");
-            } else if declared.ty.is_array() || self.catalog.definer_of(declared).is_some() {
-                return refuse("an array, an enum or a domain in a column definition list");
-            }
-            let (object, key) =
-                (source.fields[0].value.clone(), Typed::constant(name.clone().into(), Type::Text));
-            let text = self.operator(object.clone(), "->>", key.clone())?;
-            let member = match declared.ty {
-                Type::Json | Type::Jsonb => {
-                    let member = self.operator(object, "->", key)?;
-                    member.moved_to(format!("iif({} IS NULL, NULL, {})", text.sql, member.sql))
-                }
-                _ => text,
-            };
-            let value = self.coerce(member, declared.ty, values::Coercion::Explicit)?;
-            fields.push(Field::new(
-                name,
-                Typed { nullable: true, ..self.conform(value, declared, values::Coercion::Assignment)? },
-            ));
-        }
-        if fields.is_empty() {
-            fail!(SYNTAX_ERROR, "a column definition list is required for functions returning \"record\"");
-        }
-        let source = Source { fields, ..source };
-        self.note_source(&source, name, Some(alias));
-        let alias = TableAlias { columns: Vec::new(), ..alias.clone() };
-        Ok((source.sql, Namespace::aliased(name, source.kind, source.fields, Some(&alias))?))
+        let field = |(name, declared): (String, Declared)| {
+            Ok(Field::new(&name, self.member_as(source.fields[0].value.clone(), &name, declared)?))
+        };
+        let source = Source { fields: columns.into_iter().map(field).collect::<Result<_>>()?, ..source };
+        self.note_source(&source, name, alias.as_ref());
+        Ok((source.sql, Namespace::aliased(name, source.kind, source.fields, alias.as_ref())?))
     }
 
     fn function_rows(

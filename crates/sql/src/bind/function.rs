@@ -467,6 +467,7 @@ impl Binder<'_> {
 pub fn special_name(expr: &Expr) -> Option<&'static str> {
     Some(match expr {
         Expr::AtTimeZone { timestamp: _, time_zone: _ } => "timezone",
+        Expr::BinaryOp { left: _, op: ast::BinaryOperator::Overlaps, right: _ } => "overlaps",
         Expr::Extract { field: _, syntax: _, expr: _ } => "extract",
         Expr::Position { expr: _, r#in: _ } => "position",
         Expr::Ceil { expr: _, field: _ } => "ceil",

@@ -1,16 +1,19 @@
 //! A row as a value. We have no such type, but a function that only makes JSON of its arguments cannot tell a row
-//! from the JSON object that it would make of it.
+//! from the JSON object that it would make of it. Nor do a cast to text, a test for NULL and `count` need one.
 
-use sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr};
-use values::{Result, Type};
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, TableAliasColumnDef};
+use values::{Coercion, Result, Type, Typmod, fail};
 
 use super::{
     Binder, Typed,
     clauses::{Call, Form},
+    expression::{boolean, connect},
     scope::{Field, only},
+    volatile::most_volatile,
 };
 use crate::{
     catalog::Part,
+    objects::Declared,
     syntax::{self, refuse},
 };
 
@@ -28,31 +31,70 @@ const TAKE_ROWS: [&str; 11] = [
     "jsonb_build_array",
 ];
 
+/// A row that is written out, or a relation's whole row.
+struct Record {
+    fields: Vec<Field>,
+    /// If an outer join may have made the row up, a column that is NULL only then.
+    witness: Option<String>,
+}
+
+impl Record {
+    /// What is made of a row is NULL if there is no row.
+    fn unless_absent(&self, made: Typed) -> Typed {
+        let Some(column) = &self.witness else { return made };
+        let sql = format!("iif({column} IS NULL, NULL, {})", made.sql);
+        Typed { volatility: made.volatility, nullable: true, ..made.moved_to(sql) }
+    }
+}
+
 impl Binder<'_> {
-    /// A function's arguments, and whether the first is a row.
+    /// A function's arguments, and whether the first is a row as JSON.
     pub(super) fn arguments_or_rows<'e>(
         &mut self,
         call: &Call<'e>,
         exprs: impl FnOnce(&Call<'e>) -> Result<Vec<&'e Expr>>,
     ) -> Result<(Vec<Typed>, bool)> {
-        let takes_rows = TAKE_ROWS.contains(&&*call.name);
+        let counts = call.name == "count";
+        let takes_rows = counts || TAKE_ROWS.contains(&&*call.name);
+        let value = |binder: &mut Self, row| {
+            if counts { binder.counted(row, call.distinct) } else { binder.as_json(row) }
+        };
         if let (true, Form::List([FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(name))])) =
             (takes_rows, &call.form)
             && let (None, name) = syntax::qualified(name)?
-            && let Some(row) = self.relation_as_json(&name)?
+            && let Some(row) = self.whole_row(&name)?
         {
-            return Ok((vec![row], true));
+            return Ok((vec![value(self, row)?], !counts));
         }
         let (mut values, mut is_row) = (Vec::new(), false);
         for expr in exprs(call)? {
-            let row = if takes_rows { self.row_as_json(expr)? } else { None };
-            is_row |= values.is_empty() && row.is_some();
-            values.push(row.map_or_else(|| self.expression(expr), Ok)?);
+            let row = if takes_rows { self.record(expr)? } else { None };
+            is_row |= values.is_empty() && row.is_some() && !counts;
+            values.push(match row {
+                Some(row) => value(self, row)?,
+                None => self.expression(expr)?,
+            });
         }
         Ok((values, is_row))
     }
 
-    fn row_as_json(&mut self, expr: &Expr) -> Result<Option<Typed>> {
+    /// `None` unless it is a row.
+    pub(super) fn row_as_text(&mut self, expr: &Expr) -> Result<Option<Typed>> {
+        self.record(expr)?.map(|row| self.as_text(row)).transpose()
+    }
+
+    /// `IS NULL` or `IS NOT NULL` of each member, if it is a row.
+    #[inline(never)]
+    pub(super) fn members_null_test(&mut self, expr: &Expr, test: &str) -> Result<Option<Box<Typed>>> {
+        let Some(row) = self.record(expr)? else { return Ok(None) };
+        let tests = row.fields.iter().map(|Field { value, .. }| Typed {
+            volatility: value.volatility,
+            ..boolean(format!("({} {test} NULL)", value.sql))
+        });
+        Ok(Some(connect(&Vec::from_iter(tests), "AND").into()))
+    }
+
+    fn record(&mut self, expr: &Expr) -> Result<Option<Record>> {
         let members = match syntax::unparenthesized(expr) {
             Expr::Tuple(members) => Vec::from_iter(members),
             Expr::Function(function)
@@ -65,16 +107,17 @@ impl Binder<'_> {
                 let name = syntax::name(name);
                 let is_column =
                     self.scopes.iter().any(|scope| !matches!(only(&scope.names.visible, &name), Ok(None)));
-                return if is_column { Ok(None) } else { self.relation_as_json(&name) };
+                return if is_column { Ok(None) } else { self.whole_row(&name) };
             }
             _ => return Ok(None),
         };
+        syntax::refuse_any(&[(members.is_empty(), "an empty row")])?;
         let field = |(at, member)| Ok(Field::new(format!("f{}", at + 1), self.expression(member)?));
         let fields = members.into_iter().enumerate().map(field).collect::<Result<_>>()?;
-        self.json_row(fields).map(Some)
+        Ok(Some(Record { fields, witness: None }))
     }
 
-    fn relation_as_json(&mut self, name: &str) -> Result<Option<Typed>> {
+    fn whole_row(&mut self, name: &str) -> Result<Option<Record>> {
         let Ok((level, entry)) = self.relation(name) else { return Ok(None) };
         let entry = entry.clone();
         // A table's row has its own names for its columns, and in a view it gains those that are added later.
@@ -94,18 +137,95 @@ impl Binder<'_> {
         };
         let field = |field: Field| Ok(Field::new(field.name.clone(), self.refer(level, field)?));
         let fields = entry.fields.into_iter().map(field).collect::<Result<_>>()?;
-        let row = self.json_row(fields)?;
-        Ok(Some(match witness {
-            Some(column) => Typed {
-                volatility: row.volatility,
-                ..row.moved_to(format!("iif({column} IS NULL, NULL, {})", row.sql))
-            },
-            None => row,
-        }))
+        Ok(Some(Record { fields, witness }))
     }
 
-    fn json_row(&mut self, fields: Vec<Field>) -> Result<Typed> {
-        let pair = |field: Field| [Typed::constant(field.name.into(), Type::Text), field.value];
-        self.function("json_row", fields.into_iter().flat_map(pair).collect())
+    pub(super) fn defined_columns(
+        &mut self,
+        list: &[TableAliasColumnDef],
+    ) -> Result<Vec<(String, Declared)>> {
+        let mut columns = Vec::<(String, _)>::new();
+        for TableAliasColumnDef { name, data_type } in list {
+            let (name, Some(data_type)) = (syntax::name(name), data_type) else { break };
+            if columns.iter().any(|(own, _)| *own == name) {
+                fail!(DUPLICATE_COLUMN, "column name \"{name}\" specified more than once");
+            }
+            columns.push((name, self.data_type(data_type)?));
+        }
+        if columns.is_empty() {
+            fail!(SYNTAX_ERROR, "a column definition list is required for functions returning \"record\"");
+        }
+        Ok(columns)
+    }
+
+    /// From `NULL::t`, where `t` is a table, a view or a composite type.
+    pub(super) fn columns_of_row_type(&mut self, written: Option<&Expr>) -> Result<Vec<(String, Declared)>> {
+        let (Some(Expr::Cast { expr, data_type, kind: _, format: None }), None) = (written, self.stored)
+        else {
+            return refuse("filling any row but NULL::type from JSON, or doing so in a definition,");
+        };
+        let relation = syntax::own_type(data_type).filter(|(_, is_array)| !is_array);
+        let columns = match relation.and_then(|(name, _)| self.catalog.find(&name, self.path)) {
+            Some(relation) => relation.columns(),
+            None => self.catalog.fields(self.data_type(data_type)?.ty),
+        };
+        if columns.is_empty() || !matches!(&**expr, Expr::Value(value) if value.value == ast::Value::Null) {
+            return refuse("filling any row but NULL::type from JSON");
+        }
+        Ok(columns.iter().filter(|it| !it.dropped).map(|it| (it.name.clone(), it.declared())).collect())
+    }
+
+    /// A member of a JSON object, read as a column of this type would read it.
+    pub(super) fn member_as(&mut self, object: Typed, name: &str, declared: Declared) -> Result<Typed> {
+        let key = Typed::constant(name.into(), Type::Text);
+        let text = self.operator(object.clone(), "->>", key.clone())?;
+        let member = match declared.ty {
+            // PostgreSQL would check these even in a column that nothing reads, and we could not.
+            _ if declared.domain.is_some() => return refuse("a domain in a row from JSON"),
+            Type::Composite(_) | Type::Array(Type::Json | Type::Jsonb) => {
+                return refuse(format_args!("type {} in a row from JSON", declared.ty));
+            }
+            Type::Json | Type::Jsonb => {
+                let member = self.operator(object, "->", key)?;
+                member.moved_to(format!("iif({} IS NULL, NULL, {})", text.sql, member.sql))
+            }
+            ty if ty.is_array() => {
+                let member = self.operator(object, "->", key)?;
+                let member = self.coerce(member, Type::Text, Coercion::Explicit)?;
+                self.function("json_array_literal", vec![member])?
+            }
+            _ => text,
+        };
+        let value = self.coerce(member, declared.ty, Coercion::Explicit)?;
+        Ok(Typed { nullable: true, ..self.conform(value, declared, Coercion::Assignment)? })
+    }
+
+    fn as_json(&mut self, row: Record) -> Result<Typed> {
+        let pair =
+            |field: &Field| [Typed::constant(field.name.as_str().into(), Type::Text), field.value.clone()];
+        let json = self.function("json_row", row.fields.iter().flat_map(pair).collect())?;
+        Ok(row.unless_absent(json))
+    }
+
+    fn as_text(&mut self, row: Record) -> Result<Typed> {
+        let text = |field: &Field| self.function("output_text", vec![field.value.clone()]);
+        let texts = row.fields.iter().map(text).collect::<Result<_>>()?;
+        let text = self.function("array", texts).and_then(|texts| self.builtin("pg_row", vec![texts]))?;
+        Ok(row.unless_absent(text))
+    }
+
+    /// Rows are told apart by their text, which will do where equal values are always spelt alike.
+    fn counted(&mut self, row: Record, distinct: bool) -> Result<Typed> {
+        let has_one_spelling = |Field { value: Typed { ty, typmod, .. }, .. }: &Field| match ty {
+            Type::Numeric => *typmod != Typmod::NONE,
+            Type::Float4 | Type::Float8 | Type::Unknown => false,
+            _ => ty.is_ordered() && !ty.is_array() && ty.collation().is_none(),
+        };
+        if distinct && !row.fields.iter().all(has_one_spelling) {
+            return refuse("DISTINCT on rows of these types");
+        } else if distinct || most_volatile(row.fields.iter().map(|field| &field.value)).is_volatile() {
+            return self.as_text(row);
+        }
+        Ok(row.unless_absent(Typed::constant(1.into(), Type::Int4)))
     }
 }

@@ -183,6 +183,10 @@ impl<'a> Binder<'a> {
                     |expr: &Expr| binder.in_clause(Clause::WHERE, |it| it.condition(expr, "WHERE"));
                 let condition = select.filter.map(condition).transpose()?;
                 let outputs = binder.outputs(select.outputs)?.into_iter().zip(&view.columns);
+                // Its words said otherwise, but a mistake there would change rows that the view does not show.
+                if binder.scope().aggregated || binder.scope().windowed {
+                    return Err(not_updatable(&view.name));
+                }
                 let field = |(field, column): (Field, &crate::catalog::Column)| {
                     Ok(Field::new(&column.name, binder.resolved(field.value)?))
                 };

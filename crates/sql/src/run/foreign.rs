@@ -104,6 +104,9 @@ impl Changer<'_> {
     /// Notes what a change asks of foreign keys. A parent found now will do: should the statement
     /// remove it later, that change is noted too.
     pub(super) fn changed(&mut self, table: &Arc<Writer>, old: Option<Row>, new: Option<Row>) -> Result<()> {
+        if self.statement.and_then(|it| it.settings.as_ref()).is_some_and(|it| it.ignores_foreign_keys) {
+            return Ok(());
+        }
         for (index, link) in table.parents.iter().enumerate().filter(|(_, link)| !link.key.ignores_child) {
             let mut moved = new.as_ref().filter(|new| differs(table, &link.key.columns, new, old.as_ref()));
             if let (false, None, Some(old), Some(new)) = (link.key.validated, moved, &old, &new)

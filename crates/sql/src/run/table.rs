@@ -42,7 +42,7 @@ impl Change<'_> {
 pub struct Changer<'a> {
     pub runner: Runner<'a>,
     pub schema: &'a Schema,
-    /// For a COPY, this has its rows or says where they are.
+    /// It has a COPY's rows, or says where they are.
     pub statement: Option<&'a Statement>,
     /// What foreign keys still ask for.
     pub unsettled: VecDeque<Unsettled>,

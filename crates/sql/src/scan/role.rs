@@ -112,7 +112,7 @@ pub fn on_objects(cursor: &mut Cursor) -> Result<Option<Control>> {
         ahead.list(name)?;
     }
     let is_granted = ahead.eat("grant");
-    if !is_granted && !ahead.eat("revoke") {
+    if !is_granted && (is_default || !ahead.eat("revoke")) {
         return Ok(None);
     }
     let privilege = |cursor: &mut Cursor| match cursor.eat_any(&["all privileges", "all"]) {

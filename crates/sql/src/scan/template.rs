@@ -186,8 +186,16 @@ fn names_stranger(text: &str, tokens: &[Token]) -> bool {
             && !values::is_builtin(name.trim_start_matches('_'))
     };
     let has_cast = tokens.iter().any(|token| token.text(text).eq_ignore_ascii_case("cast"));
+    // These functions are followed by the names and types of their columns.
+    let takes_types = |token: &Token| token.is_name() && cursor::name(text, token).contains("_to_record");
+    let lists_types = tokens.iter().any(takes_types);
     let may_be_one = |at: usize| match (tokens[at - 1].kind, tokens.get(at + 1).map(|next| next.kind)) {
         (Kind::Cast, _) => true,
+        (_, Some(Kind::Close | Kind::Comma | Kind::OpenBracket))
+            if lists_types && tokens[at - 1].is_name() =>
+        {
+            true
+        }
         (Kind::Word(Keyword::As), Some(Kind::Close | Kind::OpenBracket)) => has_cast,
         // An alias, with the names of its columns.
         (Kind::Close | Kind::Word(Keyword::As | Keyword::With | Keyword::Recursive), _) => false,

@@ -23,6 +23,16 @@ const HEAP: Id = 2;
 
 const COLLATIONS: [(&str, Id); 4] = [("default", 100), ("C", 950), ("POSIX", 951), ("ucs_basic", 12_340)];
 
+/// The oids of each range, of its multirange, and of its subtype's operator class.
+const RANGES: [[Id; 3]; 6] = [
+    [3904, 4451, 1978],
+    [3906, 4532, 3125],
+    [3908, 4533, 3128],
+    [3910, 4534, 3127],
+    [3912, 4535, 3122],
+    [3926, 4536, 3124],
+];
+
 pub const TABLES: &[Table] = &[
     Table {
         name: "pg_class",
@@ -136,9 +146,12 @@ row![oid: own.relation, relname: &object.name, relnamespace: object.schema, relt
         name: "pg_range",
         columns: "",
         rows: |_| {
-            Type::scalars()
-                .filter_map(|ty| Some(row![rngtypid: ty.oid(), rngsubtype: ty.subtype()?.oid()]))
-                .collect()
+            let of = |[range, multirange, class]: [Id; 3]| {
+                Some(
+                    row![rngtypid: range, rngsubtype: Type::from_oid(range)?.subtype()?.oid(), rngmultitypid: multirange, rngsubopc: class],
+                )
+            };
+            RANGES.into_iter().filter_map(of).collect()
         },
     },
     Table { name: "pg_depend", columns: "", rows: depend::rows },

@@ -104,7 +104,8 @@ pub fn spans_rows(item: &impl ast::Visit) -> bool {
         fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
             let (Expr::Function(call), 0) = (expr, self.subqueries) else { return ControlFlow::Continue(()) };
             let name = syntax::qualified(&call.name).map(|(_, name)| name).unwrap_or_default();
-            match call.over.is_some() || values::is_aggregate(&name) || values::is_set_function(&name) {
+            let is_aggregate = values::is_aggregate(&name) || !call.within_group.is_empty();
+            match call.over.is_some() || is_aggregate || values::is_set_function(&name) {
                 true => ControlFlow::Break(()),
                 false => ControlFlow::Continue(()),
             }

@@ -13,7 +13,7 @@ pub fn add(table: &mut Aggregates) {
         table.add(&format!("sum({ty}) -> {sum}"), start::<IntegerSum<false>>);
         table.add(&format!("avg({ty}) -> numeric"), start::<IntegerSum<true>>);
     }
-    for ty in ["numeric", "float4", "float8", "interval"] {
+    for ty in ["numeric", "float4", "float8", "interval", "money"] {
         table.add(&format!("sum({ty}) -> {ty}"), start::<Sum<false>>);
     }
     for ty in ["numeric", "interval"] {
@@ -67,6 +67,7 @@ impl<const AVERAGE: bool> Fold for Sum<AVERAGE> {
             (Value::Numeric(total), next) => total.add(next.numeric())?.into(),
             (Value::Interval(total), next) => total.add(1, next.interval())?.into(),
             (Value::Float(total), next) => float::sum(row.result, *total, next.float())?,
+            (Value::Int(total), next) => integer::fit(row.result, total.checked_add(next.int()))?,
             (_, first) => first.clone(),
         };
         self.count += 1;

@@ -48,7 +48,7 @@ impl Type {
             Self::Bool => (reader.array()? != [0]).into(),
             Self::Int2 => Value::Int(i16::from_be_bytes(reader.array()?).into()),
             Self::Int4 => reader.i32()?.into(),
-            Self::Int8 => reader.i64()?.into(),
+            Self::Int8 | Self::Money => reader.i64()?.into(),
             Self::Oid => Value::Int(u32::from_be_bytes(reader.array()?).into()),
             Self::Float4 => Value::Float(f32::from_be_bytes(reader.array()?).into()),
             Self::Float8 => f64::from_be_bytes(reader.array()?).into(),

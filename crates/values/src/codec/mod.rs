@@ -3,6 +3,7 @@
 mod array;
 mod binary;
 pub(crate) mod float;
+mod money;
 mod text;
 
 pub(crate) use binary::Reader;

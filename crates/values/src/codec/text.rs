@@ -4,7 +4,7 @@ use std::io::Write;
 
 use bytes::BufMut;
 
-use super::{array, chunks, float, invalid_text, to_hex, trim, utf8};
+use super::{array, chunks, float, invalid_text, money, to_hex, trim, utf8};
 use crate::{
     Env, Interval, MAX_NAME_BYTES, Numeric, Range, Result, SqlError, Type, Value, fail, functions::integer,
     json, network::Network, time,
@@ -38,6 +38,7 @@ impl Type {
             },
             Self::Bool => parse_bool(text).ok_or_else(|| invalid_text(self, text))?.into(),
             Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid => parse_integer(self, text)?,
+            Self::Money => money::parse(text)?.into(),
             Self::Numeric => Numeric::parse(text)?.into(),
             Self::Float4 | Self::Float8 => float::parse(self, text)?.into(),
             Self::Bytea => parse_bytea(text)?.into(),
@@ -77,6 +78,7 @@ impl Type {
             Value::Null => String::new(),
             Value::Bool(value) => if *value { "t" } else { "f" }.into(),
             Value::Int(value) if self.is_integer() || self == Self::Oid => value.to_string(),
+            Value::Int(cents) if self == Self::Money => money::spell(*cents),
             Value::Int(moment) => time::output::text(self, *moment, &env.zone),
             Value::Float(value) => float::spell(self, *value),
             Value::Numeric(value) => value.to_string(),

@@ -88,6 +88,9 @@ pub fn add(table: &mut Scalars) {
         let infinite = base.is_infinite() || exponent.is_infinite();
         fit(call.result, base.powf(exponent), infinite, infinite || base == 0.0)
     });
+    table.add("asin(float8) -> float8", |call| trigonometric(call, f64::asin));
+    table.add("acos(float8) -> float8", |call| trigonometric(call, f64::acos));
+    table.add("atan2(float8, float8) -> float8", |call| Ok(call[0].float().atan2(call[1].float()).into()));
     table.add("pi() -> float8", |_| Ok(PI.into()));
     table
         .add("random() -> float8", |call| {

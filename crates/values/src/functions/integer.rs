@@ -51,7 +51,7 @@ pub fn add(table: &mut Scalars) {
 #[inline]
 pub fn fit(ty: Type, value: Option<i64>) -> Result<Value> {
     match (ty, value) {
-        (Type::Int8, Some(value)) => Ok(Value::Int(value)),
+        (Type::Int8 | Type::Money, Some(value)) => Ok(Value::Int(value)),
         (Type::Int4, Some(value)) if i32::try_from(value).is_ok() => Ok(Value::Int(value)),
         (Type::Int2, Some(value)) if i16::try_from(value).is_ok() => Ok(Value::Int(value)),
         (Type::Oid, Some(value)) if u32::try_from(value).is_ok() => Ok(Value::Int(value)),

@@ -51,6 +51,7 @@ pub fn add(table: &mut Scalars) {
         .add("array_to_json(anyarray) -> json", |call| json::document(call.result, encode(call, 0)))
         .stable();
     table.refuse("array_to_json(anyarray, bool) -> json");
+    table.add("json_array_literal(text) -> text", array_literal);
     // A row as an object, from each column's name and value.
     table
         .add("json_row([any...]) -> json", |call| {
@@ -378,4 +379,23 @@ fn object_of_texts(call: &Call) -> Result<Value> {
     let members =
         keys.into_iter().zip(values).map(|(key, value)| format!("{} : {}", encode(key), encode(value)));
     json::document(call.result, format!("{{{}}}", super::text::join(members, ", ")?.text()))
+}
+
+/// A member that is to fill a column of arrays, as the text of an array. A string is such text already.
+fn array_literal(call: &Call) -> Result<Value> {
+    let items = match Level::of(call[0].text())? {
+        Level::Array(items) => items,
+        Level::Scalar(scalar) if scalar == "null" || scalar.starts_with('"') => {
+            return output(Type::Text, Some(scalar));
+        }
+        _ => fail!(INVALID_TEXT, "expected JSON array"),
+    };
+    if items.iter().any(|item| item.starts_with(['[', '{'])) {
+        return Err(crate::SqlError::unsupported(
+            "an array of arrays or objects as a column",
+            "Read it as jsonb.",
+        ));
+    }
+    let texts = Value::gather(items.into_iter().map(|item| output(Type::Text, Some(item))))?;
+    Ok(Type::Array(&Type::Text).to_text(&texts, call.env).into())
 }

@@ -25,6 +25,7 @@ pub(crate) mod float;
 pub(crate) mod integer;
 mod json;
 mod json_path;
+mod money;
 mod network;
 mod number_template;
 mod numeric;
@@ -62,6 +63,7 @@ pub(crate) static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
         integer::add,
         json::add,
         json_path::add,
+        money::add,
         network::add,
         number_template::add,
         numeric::add,

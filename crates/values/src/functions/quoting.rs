@@ -19,6 +19,10 @@ pub fn add(table: &mut Scalars) {
         table.add(&format!("quote_literal({ty}) -> text"), quote_value);
         table.add(&format!("quote_nullable({ty}) -> text"), quote_value).takes_nulls();
     }
+    // What a client would be sent, which is not always what a cast gives.
+    table
+        .add("output_text(any) -> text", |call| Ok(call.types[0].to_text(&call[0], call.env).into()))
+        .stable();
     table.add("parse_ident(text[, bool]) -> text[]", parse_ident);
     table.add("format(text[, any...]) -> text", format).takes_nulls().stable();
 }

@@ -101,6 +101,13 @@ fn arithmetic(table: &mut Scalars) {
         table.add(&format!("date_bin(interval, {ty}, {ty}) -> {ty}"), date_bin);
     }
 
+    for ty in ["time", "timestamp", "timestamptz"] {
+        for (first, second) in [(ty, ty), (ty, "interval"), ("interval", ty), ("interval", "interval")] {
+            let overload = table.add(&format!("overlaps({ty}, {first}, {ty}, {second}) -> bool"), overlaps);
+            overload.takes_nulls().stable_if(ty == "timestamptz" && (first, second) != (ty, ty));
+        }
+    }
+
     table.refuse("age(foreign) -> int4");
     table.add("-(interval) -> interval", |call| Ok(call[0].interval().negate()?.into()));
     table.add("+(interval, interval) -> interval", |call| {
@@ -263,6 +270,28 @@ fn shift(call: &Call, at: usize, interval: Interval) -> Result<Value> {
         Type::Date => interval.after(date_and_time(moment, 0)?, &Zone::UTC)?,
         _ => interval.after(moment, zone(call, at))?,
     }))
+}
+
+/// Each period has its ends in either order, or a start and a length. It includes its start and not its end.
+fn overlaps(call: &Call) -> Result<Value> {
+    let period = |at: usize| {
+        let other = match (&call[at], &call[at + 1]) {
+            (Value::Null, Value::Interval(_)) => Value::Null,
+            (_, Value::Interval(length)) => shift(call, at, *length)?,
+            (_, end) => end.clone(),
+        };
+        let mut ends = [&call[at], &other].into_iter().filter(|end| !end.is_null()).map(Value::int);
+        Ok::<_, SqlError>(match (ends.next(), ends.next()) {
+            (Some(one), Some(other)) => Some((one.min(other), Some(one.max(other)))),
+            (known, _) => known.map(|start| (start, None)),
+        })
+    };
+    let (Some(left), Some(right)) = (period(0)?, period(2)?) else { return Ok(Value::Null) };
+    let (earlier, later) = if left.0 <= right.0 { (left, right) } else { (right, left) };
+    Ok(match earlier.1 {
+        Some(end) if earlier.0 < later.0 && later.0 < end => true.into(),
+        end => end.and(later.1).map(|_| earlier.0 == later.0).into(),
+    })
 }
 
 fn date_bin(call: &Call) -> Result<Value> {

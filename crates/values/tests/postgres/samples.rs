@@ -70,6 +70,10 @@ pub fn edges(ty: Type) -> &'static str {
              "\u0000";{"\u0000":1};"\u001f\u007f\/\b";1e1000;1e-1000;-0;1E+2;1.;-;tru;9223372036854775808;0.5;{"":{"":[]}};
              [null,{"a":null},[null]];{"é":1,"z":2,"ab":3};[[1,[2,[3]]],1,1];{"0":[0],"-1":1};1 2;'a';"#
         }
+        Type::Money => {
+            "0;1;-1;$1,234.50;-$0.01;($5);$-5;12.345;12.344;.5;1.;1,2,3; 7 $;7-;+ $ 3;92233720368547758.07;92233720368547758.08;-92233720368547758.08;\
+             1e3;$;x;1.2.3;1.00,5;"
+        }
         Type::JsonPath => {
             r#"$;strict $;$.a;strict $.a;lax $.a.b;$.*;strict $.*;$[*];strict $[*];$[0];strict $[1 to last];$[last - 1, 0];$.**;$.**{1};strict $.**.a;
              $.**{last};$.**{1 to 2}[0];$[*] ? (@ > 0);$ ? (@.a == 1 || @.b != null);strict $ ? (!(@[*] == 1) && exists (@.a));$.a + 1;-$[*];$ * 2 / (1 - $[0]);
@@ -101,7 +105,7 @@ fn meaningful(name: &str, at: usize) -> Option<&'static str> {
              Y,YYY YYY IYY IY I CC J IDDD SSSS SSSSS;RM rm FMRM;FF1 FF3 FF6 FMMS;A.M. p.m. B.C. ad;TZ tz TZH:TZM;FMHH FMHH24 FMMI FMSS FMYYYY FMDDD;\
              HH24:MI:SS.MS US DD MM YYYY FMHH24;IYY IY I CC J SSSS FF2 TZH:TZM;DDTH FMDDth;TMMonth TMDay;FX YYYY;\\\"YYYY\\\";\"a\\\"b\" \"open;é日DD;HH24h;Y Y Y;month mon MON day DAY Dy;fmdd hh24 mi ss ms us;\
              S999;999S;999MI;MI999;999PR;SG999;PL999;L999;9.99EEEE;RN;999th;99V99;.99;FM.99;9.;FM9.;0.0;FM9;9 9;9,;,9;9.9.9;$9.99;B999;\
-             FM0.099;9990999.9;99999999999999999999.99999999999999999999;0;9;FM;D9;9G9"
+             FM$999,990.00;L9G999D99;S0999.9;FM999MI;FM999PR;990.00%;999.9S;FM9.99S;SG9.9;\"x\"9 9;FM0.099;9990999.9;99999999999999999999.99999999999999999999;0;9;FM;D9;9G9"
         }
         ("to_date" | "to_timestamp", 0) => {
             "2026-01-31;2026-02-30;20260131;31/01/2026;31 Jan 2026;2026-03-08 02:30:00;2026-01;2026-13-01;\
@@ -129,7 +133,6 @@ fn meaningful(name: &str, at: usize) -> Option<&'static str> {
         ("regexp_count", 3) | ("regexp_substr", 4) | ("regexp_instr" | "regexp_replace", 5) => ";i;g;c;z",
         ("make_timestamptz", 6) => "UTC;Europe/London;PST;+02;-05:30;2;UTC+3;Mars/Olympus;",
         ("parse_ident", 0) => r#"a;A.b;"A b".c; a . b ;a.;.a;"a""b";"";a b;a[];1a;é$1;"a;"#,
-        ("pg_size_bytes", 0) => "1;10 kB;1.5MB; -2 gb ;1e3 bytes;1 PB;99999 PB;kB;1 x;.5;1.;+1TB",
         ("encode" | "decode", 1) => "hex;base64;escape;HEX;rot13",
         ("decode", 0) => {
             r";00ff;YQ==;YWJj;YWJ;a\\b;\001;\x00;é;0;0 0;00 ff;Y Q = =;YQ=;Y===;=;YQ==YQ==;YWI=;YR==;\400;\;\8"

@@ -23,6 +23,8 @@ SELECT * FROM t ORDER BY id
 CREATE VIEW sums AS SELECT sum(cents) FROM t
 CREATE VIEW ones AS SELECT 1 AS one FROM t
 UPDATE sums SET sum = 1
+CREATE VIEW medians AS SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY cents) FROM t
+DELETE FROM medians
 INSERT INTO ones VALUES (1)
 COPY v FROM STDIN \data 1
 DELETE FROM ones
@@ -183,3 +185,40 @@ CREATE TABLE t (a int, b int)
 ALTER TABLE t DROP b
 SELECT has_column_privilege('t', 'a', 'select'), has_column_privilege('t', 2::int2, 'select'), has_column_privilege('t', NULL, 'select')
 SELECT has_column_privilege('t', 'b', 'select')
+
+## rows that are only counted, tested or written out
+CREATE TABLE t (id int PRIMARY KEY, note text, paid bool, cents numeric(6, 2))
+INSERT INTO t VALUES (1, 'a "b"', true, 1), (2, '', NULL, 1.0), (3, NULL, NULL, NULL)
+SELECT t::text, (id, note)::varchar(5), ROW(paid, 'x', NULL, ARRAY[1, 2])::text, t IS NOT NULL, (note, paid) IS NULL, ROW(paid) IS NULL FROM t ORDER BY id
+SELECT a.id, count(b.*), count(b), count((b.id, b.note)), min(b::text), bool_and(b IS NULL) FROM t a LEFT JOIN t b ON b.id > a.id GROUP BY 1 ORDER BY 1
+SELECT count(DISTINCT (paid, cents)), count(DISTINCT t), md5(string_agg(t::text, '' ORDER BY id)) FROM t
+SELECT t::text FROM t GROUP BY note
+
+## rows from JSON
+CREATE TYPE state AS ENUM ('open', 'paid')
+CREATE TABLE t (id int, gone int, tags text[], state state, more jsonb, code char(3), due date[])
+ALTER TABLE t DROP gone
+INSERT INTO t SELECT * FROM json_populate_recordset(NULL::t, $1) RETURNING * \bind [{"id": "1", "tags": ["a b", null, 2], "state": "paid", "more": "x"}, {"code": "a", "due": "{2026-1-1}", "x": 1}]
+SELECT * FROM jsonb_populate_record(NULL::t, '{"id": 2, "tags": []}') AS r (n)
+SELECT * FROM jsonb_populate_record(NULL::t, NULL)
+SELECT * FROM jsonb_populate_record(NULL::t, '{"tags": 1}')
+SELECT * FROM jsonb_populate_record(NULL::t, '{"state": "lost"}')
+SELECT * FROM jsonb_to_record('{"a": [1, 2], "b": "open"}') AS r (a int[], b state)
+
+## periods, moving sums and money
+CREATE TABLE t (day date, at timestamp, price money DEFAULT 1.005)
+INSERT INTO t VALUES ('2026-01-01', '2026-01-01 10:00', '$1,000'), ('2026-01-07', '2026-01-02 11:00', 2), ('2026-01-09', 'infinity', DEFAULT), (NULL, NULL, -7), ('infinity', '-infinity', 5)
+SELECT day, sum(price) OVER (ORDER BY day RANGE BETWEEN INTERVAL '7 days' PRECEDING AND CURRENT ROW), count(*) OVER (ORDER BY at DESC RANGE BETWEEN '25 h' PRECEDING AND '1 day' FOLLOWING) FROM t ORDER BY 1
+SELECT day, sum(price) OVER (ORDER BY day DESC RANGE '2 days' PRECEDING), count(*) OVER (ORDER BY at RANGE '1 day 1 h' PRECEDING) FROM t ORDER BY 1
+SELECT (day, INTERVAL '7 days') OVERLAPS (DATE '2026-01-08', DATE '2026-01-09'), price * 1.5, price::numeric, to_json(price) FROM t WHERE price > '0' ORDER BY price
+CREATE VIEW v AS SELECT (day, day) OVERLAPS (at, at) AS hit FROM t
+SELECT * FROM v ORDER BY 1
+
+## a replica checks no foreign keys
+CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t ON DELETE CASCADE)
+SET session_replication_role = replica
+INSERT INTO t VALUES (1, 9), (2, 1)
+DELETE FROM t WHERE id = 1
+RESET session_replication_role
+INSERT INTO t VALUES (3, 9)
+SELECT * FROM t
