@@ -10,7 +10,7 @@ use lab::{
     cluster::{Cache, Cluster, Options, Storage},
 };
 use stores::Latency;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::support::*;
 
@@ -131,6 +131,88 @@ async fn every_acknowledged_row_of_a_load_outlives_its_nodes_and_their_caches() 
                 "batch {batch} was {fate:?}, and found: {found:?}"
             );
         }
+    }
+    cluster.stop().await;
+    Ok(())
+}
+
+/// Enough to be set aside in slices before they are copied.
+const COPIED_ROWS: usize = 80_000;
+
+/// The owner dies as the first slices are set aside, and then ever later, up to the statement that copies them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_staged_copy_whose_owner_dies_leaves_all_of_its_rows_or_none() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 2, &["--collect-eagerly"])).await?;
+    let set_up = "CREATE DATABASE m; CREATE TABLE m.t (batch int, n int, body text)";
+    insist(&mut connect(&cluster, 0).await?, set_up).await?;
+    let filler = "x".repeat(990);
+
+    let (mut fates, mut undisturbed) = (Vec::new(), SECOND);
+    for (batch, share) in [None, Some(0.0), Some(0.4), Some(0.8)].into_iter().enumerate() {
+        let mut owner = None;
+        eventually("the database has an owner", async || {
+            insist(&mut connect(&cluster, 0).await?, "SELECT 1 FROM m.t LIMIT 1").await?;
+            owner = cluster.manifest().owners().await?.get("m").copied();
+            Ok(owner.is_some())
+        })
+        .await?;
+        let owner = owner.expect("it has been waited for");
+        let bystander = async || log_in(&cluster, 1 - owner, "postgres", "m").await;
+        let (mut client, mut watcher) = (bystander().await?, bystander().await?);
+        let stages = "SELECT tablename FROM pg_tables WHERE schemaname LIKE 'pg_temp%'";
+        let (earlier, is_over) = (ask(&mut watcher, stages).await, Cell::new(false));
+
+        let rows = String::from_iter((0..COPIED_ROWS).map(|n| format!("{batch}\t{n}\t{filler}{n}\n")));
+        let copy = async {
+            let answer = client.copy_in("COPY t FROM STDIN", rows.as_bytes()).await;
+            is_over.set(true);
+            (answer, Instant::now())
+        };
+        let killer = async {
+            let is_new = |name: &str| name.starts_with("bucketbound_copy") && !earlier.contains(name);
+            while !ask(&mut watcher, stages).await.split(',').any(is_new) {
+                assert!(!is_over.get(), "the COPY was never staged");
+                sleep(SECOND / 50).await;
+            }
+            let staged_at = Instant::now();
+            if let Some(share) = share {
+                sleep(undisturbed.mul_f64(share)).await;
+                cluster.node(owner).kill().await;
+                cluster.node(owner).restart(Cache::Empty).await?;
+            }
+            anyhow::Ok(staged_at)
+        };
+        let ((answer, ended_at), staged_at) = tokio::join!(copy, killer);
+        let lasted = ended_at - staged_at?;
+        undisturbed = share.map_or(lasted, |_| undisturbed);
+        fates.push(match answer {
+            Ok(_) => Fate::Committed,
+            Err(Failure::Unknown(_)) if share.is_some() => Fate::Unknown,
+            Err(failure) if share.is_some() && failure.code() == Some("40001") => Fate::Refused,
+            Err(failure) => panic!("batch {batch} failed: {failure}"),
+        });
+    }
+    println!("{fates:?}, and {undisturbed:?} undisturbed");
+
+    join_all(cluster.nodes().iter().map(|node| node.kill())).await;
+    sleep(SECOND).await;
+    assert!(printed(&cluster, &["verify"]).await?.contains("Sound databases"));
+    try_join_all(cluster.nodes().iter().map(|node| node.restart(Cache::Empty))).await?;
+
+    let mut client = connect(&cluster, 0).await?;
+    for (batch, fate) in fates.into_iter().enumerate() {
+        let census = format!(
+            "SELECT count(*) || ' ' || count(DISTINCT n) FILTER (WHERE body = '{filler}' || n) \
+             FROM m.t WHERE batch = {batch}"
+        );
+        let found = ask(&mut client, &census).await;
+        let may_be = |fates: [Fate; 2], rows| fates.contains(&fate) && found == format!("{rows} {rows}");
+        assert!(
+            may_be([Fate::Committed, Fate::Unknown], COPIED_ROWS)
+                || may_be([Fate::Refused, Fate::Unknown], 0),
+            "batch {batch} was {fate:?}, and has {found} rows"
+        );
     }
     cluster.stop().await;
     Ok(())
