@@ -94,9 +94,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md)
 - [Advisory locks](advisory-locks.md)
 - [Real schemas, and catalogs that tools can read](schemas-and-catalogs.md)
-- [Dumping a table in slices](dumping-in-slices.md)
+- [Dumping and restoring a table in slices](dumping-in-slices.md)
 - [A second look at SQL answers: constants, collations, and the parts of a WITH](a-second-look-at-answers.md)
 - [How often a volatile call is evaluated](volatile-calls.md)
+- [Which refusals to remove first](fewer-refusals.md)
 
 ## Speed and scale
 

@@ -364,3 +364,15 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | **After a mass restart, a slow sixth of the keys keeps the load from catching up, and databases are out for minutes** | **Not mended** | `scale restart --rounds slow` |
 | **A saturated bucket server is flooded with connections by 200 nodes** | **Not mended** | None |
 | A payment that was rewound behind an upload was refused with "a node lost its lease" | It is run again. The audit found it behind a finite bucket, and has not been run there since |
+
+## Restoring, and fewer refusals
+
+These were found by reading, or by [PostgreSQL's regression scripts](fewer-refusals.md).
+
+| Bug | Fix |
+|---|---|
+| **A `COPY` did not see temporary tables, and filled a lasting table of the same name** | It sees them, as any statement does |
+| A `COPY` checked foreign keys after each megabyte, so a row could not refer to a much later one | They are due after the last piece |
+| `gen_random_bytes` drew from a seed of 64 bits, which can be searched | A key of 256 bits |
+| Changing a column's type lost the comment on its foreign key | It is kept |
+| `has_column_privilege` answered for columns that do not exist | It looks the column up |
