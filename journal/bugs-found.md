@@ -376,3 +376,4 @@ These were found by reading, or by [PostgreSQL's regression scripts](fewer-refus
 | `gen_random_bytes` drew from a seed of 64 bits, which can be searched | A key of 256 bits |
 | Changing a column's type lost the comment on its foreign key | It is kept |
 | `has_column_privilege` answered for columns that do not exist | It looks the column up |
+| A window's `RANGE` over dates that left out the current row differed for `infinity`. It was in the tree for under an hour | Such a frame is refused |

@@ -340,6 +340,13 @@ impl Binder<'_> {
                 *units,
                 &window,
             )?;
+            // Infinity plus an interval is still infinity, so PostgreSQL would put such a row in its own frame.
+            let omits_own_row = matches!(start_bound, WindowFrameBound::Following(_))
+                || matches!(end_bound, Some(WindowFrameBound::Preceding(_)));
+            let is_by_time = window.order.iter().any(|key| key.value.ty.holds_moments());
+            if *units == WindowFrameUnits::Range && is_by_time && omits_own_row {
+                return refuse("a RANGE of dates or times that leaves out the current row");
+            }
             window.frame = format!("{units} BETWEEN {start} AND {end}");
             window.moving = *start_bound != WindowFrameBound::Preceding(None);
         }

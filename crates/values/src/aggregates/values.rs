@@ -28,6 +28,9 @@ pub fn add(table: &mut Aggregates) {
         table.add(&format!("bit_or({ty}) -> {ty}"), || {
             reduce(|so_far, row| Ok((so_far.int() | row[0].int()).into()))
         });
+        table.add(&format!("bit_xor({ty}) -> {ty}"), || {
+            reduce(|so_far, row| Ok((so_far.int() ^ row[0].int()).into()))
+        });
     }
 
     table.add("string_agg(text, text) -> text", start::<Joined>).takes_nulls();

@@ -28,6 +28,14 @@ pub fn add(table: &mut Scalars) {
         Some(&byte) => Ok(i64::from(byte).into()),
         None => fail!(ARRAY_SUBSCRIPT_ERROR, "index {} out of valid range", call[1].int()),
     });
+    table.add("set_byte(bytea, int4, int4) -> bytea", |call| {
+        let mut bytes = call[0].bytes().to_vec();
+        match bytes.get_mut(call[1].int() as usize) {
+            Some(byte) => *byte = call[2].int() as u8,
+            None => fail!(ARRAY_SUBSCRIPT_ERROR, "index {} out of valid range", call[1].int()),
+        }
+        Ok(bytes.into())
+    });
     table.refuse("length(bytea, name) -> int4");
     table.refuse("position(bytea, bytea) -> int4");
     table.refuse("btrim ltrim rtrim like_escape(bytea, bytea) -> bytea");

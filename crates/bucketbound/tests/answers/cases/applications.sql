@@ -210,6 +210,7 @@ CREATE TABLE t (day date, at timestamp, price money DEFAULT 1.005)
 INSERT INTO t VALUES ('2026-01-01', '2026-01-01 10:00', '$1,000'), ('2026-01-07', '2026-01-02 11:00', 2), ('2026-01-09', 'infinity', DEFAULT), (NULL, NULL, -7), ('infinity', '-infinity', 5)
 SELECT day, sum(price) OVER (ORDER BY day RANGE BETWEEN INTERVAL '7 days' PRECEDING AND CURRENT ROW), count(*) OVER (ORDER BY at DESC RANGE BETWEEN '25 h' PRECEDING AND '1 day' FOLLOWING) FROM t ORDER BY 1
 SELECT day, sum(price) OVER (ORDER BY day DESC RANGE '2 days' PRECEDING), count(*) OVER (ORDER BY at RANGE '1 day 1 h' PRECEDING) FROM t ORDER BY 1
+? SELECT day, count(*) OVER (ORDER BY day RANGE BETWEEN '2 days' PRECEDING AND '1 day' PRECEDING) FROM t ORDER BY 1
 SELECT (day, INTERVAL '7 days') OVERLAPS (DATE '2026-01-08', DATE '2026-01-09'), price * 1.5, price::numeric, to_json(price) FROM t WHERE price > '0' ORDER BY price
 CREATE VIEW v AS SELECT (day, day) OVERLAPS (at, at) AS hit FROM t
 SELECT * FROM v ORDER BY 1
