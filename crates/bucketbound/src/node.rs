@@ -87,7 +87,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if args.memory < AMPLE_MEMORY {
         tune_allocator(Prefer::Memory);
     }
-    host::trial::start();
     let mut stop = std::pin::pin!(stop_signal()?);
     let monitored = http::Slot::default();
     if let Some(address) = &args.http_listen {

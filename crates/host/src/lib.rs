@@ -9,7 +9,6 @@ mod network;
 mod paused;
 mod real;
 mod time;
-pub mod trial;
 pub mod units;
 mod usage;
 mod workers;

@@ -69,7 +69,7 @@ impl Machine for RealMachine {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.runtime.spawn(crate::trial::Warmed::new(task));
+        self.runtime.spawn(task);
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {

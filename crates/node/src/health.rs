@@ -75,9 +75,6 @@ impl Health {
     /// The request's own deadline cannot end this wait. Once a write is in the log, its client should hear
     /// whether it committed, and only a bucket that does not answer makes that unknown.
     pub async fn within_deadline<T>(&self, wait: impl Future<Output = T>) -> Result<T, Cause> {
-        if host::trial::on(5) {
-            return Ok(wait.await);
-        }
         tokio::select! {
             biased;
             done = self.host.timeout(ANSWER_DEADLINE, wait) => done.ok_or(Cause::BucketSlow),

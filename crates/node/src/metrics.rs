@@ -78,7 +78,6 @@ impl Metrics {
             _ => cross_database,
         };
         outcome.inc();
-        host::trial::DONE.0.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         kind.observe(took.as_secs_f64());
     }
 

@@ -86,21 +86,6 @@ impl Dirty {
         self.find(number).map(|(_, content)| content)
     }
 
-    pub fn preload_first(&self, pages: PageNumber) {
-        let Slot::Branch(_, root) = &self.0 else { return };
-        host::trial::prefetch(Arc::as_ptr(root).addr() - 16, size_of::<Node>() + 16);
-        for slot in &root.slots {
-            if let Slot::Branch(_, node) = slot {
-                host::trial::prefetch(Arc::as_ptr(node).addr() - 16, size_of::<Node>() + 16);
-            }
-        }
-        for number in 1..=pages {
-            if let Some(Content::Whole(page)) = self.get(number) {
-                host::trial::prefetch(page.as_ptr().addr(), 1);
-            }
-        }
-    }
-
     /// The generation in which a page was last written.
     pub fn written(&self, number: PageNumber) -> Option<Generation> {
         self.find(number).map(|(written, _)| written)

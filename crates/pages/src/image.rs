@@ -267,10 +267,6 @@ impl Version {
     /// A page of the file, if that takes no I/O.
     pub fn at_hand(&self, number: PageNumber, cursor: &mut Cursor) -> Result<Option<Page>, PageError> {
         if let Some(page) = self.own(number) {
-            if host::trial::on(3) {
-                host::trial::prefetch(page.as_ptr().addr(), 192);
-                host::trial::prefetch(page.as_ptr().addr() + PAGE_SIZE - 768, 768);
-            }
             return Ok(Some(page.clone()));
         }
         self.base().cached(number, cursor).map(|stored| self.on_top_of(number, stored)).transpose()

@@ -98,9 +98,6 @@ impl File {
     /// Returns whether SQLite must forget the schema that it has loaded.
     pub fn attach(&mut self, image: &Image, on_miss: OnMiss) -> bool {
         assert!(!self.locked, "an image is attached between transactions");
-        if host::trial::on(2) && self.cached != Some(image.0.generation) {
-            image.0.dirty.preload_first(16);
-        }
         let schema = fingerprint(&image.0.header);
         let same = self.cached == Some(image.0.generation) || (schema.is_some() && schema == self.schema);
         if !same {

@@ -34,12 +34,8 @@ unsafe impl GlobalAlloc for Measured {
         account::allocated(layout.size() as isize);
         match Class::of(layout) {
             // Asking for an alignment that the block has anyway takes a slower path.
-            Some(class) => {
-                let block = recent::take(class)
-                    .unwrap_or_else(|| unsafe { libmimalloc_sys::mi_malloc(class.bytes).cast() });
-                host::trial::born(block.addr(), layout.size());
-                block
-            }
+            Some(class) => recent::take(class)
+                .unwrap_or_else(|| unsafe { libmimalloc_sys::mi_malloc(class.bytes).cast() }),
             None => unsafe { MiMalloc.alloc(layout) },
         }
     }
@@ -73,7 +69,6 @@ unsafe impl GlobalAlloc for Measured {
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         account::allocated(-(layout.size() as isize));
-        host::trial::died(block.addr());
         if !Class::of(layout).is_some_and(|class| recent::keep(class, block)) {
             unsafe { MiMalloc.dealloc(block, layout) }
         }

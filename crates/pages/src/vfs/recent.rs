@@ -89,9 +89,7 @@ pub fn take(class: Class) -> Option<*mut u8> {
         let stack = &stacks[class.index];
         let top = stack.length.get().checked_sub(1)?;
         stack.length.set(top);
-        if !host::trial::on(4) {
-            prefetch(stack.blocks[top.saturating_sub(1) as usize].get(), class.bytes.min(PREFETCHED_BYTES));
-        }
+        prefetch(stack.blocks[top.saturating_sub(1) as usize].get(), class.bytes.min(PREFETCHED_BYTES));
         Some(stack.blocks[top as usize].get())
     })
 }

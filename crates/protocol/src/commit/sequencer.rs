@@ -183,7 +183,7 @@ struct TermWriter {
 impl TermWriter {
     fn start(context: &Arc<Context>, term: Term) -> Arc<Self> {
         let (work, grew) = (Notify::new(), Notify::new());
-        let state = Mutex::new(State { pacer: Pacer::new(context.tuning.batch_window * std::env::var("TRIAL_SEQUENCER").map_or(10, |it| it.parse().unwrap()) / 10), ..State::default() });
+        let state = Mutex::new(State { pacer: Pacer::new(context.tuning.batch_window), ..State::default() });
         let writer = Arc::new(Self { context: context.clone(), term, state, work, grew });
         context.host.duty(writer.clone().write());
         context.host.duty(writer.clone().trim());
