@@ -3,6 +3,7 @@
 //! The `lab` feature, which is on by default, adds the commands that try a cluster out. Without it the
 //! binary has only `node`, `status`, `verify` and `export`, and no fault can be injected into it.
 
+mod allocator;
 #[cfg(feature = "lab")]
 mod bench;
 #[cfg(feature = "lab")]
@@ -86,7 +87,7 @@ impl Command {
             Self::Scale(args) => lab::scale::run(args).await,
             #[cfg(feature = "lab")]
             Self::Bucket(args) => {
-                process::tune_allocator(process::Prefer::Speed);
+                allocator::tune_for_bucket();
                 lab::bucket::run(args).await
             }
             #[cfg(feature = "lab")]

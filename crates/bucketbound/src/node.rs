@@ -12,14 +12,8 @@ use host::{Host, Tcp, units};
 use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Tuning};
 use tokio::net::TcpListener;
 
-use crate::{
-    http,
-    location::Location,
-    process::{Prefer, stop_signal, tune_allocator},
-};
+use crate::{allocator, http, location::Location, process::stop_signal};
 
-/// With this much, what the allocator leaves idle fits in the quarter that we allow it.
-const AMPLE_MEMORY: u64 = 4 << 30;
 /// For logins, monitors, peers and the bucket together.
 const OTHER_FILES: usize = 3072;
 const FEWEST_SEATS: usize = 1024;
@@ -84,9 +78,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    if args.memory < AMPLE_MEMORY {
-        tune_allocator(Prefer::Memory);
-    }
+    allocator::tune_for_node(args.memory);
     let mut stop = std::pin::pin!(stop_signal()?);
     let monitored = http::Slot::default();
     if let Some(address) = &args.http_listen {

@@ -3,8 +3,6 @@
 use std::{
     io::{IsTerminal, stderr},
     num::NonZeroUsize,
-    os::unix::process::CommandExt,
-    process::Command,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
@@ -84,27 +82,6 @@ impl Args {
             LogFormat::Json => logger.json().flatten_event(true).init(),
         }
         Ok(())
-    }
-}
-
-pub enum Prefer {
-    Memory,
-    #[cfg(feature = "lab")]
-    Speed,
-}
-
-/// The allocator reads its settings only at the start, so this starts the process again, with the same id.
-pub fn tune_allocator(preference: Prefer) {
-    let settings = match preference {
-        Prefer::Memory => [("MIMALLOC_PURGE_DELAY", "0"), ("MIMALLOC_ALLOW_THP", "0")],
-        // Memory that is given back is soon faulted in again. So wait a minute, and split no huge page.
-        #[cfg(feature = "lab")]
-        Prefer::Speed => [("MIMALLOC_PURGE_DELAY", "60000"), ("MIMALLOC_MINIMAL_PURGE_SIZE", "2048")],
-    };
-    let unset: Vec<_> = settings.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()).collect();
-    if let (false, Ok(program)) = (unset.is_empty(), std::env::current_exe()) {
-        let error = Command::new(program).args(std::env::args_os().skip(1)).envs(unset).exec();
-        tracing::warn!(%error, "cannot change the allocator's settings");
     }
 }
 

@@ -75,6 +75,19 @@ unsafe impl GlobalAlloc for Measured {
     }
 }
 
+/// Gives the system all the memory that has been freed, without waiting for the allocator's own delay.
+pub fn release_free_memory() {
+    unsafe extern "C" {
+        fn mi_thread_init();
+        fn mi_collect(force: bool);
+    }
+    // SAFETY: any thread may call these at any time. A thread that has no heap yet would collect nothing.
+    unsafe {
+        mi_thread_init();
+        mi_collect(true);
+    }
+}
+
 /// Each of SQLite's blocks begins with its size, which also gives the alignment that SQLite wants.
 const HEADER_BYTES: usize = size_of::<u64>();
 const STEPS_PER_BLOCK: usize = 4;
