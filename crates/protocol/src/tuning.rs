@@ -5,7 +5,7 @@ use std::time::Duration;
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// The shortest gap between two writes to a log. It trades latency against the cost of requests: a busy
-    /// node makes one PUT per window, and so does the sequencer.
+    /// node makes one PUT per window, and the sequencer ten in seven windows.
     pub batch_window: Duration,
     /// How far the log may run past a position that is not yet stored. The stored format allows at most 16,
     /// and the simulator also tries fewer.

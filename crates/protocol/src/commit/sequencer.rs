@@ -183,7 +183,9 @@ struct TermWriter {
 impl TermWriter {
     fn start(context: &Arc<Context>, term: Term) -> Arc<Self> {
         let (work, grew) = (Notify::new(), Notify::new());
-        let state = Mutex::new(State { pacer: Pacer::new(context.tuning.batch_window), ..State::default() });
+        // There is one sequencer to many logs, so its window is the cheapest place to make payments quicker.
+        let pacer = Pacer::new(context.tuning.batch_window * 7 / 10);
+        let state = Mutex::new(State { pacer, ..State::default() });
         let writer = Arc::new(Self { context: context.clone(), term, state, work, grew });
         context.host.duty(writer.clone().write());
         context.host.duty(writer.clone().trim());
