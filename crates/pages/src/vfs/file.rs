@@ -86,6 +86,8 @@ pub struct File {
     /// The fingerprint of the schema that SQLite has loaded, and the cookie that stands for it.
     schema: Option<u64>,
     cookie: u32,
+    /// The page 1 that was written last.
+    first_page: Option<Page>,
 }
 
 /// `None` if the header has none, and so nothing is known about the schema.
@@ -257,6 +259,7 @@ impl File {
         let mut page = copy_of(bytes);
         if number == 1 {
             Page::make_mut(&mut page)[..HEADER_SIZE].fill(0);
+            page = shared(&mut self.first_page, page);
         }
         draft.version.write(number, page);
         attachment.written += added;
@@ -283,6 +286,13 @@ impl File {
         self.cached = Some(draft.version.generation);
         attachment.image = draft.version.into();
     }
+}
+
+/// SQLite copies all of page 1 whenever it turns to another database. Those with one schema mostly have the same
+/// page 1, and one copy for all of them stays in the processor's cache.
+fn shared(last: &mut Option<Page>, page: Page) -> Page {
+    last.take_if(|last| *last != page);
+    last.get_or_insert(page).clone()
 }
 
 /// SQLite is told that it may not read or write less than a page.
