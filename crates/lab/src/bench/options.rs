@@ -221,7 +221,7 @@ pub struct ClientOptions {
     /// Connections, and in a closed loop clients [default: 0.15 s of the rate, or 0.3 s with --interactive, from 256 to 16,000]
     #[arg(long, env = "BUCKETBOUND_CONNECTIONS", value_parser = value_parser!(u32).range(1..))]
     pub connections: Option<u32>,
-    /// Threads that generate traffic [default: one per 12,500 transactions a second, or 2,000 with --think]
+    /// Threads that generate traffic [default: one per 12,500 to 20,000 transactions a second, or 2,000 with --think]
     #[arg(long, env = "BUCKETBOUND_LANES", value_parser = value_parser!(u32).range(1..))]
     pub lanes: Option<u32>,
     /// How a transaction is sent

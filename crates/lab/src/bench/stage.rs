@@ -38,6 +38,12 @@ use super::{
 
 /// About a third of what one lane can send, so that it is seldom late.
 const RATE_PER_LANE: u32 = 12_500;
+/// Beyond this many lanes, each is given more to do instead, since the nodes then need every core that they can get.
+const MANY_LANES: u32 = 8;
+const MOST_PER_LANE: u32 = 20_000;
+/// A lane with more than its usual rate sleeps this long when it runs out of work, or the nodes would have to wake it
+/// for almost every answer. The delay counts towards the latency that it reports.
+const NAP: Duration = Duration::from_micros(400);
 /// An interactive transaction takes a round trip and a timer for each of its statements.
 const INTERACTIVE_RATE_PER_LANE: u32 = 2_000;
 /// Between the stages of generators that start together, for the last answers and new connections.
@@ -85,8 +91,11 @@ impl Plan {
         let highest = rate.map(|rate| rate.saturating_add(bench.options.trouble.surge));
         let connections = bench.target.connections(&bench.options, highest);
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
-        let per_lane = bench.options.clients.think.map_or(RATE_PER_LANE, |_| INTERACTIVE_RATE_PER_LANE);
-        let needed = highest.unwrap_or(connections.saturating_mul(12)).div_ceil(per_lane);
+        let expected = highest.unwrap_or(connections.saturating_mul(12));
+        let needed = match bench.options.clients.think {
+            Some(_) => expected.div_ceil(INTERACTIVE_RATE_PER_LANE),
+            None => expected.div_ceil(RATE_PER_LANE).min(MANY_LANES).max(expected.div_ceil(MOST_PER_LANE)),
+        };
         let lanes = bench.options.clients.lanes.unwrap_or(needed.min(cores.div_ceil(2)));
         Self { rate, connections, lanes: lanes.min(connections) }
     }
@@ -201,8 +210,11 @@ async fn start_lane(bench: &Bench, plan: Plan, index: u32) -> Result<ReadyLane> 
         tasks.await;
         Ok(())
     };
-    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let thread = tokio::task::spawn_blocking(move || runtime()?.block_on(life()));
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    if plan.rate.is_some_and(|rate| rate / plan.lanes > RATE_PER_LANE) {
+        builder.on_thread_park(|| std::thread::sleep(NAP));
+    }
+    let thread = tokio::task::spawn_blocking(move || builder.enable_all().build()?.block_on(life()));
     if is_ready.await.is_err() {
         return Err(thread.await?.expect_err("it ended before it was ready"));
     }
