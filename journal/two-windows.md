@@ -81,8 +81,10 @@ Half of those connections are copies of segments.
 | Nothing | 33 s |
 | At most two copies of a transfer in flight | 33 s |
 | Closing the window of uploads once the log is 1.5 s behind, as TCP does after a timeout | 41 s |
+| Sending a batch of 16 KiB without waiting for the widened gap. Nothing gave 27 and 33 s beside it | 31 s |
 
-We kept neither. The second came from a wrong guess, that the batch is formed when the log first catches up. The cure is probably to cut a large batch into several positions, which we have not built.
+We kept none. The second came from a wrong guess, that the batch is formed when the log first catches up. With the third, batches of 110 kB still formed while all 16 positions were in flight.
+The cure is probably to cut a large batch into several positions, which we have not built.
 
 ## Votes on a bucket that fails one request in three
 
