@@ -1,6 +1,7 @@
 //! `node`: one node. The bucket is all it knows of the cluster.
 
 use std::{
+    io,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -14,6 +15,8 @@ use tokio::net::TcpListener;
 
 use crate::{allocator, http, location::Location, process::stop_signal};
 
+/// A killed process keeps its ports until the kernel has freed its memory, which can take seconds.
+const PORT_PATIENCE: Duration = Duration::from_secs(5);
 /// For logins, monitors, peers and the bucket together.
 const OTHER_FILES: usize = 3072;
 const FEWEST_SEATS: usize = 1024;
@@ -82,8 +85,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut stop = std::pin::pin!(stop_signal()?);
     let monitored = http::Slot::default();
     if let Some(address) = &args.http_listen {
-        let listener =
-            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        let listener = once_free(address, || TcpListener::bind(address)).await?;
         tracing::info!(address = %listener.local_addr()?, "serving /metrics, /health and /ready");
         tokio::spawn(http::serve(listener, monitored.clone()));
     }
@@ -113,10 +115,8 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         "set BUCKETBOUND_PASSWORD to listen on {address}: without one, a node listens on loopback only"
     );
     // Bound now, so that a taken port is an error before we join. It accepts once we are ready.
-    let socket = host::bind(address).with_context(|| format!("cannot listen on {address}"))?;
-    let peers = Tcp::listen(&args.peer_listen)
-        .await
-        .with_context(|| format!("cannot listen on {}", args.peer_listen))?;
+    let socket = once_free(&args.listen, || async { host::bind(address) }).await?;
+    let peers = once_free(&args.peer_listen, || Tcp::listen(&args.peer_listen)).await?;
     ensure!(
         args.advertise.is_some() || !peers.address().ip().is_unspecified(),
         "with --peer-listen {}, say with --advertise where other nodes can reach this one",
@@ -146,6 +146,25 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     let clients = socket.listen(4096).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!(address = %clients.local_addr()?, "accepting clients");
     Ok((node, clients))
+}
+
+/// Binds a port, waiting briefly if it is taken, since its holder may be the process that we replace.
+async fn once_free<T, F>(address: &str, bind: impl Fn() -> F) -> anyhow::Result<T>
+where
+    F: Future<Output = io::Result<T>>,
+{
+    let (began, mut has_warned) = (tokio::time::Instant::now(), false);
+    loop {
+        match bind().await {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && began.elapsed() < PORT_PATIENCE => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(address, "the port is taken, so we wait up to {PORT_PATIENCE:?} for it");
+                }
+                tokio::time::sleep(host::POLL_EVERY).await;
+            }
+            bound => return bound.with_context(|| format!("cannot listen on {address}")),
+        }
+    }
 }
 
 /// The id is kept with the cache, so that a disk's databases follow it to a new address. Like the rest of

@@ -59,6 +59,23 @@ impl Guest {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_waits_for_the_ports_that_its_predecessor_still_holds() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let node = cluster.node(0);
+    node.kill().await;
+    let held = [node.sql, node.peer].map(std::net::TcpListener::bind);
+    node.respawn().await?;
+    for (listener, address) in held.into_iter().zip([node.sql, node.peer]) {
+        let is_waiting = |line: &str| line.contains("is taken") && line.contains(&address.to_string());
+        eventually("it waits", async || Ok(log_of(&cluster, 0)?.lines().any(is_waiting))).await?;
+        drop(listener?);
+    }
+    node.ready().await?;
+    insist(&mut connect(&cluster, 0).await?, "CREATE DATABASE shop").await.map(drop)
+}
+
 /// It logs the death of the only other node, and must live to take that one's databases over.
 async fn outlives_its_peer(prelude: &str, log: impl Into<Stdio>, drops_lines: bool) -> Result<()> {
     let dir = tempfile::tempdir()?;
