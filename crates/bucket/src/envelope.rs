@@ -6,9 +6,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 3] = *b"BKB";
 /// Raised whenever a stored format changes. A node refuses any other.
-pub const FORMAT: u8 = 7;
+pub const FORMAT: u8 = 8;
 /// The magic, the format, and the checksum of all that follows.
 pub const HEADER: usize = 12;
+/// What follows the header is a Zstandard frame if it begins with this, and otherwise a size and an LZ4 block.
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+/// LZ4 expands at most this many times, and we hold Zstandard to the same. It bounds what a forged size can
+/// make us allocate.
+const MOST_EXPANSION: usize = 255;
 
 /// An object that is not what was written. It is never guessed at.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,12 +30,27 @@ impl Corrupt {
 }
 
 pub fn wrap<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    seal(&lz4_flex::block::compress_prepend_size(&serialize(value)))
+}
+
+/// A quarter to a third smaller than [`wrap`], in about three times as long. It is for what every takeover
+/// must fetch, and no commit waits for.
+pub fn wrap_tightly<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let plain = serialize(value);
+    let packed = zstd::bulk::compress(&plain, zstd::DEFAULT_COMPRESSION_LEVEL).ok();
+    let packed = packed.filter(|packed| plain.len() <= packed.len() * MOST_EXPANSION);
+    seal(&packed.unwrap_or_else(|| lz4_flex::block::compress_prepend_size(&plain)))
+}
+
+fn serialize<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     // Measuring first is cheaper than copying a batch again each time that its buffer grows.
-    let plain = postcard::experimental::serialized_size(value)
+    postcard::experimental::serialized_size(value)
         .and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)))
-        .expect("stored types serialize");
-    let packed = lz4_flex::block::compress_prepend_size(&plain);
-    [&MAGIC[..], &[FORMAT], &xxh3_64(&packed).to_le_bytes(), &packed].concat().into()
+        .expect("stored types serialize")
+}
+
+fn seal(packed: &[u8]) -> Bytes {
+    [&MAGIC[..], &[FORMAT], &xxh3_64(packed).to_le_bytes(), packed].concat().into()
 }
 
 /// Whether the checksum holds.
@@ -40,6 +60,11 @@ pub fn is_intact(bytes: &[u8]) -> bool {
 
 /// `key` only names the object in an error.
 pub fn unwrap<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Corrupt> {
+    postcard::from_bytes(&inflate(key, bytes)?).map_err(|error| Corrupt::new(key, error))
+}
+
+/// The value as it was serialized.
+pub fn inflate(key: &str, bytes: &[u8]) -> Result<Vec<u8>, Corrupt> {
     let corrupt = |problem: &dyn ToString| Corrupt::new(key, problem.to_string());
     if bytes.len() < HEADER + 4 || bytes[..3] != MAGIC {
         return Err(corrupt(&"it is not a Bucketbound object"));
@@ -47,15 +72,41 @@ pub fn unwrap<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Corrupt
     if bytes[3] != FORMAT {
         return Err(corrupt(&format!("it has format {}, and this build knows only {FORMAT}", bytes[3])));
     }
-    let packed = &bytes[HEADER..];
     if !is_intact(bytes) {
         return Err(corrupt(&"its checksum is wrong"));
     }
-    // LZ4 expands at most 255 times, which bounds what a forged size can make us allocate.
-    let size = u32::from_le_bytes(packed[..4].try_into().expect("four bytes")) as usize;
-    if size > packed.len() * 255 {
-        return Err(corrupt(&"its size is impossible"));
+    let packed = &bytes[HEADER..];
+    let possible = |size: Option<u64>| {
+        let size = size.filter(|&size| size <= (packed.len() * MOST_EXPANSION) as u64);
+        size.ok_or_else(|| corrupt(&"its size is impossible"))
+    };
+    if packed.starts_with(&ZSTD_MAGIC) {
+        let size = possible(zstd::zstd_safe::get_frame_content_size(packed).ok().flatten())?;
+        zstd::bulk::decompress(packed, size as usize).map_err(|error| corrupt(&error))
+    } else {
+        possible(packed.first_chunk().map(|size| u32::from_le_bytes(*size).into()))?;
+        lz4_flex::block::decompress_size_prepended(packed).map_err(|error| corrupt(&error))
     }
-    let plain = lz4_flex::block::decompress_size_prepended(packed).map_err(|error| corrupt(&error))?;
-    postcard::from_bytes(&plain).map_err(|error| corrupt(&error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn either_wrapping_gives_the_value_back_however_well_it_compresses() {
+        let keys: String = (0..500u32).map(|it| format!("req-{:x}", xxh3_64(&it.to_le_bytes()))).collect();
+        assert!(wrap_tightly(&keys).len() < wrap(&keys).len() * 3 / 4);
+        for value in [keys, String::new(), "0".repeat(1 << 20)] {
+            for wrapped in [wrap(&value), wrap_tightly(&value)] {
+                assert_eq!(unwrap("key", &wrapped), Ok(value.clone()));
+            }
+        }
+    }
+
+    #[test]
+    fn a_small_object_cannot_make_us_allocate_much() {
+        let bomb = seal(&zstd::bulk::compress(&vec![0; 1 << 20], 1).unwrap());
+        assert_eq!(inflate("key", &bomb), Err(Corrupt::new("key", "its size is impossible")));
+    }
 }

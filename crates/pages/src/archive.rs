@@ -234,7 +234,8 @@ impl Archive {
         loop {
             let size = manifest.root.inline.len() * PAGE_SIZE + size_of_val(manifest.root.recent.extents());
             let body;
-            (body, manifest) = store.compute(size, move || (envelope::wrap(&manifest), manifest)).await;
+            (body, manifest) =
+                store.compute(size, move || (envelope::wrap_tightly(&manifest), manifest)).await;
             let key = manifest.name.key(&self.shelf.prefix);
             if store.bucket.create(&key, body.clone()).await == Created::Ours {
                 let size = body.len();

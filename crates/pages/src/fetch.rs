@@ -109,12 +109,16 @@ impl Image {
         let (base, page) = (self.0.base(), miss.page);
         let store = &base.shelf.store;
         store.count(|totals| totals.misses += 1);
-        base.shelf.misses.fetch_add(1, Relaxed);
+        let is_shelfs_first = base.shelf.misses.fetch_add(1, Relaxed) == 0;
         held.misses += 1;
         let began = store.host.now();
 
         let mut alongside = std::mem::take(&mut miss.scouted);
-        let (mut wanted, urgency) = self.guess(miss, held.misses);
+        let (mut wanted, mut urgency) = self.guess(miss, held.misses);
+        // A lookup needs a few fetches in a row. If each went to the back of a long queue, its client would give up.
+        if urgency == Urgency::Demand && (is_shelfs_first || (2..=PATIENT_MISSES).contains(&held.misses)) {
+            urgency = Urgency::Again;
+        }
         wanted.retain(|&number| number != page && self.is_stored(number));
         // Half, so that one scan never leaves another to go a page at a time.
         wanted.truncate(store.read_ahead.available_permits().div_ceil(2));

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! frame  = checksum: u64, format: u8, count: u16, record*, padding
-//! record = page: u32, length: u16, checksum: u32, bytes
+//! record = page: u32, length: u16, checksum: u32, bytes, padding
 //! ```
 //!
 //! Frames start at fixed offsets, so they are the unit of the disk cache, and any frame can be read and checked
@@ -19,12 +19,18 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of};
 
 /// Four pages fit even if they do not compress.
-pub const FRAME_BYTES: usize = FRAME_PREFIX + 4 * (PAGE_PREFIX + PAGE_SIZE);
+pub const FRAME_BYTES: usize = FRAME_PREFIX + 4 * record_bytes(PAGE_SIZE);
+/// A record's length is a multiple of this, so that the index can hold it in one byte.
+pub const RECORD_UNIT: u16 = 32;
 const CHECKSUM_BYTES: usize = 8;
 const FRAME_PREFIX: usize = CHECKSUM_BYTES + 3;
 const PAGE_PREFIX: usize = 10;
 
-/// Where one or more consecutive records are in their object.
+const fn record_bytes(page_bytes: usize) -> usize {
+    (PAGE_PREFIX + page_bytes).next_multiple_of(RECORD_UNIT as usize)
+}
+
+/// Where a record is in its object.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Span {
     pub frame: u16,
@@ -84,14 +90,14 @@ fn record_checksum(nonce: u64, number: PageNumber, bytes: &[u8]) -> u32 {
 
 /// Returns the object, and where each page went.
 pub fn pack(nonce: u64, mut pages: &[Packed], frame_pages: usize) -> (Bytes, Vec<Span>) {
-    let size = pages.iter().map(|page| PAGE_PREFIX + page.bytes.len()).sum::<usize>();
+    let size = pages.iter().map(|page| record_bytes(page.bytes.len())).sum::<usize>();
     let (mut object, mut spans) = (Vec::with_capacity(size + size / 4), Vec::with_capacity(pages.len()));
     while !pages.is_empty() {
         let start = object.len();
         let frame = u16::try_from(start / FRAME_BYTES).expect("an object is far below 1 GiB");
         let mut used = FRAME_PREFIX;
         let fits = |page: &&Packed| {
-            used += PAGE_PREFIX + page.bytes.len();
+            used += record_bytes(page.bytes.len());
             used <= FRAME_BYTES
         };
         let count = pages.iter().take(frame_pages).take_while(fits).count();
@@ -99,12 +105,13 @@ pub fn pack(nonce: u64, mut pages: &[Packed], frame_pages: usize) -> (Bytes, Vec
         object.put_u8(FORMAT);
         object.put_u16_le(count as u16);
         for page in pages.split_off(..count).expect("counted above") {
-            let length = (PAGE_PREFIX + page.bytes.len()) as u16;
-            spans.push(Span { frame, start: (object.len() - start) as u16, length });
+            let (at, length) = (object.len(), record_bytes(page.bytes.len()));
+            spans.push(Span { frame, start: (at - start) as u16, length: length as u16 });
             object.put_u32_le(page.number);
             object.put_u16_le(page.bytes.len() as u16);
             object.put_u32_le(record_checksum(nonce, page.number, &page.bytes));
             object.put_slice(&page.bytes);
+            object.resize(at + length, 0);
         }
         if !pages.is_empty() {
             object.resize(start + FRAME_BYTES, 0);
@@ -138,7 +145,7 @@ fn read_frame(mut content: Bytes, pages: &mut Vec<Packed>) -> Option<()> {
     Some(())
 }
 
-/// The pages of a [`Span`].
+/// The pages of consecutive [spans](Span) in one frame.
 pub fn unpack_span(nonce: u64, mut bytes: Bytes) -> Result<Vec<Packed>, String> {
     let mut pages = Vec::new();
     while !bytes.is_empty() {
@@ -149,15 +156,17 @@ pub fn unpack_span(nonce: u64, mut bytes: Bytes) -> Result<Vec<Packed>, String> 
     Ok(pages)
 }
 
-/// One page of a [`Span`], without checking the others.
+/// The page in a [`Span`], if it is intact and has this `number`.
 pub fn extract(nonce: u64, mut bytes: Bytes, number: PageNumber) -> Option<Page> {
-    let (page, checksum) =
-        std::iter::from_fn(|| read_record(&mut bytes)).find(|(page, _)| page.number == number)?;
+    let (page, checksum) = read_record(&mut bytes)?;
     (checksum == record_checksum(nonce, number, &page.bytes)).then(|| page.inflate())?
 }
 
 fn read_record(content: &mut Bytes) -> Option<(Packed, u32)> {
     let (number, length) = (content.try_get_u32_le().ok()?, content.try_get_u16_le().ok()?.into());
     let checksum = content.try_get_u32_le().ok()?;
-    (length <= content.len()).then(|| (Packed { number, bytes: content.split_to(length) }, checksum))
+    let padded = record_bytes(length) - PAGE_PREFIX;
+    let mut bytes = (padded <= content.len()).then(|| content.split_to(padded))?;
+    bytes.truncate(length);
+    Some((Packed { number, bytes }, checksum))
 }

@@ -1,39 +1,91 @@
 //! Which part of which object holds each page.
 //!
-//! Objects hold their pages in order, so neighbours share an entry, and a database that was loaded
-//! or compacted needs about one entry for each frame. A small one has more, and reads less at a miss.
+//! Objects hold their pages in order, so neighbours share an entry, and a database that was loaded or compacted
+//! needs about one entry for each frame. An entry has the length of each of its pages, so any can be read alone.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{frame::Span, manifest::ObjectNumber, page::PageNumber};
+use crate::{
+    frame::{RECORD_UNIT, Span},
+    manifest::ObjectNumber,
+    page::PageNumber,
+};
 
-/// Consecutive pages in one frame.
+/// As many as leave an extent 32 bytes of memory.
+const EXTENT_PAGES: usize = 14;
+
+/// Consecutive pages, end to end in one frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extent {
     pub first: PageNumber,
-    pub count: u16,
-    /// It may hold other pages too, which have since moved.
-    pub span: Span,
+    count: u8,
+    frame: u16,
+    /// From the start of the frame.
+    start: u16,
+    /// Of each page's record, in [units](RECORD_UNIT). The rest are zero.
+    lengths: [u8; EXTENT_PAGES],
     /// It is one interior page of a b-tree. Only a hint.
     pub is_interior: bool,
     pub object: ObjectNumber,
 }
 
 impl Extent {
+    pub fn of_page(first: PageNumber, object: ObjectNumber, span: Span, is_interior: bool) -> Self {
+        let mut lengths = [0; EXTENT_PAGES];
+        lengths[0] = (span.length / RECORD_UNIT) as u8;
+        Self { first, count: 1, frame: span.frame, start: span.start, lengths, is_interior, object }
+    }
+
+    /// Takes in the one page of `next`, if that follows ours both in the file and in the object.
+    pub fn absorb(&mut self, next: &Extent) -> bool {
+        let follows = (self.end(), self.object, self.frame, self.start_of(self.end()))
+            == (next.first, next.object, next.frame, next.start);
+        let may = follows && !self.is_interior && !next.is_interior && usize::from(self.count) < EXTENT_PAGES;
+        if may {
+            self.lengths[usize::from(self.count)] = next.lengths[0];
+            self.count += 1;
+        }
+        may
+    }
+
     pub fn end(&self) -> PageNumber {
         self.first + PageNumber::from(self.count)
     }
 
+    /// Where one of its pages is.
+    pub fn span(&self, number: PageNumber) -> Span {
+        let length = u16::from(self.lengths_of(number..number + 1)[0]) * RECORD_UNIT;
+        Span { frame: self.frame, start: self.start_of(number), length }
+    }
+
+    fn lengths_of(&self, pages: Range<PageNumber>) -> &[u8] {
+        &self.lengths[(pages.start - self.first) as usize..(pages.end - self.first) as usize]
+    }
+
+    /// It can wrap only in a damaged index, and then the page's checksum is wrong.
+    fn start_of(&self, number: PageNumber) -> u16 {
+        let units: u16 = self.lengths_of(self.first..number).iter().copied().map(u16::from).sum();
+        self.start.wrapping_add(units.wrapping_mul(RECORD_UNIT))
+    }
+
     fn within(&self, pages: Range<PageNumber>) -> Extent {
-        Extent { first: pages.start, count: pages.len() as u16, ..*self }
+        let mut lengths = [0; EXTENT_PAGES];
+        lengths[..pages.len()].copy_from_slice(self.lengths_of(pages.clone()));
+        Extent {
+            first: pages.start,
+            count: pages.len() as u8,
+            start: self.start_of(pages.start),
+            lengths,
+            ..*self
+        }
     }
 }
 
 /// Extents in order, none overlapping.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "Vec<Step>", try_from = "Vec<Step>")]
+#[serde(into = "Stored", try_from = "Stored")]
 pub struct Index(Vec<Extent>);
 
 impl Index {
@@ -74,59 +126,66 @@ impl Index {
     }
 }
 
-/// An extent as stored: relative to the one before, which makes for one-byte numbers.
+/// An index as stored. The lengths are apart, since the steps between them compress far better than they do.
+#[derive(Default, Serialize, Deserialize)]
+struct Stored {
+    steps: Vec<Step>,
+    lengths: Vec<u8>,
+}
+
+/// An extent relative to the one before, which makes for one-byte numbers.
 #[derive(Serialize, Deserialize)]
 struct Step {
     gap: u32,
     /// Twice the count, plus one for an interior page.
-    count: u16,
+    count: u8,
     frame: i16,
-    /// From the end of the last span, if that is in the same frame.
+    /// From the end of the last extent, if that is in the same frame.
     start: i16,
-    length: u16,
     object: i64,
 }
 
 fn expected_start(last: &Extent, frame: u16) -> u16 {
-    if frame == last.span.frame { last.span.start.wrapping_add(last.span.length) } else { 0 }
+    if frame == last.frame { last.start_of(last.end()) } else { 0 }
 }
 
-impl From<Index> for Vec<Step> {
+impl From<Index> for Stored {
     fn from(index: Index) -> Self {
-        let mut last = Extent::default();
-        let step = |extent: Extent| {
-            let last = std::mem::replace(&mut last, extent);
-            Step {
+        let (mut stored, mut last) = (Self::default(), Extent::default());
+        for extent in index.0 {
+            stored.lengths.extend(extent.lengths_of(extent.first..extent.end()));
+            stored.steps.push(Step {
                 gap: extent.first - last.end(),
-                count: extent.count << 1 | u16::from(extent.is_interior),
-                frame: extent.span.frame.wrapping_sub(last.span.frame).cast_signed(),
-                start: extent.span.start.wrapping_sub(expected_start(&last, extent.span.frame)).cast_signed(),
-                length: extent.span.length,
+                count: extent.count << 1 | u8::from(extent.is_interior),
+                frame: extent.frame.wrapping_sub(last.frame).cast_signed(),
+                start: extent.start.wrapping_sub(expected_start(&last, extent.frame)).cast_signed(),
                 object: extent.object.wrapping_sub(last.object).cast_signed(),
-            }
-        };
-        index.0.into_iter().map(step).collect()
+            });
+            last = extent;
+        }
+        stored
     }
 }
 
-impl TryFrom<Vec<Step>> for Index {
+impl TryFrom<Stored> for Index {
     type Error = &'static str;
 
-    fn try_from(steps: Vec<Step>) -> Result<Self, Self::Error> {
+    fn try_from(Stored { steps, lengths }: Stored) -> Result<Self, Self::Error> {
         let (mut extents, mut last) = (Vec::with_capacity(steps.len()), Extent::default());
+        let mut unread = &lengths[..];
         for step in steps {
-            let (count, is_interior) = (step.count >> 1, step.count & 1 == 1);
+            let (count, is_interior, mut lengths) = (step.count >> 1, step.count & 1 == 1, [0; EXTENT_PAGES]);
+            let (room, read) = (lengths.get_mut(..count.into()), unread.split_off(..count.into()));
+            room.zip(read).map(|(room, read)| room.copy_from_slice(read)).ok_or("an extent is too long")?;
             let fits = |first: &u32| count > 0 && first.checked_add(count.into()).is_some();
-            let frame = last.span.frame.wrapping_add_signed(step.frame);
+            let frame = last.frame.wrapping_add_signed(step.frame);
             last = Extent {
                 first: last.end().checked_add(step.gap).filter(fits).ok_or("an extent is impossible")?,
                 count,
+                frame,
+                start: expected_start(&last, frame).wrapping_add_signed(step.start),
+                lengths,
                 is_interior,
-                span: Span {
-                    frame,
-                    start: expected_start(&last, frame).wrapping_add_signed(step.start),
-                    length: step.length,
-                },
                 object: last.object.wrapping_add_signed(step.object),
             };
             extents.push(last);

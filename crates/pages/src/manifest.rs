@@ -154,7 +154,7 @@ pub enum Place {
 
 impl Place {
     pub fn in_index(index: &Index, number: PageNumber) -> Option<Place> {
-        index.find(number).map(|extent| Place::Frame(extent.object, extent.span))
+        index.find(number).map(|extent| Place::Frame(extent.object, extent.span(number)))
     }
 }
 

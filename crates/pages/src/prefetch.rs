@@ -13,7 +13,11 @@
 use std::{
     collections::VecDeque,
     ops::Range,
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    pin::pin,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -40,8 +44,10 @@ const LONGEST_READ: Duration = Duration::from_millis(120);
 const LONGEST_TRANSFER: Duration = Duration::from_millis(200);
 /// For how long a slow read, or the opening of a database, says something about the present.
 const MEMORY: Duration = Duration::from_secs(2);
-/// The clients that waited for a database to open take longer to catch up: this many times as long.
-const CATCHING_UP: u32 = 30;
+/// Rationing shortens the queue that called for it, so it must outlast that: by this many times as long.
+const RATIONING: u32 = 5;
+/// No more is asked for while this many pieces are late. One may be bad luck.
+const MOST_LATE: usize = 2;
 
 pub struct Prefetcher {
     /// Bytes in flight are held in memory, so the window grows no further than this.
@@ -60,7 +66,7 @@ struct State {
     /// The mean time of the last sixteen or so, and when the last one ended.
     latency: (Duration, Instant),
     opened_at: Option<Instant>,
-    /// When reads were last found queueing, while clients were catching up.
+    /// When reads were last found queueing.
     queued_at: Option<Instant>,
 }
 
@@ -70,11 +76,12 @@ impl State {
     }
 
     /// At 20-80 ms the mean is 50 ms, and while databases are being opened the limit is 80. Afterwards a longer queue is
-    /// worth its price, since each frame that is fetched ahead saves some transaction a round trip.
+    /// worth its price, since each frame that is fetched ahead saves some transaction a round trip, and a bucket that
+    /// is merely far away must not be rationed for ever.
     fn is_queueing(&self, now: Instant) -> bool {
         let (strict, (mean, measured_at)) =
             (3 * self.fastest.unwrap_or_default() + Duration::from_millis(20), self.latency);
-        let limit = if self.is_opening(now) { strict.min(LONGEST_READ) } else { LONGEST_READ };
+        let limit = if self.is_opening(now) { strict.min(LONGEST_READ) } else { strict.max(LONGEST_READ) };
         mean > limit && now - measured_at < MEMORY
     }
 }
@@ -97,7 +104,7 @@ impl Prefetcher {
         let mean = state.fastest.map_or(took, |_| (state.latency.0 * 15 + took) / 16);
         state.fastest = Some(state.fastest.map_or(took, |fastest| fastest.min(took)));
         state.latency = (mean, now);
-        if state.is_queueing(now) && state.opened_at.is_some_and(|at| now - at < MEMORY * CATCHING_UP) {
+        if state.is_queueing(now) {
             state.queued_at = Some(now);
         }
     }
@@ -106,10 +113,9 @@ impl Prefetcher {
         self.state.lock().opened_at = Some(now);
     }
 
-    /// Whether clients that have been kept waiting are queueing for the link, so that even the rest of a frame is
-    /// too much to fetch. Rationing shortens the queue, so it must outlast it.
+    /// Whether clients are queueing for the link, so that even the rest of a frame is too much to fetch.
     pub fn is_rationed(&self, now: Instant) -> bool {
-        self.state.lock().queued_at.is_some_and(|at| now - at < MEMORY)
+        self.state.lock().queued_at.is_some_and(|at| now - at < MEMORY * RATIONING)
     }
 
     /// Queues a database that has just been opened.
@@ -168,12 +174,21 @@ fn is_link_busy(store: &PageStore) -> bool {
 async fn run(store: Arc<PageStore>) {
     let (prefetcher, host) = (&store.prefetcher, &store.host);
     let (mut queue, mut window, mut is_busy) = (Queue::default(), FIRST_WINDOW_BYTES, true);
+    let late = &AtomicUsize::new(0);
     let (mut in_flight, mut bytes_in_flight) = (FuturesUnordered::new(), 0);
+    // A piece counts as late from when it is due. If one of the bucket's servers is slow, its pieces do not end,
+    // and those that do would widen the window until it had all of that server's time.
     let timed = async |piece: Piece| {
-        let (began, bytes) = (host.now(), piece.bytes());
+        let (bytes, mut fetch) = (piece.bytes(), pin!(piece.fetch()));
+        let allowed = LONGEST_READ + LONGEST_TRANSFER.mul_f64(bytes as f64 / PIECE_BYTES as f64);
         // Damage is for the transaction that needs the page to report.
-        let _ = piece.fetch().await;
-        (bytes, host.now() - began)
+        let is_late = host.timeout(allowed, &mut fetch).await.is_none();
+        if is_late {
+            late.fetch_add(1, Relaxed);
+            let _ = fetch.await;
+            late.fetch_sub(1, Relaxed);
+        }
+        (bytes, is_late)
     };
     loop {
         while is_busy && in_flight.is_empty() {
@@ -182,23 +197,22 @@ async fn run(store: Arc<PageStore>) {
             window = (window / 2).max(FIRST_WINDOW_BYTES);
         }
         let frames = (window / 2).min(PIECE_BYTES).div_ceil(FRAME_BYTES);
-        while !is_busy && bytes_in_flight < window {
+        while !is_busy && bytes_in_flight < window && late.load(Relaxed) < MOST_LATE {
             let Some(piece) = queue.take(&store, frames).await else { break };
             bytes_in_flight += piece.bytes();
             in_flight.push(timed(piece));
         }
-        let Some((bytes, took)) = in_flight.next().await else {
+        let Some((bytes, is_late)) = in_flight.next().await else {
             if prefetcher.stop_if_idle() {
                 return;
             }
             continue;
         };
         bytes_in_flight -= bytes;
-        let is_late = took > LONGEST_READ + LONGEST_TRANSFER.mul_f64(bytes as f64 / PIECE_BYTES as f64);
         is_busy = is_link_busy(&store) || (is_late && window == FIRST_WINDOW_BYTES);
         if is_busy || is_late {
             window = window.saturating_sub(bytes / 2).max(FIRST_WINDOW_BYTES);
-        } else {
+        } else if late.load(Relaxed) < MOST_LATE {
             let is_opening = prefetcher.state.lock().is_opening(host.now());
             window = (window + bytes / if is_opening { 4 } else { 2 }).min(prefetcher.widest_window);
         }

@@ -24,7 +24,7 @@ use crate::{
     snapshot::Snapshot,
     staging::{Staged, StagedPage},
     store::Urgency,
-    upload::{Layout, Uploader, Uploads},
+    upload::{Uploader, Uploads},
     warm,
 };
 
@@ -71,8 +71,7 @@ impl<'a> Draft<'a> {
         let mut inline: BTreeSet<_> = carried.chain(changed).collect();
         let room = draft.root.warm_bytes.max(tuning.warm_bytes).saturating_add(tuning.inline_bytes);
         if compact::excess(&draft.root, image.0.stored_pages()) > 0 || !fits(image, &inline, room).await? {
-            let mut uploader =
-                Uploader::new(shelf, uploads, epoch, wide, Layout::of(&draft.root, page_count));
+            let mut uploader = Uploader::new(shelf, uploads, epoch, wide, draft.root.section_pages);
             inline = draft.spill(inline, staged, &mut uploader).await?;
             uploader.finish().await;
         }
@@ -121,8 +120,12 @@ impl<'a> Draft<'a> {
                 uploader.add(packed, Some(page)).await;
             }
         }
-        let victims = compact::victims(&self.root, image.0.stored_pages(), changed, &store.tuning);
-        self.rescue(victims, &placeless, uploader).await;
+        // Compaction reads whole objects, so it waits for the link until there are twice as many dead pages as allowed.
+        let stored = image.0.stored_pages();
+        if !store.is_rationed() || compact::excess(&self.root, stored.saturating_mul(2)) > 0 {
+            self.rescue(compact::victims(&self.root, stored, changed, &store.tuning), &placeless, uploader)
+                .await;
+        }
 
         let (objects, extents) = uploader.take_objects().await;
         self.root.objects.extend(objects);
@@ -179,7 +182,7 @@ impl<'a> Draft<'a> {
             let (nonce, size) = (store.host.random(), size_of_val(old.extents()) + size_of_val(&extents[..]));
             let encode = move || {
                 let section = Section { nonce, index: old.under(&Index::new(extents)) };
-                (envelope::wrap(&section), section.index)
+                (envelope::wrap_tightly(&section), section.index)
             };
             let (body, index) = store.compute(size, encode).await;
             let section = uploader.send_section(nonce, body).await;

@@ -76,6 +76,24 @@ struct Run {
     is_narrow: bool,
 }
 
+impl Run {
+    fn frames(&self) -> Range<usize> {
+        usize::from(self.pages[0].0.frame)..usize::from(self.pages[self.pages.len() - 1].0.frame) + 1
+    }
+
+    /// The same pages in narrow runs, unless they are most of what this one reads. The rest of a frame is
+    /// fetched only for the disk's sake, which is no reason to keep anyone waiting.
+    fn without_waste(self) -> Vec<Run> {
+        let (object, read) = (self.object, self.object.range_of(self.frames()));
+        let wanted: u64 = self.pages.iter().map(|(span, _)| u64::from(span.length)).sum();
+        if 2 * wanted >= read.end - read.start {
+            return vec![self];
+        }
+        let adjacent = self.pages.chunk_by(|(one, _), (next, _)| one.range().end == next.range().start);
+        adjacent.map(|pages| Run { object, pages: pages.to_vec(), is_narrow: true }).collect()
+    }
+}
+
 impl Snapshot {
     pub fn key(&self) -> String {
         self.name.key(&self.shelf.prefix)
@@ -227,9 +245,10 @@ impl Snapshot {
                 (None, Place::Frame(object, span)) => framed.push((object, span, number)),
             }
         }
-        // The rest of a frame is fetched ahead, for the disk, and must not delay any database's first answer.
-        let is_narrow = urgency == Urgency::Demand && self.shelf.store.is_rationed();
-        let mut runs = self.plan(root, framed, is_narrow)?;
+        let mut runs = self.plan(root, framed)?;
+        if self.shelf.store.is_rationed() {
+            runs = runs.into_iter().flat_map(Run::without_waste).collect();
+        }
         if urgency == Urgency::Guess {
             let worthwhile = self.shelf.store.tuning.frame_pages.min(16);
             runs.retain(|run| run.pages.len() >= worthwhile);
@@ -257,7 +276,6 @@ impl Snapshot {
         &self,
         root: &Root,
         mut pages: Vec<(ObjectNumber, Span, PageNumber)>,
-        is_narrow: bool,
     ) -> Result<Vec<Run>, PageError> {
         pages.sort_unstable();
         // A few lookups take a GET each. Reading through the gaps between them would cost many times the bytes.
@@ -266,13 +284,9 @@ impl Snapshot {
         for (object, span, number) in pages {
             let near = |run: &&mut Run| {
                 let (first, last) = (run.pages[0].0, run.pages[run.pages.len() - 1].0);
-                let is_near = || match is_narrow {
-                    true => span.frame == last.frame && span.range().start <= last.range().end,
-                    false => {
-                        span.frame - last.frame <= longest_gap && span.frame - first.frame < MAX_READ_FRAMES
-                    }
-                };
-                run.object.number == object && is_near()
+                run.object.number == object
+                    && span.frame - last.frame <= longest_gap
+                    && span.frame - first.frame < MAX_READ_FRAMES
             };
             if let Some(run) = runs.last_mut().filter(near) {
                 run.pages.push((span, number));
@@ -282,21 +296,17 @@ impl Snapshot {
                     object.filter(|object| span.range().end <= object.bytes.into() && span.length > 0);
                 let object =
                     object.ok_or_else(|| self.corrupt(format!("it lacks the frame of page {number}")))?;
-                runs.push(Run { object, pages: vec![(span, number)], is_narrow });
+                runs.push(Run { object, pages: vec![(span, number)], is_narrow: false });
             }
         }
         Ok(runs)
     }
 
-    async fn load_run(
-        &self,
-        Run { object, pages, is_narrow }: Run,
-        urgency: Urgency,
-    ) -> Result<Vec<(Key, Page)>, PageError> {
+    async fn load_run(&self, run: Run, urgency: Urgency) -> Result<Vec<(Key, Page)>, PageError> {
+        let (frames, Run { object, pages, is_narrow }) = (run.frames(), run);
         let (first, last) = (pages[0].0, pages[pages.len() - 1].0);
-        let frames = usize::from(first.frame)..usize::from(last.frame) + 1;
         let stored = match is_narrow && !self.shelf.store.retain_on_disk(&object, frames.start) {
-            true => self.read_span(&object, first.range().start..last.range().end).await?,
+            true => self.read_span(&object, first.range().start..last.range().end, urgency).await?,
             false => self.shelf.read_frames(&object, frames, urgency).await?,
         };
         let shelf = self.shelf.clone();
@@ -335,12 +345,17 @@ impl Snapshot {
         Ok(())
     }
 
-    async fn read_span(&self, object: &Object, range: Range<u64>) -> Result<Arc<Vec<Packed>>, PageError> {
+    async fn read_span(
+        &self,
+        object: &Object,
+        range: Range<u64>,
+        urgency: Urgency,
+    ) -> Result<Arc<Vec<Packed>>, PageError> {
         let (key, nonce) = (object.key(&self.shelf.prefix), object.nonce);
         let decode = move |key: &str, bytes: &Bytes| {
             frame::unpack_span(nonce, bytes.clone()).map_err(|problem| Corrupt::new(key, problem).into())
         };
-        self.shelf.store.read(Request { key, nonce, range, urgency: Urgency::Demand }, decode).await
+        self.shelf.store.read(Request { key, nonce, range, urgency }, decode).await
     }
 }
 

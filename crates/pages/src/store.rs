@@ -76,6 +76,8 @@ pub(crate) enum Urgency {
     Opening,
     /// A short transaction is waiting.
     Demand,
+    /// The same, and it has stood in a queue once already, for another page or for its database to open.
+    Again,
     /// A scan, a snapshot or an export is.
     Bulk,
     /// A transaction may soon want them, so only pages that come many to a request are worth having.
@@ -338,6 +340,7 @@ impl PageStore {
         let bucket = match urgency {
             Urgency::Opening => self.bucket.for_task(Class::Takeover),
             Urgency::Demand => self.bucket.for_class(Class::Read),
+            Urgency::Again => self.bucket.for_task(Class::Read),
             Urgency::Bulk | Urgency::Guess => self.bucket.for_class(Class::Bulk),
             Urgency::Ahead => self.bucket.for_class(Class::Background),
         };
@@ -347,7 +350,9 @@ impl PageStore {
             Wanted::Whole(expected_bytes) => bucket.get_sized(key, expected_bytes).await,
         };
         let bytes = found.ok_or_else(|| PageError::Missing(key.to_owned()))?;
-        if matches!(urgency, Urgency::Opening | Urgency::Demand) && bytes.len() <= SMALL_READ_BYTES {
+        if matches!(urgency, Urgency::Opening | Urgency::Demand | Urgency::Again)
+            && bytes.len() <= SMALL_READ_BYTES
+        {
             self.prefetcher.note_read(self.host.now() - began, self.host.now());
         }
         self.count(|totals| {

@@ -10,7 +10,7 @@ use crate::{
     cache::{Cached, Key, Shelf},
     frame::{self, Packed, Span},
     index::Extent,
-    manifest::{self, Object, ObjectNumber, Origin, Root},
+    manifest::{self, Object, ObjectNumber, Origin},
     page::{Page, PageNumber},
 };
 
@@ -31,27 +31,12 @@ impl Uploads {
     }
 }
 
-/// Where one extent must end and the next begin.
-#[derive(Clone, Copy)]
-pub struct Layout {
-    section_pages: u32,
-    extent_pages: u32,
-}
-
-impl Layout {
-    /// A miss fetches at least an extent, and a first answer fetches the index too. So extents are
-    /// as short as they can be while a freshly loaded database has about a thousand.
-    pub fn of(root: &Root, page_count: u32) -> Self {
-        Self { section_pages: root.section_pages, extent_pages: page_count.div_ceil(1024) }
-    }
-}
-
 pub struct Uploader<'a> {
     shelf: &'a Arc<Shelf>,
     uploads: &'a mut Uploads,
     epoch: u64,
     wide: bool,
-    layout: Layout,
+    section_pages: u32,
     /// Pages for the next object, each with its content if that should stay in the cache.
     waiting: Vec<(Packed, Option<Page>)>,
     waiting_bytes: usize,
@@ -66,10 +51,21 @@ impl<'a> Uploader<'a> {
         uploads: &'a mut Uploads,
         epoch: u64,
         wide: bool,
-        layout: Layout,
+        section_pages: u32,
     ) -> Self {
         let (waiting, in_flight, objects, extents) = Default::default();
-        Self { shelf, uploads, epoch, wide, layout, waiting, waiting_bytes: 0, in_flight, objects, extents }
+        Self {
+            shelf,
+            uploads,
+            epoch,
+            wide,
+            section_pages,
+            waiting,
+            waiting_bytes: 0,
+            in_flight,
+            objects,
+            extents,
+        }
     }
 
     pub async fn add(&mut self, packed: Packed, page: Option<Page>) {
@@ -83,7 +79,7 @@ impl<'a> Uploader<'a> {
     /// Takes an object that is in the bucket already, for the sake of these pages in these frames.
     pub fn adopt(&mut self, object: Object, pages: Vec<(PageNumber, Span, Option<Page>)>) {
         let object = Object { number: self.uploads.take_number(), live: pages.len() as u32, ..object };
-        self.extents.extend(place(self.shelf, object.number, self.layout, pages));
+        self.extents.extend(place(self.shelf, object.number, self.section_pages, pages));
         self.objects.push(object);
     }
 
@@ -100,8 +96,8 @@ impl<'a> Uploader<'a> {
         let waiting = std::mem::take(&mut self.waiting);
         let bytes = std::mem::take(&mut self.waiting_bytes);
         let (number, nonce) = (self.uploads.take_number(), self.shelf.store.host.random());
-        let (shelf, layout, pages) = (self.shelf.clone(), self.layout, waiting.len() as u32);
-        let pack = move || pack(&shelf, number, nonce, layout, waiting);
+        let (shelf, section_pages, pages) = (self.shelf.clone(), self.section_pages, waiting.len() as u32);
+        let pack = move || pack(&shelf, number, nonce, section_pages, waiting);
         let (body, extents) = self.shelf.store.compute(bytes, pack).await;
         let object = self.send(number, nonce, body).await;
         self.objects.push(Object { pages, live: pages, ..object });
@@ -155,35 +151,31 @@ fn pack(
     shelf: &Shelf,
     object: ObjectNumber,
     nonce: u64,
-    layout: Layout,
+    section_pages: u32,
     mut pages: Vec<(Packed, Option<Page>)>,
 ) -> (Bytes, Vec<Extent>) {
     pages.sort_unstable_by_key(|(packed, _)| packed.number);
     let (packed, contents): (Vec<_>, Vec<_>) = pages.into_iter().unzip();
     let (body, spans) = frame::pack(nonce, &packed, shelf.store.tuning.frame_pages);
     let pages = packed.into_iter().zip(spans).zip(contents);
-    (body, place(shelf, object, layout, pages.map(|((it, span), page)| (it.number, span, page))))
+    (body, place(shelf, object, section_pages, pages.map(|((it, span), page)| (it.number, span, page))))
 }
 
 /// The extents of an object's pages, which are in order. Those that come with their content are cached.
 fn place(
     shelf: &Shelf,
     object: ObjectNumber,
-    layout: Layout,
+    section_pages: u32,
     pages: impl IntoIterator<Item = (PageNumber, Span, Option<Page>)>,
 ) -> Vec<Extent> {
     let mut extents: Vec<Extent> = Vec::new();
     for (number, span, content) in pages {
         let is_interior = content.as_ref().is_some_and(|page| btree::is_interior(number, page));
-        let follows = |last: &&mut Extent| {
-            (last.end(), last.span.frame, last.span.range().end) == (number, span.frame, span.range().start)
-                && !(is_interior || last.is_interior)
-                && u32::from(last.count) < layout.extent_pages
-                && !number.is_multiple_of(layout.section_pages)
-        };
-        match extents.last_mut().filter(follows) {
-            Some(last) => (last.count, last.span.length) = (last.count + 1, last.span.length + span.length),
-            None => extents.push(Extent { first: number, count: 1, span, is_interior, object }),
+        let extent = Extent::of_page(number, object, span, is_interior);
+        if number.is_multiple_of(section_pages)
+            || !extents.last_mut().is_some_and(|last| last.absorb(&extent))
+        {
+            extents.push(extent);
         }
         if let Some(page) = content {
             shelf.insert(Key(object, number), Cached::Page(page));

@@ -5,7 +5,7 @@
 //!
 //! A bucket is many servers, each with some of the key prefixes, and one of them can be slow by itself. Its
 //! requests would soon hold every slot. So a prefix that has had a straggler is moved to a second [`Path`],
-//! with windows of its own, until one of its requests is answered promptly.
+//! with windows of its own, until one of its requests is answered promptly and none has lately been late.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +20,7 @@ use super::{
 pub struct Waiter {
     pub request: Request,
     pub is_repeat: bool,
+    pub since: Instant,
     pub granted: oneshot::Sender<Permit>,
 }
 
@@ -27,6 +28,14 @@ pub struct Waiter {
 pub enum Path {
     Usual,
     Slow,
+}
+
+/// A prefix that is on the slow path.
+#[derive(Default)]
+pub struct SlowPrefix {
+    pub tried_at: Instant,
+    /// Its smallest requests get through a full link promptly, so until then such an answer proves nothing.
+    pub late_until: Instant,
 }
 
 pub struct Windows {
@@ -58,8 +67,7 @@ pub struct Admission {
     held: BTreeMap<Lane, usize>,
     pub classes: [ClassReport; Class::ALL.len()],
     pub connections: Connections,
-    /// The prefixes that are on the slow path, and when each was last tried.
-    pub slow_prefixes: Map<u64, Instant>,
+    pub slow_prefixes: Map<u64, SlowPrefix>,
     sorted_at: Instant,
 }
 
@@ -98,7 +106,7 @@ impl Admission {
             if self.lane(&waiter) != lane {
                 self.insert(place, waiter);
             } else if !waiter.granted.is_closed() {
-                self.slow_prefixes.entry(waiter.request.prefix).and_modify(|tried_at| *tried_at = now);
+                self.slow_prefixes.entry(waiter.request.prefix).and_modify(|it| it.tried_at = now);
                 self.clocks[lane.0 as usize] = self.turn(lane.0);
                 return Some((waiter, lane.2));
             }
@@ -130,7 +138,7 @@ impl Admission {
         let lanes = self.lanes.iter().filter(|(lane, _)| self.blocking(lane) != Some(Limit::Connections));
         let waiters = lanes.flat_map(|(lane, waiters)| waiters.iter().map(move |waiter| (*lane, waiter)));
         let slow = waiters.filter_map(|(lane, (place, it))| {
-            Some((*self.slow_prefixes.get(&it.request.prefix)?, *place, lane))
+            Some((self.slow_prefixes.get(&it.request.prefix)?.tried_at, *place, lane))
         });
         slow.min()
             .filter(|&(tried_at, ..)| now - tried_at > LONGEST_WAIT)

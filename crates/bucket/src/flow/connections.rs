@@ -3,49 +3,67 @@
 //! A bucket, or a proxy before it, that has no room for another connection closes it at once. A window does not
 //! keep below such a limit, since every answer widens it again. The log's writes would then be turned away as
 //! often as the reads that crowd them out. So we learn the limit, and the waiting is done here, in order of urgency.
+//!
+//! All nodes share that limit, and a connection that one keeps idle for its next burst is lost to the others. So the
+//! limit moves with the time that our requests queue: a node with no queue gives connections up, and the node with
+//! the longest takes them soonest. Otherwise every client would end up waiting at the node with the busiest database.
+
+use std::time::Duration;
 
 use host::Instant;
 
-use super::timing::SLOWEST;
+use super::timing::{LONGEST_WAIT, SLOWEST};
 
 /// We stay this far below what was refused. The connections that are left idle are there for urgent requests.
 const SHARE: f64 = 0.9375;
-/// Each answer raises the limit by this much, so it is tried again every few round trips.
-const GROWTH: f64 = 1.0 / 32.0;
+/// The most that one answer raises the limit by, which it does if its request queued for [`SLOWEST`].
+const GROWTH: f64 = 1.0 / 16.0;
+/// A request that queued for less than this share of that time lowers it.
+const FAIR_WAIT: f64 = 0.15;
 /// Any quick error looks like a refusal. With fewer connections than one log can use, we are not the cause.
 const FEWEST: usize = 16;
 
 #[derive(Default)]
 pub struct Connections {
     pub configured: Option<usize>,
-    /// The limit that we have learnt, and when a connection was last refused.
-    learnt: Option<(f64, Instant)>,
+    learnt: Option<f64>,
+    /// Each refusal is remembered for a while longer than the one before.
+    refused_until: Instant,
+    /// When the limit that we have learnt last moved.
+    moved_at: Instant,
 }
 
 impl Connections {
     pub fn limit(&self) -> Option<usize> {
-        self.configured.into_iter().chain(self.learnt.map(|(limit, _)| limit as usize)).min()
+        self.configured.into_iter().chain(self.learnt.map(|limit| limit as usize)).min()
     }
 
     pub fn are_scarce(&self) -> bool {
         self.learnt.is_some()
     }
 
-    /// A connection was refused while so many `others` were in use.
+    /// A connection was refused while so many `others` were in use. One refusal alone is taken for an accident.
     pub fn note_refusal(&mut self, others: usize, now: Instant) {
         if others >= FEWEST {
-            self.learnt = Some((others as f64 * SHARE, now));
+            if now < self.refused_until {
+                (self.learnt, self.moved_at) = (Some(others as f64 * SHARE), now);
+            }
+            self.refused_until = (self.refused_until.max(now) + SLOWEST).min(now + LONGEST_WAIT);
         }
     }
 
-    pub fn note_answer(&mut self) {
-        self.learnt.iter_mut().for_each(|(limit, _)| *limit += GROWTH);
+    /// A request that was not urgent has been answered, and it had `queued` for so long before it was sent.
+    pub fn note_answer(&mut self, queued: Duration, now: Instant) {
+        if let Some(limit) = &mut self.learnt {
+            let pressure = queued.div_duration_f64(SLOWEST).min(1.0) - FAIR_WAIT;
+            (*limit, self.moved_at) = ((*limit + GROWTH * pressure).max(FEWEST as f64 * SHARE), now);
+        }
     }
 
-    /// When the limit that we have learnt lifts. That cannot wait for an answer, because after an outage the
+    /// When the limit that we have learnt lifts. Without answers it does so soon, because after an outage the
     /// connections that it allows may all be held by requests that were lost.
     pub fn lifts_at(&self) -> Option<Instant> {
-        self.learnt.map(|(_, refused_at)| refused_at + SLOWEST)
+        self.learnt.map(|_| self.refused_until.min(self.moved_at + SLOWEST))
     }
 
     pub fn lift_if_due(&mut self, now: Instant) {

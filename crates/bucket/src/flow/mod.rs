@@ -75,8 +75,8 @@ impl Scheduler {
     /// Waits for a connection and, unless the attempt is a repeat, for a slot. A repeat uses the slot of its
     /// first attempt. Otherwise lost requests could hold every slot and block their own repeats.
     pub async fn acquire(self: &Arc<Self>, request: Request, is_repeat: bool) -> Permit {
-        let (granted, permit) = oneshot::channel();
-        self.change(|state| state.admission.push(Waiter { request, is_repeat, granted }));
+        let ((granted, permit), since) = (oneshot::channel(), self.host.now());
+        self.change(|state| state.admission.push(Waiter { request, is_repeat, since, granted }));
         permit.await.expect("a waiter is dropped only after its caller")
     }
 

@@ -29,6 +29,8 @@ pub struct Flight {
     pub(super) is_suspect: bool,
     /// Whether it can still tell us the pace of the link. A transfer that has been repeated cannot (Karn's rule).
     pub(super) is_timed: bool,
+    /// How long it waited for its slot.
+    pub(super) queued: Duration,
     pub(super) first_sent: Instant,
     pub last_sent: Instant,
     pub failures: u32,

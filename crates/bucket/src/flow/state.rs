@@ -1,7 +1,7 @@
 //! What the scheduler learns from each event. These are plain functions: they are given the time, and never
 //! wait or send anything.
 
-use std::time::Duration;
+use std::{collections::hash_map::Entry, time::Duration};
 
 use host::{Instant, POLL_EVERY};
 
@@ -64,6 +64,7 @@ impl State {
                 path,
                 is_suspect,
                 is_timed,
+                queued: now - waiter.since,
                 first_sent: now,
                 last_sent: now,
                 failures: 0,
@@ -106,12 +107,18 @@ impl State {
         self.repeats.note_answer(request, sent, is_prompt, now);
         self.writing_since.take_if(|_| kind.direction == Direction::Write);
         self.rate.note(false, now);
-        self.admission.connections.note_answer();
+        if !request.class.is_urgent() {
+            self.admission.connections.note_answer(flight.queued, now);
+        }
         if flight.failures > 0 {
             self.retried_at = Some(now);
         }
-        if is_prompt {
-            self.admission.slow_prefixes.remove(&request.prefix);
+        if let Entry::Occupied(mut prefix) = self.admission.slow_prefixes.entry(request.prefix) {
+            if !is_prompt {
+                prefix.get_mut().late_until = now + LONGEST_WAIT / 2;
+            } else if now >= prefix.get().late_until {
+                prefix.remove();
+            }
         }
         if is_prompt && sent > flight.first_sent {
             self.repeats.refund(flight);
@@ -123,16 +130,20 @@ impl State {
         }
         // A straggler that has changed paths says nothing about either.
         if flight.is_suspect == (flight.path == Path::Slow) {
-            self.adapt(flight.path as usize, request, took);
+            self.adapt(flight, request, took);
         }
     }
 
-    fn adapt(&mut self, path: usize, request: &Request, took: Duration) {
-        let kind = request.kind();
+    fn adapt(&mut self, flight: &Flight, request: &Request, took: Duration) {
+        let (kind, path) = (request.kind(), flight.path as usize);
         let (Windows { requests, bytes }, timing) = (&mut self.admission.windows[path], &self.timing);
         bytes[kind.direction as usize].adapt(request.bytes as f64, took, timing.allowed_for(request.bytes));
         // A transfer that is slow has too few bytes a second, which is no reason to send fewer small requests.
-        let allowed = timing.allowed_latency();
+        let allowed = match flight.path {
+            Path::Usual => timing.allowed_latency(),
+            // All nodes share the slow server's queue. Those that have the shortest of their own give way first.
+            Path::Slow => timing.allowed_latency() / 2 + flight.queued.min(LONGEST_WAIT) / 4,
+        };
         if took <= allowed || !kind.is_transfer {
             requests.adapt(1.0, took, allowed);
         }
@@ -168,8 +179,14 @@ impl State {
         {
             self.admission.hold(&request, Path::Usual, -1);
             self.admission.hold(&request, Path::Slow, 1);
-            self.admission.slow_prefixes.insert(request.prefix, now);
+            self.admission.slow_prefixes.entry(request.prefix).or_default().tried_at = now;
             flight.path = Path::Slow;
+        }
+        // A copy of a transfer takes as much of the link as the first, and nobody is waiting for this one.
+        let can_wait =
+            request.class == Class::Background && request.is_transfer() && flight.retry_at.is_none();
+        if can_wait && now - flight.last_sent < 6 * LONGEST_WAIT {
+            return false;
         }
         // Errors that come quickly look like refusals too, and votes are late unless writes are hedged through them.
         let must_spare = self.admission.connections.are_scarce() && !request.verb.has_body();

@@ -202,10 +202,14 @@ impl Snapshotter {
     ) -> Result<Reply, Refusal> {
         if fresh {
             self.prover.settle(shard.tip(self.host.now())?.read(&self.log), false).await?;
+        } else if shard.state.lock().covered.is_some() {
+            return Ok(Reply::Snapshot(shard.epoch));
+        } else if self.shared.pages.is_rationed() {
+            // Only the cleaning up after a dead node is waiting, and it will ask again.
+            self.backlog.schedule(shard, &mut shard.state.lock(), self.host.now() + LOOK_AGAIN);
+            return Err(Cause::Overloaded.into());
         }
-        if fresh || shard.state.lock().covered.is_none() {
-            self.snapshot(shard, false).await?;
-        }
+        self.snapshot(shard, false).await?;
         Ok(Reply::Snapshot(shard.epoch))
     }
 

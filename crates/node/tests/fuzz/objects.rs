@@ -60,7 +60,7 @@ fn forge(key: &str, body: &[u8], random: &mut SmallRng) -> Bytes {
         nudge(&mut body[span.start + ENVELOPE_HEADER..span.end], random);
         reseal(&mut body[span]);
     } else if body.starts_with(b"BKB") {
-        let mut plain = lz4_flex::block::decompress_size_prepended(&body[ENVELOPE_HEADER..]).unwrap();
+        let mut plain = bucket::envelope::inflate(key, &body).unwrap();
         (0..random.random_range(1..3)).for_each(|_| mutate(&mut plain, random));
         body.splice(ENVELOPE_HEADER.., lz4_flex::block::compress_prepend_size(&plain));
         reseal(&mut body);

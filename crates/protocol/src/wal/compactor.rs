@@ -172,6 +172,10 @@ fn compact(
     }
     // Merging takes segments from the end, so any other order would reorder a shard's entries.
     assert!(segments.last().is_none_or(|older| older.level >= level), "segments are out of order");
+    // Most of what a mass restart must fetch lies at the top level. A node that writes much has no time for this.
+    if level == TOP_LEVEL && !is_large {
+        frames.values_mut().for_each(segment::fuse);
+    }
     let (name, index, body) = segment::encode(id, &frames);
     if level == TOP_LEVEL {
         frames.clear();

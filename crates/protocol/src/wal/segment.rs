@@ -2,8 +2,8 @@
 //! entries.
 //!
 //! The object is an index followed by one chunk per shard. A chunk is a run of frames. Each frame is
-//! compressed and checksummed on its own, so merging segments only copies bytes. Aborted prepares are left
-//! out, so the reader of a segment needs no decisions.
+//! compressed and checksummed on its own, so merging segments only copies bytes, until the last merge
+//! [fuses](fuse) them. Aborted prepares are left out, so the reader of a segment needs no decisions.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -69,6 +69,14 @@ pub(crate) fn frames(batches: &[Arc<Batch>], keep: impl Fn(&Entry) -> bool) -> F
         bytes: envelope::wrap(entries),
     };
     by_shard.into_iter().map(|(shard, entries)| (shard.clone(), vec![frame(&entries)])).collect()
+}
+
+/// Makes one tight frame of a shard's several. A quiet shard has an entry or two in each, which hardly compress.
+pub(crate) fn fuse(frames: &mut Vec<Frame>) {
+    let [_, .., Frame { last, .. }] = frames[..] else { return };
+    let entries = |frame: Frame| envelope::unwrap::<Vec<Entry>>("", &frame.bytes).expect("we made it");
+    let entries: Vec<_> = frames.drain(..).flat_map(entries).collect();
+    frames.push(Frame { last, bytes: envelope::wrap_tightly(&entries) });
 }
 
 pub(crate) fn size(frames: &Frames) -> usize {
