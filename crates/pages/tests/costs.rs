@@ -368,3 +368,24 @@ async fn while_databases_queue_for_the_link_a_miss_fetches_its_page_and_not_its_
     }
     assert!(matches!(owner.ask("SELECT k FROM t WHERE id = 3000").await, Err(PageError::Corrupt(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn that_holds_in_a_large_database_and_for_the_pages_that_a_snapshot_needs() {
+    let world = World::on(World::new(1, Tuning::default()).host, 4 * ROUND_TRIP, Tuning::default());
+    let delta = world
+        .load(256 * MIB, 200_000)
+        .await
+        .write("UPDATE t SET k = k, v = upper(v) WHERE id % 500 = 0")
+        .await;
+    let node = world.node(256 * MIB);
+    let mut owner = world.open(&node, 2).await.unwrap();
+    owner.ask("SELECT k FROM t WHERE id = 77700").await.unwrap();
+    let before = node.stats();
+    owner.ask("SELECT k FROM t WHERE id = 77900").await.unwrap();
+    let fetched = || node.stats().bucket_bytes_read - before.bucket_bytes_read;
+    assert!((1..PAGE_SIZE as u64).contains(&fetched()), "{} bytes for a page", fetched());
+
+    owner.tip.apply(&delta).unwrap();
+    owner.publish().await;
+    assert!(fetched() < 500 * PAGE_SIZE as u64, "{} bytes for 400 pages", fetched());
+}

@@ -72,3 +72,22 @@ impl Connections {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_gives_connections_up_unless_its_requests_queue() {
+        let (now, mut nodes) = (Instant::default(), [0; 2].map(|_| Connections::default()));
+        for (node, queued) in nodes.iter_mut().zip([Duration::ZERO, SLOWEST]) {
+            node.note_refusal(80, now);
+            assert_eq!(node.limit(), None, "one refusal is an accident");
+            node.note_refusal(80, now);
+            (0..1000).for_each(|_| node.note_answer(queued, now));
+        }
+        assert_eq!(nodes.each_ref().map(Connections::limit), [Some(65), Some(128)]);
+        nodes[0].lift_if_due(now + SLOWEST);
+        assert_eq!(nodes[0].limit(), None, "it must not depend on answers that may never come");
+    }
+}

@@ -73,7 +73,8 @@ async fn a_node_waits_for_the_ports_that_its_predecessor_still_holds() -> Result
         drop(listener?);
     }
     node.ready().await?;
-    insist(&mut connect(&cluster, 0).await?, "CREATE DATABASE shop").await.map(drop)
+    insist(&mut connect(&cluster, 0).await?, "CREATE DATABASE shop").await?;
+    Ok(())
 }
 
 /// It logs the death of the only other node, and must live to take that one's databases over.
