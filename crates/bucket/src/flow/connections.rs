@@ -27,6 +27,8 @@ const FEWEST: usize = 16;
 pub struct Connections {
     pub configured: Option<usize>,
     learnt: Option<f64>,
+    /// How many were in use at the last refusal. With half as many again, its cause has evidently gone.
+    refused_beside: usize,
     /// Each refusal is remembered for a while longer than the one before.
     refused_until: Instant,
     /// When the limit that we have learnt last moved.
@@ -48,6 +50,7 @@ impl Connections {
             if now < self.refused_until {
                 (self.learnt, self.moved_at) = (Some(others as f64 * SHARE), now);
             }
+            self.refused_beside = others;
             self.refused_until = (self.refused_until.max(now) + SLOWEST).min(now + LONGEST_WAIT);
         }
     }
@@ -58,6 +61,7 @@ impl Connections {
             let pressure = queued.div_duration_f64(SLOWEST).min(1.0) - FAIR_WAIT;
             (*limit, self.moved_at) = ((*limit + GROWTH * pressure).max(FEWEST as f64 * SHARE), now);
         }
+        self.learnt.take_if(|limit| *limit > 1.5 * self.refused_beside as f64);
     }
 
     /// When the limit that we have learnt lifts. Without answers it does so soon, because after an outage the
@@ -84,9 +88,9 @@ mod tests {
             node.note_refusal(80, now);
             assert_eq!(node.limit(), None, "one refusal is an accident");
             node.note_refusal(80, now);
-            (0..1000).for_each(|_| node.note_answer(queued, now));
+            (0..500).for_each(|_| node.note_answer(queued, now));
         }
-        assert_eq!(nodes.each_ref().map(Connections::limit), [Some(65), Some(128)]);
+        assert_eq!(nodes.each_ref().map(Connections::limit), [Some(70), Some(101)]);
         nodes[0].lift_if_due(now + SLOWEST);
         assert_eq!(nodes[0].limit(), None, "it must not depend on answers that may never come");
     }
