@@ -101,7 +101,8 @@ pub(crate) struct Request {
 }
 
 type Decoded = Result<Arc<dyn Any + Send + Sync>, PageError>;
-type Flights = Map<(u64, Range<u64>), Arc<SetOnce<Decoded>>>;
+/// By nonce and range, and by whether it is a prefetch: nobody may wait for one of those, since it is in no hurry.
+type Flights = Map<(u64, Range<u64>, bool), Arc<SetOnce<Decoded>>>;
 
 /// A node's caches, shared by all its shards.
 pub struct PageStore {
@@ -225,8 +226,8 @@ impl PageStore {
         request: Request,
         decode: impl Fn(&str, &Bytes) -> Result<T, PageError> + Clone + Send + Sync + 'static,
     ) -> Result<Arc<T>, PageError> {
-        let (name, key) = ((request.nonce, request.range.clone()), request.key.clone());
-        let (mut ours, store) = (false, self.clone());
+        let name = (request.nonce, request.range.clone(), request.urgency == Urgency::Ahead);
+        let (key, mut ours, store) = (request.key.clone(), false, self.clone());
         let flight = Arc::clone(self.flights.lock().entry(name.clone()).or_insert_with(|| {
             ours = true;
             Arc::default()
