@@ -31,6 +31,8 @@ pub struct State {
     writing_since: Option<Instant>,
     /// When a request that had failed was last answered.
     retried_at: Option<Instant>,
+    /// By direction: until when bulk stragglers are taken to be slow and not lost, because one has ended late.
+    are_slow_until: [Instant; 2],
     pub never_hedges: bool,
     pub counts: Counts,
 }
@@ -113,6 +115,9 @@ impl State {
         if flight.failures > 0 {
             self.retried_at = Some(now);
         }
+        if flight.path == Path::Slow && kind.is_transfer && !is_prompt && sent == flight.first_sent {
+            self.are_slow_until[kind.direction as usize] = now + LONGEST_WAIT;
+        }
         if let Entry::Occupied(mut prefix) = self.admission.slow_prefixes.entry(request.prefix) {
             if !is_prompt {
                 prefix.get_mut().late_until = now + LONGEST_WAIT / 2;
@@ -182,10 +187,7 @@ impl State {
             self.admission.slow_prefixes.entry(request.prefix).or_default().tried_at = now;
             flight.path = Path::Slow;
         }
-        // A copy of a transfer takes as much of the link as the first, and nobody is waiting for this one.
-        let can_wait =
-            request.class == Class::Background && request.is_transfer() && flight.retry_at.is_none();
-        if can_wait && now - flight.last_sent < 6 * LONGEST_WAIT {
+        if flight.retry_at.is_none() && self.can_wait(flight, now) {
             return false;
         }
         // Errors that come quickly look like refusals too, and votes are late unless writes are hedged through them.
@@ -200,6 +202,14 @@ impl State {
             self.stop_timing(flight, now);
         }
         may
+    }
+
+    /// A copy of a transfer takes as much of the link as the first. So there is none for a long while if nobody
+    /// is waiting, or if bulk transfers on the slow path have been ending without one.
+    fn can_wait(&self, Flight { request, path, last_sent, .. }: &Flight, now: Instant) -> bool {
+        let are_slow = *path == Path::Slow && now < self.are_slow_until[request.kind().direction as usize];
+        let is_patient = request.class == Class::Background || request.class == Class::Bulk && are_slow;
+        is_patient && request.is_transfer() && now - *last_sent < 3 * LONGEST_WAIT
     }
 
     /// A hedge is for a request that a client is waiting for, when its path has room to spare. It passes

@@ -1,10 +1,11 @@
 //! When shards get snapshots, and the collection that follows each.
 //!
 //! A snapshot costs a PUT or more, so it is put off: until the shard has much in the log, or has
-//! been waiting for minutes, or the node needs the memory.
+//! been waiting for minutes, or the node needs the memory. Unless it does, snapshots also give way on a full link.
 
 use std::{
     collections::BTreeMap,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -37,6 +38,10 @@ use crate::{
 const SMALLEST_LOAD: usize = 64 << 10;
 /// At two or three round trips each, at most some 200 snapshots a second.
 const SNAPSHOTS_AT_ONCE: usize = 32;
+/// After a sign that the link is full, only this many are under way, and one more for each second since.
+const FEWEST_AT_ONCE: usize = 2;
+/// A snapshot is late, which is such a sign, once it has had a second and another for each this many bytes.
+const PROMPT_BYTES: f64 = 8e6;
 /// When to look again at garbage that a reader had pinned, or at a snapshot that failed.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
 /// How long to wait for memory that a commit or a snapshot is about to free.
@@ -92,6 +97,8 @@ pub struct Snapshotter {
     runner: Arc<Runner>,
     compactor: Arc<Compactor>,
     pub backlog: Backlog,
+    /// When a snapshot was last late, or transactions were queueing for the link.
+    crowded_at: Mutex<Instant>,
 }
 
 impl Snapshotter {
@@ -110,6 +117,7 @@ impl Snapshotter {
             runner: runner.clone(),
             compactor,
             backlog: Backlog::default(),
+            crowded_at: Mutex::default(),
         })
     }
 
@@ -156,7 +164,10 @@ impl Snapshotter {
                 // gives way, for a while, to the transactions that are queueing for pages.
                 let gives_way = has_memory && self.shared.pages.is_rationed();
                 let delay = self.shared.config.tuning.snapshot_after / 3 * u32::from(gives_way);
+                let under_way = SNAPSHOTS_AT_ONCE - 1 - turns.available_permits();
+                let has_room = under_way < self.most_at_once(gives_way, now) || !has_memory;
                 let wait = match backlog.due.lock().first_entry() {
+                    Some(first) if first.key().0 + delay <= now && !has_room => SETTLING,
                     Some(first) if first.key().0 + delay <= now => break first.remove(),
                     // Memory can fill up, and the link can clear, without the backlog changing.
                     Some(first) => (first.key().0 + delay - now).min(Duration::from_millis(250)),
@@ -169,14 +180,30 @@ impl Snapshotter {
                 }
             };
             // Its upload is a copy of its dirty pages, so a large one takes several turns.
-            let share = shard.state.lock().dirty_bytes * SNAPSHOTS_AT_ONCE / self.shared.budget.dirty.max(1);
+            let bytes = shard.state.lock().dirty_bytes;
+            let share = bytes * SNAPSHOTS_AT_ONCE / self.shared.budget.dirty.max(1);
             let more_turns = turns.clone().acquire_many_owned(share.min(SNAPSHOTS_AT_ONCE / 2) as u32).await;
             let this = self.clone();
             self.host.duty(async move {
-                let _ = this.snapshot(&shard, true).await;
+                let allowed = Duration::from_secs_f64(1.0 + bytes as f64 / PROMPT_BYTES);
+                let mut snapshot = pin!(this.snapshot(&shard, true));
+                if this.host.timeout(allowed, &mut snapshot).await.is_none() {
+                    *this.crowded_at.lock() = this.host.now();
+                    let _ = snapshot.await;
+                }
                 drop((turn, more_turns));
             });
         }
+    }
+
+    /// The scheduler cannot see to this. If one of the bucket's servers is slow, the uploads to the others keep its
+    /// window open, and ours pile up on that one, where some node's log must share the link with each of them.
+    fn most_at_once(&self, is_crowded: bool, now: Instant) -> usize {
+        let mut crowded_at = self.crowded_at.lock();
+        if is_crowded {
+            *crowded_at = now;
+        }
+        FEWEST_AT_ONCE + (now - *crowded_at).as_secs() as usize
     }
 
     /// Makes the snapshots of the dirtiest shards due, until the others hold two thirds of the budget. A snapshot costs
