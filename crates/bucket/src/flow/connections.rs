@@ -20,7 +20,7 @@ const SHARE: f64 = 0.9375;
 const GROWTH: f64 = 1.0 / 16.0;
 /// A request that queued for less than this share of that time lowers it.
 const FAIR_WAIT: f64 = 0.15;
-/// Any quick error looks like a refusal. With fewer connections than one log can use, we are not the cause.
+/// A connection can end for other reasons. With fewer connections than one log can use, we are not the cause.
 const FEWEST: usize = 16;
 
 #[derive(Default)]

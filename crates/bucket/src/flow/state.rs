@@ -13,7 +13,7 @@ use super::{
     request::Direction,
     timing::{SLOWEST, Timing},
 };
-use crate::{Counts, Fault};
+use crate::{Counts, Fault, NARROWEST_LINK};
 
 /// A log, or a decision log, takes at most one in this many of the requests that we may send.
 const BATCH_SHARE: u32 = 8;
@@ -116,7 +116,7 @@ impl State {
             self.retried_at = Some(now);
         }
         if flight.path == Path::Slow && kind.is_transfer && !is_prompt && sent == flight.first_sent {
-            self.are_slow_until[kind.direction as usize] = now + LONGEST_WAIT;
+            self.are_slow_until[kind.direction as usize] = now + 3 * LONGEST_WAIT;
         }
         if let Entry::Occupied(mut prefix) = self.admission.slow_prefixes.entry(request.prefix) {
             if !is_prompt {
@@ -204,12 +204,13 @@ impl State {
         may
     }
 
-    /// A copy of a transfer takes as much of the link as the first. So there is none for a long while if nobody
-    /// is waiting, or if bulk transfers on the slow path have been ending without one.
+    /// A copy of a transfer takes as much of the link as the first. So if nobody is waiting, or if bulk
+    /// transfers on the slow path have been ending without one, there is none while a narrow link would explain the wait.
     fn can_wait(&self, Flight { request, path, last_sent, .. }: &Flight, now: Instant) -> bool {
         let are_slow = *path == Path::Slow && now < self.are_slow_until[request.kind().direction as usize];
         let is_patient = request.class == Class::Background || request.class == Class::Bulk && are_slow;
-        is_patient && request.is_transfer() && now - *last_sent < 3 * LONGEST_WAIT
+        let is_explained = (now - *last_sent).as_secs_f64() < request.bytes as f64 / NARROWEST_LINK;
+        is_patient && request.is_transfer() && is_explained
     }
 
     /// A hedge is for a request that a client is waiting for, when its path has room to spare. It passes

@@ -14,7 +14,7 @@ use std::{
 };
 
 use bucket::{Bucket, Class, envelope};
-use host::{Host, Instant};
+use host::{Host, Instant, TICK};
 use pages::Archive;
 use parking_lot::Mutex;
 use protocol::{Compactor, Durability, Holding, Log, ShardId, SnapshotId, Version};
@@ -185,11 +185,11 @@ impl Snapshotter {
             let more_turns = turns.clone().acquire_many_owned(share.min(SNAPSHOTS_AT_ONCE / 2) as u32).await;
             let this = self.clone();
             self.host.duty(async move {
-                let allowed = Duration::from_secs_f64(1.0 + bytes as f64 / PROMPT_BYTES);
+                let mut allowed = Duration::from_secs_f64(1.0 + bytes as f64 / PROMPT_BYTES);
                 let mut snapshot = pin!(this.snapshot(&shard, true));
-                if this.host.timeout(allowed, &mut snapshot).await.is_none() {
+                while this.host.timeout(allowed, &mut snapshot).await.is_none() {
                     *this.crowded_at.lock() = this.host.now();
-                    let _ = snapshot.await;
+                    allowed = TICK;
                 }
                 drop((turn, more_turns));
             });
