@@ -209,8 +209,9 @@ impl State {
     fn can_wait(&self, Flight { request, path, last_sent, .. }: &Flight, now: Instant) -> bool {
         let are_slow = *path == Path::Slow && now < self.are_slow_until[request.kind().direction as usize];
         let is_patient = request.class == Class::Background || request.class == Class::Bulk && are_slow;
-        let is_explained = (now - *last_sent).as_secs_f64() < request.bytes as f64 / NARROWEST_LINK;
-        is_patient && request.is_transfer() && is_explained
+        // It may be lost all the same, and a client's large write may be waiting for it.
+        let patience = Duration::from_secs_f64(request.bytes as f64 / NARROWEST_LINK).min(3 * LONGEST_WAIT);
+        is_patient && request.is_transfer() && now - *last_sent < patience
     }
 
     /// A hedge is for a request that a client is waiting for, when its path has room to spare. It passes
