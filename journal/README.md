@@ -44,6 +44,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [Recovering while the claim is made](cold-takeovers.md)
 - [A takeover in one round trip](takeover-in-one-round-trip.md)
 - [Restarting over real data: shorter logs, longer rationing, and scarce connections](restarting-over-real-data.md)
+- [Where a mass restart waits: whole frames, idle connections, and uploads to a slow server](where-a-restart-waits.md)
 - [How many takeovers at once](many-takeovers-at-once.md)
 - [A slow recovery must not make more work](recovering-on-a-weak-bucket.md)
 - [A node is judged by its work, and by its peers](judged-by-its-work.md). It replaces the patience of the entry above

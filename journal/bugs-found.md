@@ -361,7 +361,10 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | The busiest database stayed closed for over a minute, when megabytes of its log lay behind a slow server | Chunks are read in pieces | `scale restart` |
 | Reads crowded the log out of a bucket's connections, and writers were refused | The limit is learnt | `a_crowd_leaves_the_log_some_of_a_buckets_few_connections` |
 | The prefetcher ran at full speed while clients were stuck behind one server | It pauses while any request is late | `nothing_is_fetched_ahead_while_a_request_is_stuck` |
-| **After a mass restart, a slow sixth of the keys keeps the load from catching up, and databases are out for minutes** | **Not mended** | `scale restart --rounds slow` |
+| **After a mass restart, a slow sixth of the keys keeps the load from catching up, and databases are out for minutes** | **Mended in part:** prefetches and snapshots had filled that sixth. [It still fails in half of the runs](where-a-restart-waits.md#left) | `scale restart --rounds slow` |
+| In a large database, a miss on a rationed link still fetched its whole frame | The index has each page's length | `that_holds_in_a_large_database_and_for_the_pages_that_a_snapshot_needs` |
+| Nodes kept a full bucket's connections idle, while the busiest queued for seconds | The limit follows the queue | `a_node_gives_connections_up_unless_its_requests_queue` |
+| A restarted node exited if its predecessor still held a port | It waits up to 5 s | `a_node_waits_for_the_ports_that_its_predecessor_still_holds` |
 | **A saturated bucket server is flooded with connections by 200 nodes** | **Not mended** | None |
 | A payment that was rewound behind an upload was refused with "a node lost its lease" | It is run again. The audit found it behind a finite bucket, and has not been run there since |
 

@@ -88,6 +88,8 @@ and one connection's share of that link was about 40 KB/s. Chunks are now read i
 
 ## Left
 
+[A later entry](where-a-restart-waits.md) takes these up.
+
 - **With a sixth of the keys behind 20 MB/s, the full size never caught up,** and a database was out for 161 s. A tenth of the size shows the same, with `--rounds slow`: throughput falls again once every database is open.
   We have two guesses. The prefetcher's window follows the five pieces in six that are prompt, and piles the others onto the slow server. Or uploads fill that sixth, and earlier snapshots make more of them.
 - **A restart soon after another is slower,** 29 s against 16 at a tenth of the size. No snapshots have been made in between, so each database reads two earlier leases and the chunks of two logs.
