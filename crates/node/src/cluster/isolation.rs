@@ -49,9 +49,11 @@ impl<'a> Isolation<'a> {
     }
 
     /// The nodes that we reach, ourselves included, and those that live beyond our reach. One that is
-    /// silent in the bucket too may simply be dead, so it counts against us only once we are cut off.
+    /// silent in the bucket too may simply be dead, so it counts against us only once we are cut off, or if
+    /// we could not see its heartbeat anyway.
     fn sides(&self, roster: &Roster, now: Instant) -> (Vec<IncarnationId>, Vec<IncarnationId>) {
         let (mut with_us, mut beyond) = (vec![self.cx.me], Vec::new());
+        let assumes_worst = self.is_cut_off || self.cx.members.is_blind();
         for (&node, member) in
             roster.live.iter().filter(|(node, member)| **node != self.cx.me && !member.cordoned)
         {
@@ -60,7 +62,7 @@ impl<'a> Isolation<'a> {
             let is_unproven = self.is_cut_off && self.peers.round_trip(node) >= STILL_BEATING;
             if silent_for < STILL_BEATING && self.peers.is_connected(node) && !is_unproven {
                 with_us.push(node);
-            } else if self.is_cut_off || silent_for > (now - member.beat_at) + STILL_BEATING {
+            } else if assumes_worst || silent_for > (now - member.beat_at) + STILL_BEATING {
                 beyond.push(node);
             }
         }

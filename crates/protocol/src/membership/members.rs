@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bucket::{Bucket, Class, Listed, envelope};
+use bucket::{Bucket, Class, LONGEST_WAIT, Listed, envelope};
 use host::{Host, Instant, TICK};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -72,6 +72,8 @@ struct State {
     is_leaving: bool,
     listings_begun: u64,
     listed_at: Option<Instant>,
+    /// When the listing that is under way began.
+    listing_since: Option<Instant>,
     /// When our last heartbeat was answered, which is about when our peers could first see it.
     renewed_at: Instant,
 }
@@ -141,6 +143,12 @@ impl Members {
     /// right after asking.
     pub fn lease_is_running(&self) -> bool {
         self.host.now() - self.state.lock().renewed_at < LEASE_TERM
+    }
+
+    /// Whether we go on renewing our lease, though we cannot list the others' heartbeats.
+    pub fn is_blind(&self) -> bool {
+        let state = self.state.lock();
+        state.listing_since.is_some_and(|since| state.renewed_at > since + LONGEST_WAIT)
     }
 
     /// Whether a lease's holder is dead. A node that we do not know may have just joined, so we list again
@@ -264,6 +272,7 @@ impl Members {
         }
         let number = {
             let mut state = self.state.lock();
+            state.listing_since.get_or_insert(self.host.now());
             state.listings_begun += 1;
             state.listings_begun
         };
@@ -277,6 +286,7 @@ impl Members {
         // count against our peers.
         let watched_for =
             state.listed_at.replace(now).map_or(Duration::ZERO, |last| (now - last).min(2 * WATCH_EVERY));
+        state.listing_since = None;
         if !seen.contains_key(&me) {
             self.log.end("our peers have removed us");
         }

@@ -106,6 +106,23 @@ pub async fn an_owner_is_slow_while_two_nodes_vanish(cluster: &Cluster) -> Step 
     was_replaced.then_some(()).ok_or(Halt::Wrong("the slow node keeps its lease".into()))
 }
 
+/// Its heartbeats are stored, and it can neither report its trouble nor see that its peers are alive.
+pub async fn an_isolated_owner_cannot_list_its_peers(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, ..] = cluster.cast()?;
+    let fault = async {
+        let _harm = cluster.harm(Harm::Links(owner));
+        let listings =
+            Requests { node: Some(owner), reads: Some(true), about: "nodes/", ..Requests::default() };
+        let _blind = cluster.bucket.impairments.add(listings, Effect::Fail);
+        cluster.set_isolated(owner, true);
+        cluster.sleep(FAULT_LASTS).await;
+        cluster.set_isolated(owner, false);
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
+}
+
 /// A firewall, or a wrong `--advertise`. The node's own calls are all answered, so it sees nothing wrong.
 pub async fn nobody_can_dial_an_owner(cluster: &Cluster) -> Step {
     cluster.warm_up().await;

@@ -70,6 +70,7 @@ pub const STORIES: &[Story] = &stories![
     gray::one_nodes_links_have_any_latency in gray::prepare,
     gray::one_nodes_links_carry_only_greetings in gray::prepare,
     gray::an_owner_is_slow_while_two_nodes_vanish in gray::four,
+    gray::an_isolated_owner_cannot_list_its_peers in gray::prepare,
     gray::nobody_can_dial_an_owner in gray::prepare,
     gray::one_nodes_bucket_is_a_little_slow in gray::prepare,
     gray::one_nodes_bucket_is_slow_for_a_spell in gray::prepare,
