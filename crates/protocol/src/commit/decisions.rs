@@ -135,9 +135,15 @@ impl Decisions {
         vote_deadline(&self.bucket).max(3 * *self.peer_patience.lock())
     }
 
-    /// How far a voter's own log may lag. It allows nothing for retries, so a node that is cut off gives up promptly.
+    /// The same with no allowance for retries, which a node also needs after it was briefly cut off. Whatever keeps
+    /// that node from holding up the others goes by this.
+    fn prompt_deadline(&self) -> Duration {
+        usual_deadline(&self.bucket).max(3 * *self.peer_patience.lock())
+    }
+
+    /// How far a voter's own log may lag.
     pub fn tolerable_log_lag(&self) -> Duration {
-        usual_deadline(&self.bucket).max(3 * *self.peer_patience.lock()) * 2 / 3
+        self.prompt_deadline() * 2 / 3
     }
 
     /// Lengthens the vote deadline while some peer needs this long to answer.
@@ -241,7 +247,8 @@ impl Decisions {
         is_gone: impl Fn(IncarnationId) -> bool,
         is_unresponsive: impl Fn(IncarnationId) -> bool,
     ) -> Vec<DecisionQuery> {
-        let (now, deadline, mut state) = (self.host.now(), self.vote_deadline(), self.state.lock());
+        let (deadline, late_after) = (self.vote_deadline(), self.prompt_deadline() * 2 / 5);
+        let (now, mut state) = (self.host.now(), self.state.lock());
         // An answer waits for two writes at most. Whoever asks later than that must go to the bucket.
         if now - state.aged_at > 2 * LONGEST_WAIT {
             (state.known[1], state.aged_at) = (mem::take(&mut state.known[0]), now);
@@ -249,7 +256,7 @@ impl Decisions {
         let mut queries = BTreeMap::new();
         for (&txn @ TxnId { term, .. }, InDoubt { outcome, is_inherited }) in &state.in_doubt {
             let waited = now - outcome.since();
-            let is_late = waited > deadline * 2 / 5;
+            let is_late = waited > late_after;
             let is_orphaned = is_gone(txn.coordinator) || (is_late && is_unresponsive(txn.coordinator));
             let is_overdue = waited > deadline || *is_inherited || is_orphaned;
             if is_overdue || is_late || is_gone(term.sequencer) {
