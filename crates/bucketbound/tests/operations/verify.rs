@@ -84,8 +84,10 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
     assert!(report["prepares_decided_by_terms"].as_u64() > Some(0), "nothing was in doubt: {report}");
     assert_eq!(bucket.list("", None).await, before, "it wrote to the bucket");
 
+    // A node that was killed while it timed a peer's stalled request leaves a probe, named after that request's key.
+    let stored = before.iter().map(|it| &it.key).filter(|key| !key.contains("/probe/"));
     let keys = |part: &str| -> Vec<String> {
-        let keys: Vec<_> = before.iter().map(|it| it.key.clone()).filter(|key| key.contains(part)).collect();
+        let keys: Vec<_> = stored.clone().filter(|key| key.contains(part)).cloned().collect();
         assert!(!keys.is_empty(), "there is no {part}");
         keys
     };
