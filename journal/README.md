@@ -74,6 +74,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [Building an index that is larger than memory](large-indexes.md)
 - [Collecting pages, and testing that it is safe](page-garbage.md)
 
+## Designed, and not built
+
+- [Reading the past: timestamps, retention, copies and backups](reading-the-past.md)
+
 ## SQL and sessions
 
 - [The client's node scans, and only the owner parses](scanning-without-parsing.md)

@@ -1,0 +1,211 @@
+# Reading the past: timestamps, retention, copies and backups
+
+**This is a modelled design. None of it is built,** and no figure here is measured unless it says so.
+
+## The problem
+
+A mistaken DELETE is as durable as a payment, and there is no backup. Restoring one database at a time would split payments. We want:
+
+- `SET bucketbound.as_of` to read any moment within a retention. A moment holds whole transactions with all that they depended on, and reads the same for ever,
+  from any node, whatever the clocks do.
+- `CREATE DATABASE x TEMPLATE y` to share pages, an incremental backup, and one query over 40,000 databases at one moment in under a minute.
+- All that for at most 3% of month-end's rate, and 10% more PUTs.
+
+Today nothing has a time, `now()` is one node's wall clock, the compactor drops entries that a snapshot covers, and each snapshot deletes the last.
+
+## The design in three rules
+
+1. **Whatever a node sends or stores carries its clock, and whoever reads it moves their own up to that.**
+2. **Each manifest names the one before it, and ends with the entries between the two.**
+3. **Nothing is deleted until a horizon in the bucket has passed it, and no pin keeps it.**
+
+They add one timer, and no request to a commit, a snapshot or a takeover's usual path.
+
+## Timestamps
+
+A node has one hybrid clock, in microseconds. It travels in peer frames, batches, truncation points and leases. A write is stamped above it. A coordinator stamps once,
+while it holds every lock, so all its prepares have the same stamp, and that is above all that they ran on. The decision log does not change.
+
+A slow node could still commit below a moment that has been read. So the reader must *fix* that moment. The options, of which only the last was modelled:
+
+| Option | Cost | Why not |
+|---|---|---|
+| A moment is a position in the decision log | Every local write would need the sequencer | Four writes in five never go there, several terms can be open, and positions are trimmed in a second |
+| The bucket's time on each log object | Nothing | It counts whole seconds, and a payment has three objects |
+| A closed timestamp: the least clock in all heartbeats | A GET of every heartbeat, since a listing shows only sizes. The last 4 to 6 s cannot be read | Safety would rest on membership, and one silent node holds up every database for 15 s |
+| The same on demand: record the moment, then ask or seal every node | Two PUTs, a LIST and a call to each node, for each new moment | The same two faults. It changes the fewest formats, and was the runner-up |
+| Each shard logs an empty entry above the moment | 40,000 entries, and then 40,000 snapshots, for one query | Reading would make idle databases dirty |
+| **The owner's log carries its clock** | Eight bytes a batch | Chosen |
+
+To read a shard as of T, its owner moves its clock up to T. It waits for a lock that a coordinator took before that, and for the entries up to T to settle. It answers once a
+stored batch has a clock of T or more. That batch is the confirmation that any read waits for, and it serves all the node's shards. For an older moment it is stored already,
+so the read does not wait at all. A successor starts above the previous lease and the sealed log, both of which it reads today. An idle shard is claimed, as for any read.
+A database that was dropped or created again needs nothing more, because it is the same shard.
+
+**A name with no lease has no owner to ask.** Without a further rule, a slow node creates it below T, a payment goes to it, and a sum over the fleet lacks half of that payment.
+So before a reader lists the names, or says that one did not exist, it raises `fixed` in the *retention record* (below) to T. Whoever opens a shard with no history reads that record
+after its claim. That is one more GET for CREATE DATABASE.
+
+**`now()`** becomes the node's clock. As of an earlier `now()`, a client sees all that was acknowledged through that node before it, and nothing begun there after it. A pool may use another
+node for each statement, so a `SELECT now()` that touches no database also asks all peers for their clocks, and tells them the result. That is two waves of calls, which concurrent askers share.
+It leaves out a silent peer, and the moment is then as good as that peer's clock. A moment above our clock is refused as future only after the same asking, so no client can push a clock ahead.
+
+**One fast clock would drag all the others along,** and commits would bear next year's date until next year. They would be consistent and useless. So a node holds its wall clock between the bucket's
+time and 10 s after it. The bucket's time is the newest `LastModified` in the listing of heartbeats, which it makes every 1.4 s anyway. No answer's consistency rests on this, and it is not modelled.
+
+## Where history is kept
+
+| Option | PUTs | Why not |
+|---|---|---|
+| Keep the segments | No more | A second index, from shard and time to some 3,600 segments a node a day. Truncation, recovery and collection all change, and a merchant's rows stay in objects that all share |
+| One more object for each snapshot, with its entries | 27% more | Over the limit |
+| Keep only snapshots | No more | Each database has its own, so no two make a moment |
+| **The entries ride at the end of the next manifest** | No more | Chosen |
+
+The owner keeps its entries since the last snapshot in memory, as a successor has them after its replay. Logs and segments are deleted exactly as today, and a shard's history is all its own.
+
+A moment is read from the last manifest at or before it, plus the entries up to it. If the shard has not changed since, it is simply the settled version. The reader finds that manifest
+by following the chain, never from a listing, which also shows deposed owners' manifests. Each manifest names up to 31 ancestors at each of the strides 1, 32, 1,024 and so on, with their stamps
+and nonces, so three GETs find any moment of a day. A reader that misses an object starts again. It gets "too old" if the horizon has passed its moment, and otherwise reports damage.
+
+Two things must move. A takeover should not fetch the entries, so it reads only a manifest's head, whose length is in its `Holding` or its handover's lease. Without either it guesses 32 KB, and a large
+database then takes one more round trip. And a shard now has 576 to 21,568 manifests, which would swamp both a takeover's listing and `pg_database`. They go to a folder of their own, newest first.
+
+**We do not thin.** Pages are shared in objects that live for about three hours at month-end, so one snapshot an hour keeps nearly all of them:
+
+| Kept, for 24 hours at 60,000 tx/s over 4 TB | History | A day of storage | The busiest database replays up to |
+|---|---|---|---|
+| **Every snapshot** | **54 TB**, of which 1.7 is entries | **$41** | 2 MB |
+| One an hour | 46 TB | $35 | 1.9 GB |
+| One a day | 8 TB | $6 | 45 GB |
+
+That is thirteen times the data, and about 3% of that day's bill for requests. It rests on the [10 KB uploaded a transaction](../docs/scale.md#4-tb-on-paper), and on exponential lives, which probably
+understate what thinning saves. The way to shrink it is to upload less.
+
+## Deleting
+
+The **retention record** holds the retention, the horizon and `fixed`. Its versions are numbered, create-only and never deleted, so a node that knows number n finds out with one GET whether that is the newest.
+Any node may publish a later horizon, up to the bucket's time less the retention, or its own time if that is earlier. ALTER SYSTEM competes for the same next number, so once it is acknowledged
+nobody goes by the old retention. A moment is refused if it is below the horizon, or older than the retention.
+
+An owner **expires** a shard's history in these steps. As today, it must have published a snapshot of its own.
+
+1. It takes the manifest that the horizon is read from as its *base*.
+2. It lists the pins.
+3. Garbage is every older manifest, what those own, and whatever was uploaded before the base's epoch. It spares what the base, the pinned manifests and its live images own.
+4. It confirms, and deletes.
+
+All of that is worked out from the bucket, so it replaces the archive's list of retired objects. The new timer is a paced round of the shards whose home is this node, 24 times in a retention, but at most
+every 10 s and at least hourly. The round opens an unowned shard only if it has a second manifest or a pin, and moves the horizon only if that frees something.
+
+**To erase a merchant,** drop its database and every copy of it, wait for the retention and a round for each link in the chain of copies, and delete the backups.
+
+## Copies
+
+| Option | Why not |
+|---|---|
+| Copy the objects | Minutes for a large database |
+| Count references in the source's rows | A dropped source has no rows, and a restore needs just that source |
+| A cluster-wide mark and sweep | It reads every manifest, and races with every owner |
+| **A pin: one empty object that names the copy and the source's manifest** | Chosen |
+
+The copy's first entry holds the source's root, and the changes since that snapshot. Before it commits, the copy creates its pin, and *then* checks two things: its moment is not below the horizon, and
+the confirmed owner still reads that moment from that manifest. The owner chooses its base and *then* lists the pins, so one of the two sees the other.
+
+The pin belongs to the copy as a staged object does. Its manifests own it while they borrow any page, and it is deleted by the rule above. So copies of copies, a crash half way, and restoring `y` from its own
+past need no rules of their own. Pins are listed in one folder, sorted by copy. A small template lies wholly in its manifest, and needs none.
+
+A copy of the present pins as its rehearsal, and then commits as a transaction across both databases, which makes it strictly serializable. A copy gets a new identity, so no grant follows it. By the same
+[identity](a-grant-is-for-one-database.md), a merchant cannot read the past of an earlier database of its name.
+
+A copy's time depends on the changes since the source's snapshot, and not on its size. For a moment just after a bulk load, those can take more than a second.
+
+## Backup, and the fleet
+
+Neither is modelled beyond the read that it rests on. `query` fixes the names, lists them, and reads each as of one moment.
+
+`backup` does the same, but asks each owner for the manifest and the entries. It copies the objects whose nonces the target lacks, which makes it incremental and resumable. It holds nothing in the source:
+if the horizon passes it, it takes a later moment and keeps what it has copied. So the retention must be longer than one increment takes.
+
+The target must hold one whole moment even if an increment is interrupted. So each backup acts as an incarnation there. It claims the databases that changed, and writes a copy's entry for each in a segment.
+It commits by creating its log's final truncation point. Nodes that start on the target sooner seal that log, and serve the backup before. A target that nodes have served takes no further backup.
+
+## Costs
+
+`python3 models/history_cost.py` gives these and the storage above. Its 305 snapshots a second agree with [the earlier estimate](restarting-over-real-data.md), whose 4 s we used to fit an entry's size.
+
+| At month-end, on 8 nodes | Modelled | Limit |
+|---|---|---|
+| PUTs and LISTs | 11 a second more than 1,145, for expiry: **1%** | 10% |
+| GETs | One for each manifest that expires, 305 a second | |
+| Uploads | 19 MB/s more, before compression | |
+| Memory | 830 MB of entries in all, and a replay of no more than that for a query of the whole fleet | |
+| Processor | **About 1%.** A guess: encoding and compressing the log was 2% of a profile, and this does it once more | 3% |
+| Reading 40,000 databases, 1,024 at once | **12 s** at six round trips each, or 23 s if none has an owner. The statement's own work is extra | 60 s |
+
+The processor is the figure most likely to be wrong. If it is, the manifest can reuse the frames that the compactor has already compressed.
+
+## The models
+
+| | Cases | States | Mistakes caught |
+|---|---|---|---|
+| `models/timestamps.py` | 9 | 75,000 | 16 |
+| `models/now.py` | 2 | 3,000 | 5 |
+| `models/retention.py` | 13 | 74,000 | 20 |
+
+Each of these looked right at first. We found them on paper, and the models confirm them: `python3 models/retention.py no-second-look` prints one.
+
+| Mistake | What happens |
+|---|---|
+| `ignore-lock` | Reads take no lock. But a coordinator has chosen a stamp below T, and its prepare arrives after the answer |
+| `newest-durable` | A read of the present may skip entries in flight. A read of the past that does so changes later |
+| `claim-without-clock` | A successor learns T and dies having stored nothing. The next reads only that one's log |
+| `absent-is-fixed`, `only-creator-reads` | A database is created in a past that has been read, by a slow node or by its successor |
+| `sweep-as-today` | Today a successor deletes the staged objects that it has replayed. History still needs them |
+| `base-from-listing` | A deposed owner's manifest is taken for the base, and what the true chain needs is deleted |
+| `no-nonce` | An abandoned manifest lands in a key that expiry has freed. A reader follows the chain into it, and gets **wrong rows** |
+| `no-second-look`, `pins-before-base` | We first had a copy check only the horizon. But a new snapshot can replace its manifest while its moment stays in range |
+| `pins-skip-entries` | The source is itself a copy, and so far only an entry says so. The first model missed this, because it let a copy take every entry's pages as its own |
+
+They do not cover the three together, the limit on fast clocks, the strides, the backup's target, or a copy of the present as a transaction. The retention record's create is one step in them, and so is a listing.
+So the newest-first order of manifests rests on an argument: the listing that counts follows the seal, and after the seal the old owner can confirm no new deletion. Step B1 must check it.
+
+## The order of building
+
+**First, one person changes the formats** in one commit, and raises `bucket::envelope::FORMAT` once. Every stamp is still zero.
+
+| Where | What is added |
+|---|---|
+| `protocol/names.rs` | `Timestamp` |
+| `protocol/wal/entry.rs`, `truncation.rs`, `ownership/lease.rs` | `Entry::stamp`. A `clock` in `Batch`, `TruncationPoint` and `Lease`. A head's length in `Holding` and a handover |
+| `protocol/keys.rs` | `cluster/retention/<n>`, `<hash>/image/<shard>/`, `pins/<copy>/<epoch>-<nonce>-<source>-<manifest>` |
+| `pages/manifest.rs` | A head with the stamp, ancestors, pins and what its entries own, and then the entries. An `Object` may name a lender |
+| `node/rpc/channel.rs`, `message.rs`, `plan.rs` | A clock in each frame, a stamp in `Prepare`, and `as_of` in a part's terms |
+| `bucket/lib.rs`, `stores/` | `Listed::modified` |
+
+Then three can work side by side. Each step brings its stories, and its model's mistakes as edits in `crates/sim/mistakes`.
+
+**A. Time** (`protocol`, `node/txn`, `node/rpc`)
+
+1. The clock, in a new `protocol/clock.rs`, bounded from `membership/members.rs`. Stamps in `wal/history.rs`, `txn/coordinator.rs` and `participant.rs`.
+2. The stored clock: `wal/log.rs`, `compactor.rs`, `recovery/log_recovery.rs` (the bare point of `collect` too), `ownership/takeover.rs` and `shard/placement.rs`. A lease's clock is read after the
+   old log is recovered, or after the shard has stopped serving.
+3. The retention record, in a new `protocol/retention.rs`. `shard/open.rs` reads it, and `gateway/census.rs` raises `fixed`.
+4. Fixing a moment, in a new `node/txn/past.rs`, with its own `Proof`. It waits on `txn/holds.rs`, and gets its image from B2.
+5. `now()` and the exchange of clocks: `front/session/transaction.rs` and `node/rpc/peers.rs`.
+
+**B. History** (`pages`, `node/shard`)
+
+1. The new folder and ranged heads: `ownership/lease.rs`, `pages/archive.rs`, `protocol/audit.rs` and `verify`. Extend `models/takeover.py` first, with a listing that goes newest first, a key at a time.
+2. Entries kept in `shard/state.rs`, counted against memory, and published by `shard/snapshots.rs`. `Acquired` keeps the staged pointers. The image at a moment, in a new `pages/history.rs`, tested in `tests/oracle.rs`.
+3. Expiry in place of `Archive::garbage`, and the round in a new `shard/expiry.rs`. It takes the horizon as an argument until A3 is done. Tests that expect garbage to go must now set a short retention.
+   **Measure month-end here,** against both limits, and a mass restart too.
+4. Pins and borrowed objects: `pages/manifest.rs`, `publish.rs`, `staging.rs` and `store.rs`. Caches are keyed by object number, so a copy needs a fresh shelf.
+
+**C. What users see** (`front`, `sql`, `bucketbound`, `lab`)
+
+1. `migrate`, which needs nothing above.
+2. The checker in `lab/history`: each past read must be a prefix of the serial order, and equal to every other read of its moment. Storms and `chaos` then make such reads.
+3. `as_of`, ALTER SYSTEM and their errors, in `front/settings.rs` and `session/`. Then `query`, and the cost of history in `status`. These need A4.
+4. TEMPLATE, in `sql/define/read/database.rs` and a new `node/txn/copy.rs`, after B4.
+5. `backup`, through `node/admin/visitor.rs`, with a model of its target first. Then the demo and the documents.
