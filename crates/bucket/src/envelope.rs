@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 3] = *b"BKB";
 /// Raised whenever a stored format changes. A node refuses any other.
-pub const FORMAT: u8 = 8;
+pub const FORMAT: u8 = 9;
 /// The magic, the format, and the checksum of all that follows.
 pub const HEADER: usize = 12;
 /// What follows the header is a Zstandard frame if it begins with this, and otherwise a size and an LZ4 block.

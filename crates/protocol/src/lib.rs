@@ -37,7 +37,7 @@ pub use commit::{
 };
 pub use membership::{Beat, Location, Member, Members, Roster};
 pub use names::{
-    Decision, Epoch, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, TxnId, Version,
+    Decision, Epoch, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId, Version,
 };
 pub use ownership::{Acquired, Lease, NotAcquired, Opened, Rights, Snapshots, Takeover};
 pub use recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog};

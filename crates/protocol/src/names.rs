@@ -1,6 +1,6 @@
 //! The protocol's identifiers and counters. Each has its own type, so that they cannot be mixed up.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -93,6 +93,34 @@ impl Position {
 pub struct Version {
     pub epoch: Epoch,
     pub counter: u64,
+}
+
+/// A moment on the cluster's clock, in microseconds since 1970. The default is before every write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    /// Whatever is before 1970 becomes 1970.
+    pub fn from_micros(micros: i64) -> Self {
+        Self(micros.max(0) as u64)
+    }
+
+    pub fn micros(self) -> i64 {
+        self.0.try_into().unwrap_or(i64::MAX)
+    }
+
+    pub fn plus(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(span.as_micros().try_into().unwrap_or(u64::MAX)))
+    }
+
+    pub fn minus(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(span.as_micros().try_into().unwrap_or(u64::MAX)))
+    }
+
+    /// Zero if `earlier` is not earlier.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
 }
 
 /// Snapshots are ordered by their writer's epoch, then by its own count.

@@ -6,7 +6,7 @@ use bucket::envelope;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::names::{Decision, IncarnationId, Position, ShardId, TxnId, Version};
+use crate::names::{Decision, IncarnationId, Position, ShardId, Timestamp, TxnId, Version};
 
 /// One new version of one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ pub struct Entry {
     pub settled: Version,
     /// The transaction, if this entry is a prepare. It then takes effect only if that transaction commits.
     pub prepare: Option<TxnId>,
+    /// The moment at which it takes effect. It is above its base's, and all of a transaction's prepares have
+    /// the same.
+    pub stamp: Timestamp,
     pub delta: Bytes,
 }
 

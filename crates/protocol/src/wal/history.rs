@@ -264,6 +264,7 @@ impl<S: Clone> History<S> {
             base: base.version,
             settled: self.settled.version,
             prepare: prepare.as_ref().map(Outcome::txn),
+            stamp: Default::default(),
             delta: delta.unwrap_or_default(),
         };
         let gate = if is_ready && self.deferred.is_empty() {

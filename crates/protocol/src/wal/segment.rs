@@ -184,6 +184,7 @@ mod tests {
                 base,
                 settled: base,
                 prepare: None,
+                stamp: Default::default(),
                 delta: "x".into(),
             }
         };
