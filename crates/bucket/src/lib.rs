@@ -46,12 +46,14 @@ pub enum Fault {
     Unknown(String),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Listed {
     pub key: String,
     pub size: u64,
     /// Changes when the object's content does.
     pub etag: String,
+    /// When it was written by the bucket's clock, in microseconds since 1970. S3 counts whole seconds.
+    pub modified: Option<i64>,
 }
 
 /// The outcome of one request.

@@ -20,8 +20,10 @@ impl Handler for Incarnation {
             Request::Owner { shard, task, creates, resolve } => {
                 Box::pin(self.as_owner(shard, task, creates, resolve, cancel.unwrap_or_default()))
             }
-            Request::Prepare { hold, txn, goal, reached } => {
-                Box::pin(async move { plain(self.participant.prepare(hold, txn, goal, reached).await) })
+            Request::Prepare { hold, txn, stamp, goal, reached } => {
+                Box::pin(
+                    async move { plain(self.participant.prepare(hold, txn, stamp, goal, reached).await) },
+                )
             }
             Request::Term { least } => Box::pin(async move { plain(self.sequencing.offer_term(least)) }),
             Request::Inquire(inquiry) => {

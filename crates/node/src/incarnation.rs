@@ -86,7 +86,7 @@ impl Incarnation {
     async fn begin(shared: &Arc<Shared>, handicap: Handicap) -> Arc<Self> {
         let (host, bucket) = (shared.host.scope(), shared.bucket.clone());
         let me = IncarnationId(host.random());
-        let log = Log::start(&host, &bucket, me, &shared.config.tuning.protocol);
+        let log = Log::start(&host, &bucket, &shared.clock, me, &shared.config.tuning.protocol);
         let cordoned = handicap.is_cut_off || handicap.stall.is_some();
         let members = Members::join(&host, &bucket, &log, shared.config.location(), cordoned).await;
         let decisions = Decisions::new(&host, &bucket);
@@ -106,7 +106,12 @@ impl Incarnation {
         let peers = Peers::new(cx, this.clone());
         let watchdog = Watchdog::new(cx, &peers);
         let router = Router::new(cx, &peers);
-        let recovery = Recovery::new(cx, &health, &peers, LogRecovery::new(host, bucket, cx.me, &resolver));
+        let recovery = Recovery::new(
+            cx,
+            &health,
+            &peers,
+            LogRecovery::new(host, bucket, &shared.clock, cx.me, &resolver),
+        );
         let cleanup = Cleanup::new(cx, &router, &recovery);
         let turns = Turns::new(cx, &health);
         let pins = Pins::new(cx);

@@ -31,6 +31,7 @@ use bucket::Bucket;
 use front::Front;
 use host::{Host, Network, Stream};
 use pages::{CacheConfig, PageStore};
+use protocol::{Clock, Retention};
 use sql::{Engine, Pool};
 
 use budget::Budget;
@@ -83,9 +84,13 @@ impl Node {
         config.front.transit_bytes = Some(budget.transit);
         let front = Front::new(host.clone(), config.front.clone());
         let (engine, metrics, started_at) = (Engine::new(pool), Metrics::default(), host.now());
+        let clock = Clock::new(&host);
+        let retention = Retention::new(&host, &bucket, &clock, &config.tuning.protocol);
         let shared = Arc::new(Shared {
             host,
             bucket,
+            clock,
+            retention,
             network,
             pages,
             engine,

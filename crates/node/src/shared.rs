@@ -6,7 +6,7 @@ use bucket::Bucket;
 use front::Front;
 use host::{Host, Instant, Network};
 use pages::PageStore;
-use protocol::{Decisions, IncarnationId, Log, Members};
+use protocol::{Clock, Decisions, IncarnationId, Log, Members, Retention};
 use sql::Engine;
 
 use crate::{budget::Budget, config::Config, metrics::Metrics};
@@ -15,6 +15,8 @@ use crate::{budget::Budget, config::Config, metrics::Metrics};
 pub struct Shared {
     pub host: Host,
     pub bucket: Bucket,
+    pub clock: Arc<Clock>,
+    pub retention: Arc<Retention>,
     pub network: Arc<dyn Network>,
     pub pages: Arc<PageStore>,
     pub engine: Engine,

@@ -97,7 +97,7 @@ fn rebase_and_replay(store: &Arc<PageStore>, runtime: &Handle) {
         deltas.push(versions[index + 1].delta_from(&versions[index]));
     }
 
-    let listed = bucket::Listed { key: first.name().key("busy/"), size: 0, etag: String::new() };
+    let listed = bucket::Listed { key: first.name().key("busy/"), ..Default::default() };
     let (_, mut recovered, _) = runtime.block_on(store.open("busy/", &[listed], 2)).unwrap();
     let start = Instant::now();
     deltas.iter().for_each(|delta| recovered.apply(delta).unwrap());

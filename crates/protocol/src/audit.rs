@@ -17,6 +17,7 @@ use crate::{
     keys,
     names::{Decision, Epoch, IncarnationId, Position, ShardId, SnapshotId, Term, TxnId, Version},
     ownership::Lease,
+    retention::Record,
     wal::{Entry, entry::LogObject, segment, truncation::TruncationPoint},
 };
 
@@ -61,6 +62,9 @@ impl Audit {
         self.keys.insert(key.to_owned());
         if key.starts_with(keys::NODES) {
             return envelope::unwrap(key, body).map(|()| true);
+        }
+        if key.starts_with(keys::RETENTION) {
+            return Record::decode(key, body).map(|_| true);
         }
         if let Some((shard, epoch)) = keys::shard_of(key).zip(keys::lease_epoch(key)) {
             let tenures = self.shards.entry(shard).or_default();

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster/format, cluster/key           written once, by the first node
+//! cluster/retention/<number>            how much of the past is kept; newest first
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
 //! <hash>/db/<shard>/image/...           snapshots (written by the page store)
 //! <hash>/db/<shard>/lease/<epoch>       newest first
@@ -20,6 +21,7 @@ use bucket::spread;
 use crate::names::{Epoch, IncarnationId, Position, ShardId, Term};
 
 pub const NODES: &str = "nodes/";
+pub(crate) const RETENTION: &str = "cluster/retention/";
 const LAST_EPOCH: u64 = 9_999_999_999;
 /// A takeover reads one chunk per shard from each segment. Object stores limit the request rate per prefix,
 /// so a log's segments are spread over this many.
@@ -43,6 +45,10 @@ pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let [_, kind, owner, name] = key.split('/').collect::<Vec<_>>()[..] else { return None };
     let radix = if kind == "segment" { 16 } else { 10 };
     Some((kind, IncarnationId::parse(owner)?, u64::from_str_radix(name, radix).ok()?))
+}
+
+pub(crate) fn retention(number: u64) -> String {
+    format!("{RETENTION}{:020}", u64::MAX - number)
 }
 
 pub(crate) fn log(writer: IncarnationId) -> String {

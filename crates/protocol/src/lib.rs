@@ -13,6 +13,7 @@
 //!
 //! Imports run one way: `ownership` uses `recovery`, which uses `wal`, which uses `commit`.
 //! `membership` uses only `wal`, and no other folder uses it, because safety never depends on its guesses.
+//! [`Clock`] gives every write its moment, and [`Retention`] says how long a moment is kept.
 //! [`keys`] lists every object in the bucket, and [`Audit`] checks a stopped cluster's objects against
 //! each other.
 //!
@@ -20,6 +21,7 @@
 //! seconds, and one that guesses can cost a payment. A damaged object is reported as an error instead.
 
 mod audit;
+mod clock;
 mod commit;
 pub mod keys;
 mod membership;
@@ -27,10 +29,12 @@ mod names;
 mod ownership;
 mod pacer;
 mod recovery;
+mod retention;
 mod tuning;
 mod wal;
 
 pub use audit::Audit;
+pub use clock::Clock;
 pub use commit::{
     Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, NoAnswer, Outcome, Proposal, Resolver,
     Sequencer, Sequencers, dependency,
@@ -41,6 +45,7 @@ pub use names::{
 };
 pub use ownership::{Acquired, Lease, NotAcquired, Opened, Rights, Snapshots, Takeover};
 pub use recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog};
+pub use retention::{Policy, Retention};
 pub use tuning::Tuning;
 pub use wal::{
     Compactor, Cut, Durability, Entry, Frontier, Gate, History, Holding, Log, Rewound, Settlement, Ticket,

@@ -21,6 +21,8 @@ pub struct Tuning {
     /// A sequencer starts a new term when aborts have left this many gaps in the set that it lists. Each
     /// gap adds about 7 bytes to every object.
     pub gaps_per_term: usize,
+    /// How long the past is kept, until an administrator chooses otherwise.
+    pub retention: Duration,
 }
 
 impl Default for Tuning {
@@ -32,6 +34,7 @@ impl Default for Tuning {
             compact_bytes: 64 << 20,
             trim_every: Duration::from_secs(1),
             gaps_per_term: 2048,
+            retention: Duration::from_secs(24 * 3600),
         }
     }
 }

@@ -8,83 +8,111 @@ use std::{
 
 use bucket::{KEYS_PER_REQUEST, Listed, Reply, Store};
 use bytes::Bytes;
-use host::Host;
-use parking_lot::{Mutex, MutexGuard};
+use host::{Host, Map};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Latency;
 
 type Objects = BTreeMap<String, Bytes>;
 
+#[derive(Default)]
+struct Content {
+    objects: Objects,
+    /// When each was written, unless a test put it there by hand.
+    dates: Map<String, i64>,
+}
+
+impl Content {
+    fn insert(&mut self, key: String, body: Bytes, now: i64) {
+        self.dates.insert(key.clone(), now - now.rem_euclid(1_000_000));
+        self.objects.insert(key, body);
+    }
+
+    fn remove(&mut self, key: &str) {
+        self.dates.remove(key);
+        self.objects.remove(key);
+    }
+
+    fn describe(&self, (key, body): (&String, &Bytes)) -> Listed {
+        let (etag, modified) = (format!("{:016x}", xxh3_64(body)), self.dates.get(key).copied());
+        Listed { key: key.clone(), size: body.len() as u64, etag, modified }
+    }
+}
+
 /// Clones share their objects.
 #[derive(Clone)]
 pub struct MemoryStore {
     host: Host,
     latency: Latency,
-    objects: Arc<Mutex<Objects>>,
+    content: Arc<Mutex<Content>>,
 }
 
 impl MemoryStore {
     /// `latency` is a [`Latency`], a `Duration` or a range of them.
     pub fn new(host: Host, latency: impl Into<Latency>) -> Self {
-        Self { host, latency: latency.into(), objects: Arc::default() }
+        Self { host, latency: latency.into(), content: Arc::default() }
     }
 
     /// The objects themselves, to inspect or to damage.
-    pub fn objects(&self) -> MutexGuard<'_, Objects> {
-        self.objects.lock()
+    pub fn objects(&self) -> MappedMutexGuard<'_, Objects> {
+        MutexGuard::map(self.content.lock(), |content| &mut content.objects)
     }
 
     /// All that a LIST would show, at once and at no cost.
     pub fn listing(&self, prefix: &str) -> Vec<Listed> {
-        self.objects().iter().filter(|(key, _)| key.starts_with(prefix)).map(describe).collect()
+        let content = self.content.lock();
+        content
+            .objects
+            .iter()
+            .filter(|(key, _)| key.starts_with(prefix))
+            .map(|it| content.describe(it))
+            .collect()
     }
 
-    fn request<T: Send>(&self, effect: impl FnOnce(&mut Objects) -> T + Send + 'static) -> Reply<T> {
-        let Self { host, latency, objects } = self.clone();
+    fn request<T: Send>(&self, effect: impl FnOnce(&mut Content) -> T + Send + 'static) -> Reply<T> {
+        let Self { host, latency, content } = self.clone();
         Box::pin(async move {
             if latency == Latency::NONE {
-                return Ok(effect(&mut objects.lock()));
+                return Ok(effect(&mut content.lock()));
             }
             let (before, after) = latency.draw(host.random());
             host.sleep(before).await;
-            let answer = effect(&mut objects.lock());
+            let answer = effect(&mut content.lock());
             host.sleep(after).await;
             Ok(answer)
         })
     }
 }
 
-fn describe((key, body): (&String, &Bytes)) -> Listed {
-    Listed { key: key.clone(), size: body.len() as u64, etag: format!("{:016x}", xxh3_64(body)) }
-}
-
 impl Store for MemoryStore {
     fn get(&self, key: &str, range: Option<Range<u64>>) -> Reply<Option<Bytes>> {
         let (key, range) = (key.to_owned(), range.unwrap_or(0..u64::MAX));
-        self.request(move |objects| {
-            let body = objects.get(&key)?;
+        self.request(move |content| {
+            let body = content.objects.get(&key)?;
             let end = range.end.min(body.len() as u64);
             Some(body.slice(range.start.min(end) as usize..end as usize))
         })
     }
 
     fn put(&self, key: &str, body: Bytes) -> Reply<()> {
-        let key = key.to_owned();
-        self.request(move |objects| drop(objects.insert(key, body)))
+        let (key, host) = (key.to_owned(), self.host.clone());
+        self.request(move |content| content.insert(key, body, host.wall_micros()))
     }
 
     fn create(&self, key: &str, body: Bytes) -> Reply<bool> {
-        let key = key.to_owned();
-        self.request(move |objects| {
-            let free = !objects.contains_key(&key);
-            objects.entry(key).or_insert(body);
+        let (key, host) = (key.to_owned(), self.host.clone());
+        self.request(move |content| {
+            let free = !content.objects.contains_key(&key);
+            if free {
+                content.insert(key, body, host.wall_micros());
+            }
             free
         })
     }
 
     fn delete(&self, keys: Vec<String>) -> Reply<()> {
-        self.request(move |objects| keys.iter().for_each(|key| drop(objects.remove(key))))
+        self.request(move |content| keys.iter().for_each(|key| content.remove(key)))
     }
 
     fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>> {
@@ -93,12 +121,13 @@ impl Store for MemoryStore {
             _ => Bound::Included(prefix.to_owned()),
         };
         let prefix = prefix.to_owned();
-        self.request(move |objects| {
-            objects
+        self.request(move |content| {
+            content
+                .objects
                 .range((start, Bound::Unbounded))
                 .take_while(|(key, _)| key.starts_with(&prefix))
                 .take(limit.min(KEYS_PER_REQUEST))
-                .map(describe)
+                .map(|object| content.describe(object))
                 .collect()
         })
     }

@@ -158,7 +158,9 @@ impl Store for S3Store {
                 for object in page.result.objects {
                     let stray = || Fault::Unknown(format!("{} was listed under {prefix}", object.location));
                     let key = object.location.as_ref().strip_prefix(&*root).ok_or_else(stray)?.to_owned();
-                    found.push(Listed { key, size: object.size, etag: object.e_tag.unwrap_or_default() });
+                    let (etag, modified) =
+                        (object.e_tag.unwrap_or_default(), object.last_modified.timestamp_micros());
+                    found.push(Listed { key, size: object.size, etag, modified: Some(modified) });
                 }
                 options.page_token = page.page_token.filter(|token| !token.is_empty());
                 if options.page_token.is_none() {

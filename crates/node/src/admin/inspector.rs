@@ -6,8 +6,8 @@ use bucket::{Bucket, Store};
 use host::Host;
 use pages::{CacheConfig, Image, PageStore};
 use protocol::{
-    Damage, Decisions, IncarnationId, LogRecovery, NotAcquired, RecoveryPeers, Resolver, Rights, ShardId,
-    Takeover, TxnId, Version, keys,
+    Clock, Damage, Decisions, IncarnationId, LogRecovery, NotAcquired, RecoveryPeers, Resolver, Rights,
+    ShardId, Takeover, TxnId, Version, keys,
 };
 use stores::Rehearsal;
 use tracing::Instrument;
@@ -48,7 +48,13 @@ impl Inspector {
         let caches = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
         Self {
             pages: PageStore::new(host.clone(), bucket.clone(), caches),
-            recovery: LogRecovery::new(host, &bucket, IncarnationId(host.random()), &resolver),
+            recovery: LogRecovery::new(
+                host,
+                &bucket,
+                &Clock::new(host),
+                IncarnationId(host.random()),
+                &resolver,
+            ),
             bucket,
             resolver,
         }

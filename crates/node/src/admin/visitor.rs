@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use bucket::Bucket;
 use futures::future::join_all;
 use host::{Host, Network, TICK};
-use protocol::{IncarnationId, Members, ShardId};
+use protocol::{Clock, IncarnationId, Members, ShardId};
 use values::SqlError;
 
 use crate::{
@@ -26,6 +26,7 @@ const TASK_PATIENCE: Duration = Duration::from_secs(20);
 pub struct Visitor {
     host: Host,
     bucket: Bucket,
+    clock: Arc<Clock>,
     network: Arc<dyn Network>,
 }
 
@@ -41,7 +42,7 @@ type Node = (IncarnationId, Arc<str>);
 
 impl Visitor {
     pub fn new(host: &Host, bucket: &Bucket, network: Arc<dyn Network>) -> Self {
-        Self { host: host.clone(), bucket: bucket.clone(), network }
+        Self { host: host.clone(), bucket: bucket.clone(), clock: Clock::new(host), network }
     }
 
     /// Asks every node that has a heartbeat, for at most `most_shards` of its shards. Gives each
@@ -143,7 +144,7 @@ impl Visitor {
     ) -> Result<Reply, Refusal> {
         let stream = self.network.connect(address).await.map_err(|_| Cause::Unreachable)?;
         let (reader, writer) = tokio::io::split(stream);
-        let (mut inbox, outbox) = (Inbox::new(reader), Outbox::new());
+        let (mut inbox, outbox) = (Inbox::new(reader, &self.clock), Outbox::new(&self.clock));
         let listen = async {
             if !matches!(inbox.next(|| {}).await?, Frame::Here(answering, ..) if answering == *node) {
                 return Err(io::ErrorKind::NotFound.into());

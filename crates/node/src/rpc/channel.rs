@@ -3,19 +3,20 @@
 //!
 //! Frames are numbered, and a gap ends the connection, which fails its calls. TCP loses nothing, but a faulty proxy
 //! might, and a call whose frame was lost would wait for ever on a link that still answers pings.
+//! Each also carries its sender's [`Clock`], so whatever it causes is stamped later than whatever caused it.
 //!
 //! Waking a thread in another process costs more than running a transaction's SQL. A whole
 //! transaction is about to wait for the log's batch window anyway, so on a busy link it waits a
 //! fraction of that for others to share the cost. Replies need no such wait, because a log write releases them
 //! in a crowd. It is enough that the rest of the crowd runs before we write.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
 use front::UNCOUNTED_BYTES;
 use host::{Host, Instant};
 use parking_lot::Mutex;
-use protocol::{Beat, IncarnationId};
+use protocol::{Beat, Clock, IncarnationId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -88,6 +89,7 @@ struct Gathered {
 }
 
 pub struct Outbox {
+    clock: Arc<Clock>,
     gathered: Mutex<Gathered>,
     filled: Notify,
     pub(super) sending_pieces: tokio::sync::Mutex<()>,
@@ -96,7 +98,7 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new() -> Self {
+    pub fn new(clock: &Arc<Clock>) -> Self {
         let gathered = Mutex::new(Gathered {
             bytes: PREAMBLE.to_vec(),
             haste: Haste::Urgent,
@@ -104,6 +106,7 @@ impl Outbox {
             next_number: 0,
         });
         let outbox = Self {
+            clock: clock.clone(),
             gathered,
             filled: Notify::new(),
             sending_pieces: tokio::sync::Mutex::new(()),
@@ -137,7 +140,7 @@ impl Outbox {
         let mut gathered = self.gathered.lock();
         gathered.has_piece |= matches!(frame, Frame::Piece(_));
         let (numbered, start, bytes) =
-            ((gathered.next_number, frame), gathered.bytes.len(), &mut gathered.bytes);
+            ((gathered.next_number, self.clock.latest(), frame), gathered.bytes.len(), &mut gathered.bytes);
         bytes.extend([0; 4]);
         if postcard::to_io(&numbered, Bounded { end: bytes.len().saturating_add(most_bytes), bytes }).is_err()
         {
@@ -228,14 +231,15 @@ impl io::Write for Bounded<'_> {
 
 pub struct Inbox<R> {
     stream: R,
+    clock: Arc<Clock>,
     buffer: BytesMut,
     greeted: bool,
     next_number: u64,
 }
 
 impl<R: AsyncRead + Unpin> Inbox<R> {
-    pub fn new(stream: R) -> Self {
-        Self { stream, buffer: BytesMut::new(), greeted: false, next_number: 0 }
+    pub fn new(stream: R, clock: &Arc<Clock>) -> Self {
+        Self { stream, clock: clock.clone(), buffer: BytesMut::new(), greeted: false, next_number: 0 }
     }
 
     /// Calls `heard` whenever bytes arrive, since a large frame is a sign of life long before it ends.
@@ -277,8 +281,8 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
             return Err(invalid(format!("a frame of {length} bytes is too large")));
         }
         let Some(body) = self.body() else { return Ok(None) };
-        let ((number, frame), []) =
-            postcard::take_from_bytes::<(u64, Frame)>(body).map_err(|error| invalid(error.to_string()))?
+        let ((number, clock, frame), []) = postcard::take_from_bytes::<(u64, Timestamp, Frame)>(body)
+            .map_err(|error| invalid(error.to_string()))?
         else {
             return Err(invalid("a frame is longer than its message".into()));
         };
@@ -287,6 +291,7 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
         }
         self.buffer.advance(4 + body.len());
         self.next_number = self.next_number.max(number + 1);
+        self.clock.observe(clock);
         Ok(Some(frame))
     }
 

@@ -298,8 +298,8 @@ impl Link {
         stream: Box<dyn Stream>,
         path: Path,
     ) -> io::Result<()> {
-        let (reader, writer) = tokio::io::split(stream);
-        let (mut inbox, outbox) = (Inbox::new(reader), Arc::new(Outbox::new()));
+        let ((reader, writer), clock) = (tokio::io::split(stream), &peers.shared.clock);
+        let (mut inbox, outbox) = (Inbox::new(reader, clock), Arc::new(Outbox::new(clock)));
         outbox.send(&Frame::Hello(peers.card(), peer));
         let _closing = Closing { link: self, peers, for_good: false };
         let listen = async {

@@ -6,7 +6,7 @@ use front::{Cancel, Reads, Terms, tie_answers};
 use futures::future::BoxFuture;
 use protocol::{
     Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, IncarnationId, Proposal, ShardId, Term,
-    TxnId,
+    Timestamp, TxnId,
 };
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Reservation, Shortage, Statement};
@@ -171,6 +171,7 @@ pub enum Request {
     Prepare {
         hold: Token,
         txn: TxnId,
+        stamp: Timestamp,
         goal: Goal,
         /// How many of the part's statements come no later than the transaction's first error.
         reached: usize,

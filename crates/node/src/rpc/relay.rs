@@ -22,7 +22,7 @@ impl Peers {
         let relay = &reached[(self.host.random() as usize).checked_rem(reached.len())?];
         let mut stream = self.shared.network.connect(relay).await.ok()?;
         // Its own greeting.
-        Inbox::new(&mut stream).next(|| {}).await.ok()?;
+        Inbox::new(&mut stream, &self.shared.clock).next(|| {}).await.ok()?;
         stream.write_all(&[OPENING, peer.0.to_be_bytes()].concat()).await.ok()?;
         Some(stream)
     }

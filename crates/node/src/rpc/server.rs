@@ -62,7 +62,8 @@ impl Server {
     }
 
     async fn answer(self: &Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
-        let ((mut reader, mut writer), outbox) = (tokio::io::split(stream), Arc::new(Outbox::new()));
+        let ((mut reader, mut writer), outbox) =
+            (tokio::io::split(stream), Arc::new(Outbox::new(&self.shared.clock)));
         let here = |reaches_caller| outbox.send(&Frame::Here(self.me, self.handler.load(), reaches_caller));
         here(false);
         let incoming = self.peers.add_caller();
@@ -72,8 +73,8 @@ impl Server {
             if opening == OPENING {
                 return Ok(());
             }
-            let (mut inbox, mut assembly) = (Inbox::new(opening.chain(&mut reader)), Assembly::default());
-            let mut caller = None;
+            let mut inbox = Inbox::new(opening.chain(&mut reader), &self.shared.clock);
+            let (mut assembly, mut caller) = (Assembly::default(), None);
             loop {
                 match inbox.next(|| incoming.heard()).await? {
                     Frame::Call(id, request, time_left) => {

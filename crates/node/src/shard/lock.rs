@@ -9,12 +9,13 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU8, Ordering},
+        atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering},
     },
 };
 
 use host::Instant;
 use parking_lot::Mutex;
+use protocol::Timestamp;
 use tokio::sync::Notify;
 
 use crate::rpc::place::{Rank, Waiter};
@@ -28,6 +29,9 @@ pub struct Lock {
     /// How far the holder's rank is below [`Rank::LAST`].
     demotion: AtomicU8,
     demoted: Notify,
+    /// While it is held for a coordinator, a moment that the transaction's stamp will be above. Otherwise zero.
+    stamp_floor: AtomicU64,
+    stamped: Notify,
     waiters: Mutex<Waiters>,
 }
 
@@ -102,6 +106,17 @@ impl Lock {
         }
     }
 
+    /// Waits until no coordinator that holds the lock can still append a prepare at or before `moment`. Our clock
+    /// must have reached that moment, so that those who come later cannot either.
+    pub async fn stamped_through(&self, moment: Timestamp) {
+        loop {
+            match (self.stamped.notified(), self.stamp_floor.load(Ordering::SeqCst)) {
+                (stamped, floor) if (1..moment.0).contains(&floor) => stamped.await,
+                _ => return,
+            }
+        }
+    }
+
     pub fn waiting(&self) -> usize {
         let Waiters { last, middle, alone, first, .. } = &*self.waiters.lock();
         last.len() + middle.len() + alone.len() + first.len()
@@ -130,6 +145,11 @@ impl Lock {
 }
 
 impl Guard {
+    /// For a coordinator's lock, before the coordinator hears that it has it. `floor` is our clock.
+    pub fn expect_stamp_above(&self, floor: Timestamp) {
+        self.0.stamp_floor.store(floor.0.max(1), Ordering::SeqCst);
+    }
+
     pub fn set_rank(&self, rank: Rank) {
         self.0.demotion.store(Rank::LAST.0 - rank.0, Ordering::SeqCst);
         if rank < Rank::LAST {
@@ -141,6 +161,9 @@ impl Guard {
 impl Drop for Guard {
     fn drop(&mut self) {
         self.set_rank(Rank::LAST);
+        if self.0.stamp_floor.swap(0, Ordering::SeqCst) != 0 {
+            self.0.stamped.notify_waiters();
+        }
         self.0.held.store(false, Ordering::SeqCst);
         self.0.waiters.lock().wake_one();
     }

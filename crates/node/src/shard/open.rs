@@ -6,7 +6,7 @@ use bucket::{Bucket, Class};
 use host::{Host, Map};
 use pages::{Archive, Image};
 use parking_lot::RwLock;
-use protocol::{Acquired, Epoch, History, IncarnationId, Members, NotAcquired, ShardId, Takeover};
+use protocol::{Acquired, Epoch, History, IncarnationId, Members, NotAcquired, ShardId, Takeover, Version};
 use tokio::sync::SetOnce;
 
 use super::{snapshots::Snapshotter, state::Shard, storage::Snapshotted};
@@ -183,6 +183,11 @@ impl Shards {
         acquired: Acquired<(Archive, Image)>,
     ) -> Result<Arc<Shard>, Refusal> {
         let Acquired { epoch, lease, from, snapshot, deltas, version } = acquired;
+        if version == Version::default() {
+            // Before our claim, a reader may have been told that there was no such name. The record moves our clock
+            // past its moment.
+            self.shared.retention.newest().await.map_err(|error| unreadable(id, error))?;
+        }
         let (entries, logged_bytes) = (deltas.len(), deltas.iter().map(|delta| delta.len()).sum::<usize>());
         let (mut archive, mut image) = snapshot.state;
         if deltas.iter().any(|delta| self.shared.pages.should_stage(delta.len())) {
@@ -190,7 +195,13 @@ impl Shards {
         }
         let replay = move || deltas.iter().try_for_each(|delta| image.apply(delta)).map(|()| image);
         let image = if logged_bytes > LONG_REPLAY_BYTES { self.host.offload(replay).await } else { replay() };
-        let history = History::new(id.clone(), epoch, version, image.map_err(|error| unreadable(id, error))?);
+        let history = History::new(
+            id.clone(),
+            epoch,
+            version,
+            Default::default(),
+            image.map_err(|error| unreadable(id, error))?,
+        );
         let shard =
             Arc::new(Shard::new(id.clone(), epoch, lease.for_load, history, archive, self.host.now()));
 

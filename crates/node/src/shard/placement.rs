@@ -14,7 +14,7 @@ use std::{
 use bucket::Bucket;
 use futures::{StreamExt, future::join_all, stream};
 use host::{Host, Instant};
-use protocol::{IncarnationId, Lease, Log, Members, Roster, ShardId};
+use protocol::{Clock, IncarnationId, Lease, Log, Members, Roster, ShardId};
 
 use super::{
     open::Shards,
@@ -62,6 +62,7 @@ pub struct Placement {
     host: Host,
     bucket: Bucket,
     me: IncarnationId,
+    clock: Arc<Clock>,
     log: Arc<Log>,
     members: Arc<Members>,
     health: Arc<Health>,
@@ -87,6 +88,7 @@ impl Placement {
             host: cx.host.clone(),
             bucket: cx.bucket.clone(),
             me: cx.me,
+            clock: cx.shared.clock.clone(),
             log: cx.log.clone(),
             members: cx.members.clone(),
             health: health.clone(),
@@ -225,7 +227,9 @@ impl Placement {
             let _not_collecting = shard.archive.lock().await;
             shard.state.lock().tenure = Tenure::Left;
         }
-        let lease = Lease { holder: to, handed_over_at: Some(snapshot), for_load };
+        // We have stopped serving, so no moment above this one has been read.
+        let clock = self.clock.latest();
+        let lease = Lease { holder: to, handed_over_at: Some(snapshot), for_load, clock };
         if !lease.create(&self.bucket, &shard.id, shard.epoch.next()).await {
             self.log.end("a successor claimed a shard that we were handing over");
         }

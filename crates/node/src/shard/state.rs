@@ -11,7 +11,7 @@ use std::{
 use host::{Host, Instant};
 use pages::{Archive, Image, Published, Staging};
 use parking_lot::Mutex;
-use protocol::{Epoch, History, Outcome, ShardId, Tip, Version};
+use protocol::{Epoch, History, Outcome, ShardId, Timestamp, Tip, Version};
 
 use super::{
     lock::{Guard, Lock},
@@ -212,6 +212,14 @@ impl Shard {
             guard = host.timeout(patience, self.lock.take(waiter, since)) => Ok(guard.ok_or(Cause::LockBusy)?),
             refusal = must_give_up => Err(refusal),
         }
+    }
+
+    /// The version that was in effect at `moment`, or will have been once it settles. `None` if that is older than the
+    /// settled one. Our clock must have reached the moment, so that no later write can be stamped within it.
+    #[allow(dead_code)]
+    pub async fn as_of(&self, host: &Host, moment: Timestamp) -> Result<Option<Tip<Image>>, Cause> {
+        self.lock.stamped_through(moment).await;
+        self.serve(host.now(), |state| state.history.as_of(moment))
     }
 
     pub fn is_held_slowly(&self) -> bool {

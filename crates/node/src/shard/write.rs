@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use host::Host;
 use pages::Image;
-use protocol::{Log, Outcome, Ticket, Tip};
+use protocol::{Log, Outcome, Ticket, Timestamp, Tip};
 use sql::{NEGLIGIBLE_BYTES, Reservation};
 
 use super::{run::Change, snapshots::Snapshotter, state::Shard, uploads::Uploads};
@@ -40,7 +40,7 @@ impl Writer {
         part: &Part,
         base: &Tip<Image>,
         Change { image, delta, uploaded }: Change,
-        prepare: Option<Outcome>,
+        prepare: Option<(Outcome, Timestamp)>,
     ) -> Result<Ticket, Cause> {
         let kept = self.reserve_base(part, base, &image, &delta, prepare.is_some())?;
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));

@@ -13,7 +13,7 @@ use std::{sync::Arc, time::Duration};
 use front::Cancel;
 use futures::future::try_join_all;
 use host::Host;
-use protocol::{Decisions, IncarnationId, Outcome, TxnId};
+use protocol::{Clock, Decisions, IncarnationId, Outcome, TxnId};
 
 use super::{
     locking::{Locked, Locking, Locks},
@@ -36,6 +36,7 @@ use crate::{
 pub struct Coordinator {
     host: Host,
     me: IncarnationId,
+    clock: Arc<Clock>,
     decisions: Arc<Decisions>,
     health: Arc<Health>,
     peers: Arc<Peers>,
@@ -54,6 +55,7 @@ impl Coordinator {
         Arc::new(Self {
             host: cx.host.clone(),
             me: cx.me,
+            clock: cx.shared.clock.clone(),
             decisions: cx.decisions.clone(),
             health: health.clone(),
             peers: peers.clone(),
@@ -124,9 +126,11 @@ impl Coordinator {
         goal: Goal,
     ) -> Result<Vec<TxnId>, Cause> {
         let (txn, voters) = (outcome.txn(), Vec::from_iter(held.iter().map(|locked| locked.node)));
+        // Every lock's reply has brought its owner's clock, so this one stamp is above all that the parts ran on.
+        let stamp = self.clock.stamp();
         let vote = async |locked: &mut Locked| -> Result<Option<TxnId>, Cause> {
             let Locked { node, hold, reached, .. } = *locked;
-            let response = self.peers.call(node, Request::Prepare { hold, txn, goal, reached }).await;
+            let response = self.peers.call(node, Request::Prepare { hold, txn, stamp, goal, reached }).await;
             match response.map_err(|_| Cause::Unreachable)?.result {
                 // The part ran again and failed at another statement, but the other parts have already been told
                 // how far the transaction got.

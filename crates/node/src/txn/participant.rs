@@ -9,7 +9,7 @@ use std::{mem, sync::Arc, time::Duration};
 use bytes::Bytes;
 use host::Host;
 use pages::Image;
-use protocol::{Decision, Decisions, Durability, Gate, Log, Outcome, Ticket, Tip, TxnId};
+use protocol::{Clock, Decision, Decisions, Durability, Gate, Log, Outcome, Ticket, Timestamp, Tip, TxnId};
 
 use super::holds::{Hold, Holds};
 use crate::{
@@ -36,6 +36,7 @@ use crate::{
 /// Locks our shards for coordinators, and prepares and votes for them.
 pub struct Participant {
     host: Host,
+    clock: Arc<Clock>,
     log: Arc<Log>,
     decisions: Arc<Decisions>,
     health: Arc<Health>,
@@ -64,6 +65,7 @@ impl Participant {
     ) -> Arc<Self> {
         Arc::new(Self {
             host: cx.host.clone(),
+            clock: cx.shared.clock.clone(),
             log: cx.log.clone(),
             decisions: cx.decisions.clone(),
             health: health.clone(),
@@ -117,6 +119,7 @@ impl Participant {
             }
         };
         lock.set_rank(place.rank);
+        lock.expect_stamp_above(self.clock.latest());
         // A coordinator that has gone quiet may have left a queue of requests, and each would hold the lock until
         // it lapsed.
         if self.holds.has_lapsed_since(bid.coordinator, asked_at) {
@@ -179,6 +182,7 @@ impl Participant {
         self: &Arc<Self>,
         hold: Token,
         txn: TxnId,
+        stamp: Timestamp,
         goal: Goal,
         reached: usize,
     ) -> Result<Reply, Refusal> {
@@ -198,7 +202,7 @@ impl Participant {
         let outcome = self.decisions.watch(txn);
         let no_change = || Change { image: tip.state.clone(), delta: Bytes::new(), uploaded: None };
         let change = change.unwrap_or_else(no_change);
-        let ticket = self.writer.append(&shard, &bid.part, &tip, change, Some(outcome.clone()))?;
+        let ticket = self.writer.append(&shard, &bid.part, &tip, change, Some((outcome.clone(), stamp)))?;
         drop((lock, turn));
         let pin = (goal == Goal::Pin).then_some(hold);
         if let Some(pin) = pin {

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     keys,
-    names::{IncarnationId, NodeId},
+    names::{IncarnationId, NodeId, Timestamp},
     wal::{Durability, Log},
 };
 
@@ -276,7 +276,11 @@ impl Members {
             state.listings_begun += 1;
             state.listings_begun
         };
-        self.observe(number, read_marks(self.bucket.list(keys::NODES, None).await));
+        let listed = self.bucket.list(keys::NODES, None).await;
+        if let Some(newest) = listed.iter().filter_map(|mark| mark.modified).max() {
+            self.log.clock().see_bucket_time(Timestamp::from_micros(newest));
+        }
+        self.observe(number, read_marks(listed));
         *completed = number;
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     keys,
-    names::{Epoch, IncarnationId, ShardId, SnapshotId},
+    names::{Epoch, IncarnationId, ShardId, SnapshotId, Timestamp},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct Lease {
     /// Whether the holder was chosen to even out load. If so, it keeps the shard even though the shard
     /// hashes to another node.
     pub for_load: bool,
+    /// No lower than any moment that was written or read in an earlier epoch. The holder stamps above it, and so
+    /// does its successor, even if the holder has stored nothing.
+    pub clock: Timestamp,
 }
 
 impl Lease {

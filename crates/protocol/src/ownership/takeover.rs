@@ -123,22 +123,21 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         me: IncarnationId,
         may_create: bool,
     ) -> Result<Acquired<S::State>, NotAcquired> {
-        let ours = Lease { holder: me, handed_over_at: None, for_load: false };
-        if let Some(acquired) = self.acquire_as_predicted(&ours).await {
+        if let Some(acquired) = self.acquire_as_predicted(me).await {
             return Ok(acquired);
         }
         for _ in 0..ATTEMPTS {
             let listing = self.list().await;
             let (epoch, lease, previous) = match listing.survey.newest_lease {
-                None if may_create => (Epoch(0), ours.clone(), None),
+                None if may_create => (Epoch(0), self.lease_for(me), None),
                 None => return Err(NotAcquired::NoSuchShard),
-                Some(epoch) => match Lease::read(&self.bucket, self.shard, epoch).await? {
+                Some(epoch) => match self.read_lease(epoch).await? {
                     lease if lease.holder == me => (epoch, lease, None),
                     lease
                         if self.recovery.has_recovered(lease.holder)
                             || self.rights.is_gone(lease.holder).await =>
                     {
-                        (epoch.next(), ours.clone(), Some(lease))
+                        (epoch.next(), self.lease_for(me), Some(lease))
                     }
                     lease => return Err(NotAcquired::Held(lease.holder)),
                 },
@@ -152,7 +151,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
                 }
                 match (self.claims_instead)() {
                     Some(other) if !adopted => Err(NotAcquired::Held(other)),
-                    _ => Ok(adopted || lease.create(&self.bucket, self.shard, epoch).await),
+                    _ => Ok(adopted || self.lease_for(me).create(&self.bucket, self.shard, epoch).await),
                 }
             };
             // Rebuilding the state does not need the lease, so the first try runs while the claim is in
@@ -171,15 +170,27 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         Err(NotAcquired::Contended)
     }
 
+    /// The lease that we would claim with. Its clock is enough only once the last holder's log has been recovered.
+    fn lease_for(&self, me: IncarnationId) -> Lease {
+        Lease { holder: me, handed_over_at: None, for_load: false, clock: self.recovery.clock.latest() }
+    }
+
+    async fn read_lease(&self, epoch: Epoch) -> Result<Lease, Corrupt> {
+        let lease = Lease::read(&self.bucket, self.shard, epoch).await?;
+        self.recovery.clock.observe(lease.clock);
+        Ok(lease)
+    }
+
     /// Takes the shard in one round trip, if nothing has happened to it since its last holder's log said so.
     /// Otherwise the caller starts from a listing, and adopts the lease if we did create it.
-    async fn acquire_as_predicted(&self, ours: &Lease) -> Option<Acquired<S::State>> {
+    async fn acquire_as_predicted(&self, me: IncarnationId) -> Option<Acquired<S::State>> {
         let (holder, holding) =
             self.recovery.last_holder(self.shard).filter(|_| (self.claims_instead)().is_none())?;
+        let ours = self.lease_for(me);
         let listed = |id| Listed {
             key: self.snapshots.key(self.shard, id),
             size: USUAL_MANIFEST_BYTES,
-            etag: String::new(),
+            ..Listed::default()
         };
         let snapshots = holding.snapshot.into_iter().map(listed).collect();
         let survey = Survey { newest_lease: Some(holding.epoch), snapshots };
@@ -195,7 +206,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         else {
             return None;
         };
-        Some(Acquired { epoch, lease: ours.clone(), from: Some(holder), snapshot, deltas, version })
+        Some(Acquired { epoch, lease: ours, from: Some(holder), snapshot, deltas, version })
     }
 
     /// Returns what a successor would recover, without claiming the shard. This seals the holder's log, so

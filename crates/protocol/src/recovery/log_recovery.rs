@@ -20,6 +20,7 @@ use tokio::sync::OnceCell;
 
 use super::{seal::seal, sealed_log::SealedLog};
 use crate::{
+    clock::Clock,
     commit::{self, Resolver},
     keys,
     names::{Decision, IncarnationId, Position, ShardId, TxnId},
@@ -51,6 +52,7 @@ type Slot = Arc<OnceCell<Arc<SealedLog>>>;
 pub struct LogRecovery {
     host: Host,
     bucket: Bucket,
+    pub(crate) clock: Arc<Clock>,
     me: IncarnationId,
     resolver: Arc<Resolver>,
     known: Mutex<Map<IncarnationId, (Slot, Instant)>>,
@@ -58,9 +60,23 @@ pub struct LogRecovery {
 }
 
 impl LogRecovery {
-    pub fn new(host: &Host, bucket: &Bucket, me: IncarnationId, resolver: &Arc<Resolver>) -> Self {
+    pub fn new(
+        host: &Host,
+        bucket: &Bucket,
+        clock: &Arc<Clock>,
+        me: IncarnationId,
+        resolver: &Arc<Resolver>,
+    ) -> Self {
         let (host, bucket, resolver) = (host.clone(), bucket.for_class(Class::Recovery), resolver.clone());
-        Self { host, bucket, me, resolver, known: Mutex::default(), moments: AtomicU64::new(0) }
+        Self {
+            host,
+            bucket,
+            clock: clock.clone(),
+            me,
+            resolver,
+            known: Mutex::default(),
+            moments: AtomicU64::new(0),
+        }
     }
 
     /// A logical clock. It orders our reads of truncation points against our listings of snapshots.
@@ -119,9 +135,18 @@ impl LogRecovery {
         let mut missing: Option<(String, u64)> = None;
         loop {
             if let Some(chunks) = point.sealed_index {
-                let TruncationPoint { number: point_number, position: seal, holdings, .. } = point;
+                let TruncationPoint { number: point_number, position: seal, clock, holdings, .. } = point;
+                self.clock.observe(clock);
                 let read_at = self.moment();
-                return Ok(Arc::new(SealedLog { writer, point_number, seal, chunks, holdings, read_at }));
+                return Ok(Arc::new(SealedLog {
+                    writer,
+                    point_number,
+                    seal,
+                    clock,
+                    chunks,
+                    holdings,
+                    read_at,
+                }));
             }
             // A segment is deleted only after a newer point is published. There is none, so the segment has
             // been lost.
@@ -165,6 +190,7 @@ impl LogRecovery {
         let has_read_lease = point.has_read_lease || batches.iter().any(|batch| batch.has_read_lease);
         let lease_ends = OptionFuture::from(has_read_lease.then(|| read_lease::wait_out(&self.host)));
         let decisions = join(self.decide(&batches, peers), lease_ends).await.0?;
+        let clock = batches.iter().map(|batch| batch.clock).fold(point.clock, Ord::max);
         let id = self.host.random();
         let compact = move || {
             let counts = |entry: &Entry| entry.prepare.is_none_or(|txn| decisions[&txn] == Decision::Commit);
@@ -185,6 +211,7 @@ impl LogRecovery {
             segments,
             holdings: point.holdings.clone(),
             has_read_lease: false,
+            clock,
             sealed_index: Some(chunks),
         };
         if self.bucket.create(&keys::truncation_point(writer, last.number), envelope::wrap(&last)).await
@@ -228,6 +255,7 @@ impl LogRecovery {
                 segments: Vec::new(),
                 holdings: sealed.holdings.clone(),
                 has_read_lease: false,
+                clock: sealed.clock,
                 sealed_index: Some(BTreeMap::new()),
             };
             // We can ignore the result, because any other node that took this number wrote the same point.

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 
 use crate::{
     keys,
-    names::{Epoch, IncarnationId, Position, ShardId, Version},
+    names::{Epoch, IncarnationId, Position, ShardId, Timestamp, Version},
     wal::{
         Entry,
         segment::{self, Chunk},
@@ -32,6 +32,7 @@ pub struct SealedLog {
     /// point can only hold less.
     pub point_number: u64,
     pub(super) seal: Position,
+    pub(super) clock: Timestamp,
     pub(super) chunks: BTreeMap<ShardId, Vec<Chunk>>,
     pub(super) holdings: Holdings,
     /// When we read that truncation point, as counted by `LogRecovery::moment`.

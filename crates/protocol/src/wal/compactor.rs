@@ -110,6 +110,7 @@ impl Compactor {
                 segments: names,
                 holdings,
                 has_read_lease: self.log.has_read_lease(),
+                clock: self.log.clock().latest(),
                 sealed_index: None,
             };
             let dropped = point.segments.iter().filter(|name| !next.segments.contains(name));

@@ -39,6 +39,8 @@ pub(crate) struct Batch {
     pub decisions: Vec<(TxnId, Decision)>,
     /// The mark that gives the writer a [read lease](super::read_lease) once this batch is stored.
     pub has_read_lease: bool,
+    /// The writer's clock when it sent this. Every successor stamps its writes above it.
+    pub clock: Timestamp,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -20,13 +20,15 @@ use super::{
 };
 use crate::{
     commit::Outcome,
-    names::{Decision, Epoch, ShardId, TxnId, Version},
+    names::{Decision, Epoch, ShardId, Timestamp, TxnId, Version},
 };
 
 /// A version that a transaction can run on. `S` is the shard's content at that version.
 #[derive(Clone)]
 pub struct Tip<S> {
     pub version: Version,
+    /// The moment at which this version took effect, or will if it settles.
+    pub stamp: Timestamp,
     pub state: S,
     /// The nearest prepare in this version that is not known to have committed.
     pub depends_on: Option<Outcome>,
@@ -57,6 +59,15 @@ impl<S> Tip<S> {
         }
     }
 
+    /// The ticket for an answer as of `moment`, which our clock has reached. It needs no confirmation if our log has
+    /// passed that moment already: whoever may have replaced us writes only above it.
+    pub fn read_as_of(&self, log: &Log, moment: Timestamp) -> Ticket {
+        match log.has_passed(moment) {
+            true => Ticket { gate: self.gate.clone(), depends_on: self.depends_on.clone() },
+            false => self.read(log),
+        }
+    }
+
     /// A copy that no longer names a prepare which is known to have committed.
     fn current(&self) -> Self
     where
@@ -65,6 +76,7 @@ impl<S> Tip<S> {
         let depends_on = self.depends_on.as_ref().filter(|outcome| outcome.get() != Some(Decision::Commit));
         Self {
             version: self.version,
+            stamp: self.stamp,
             state: self.state.clone(),
             depends_on: depends_on.cloned(),
             gate: self.gate.clone(),
@@ -165,8 +177,9 @@ pub struct History<S> {
 
 impl<S: Clone> History<S> {
     /// Starts `epoch` from a recovered version.
-    pub fn new(shard: ShardId, epoch: Epoch, version: Version, state: S) -> Self {
-        let settled = Tip { version, state, depends_on: None, gate: Gate::decided(Durability::Durable) };
+    pub fn new(shard: ShardId, epoch: Epoch, version: Version, stamp: Timestamp, state: S) -> Self {
+        let settled =
+            Tip { version, stamp, state, depends_on: None, gate: Gate::decided(Durability::Durable) };
         Self {
             shard,
             settled,
@@ -187,6 +200,12 @@ impl<S: Clone> History<S> {
     pub fn newest_durable(&self) -> Tip<S> {
         let durable = self.unsettled.partition_point(|version| version.tip.gate.is_durable());
         self.unsettled.range(..durable).next_back().map_or(&self.settled, |last| &last.tip).current()
+    }
+
+    /// The last version at or before `moment`, durable or not. `None` if that is older than the settled one.
+    pub fn as_of(&self, moment: Timestamp) -> Option<Tip<S>> {
+        let mut newest_first = self.unsettled.iter().rev().map(|it| &it.tip).chain([&self.settled]);
+        newest_first.find(|version| version.stamp <= moment).map(Tip::current)
     }
 
     pub fn frontier(&self) -> Frontier {
@@ -240,18 +259,23 @@ impl<S: Clone> History<S> {
     /// Makes `state` the new tip, and logs its entry. The ticket covers the entry and the earlier prepare
     /// that it depends on. If the entry is itself a prepare, its vote waits for that ticket and names that
     /// dependency. Without a `delta`, the entry is deferred until one is [supplied](Self::supply).
+    ///
+    /// A prepare brings its coordinator's stamp. Any other entry is stamped here, so a reader that has moved the
+    /// clock up to its moment either finds the entry in the history, or is before it.
     pub fn append(
         &mut self,
         log: &Log,
         base: &Tip<S>,
         state: S,
         delta: Option<Bytes>,
-        prepare: Option<Outcome>,
+        prepare: Option<(Outcome, Timestamp)>,
     ) -> Result<Ticket, Rewound> {
         let doomed = base.depends_on.as_ref().is_some_and(|outcome| outcome.get() == Some(Decision::Abort));
         if doomed || self.last().version != base.version {
             return Err(Rewound);
         }
+        let (prepare, stamp) = prepare.unzip();
+        let stamp = stamp.unwrap_or_else(|| log.clock().stamp());
         self.newest.counter += 1;
         assert!(
             self.unsettled.back().is_none_or(|last| last.tip.version < self.newest),
@@ -264,7 +288,7 @@ impl<S: Clone> History<S> {
             base: base.version,
             settled: self.settled.version,
             prepare: prepare.as_ref().map(Outcome::txn),
-            stamp: Default::default(),
+            stamp,
             delta: delta.unwrap_or_default(),
         };
         let gate = if is_ready && self.deferred.is_empty() {
@@ -282,7 +306,7 @@ impl<S: Clone> History<S> {
         };
         let is_prepare = prepare.is_some();
         let depends_on = prepare.or_else(|| base.depends_on.clone());
-        let tip = Tip { version: self.newest, state, depends_on, gate: gate.clone() };
+        let tip = Tip { version: self.newest, stamp, state, depends_on, gate: gate.clone() };
         self.unsettled.push_back(Unsettled { tip, is_prepare });
         Ok(Ticket { gate, depends_on: base.depends_on.clone() })
     }

@@ -12,7 +12,7 @@ use std::{
     mem,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -28,9 +28,10 @@ use super::{
     read_lease::{ReadLease, Validity},
 };
 use crate::{
+    clock::Clock,
     commit::Outcome,
     keys,
-    names::{Decision, IncarnationId, Position, TxnId},
+    names::{Decision, IncarnationId, Position, Timestamp, TxnId},
     pacer::Pacer,
     tuning::Tuning,
 };
@@ -124,6 +125,9 @@ pub struct Log {
     host: Host,
     bucket: Bucket,
     writer: IncarnationId,
+    clock: Arc<Clock>,
+    /// The highest clock in a batch that is stored.
+    stored_clock: AtomicU64,
     state: Mutex<State>,
     /// The size of the deltas in `state.durable`.
     durable_bytes: AtomicUsize,
@@ -136,11 +140,19 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn start(host: &Host, bucket: &Bucket, writer: IncarnationId, tuning: &Tuning) -> Arc<Self> {
+    pub fn start(
+        host: &Host,
+        bucket: &Bucket,
+        clock: &Arc<Clock>,
+        writer: IncarnationId,
+        tuning: &Tuning,
+    ) -> Arc<Self> {
         let log = Arc::new(Self {
             host: host.clone(),
             bucket: bucket.for_class(Class::Commit),
             writer,
+            clock: clock.clone(),
+            stored_clock: AtomicU64::new(0),
             state: Mutex::new(State { pacer: Pacer::new(tuning.batch_window), ..State::default() }),
             durable_bytes: AtomicUsize::new(0),
             pending_bytes: AtomicUsize::new(0),
@@ -155,6 +167,15 @@ impl Log {
 
     pub fn writer(&self) -> IncarnationId {
         self.writer
+    }
+
+    pub(crate) fn clock(&self) -> &Clock {
+        &self.clock
+    }
+
+    /// Whether every successor will stamp its writes above `moment`, because it will find that much in our log.
+    pub(crate) fn has_passed(&self, moment: Timestamp) -> bool {
+        Timestamp(self.stored_clock.load(Relaxed)) >= moment
     }
 
     /// `base` is the gate of the entry that this one builds on.
@@ -317,7 +338,8 @@ impl Log {
         state.pacer.sent(now, demand);
         let has_read_lease = self.has_read_lease();
         let lease_from = has_read_lease.then(|| self.host.uptime());
-        let batch = Arc::new(Batch { writer: self.writer, position, entries, decisions, has_read_lease });
+        let (writer, clock) = (self.writer, self.clock.now());
+        let batch = Arc::new(Batch { writer, position, entries, decisions, has_read_lease, clock });
         let written = Written { batch: batch.clone(), prepares, bytes };
         state.flights.push_back(Flight { written, waiting, sent_at: now });
         drop(state);
@@ -329,6 +351,7 @@ impl Log {
             match log.bucket.create(&keys::position(log.writer, position), body).await {
                 Created::Ours => {
                     lease_from.inspect(|&sent_at| log.read_lease.extend(sent_at));
+                    log.stored_clock.fetch_max(clock.0, Relaxed);
                     log.stored(position)
                 }
                 // This is the fence. Nothing that needs this position is ever marked durable, so no client hears of it.

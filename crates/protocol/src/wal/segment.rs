@@ -195,6 +195,7 @@ mod tests {
             entries,
             decisions: Vec::new(),
             has_read_lease: false,
+            clock: Default::default(),
         };
         let (_, _, body) = encode(7, &frames(&[Arc::new(batch)], |_| true));
         assert_eq!(decode("key", 7, &body).unwrap().len(), 2);

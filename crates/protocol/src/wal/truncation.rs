@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::segment::{Chunk, SegmentName};
 use crate::{
     keys,
-    names::{Epoch, IncarnationId, Position, ShardId, SnapshotId, Version},
+    names::{Epoch, IncarnationId, Position, ShardId, SnapshotId, Timestamp, Version},
 };
 
 /// What a log's writer knew of one shard that it held. It may have published a later snapshot since, or
@@ -43,6 +43,8 @@ pub(crate) struct TruncationPoint {
     pub holdings: Holdings,
     /// Whether a batch before `position` may have given the writer a [read lease](super::read_lease).
     pub has_read_lease: bool,
+    /// No lower than the clock of any batch before `position`, or of the lease of any of the `holdings`.
+    pub clock: Timestamp,
     /// Set only in a *final* point, which log recovery publishes. `position` is then the first seal, and
     /// this indexes all the segments by shard. A final point is never deleted, or else the writer could wake
     /// up and reuse its number.

@@ -1,0 +1,182 @@
+//! The retention record says how much of the past the cluster keeps.
+//!
+//! Its versions are numbered, create-only and never deleted. Every change competes for the next number, so each is
+//! made to the record that was newest. Once a longer period has been acknowledged, no node can move the horizon by
+//! the shorter one. `models/retention.py` checks that.
+
+use std::{sync::Arc, time::Duration};
+
+use bucket::{
+    Bucket, Created,
+    envelope::{self, Corrupt},
+};
+use host::{Host, Instant};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{clock::Clock, keys, names::Timestamp, tuning::Tuning};
+
+/// How long a reader goes by what we last read. At worst it tries a moment that has expired, and finds an object gone.
+const FRESH_FOR: Duration = Duration::from_secs(1);
+
+/// Record 0 is the default, and is never stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    number: u64,
+    /// `None` until an administrator chooses one.
+    period: Option<Duration>,
+    horizon: Timestamp,
+    fixed: Timestamp,
+}
+
+impl Record {
+    pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
+        let record: Self = envelope::unwrap(key, bytes)?;
+        let fits = keys::retention(record.number) == key && record.number < u64::MAX;
+        if fits { Ok(record) } else { Err(Corrupt::new(key, "it belongs at another key")) }
+    }
+}
+
+/// What one version of the record says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Policy {
+    /// How long a moment stays readable.
+    pub period: Duration,
+    /// What only earlier moments need may be deleted. It never goes back.
+    pub horizon: Timestamp,
+    /// A name that has no lease yet will have no write at or before this moment.
+    pub fixed: Timestamp,
+}
+
+pub struct Retention {
+    host: Host,
+    bucket: Bucket,
+    clock: Arc<Clock>,
+    default_period: Duration,
+    known: Mutex<Record>,
+    /// When [`Retention::recent`] last asked the bucket. The lock is held meanwhile, so that a crowd shares one request.
+    checked_at: tokio::sync::Mutex<Option<Instant>>,
+    /// The same for changes, which would otherwise race each other for every number.
+    changing: tokio::sync::Mutex<()>,
+}
+
+impl Retention {
+    pub fn new(host: &Host, bucket: &Bucket, clock: &Arc<Clock>, tuning: &Tuning) -> Arc<Self> {
+        Arc::new(Self {
+            host: host.clone(),
+            bucket: bucket.clone(),
+            clock: clock.clone(),
+            default_period: tuning.retention,
+            known: Mutex::default(),
+            checked_at: Default::default(),
+            changing: Default::default(),
+        })
+    }
+
+    /// What we last read, however long ago.
+    pub fn known(&self) -> Policy {
+        self.policy(*self.known.lock())
+    }
+
+    /// What was in force about a second ago, or since.
+    pub async fn recent(&self) -> Result<Policy, Corrupt> {
+        let mut checked_at = self.checked_at.lock().await;
+        if checked_at.is_none_or(|at| self.host.now() - at >= FRESH_FOR) {
+            self.newest().await?;
+            *checked_at = Some(self.host.now());
+        }
+        Ok(self.known())
+    }
+
+    /// What was in force at some moment during this call. It takes one GET unless that has changed.
+    pub async fn newest(&self) -> Result<Policy, Corrupt> {
+        let next = keys::retention(self.known.lock().number + 1);
+        if let Some(found) = self.bucket.get(&next).await {
+            self.learn(Record::decode(&next, &found)?);
+            self.catch_up(&next).await?;
+        }
+        Ok(self.known())
+    }
+
+    /// Reads the newest record, unless that is the one at `read`.
+    async fn catch_up(&self, read: &str) -> Result<(), Corrupt> {
+        let newest = self.bucket.list_page(keys::RETENTION, None, 1).await.pop();
+        if let Some(key) = newest.map(|listed| listed.key).filter(|key| key != read) {
+            let found = self.bucket.get(&key).await.ok_or_else(|| Corrupt::new(&key, "it is missing"))?;
+            self.learn(Record::decode(&key, &found)?);
+        }
+        Ok(())
+    }
+
+    /// The earliest moment that may be read under `policy`.
+    pub fn oldest(&self, policy: Policy) -> Timestamp {
+        policy.horizon.max(self.clock.now().minus(policy.period))
+    }
+
+    /// How far [`Retention::advance_horizon`] would go, as far as we know.
+    pub fn due_horizon(&self) -> Timestamp {
+        self.due_under(self.known())
+    }
+
+    /// A fast clock, ours or one that we have heard, must not shorten the retention, so the bucket's has to agree.
+    /// That lags by seconds, which matters only where nothing is to be kept at all.
+    fn due_under(&self, Policy { period, horizon, .. }: Policy) -> Timestamp {
+        let now = self.clock.now();
+        horizon.max(if period.is_zero() { now } else { now.min(self.clock.bucket_time()).minus(period) })
+    }
+
+    /// Publishes the latest horizon that the period allows, and returns a horizon that is in the bucket.
+    pub async fn advance_horizon(&self) -> Result<Timestamp, Corrupt> {
+        let advance = |record| Record { horizon: self.due_under(self.policy(record)), ..record };
+        Ok(self.change(advance).await?.horizon)
+    }
+
+    /// `None` stands for the default. What has passed the horizon does not come back.
+    pub async fn set_period(&self, period: Option<Duration>) -> Result<(), Corrupt> {
+        // What we know may say so already, and be out of date.
+        self.newest().await?;
+        self.change(|record| Record { period, ..record }).await.map(drop)
+    }
+
+    /// Fixes which names had a history at `moment`. If a listing that begins afterwards shows no lease for a name,
+    /// it had none. Such a name has no owner to promise that, so whoever first opens it reads this record.
+    pub async fn fix_names(&self, moment: Timestamp) -> Result<(), Corrupt> {
+        // Going up to the present saves a record for each moment in between.
+        let fix = |record: Record| match record.fixed < moment {
+            true => Record { fixed: self.clock.now().max(moment), ..record },
+            false => record,
+        };
+        if self.known().fixed < moment { self.change(fix).await.map(drop) } else { Ok(()) }
+    }
+
+    async fn change(&self, change: impl Fn(Record) -> Record) -> Result<Record, Corrupt> {
+        let _alone = self.changing.lock().await;
+        loop {
+            let known = *self.known.lock();
+            let changed = change(known);
+            if changed == known {
+                return Ok(known);
+            }
+            let next = Record { number: known.number + 1, ..changed };
+            let key = keys::retention(next.number);
+            let Created::Taken(found) = self.bucket.create(&key, envelope::wrap(&next)).await else {
+                self.learn(next);
+                return Ok(next);
+            };
+            self.learn(Record::decode(&key, &found)?);
+            self.catch_up(&key).await?;
+        }
+    }
+
+    fn learn(&self, record: Record) {
+        self.clock.observe(record.fixed.max(record.horizon));
+        let mut known = self.known.lock();
+        if record.number > known.number {
+            *known = record;
+        }
+    }
+
+    fn policy(&self, Record { period, horizon, fixed, .. }: Record) -> Policy {
+        Policy { period: period.unwrap_or(self.default_period), horizon, fixed }
+    }
+}
