@@ -8,9 +8,9 @@ use lab::{
         Action::{self, *},
         Anomaly::{self, *},
         Answer::{self, *},
-        Findings, History, OPENING_CENTS,
+        Contents, Findings, History, Moment, Now, OPENING_CENTS,
         Outcome::{self, *},
-        Row, Step, Table, Transaction, Value, WriteId, check,
+        Reading, Row, Step, Table, Transaction, Value, WriteId, check,
     },
 };
 
@@ -31,7 +31,7 @@ fn story() -> Story {
 impl Story {
     fn tell(mut self, seconds: (u64, u64), outcome: Outcome, steps: &[(Action, Answer)]) -> Self {
         self.0.transactions.push(Transaction {
-            id: self.0.transactions.len() as u64 + 1,
+            id: (self.0.transactions.len() + self.0.past.readings.len()) as u64 + 1,
             node: 0,
             style: Style::Text,
             start: Duration::from_secs(seconds.0),
@@ -44,6 +44,37 @@ impl Story {
 
     fn interactively(mut self) -> Self {
         self.0.transactions.last_mut().unwrap().style = Style::Stepwise;
+        self
+    }
+
+    /// Makes the last transaction a read of the past.
+    fn as_of(mut self, moment: u64) -> Self {
+        let transaction = self.0.transactions.pop().unwrap();
+        self.0.past.readings.push(Reading { as_of: Some(Moment(moment)), transaction, copy: None });
+        self
+    }
+
+    fn looks_back(self, moment: u64, steps: &[(Action, Answer)]) -> Self {
+        self.tell((100, 101), Committed, steps).as_of(moment)
+    }
+
+    /// Makes the last transaction what was found in a copy of the present.
+    fn in_copy(mut self, name: &str, original: &str, digest: u64) -> Self {
+        let copy = Some(Contents { name: name.into(), original: original.into(), digest });
+        let transaction = self.0.transactions.pop().unwrap();
+        self.0.past.readings.push(Reading { as_of: None, transaction, copy });
+        self
+    }
+
+    /// On a connection that was open from second `since` on.
+    fn hears_now(mut self, moment: u64, node: usize, second: u64, since: u64) -> Self {
+        let [since, second, end] = [since, second, 100].map(Duration::from_secs);
+        self.0.past.nows.push(Now {
+            moment: Moment(moment),
+            node,
+            asked: second..second,
+            connected: since..end,
+        });
         self
     }
 
@@ -293,6 +324,63 @@ fn a_database_serves_again_within_30_seconds() {
 }
 
 #[test]
+fn a_past_moment_may_be_old_but_holds_whole_payments() {
+    let (before, after) = (balance(ALICE, &[], 0), balance(BOB, &[102], 600));
+    paid((0, 1)).looks_back(5, &[before.clone(), balance(BOB, &[], 0)]).passes();
+    paid((0, 1)).looks_back(5, &[balance(ALICE, &[101], -600), after.clone()]).passes();
+    paid((0, 1)).looks_back(5, &[before, after]).shows(&[BrokenMoment]);
+}
+
+#[test]
+fn a_moment_reads_the_same_again_and_a_later_one_holds_no_less() {
+    let seen = || paid((0, 1)).looks_back(5, &[balance(ALICE, &[101], -600)]);
+    seen().looks_back(4, &[balance(BOB, &[], 0)]).passes();
+    seen().looks_back(5, &[balance(BOB, &[], 0)]).shows(&[BrokenMoment]);
+    seen().looks_back(6, &[balance(BOB, &[], 0)]).shows(&[BrokenMoment]);
+}
+
+#[test]
+fn a_moment_holds_what_its_transactions_depended_on() {
+    let second = |steps: &[_], write| {
+        let both = story().tell((0, 1), Committed, &[append(X)]).tell((2, 3), Committed, steps);
+        both.ends_with(X, &[100]).ends_with(Y, &[write]).looks_back(5, &[read(X, &[]), read(Y, &[write])])
+    };
+    // With skewed clocks, the later of two unrelated transactions may have the earlier timestamp.
+    second(&[append(Y)], 200).passes();
+    second(&[read(X, &[100]), append(Y)], 201).shows(&[BrokenMoment]);
+}
+
+#[test]
+fn the_past_holds_only_what_has_committed() {
+    story().tell((0, 1), Refused, &[append(X)]).looks_back(5, &[read(X, &[100])]).shows(&[AbortedRead]);
+    let seen = paid((90, 110)).looks_back(5, &[balance(BOB, &[102], 600)]);
+    seen.tell((102, 103), Committed, &[balance(BOB, &[], 0)]).shows(&[RealTimeCycle]);
+}
+
+#[test]
+fn now_divides_what_went_through_its_node() {
+    let missed = || paid((2, 3)).looks_back(5, &[balance(BOB, &[], 0)]);
+    missed().hears_now(5, 0, 1, 0).passes();
+    missed().hears_now(5, 0, 4, 0).shows(&[WrongNow]);
+    // Through another node, or perhaps through an earlier process on this one.
+    missed().hears_now(5, 1, 4, 0).passes();
+    missed().hears_now(5, 0, 4, 4).passes();
+
+    let seen = || paid((2, 3)).looks_back(5, &[balance(BOB, &[102], 600)]);
+    seen().hears_now(5, 0, 4, 0).passes();
+    seen().hears_now(5, 0, 1, 0).shows(&[WrongNow]);
+}
+
+#[test]
+fn a_copy_is_of_the_time_when_it_was_made_and_stays_so() {
+    let copied =
+        |seconds| paid((2, 3)).tell(seconds, Committed, &[balance(BOB, &[], 0)]).in_copy("a", "a", 7);
+    copied((4, 5)).shows(&[RealTimeCycle]);
+    copied((0, 1)).tell((0, 1), Committed, &[]).in_copy("b", "a", 7).passes();
+    copied((0, 1)).tell((0, 1), Committed, &[]).in_copy("b", "a", 8).shows(&[ChangedCopy]);
+}
+
+#[test]
 fn one_stale_read_among_a_million_transactions_is_shown_as_two() {
     let mut long = story();
     for round in 0..100_000 {
@@ -312,7 +400,8 @@ fn one_stale_read_among_a_million_transactions_is_shown_as_two() {
 #[test]
 fn a_saved_history_loads_unchanged() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let history = paid((0, 1)).tell((2, 3), Refused, &[balance(BOB, &[102], 600)]).0;
+    let present = paid((0, 1)).tell((2, 3), Refused, &[balance(BOB, &[102], 600)]);
+    let history = present.looks_back(5, &[balance(BOB, &[], 0)]).hears_now(5, 0, 1, 0).0;
     history.save(file.path()).unwrap();
     assert_eq!(History::load(file.path()).unwrap(), history);
 }

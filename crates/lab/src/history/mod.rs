@@ -7,6 +7,7 @@
 
 mod check;
 mod outage;
+mod past;
 mod record;
 
 use std::{
@@ -21,7 +22,8 @@ use std::{
 use anyhow::Context;
 pub use check::{Anomaly, Findings, Violation, check};
 pub use outage::{Outage, Spell, outages, spells};
-pub use record::{Connect, Plan, Session, Shape, Workload};
+pub use past::{Contents, Moment, Now, Past, Reading};
+pub use record::{Connect, Hindsight, Plan, Session, Shape, Workload};
 use serde::{Deserialize, Serialize};
 
 use crate::client::Style;
@@ -33,6 +35,7 @@ pub const OPENING_CENTS: i64 = 1_000;
 pub struct History {
     pub transactions: Vec<Transaction>,
     pub read_back: ReadBack,
+    pub past: Past,
     /// Times when no database can be expected to serve: the bucket was down, or every node was.
     pub excused: Vec<Range<Duration>>,
 }
@@ -199,7 +202,7 @@ impl History {
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
         let mut file = BufWriter::new(file);
-        serde_json::to_writer(&mut file, &(&self.excused, &self.read_back))?;
+        serde_json::to_writer(&mut file, &(&self.excused, &self.read_back, &self.past))?;
         for transaction in &self.transactions {
             writeln!(file)?;
             serde_json::to_writer(&mut file, transaction)?;
@@ -211,9 +214,10 @@ impl History {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
         let mut lines = serde_json::Deserializer::from_reader(BufReader::new(file));
-        let (excused, read_back) = Deserialize::deserialize(&mut lines).context("reading the read-back")?;
+        let (excused, read_back, past) =
+            Deserialize::deserialize(&mut lines).context("reading the read-back")?;
         let transactions = lines.into_iter().collect::<Result<_, _>>().context("reading transactions")?;
-        Ok(Self { transactions, read_back, excused })
+        Ok(Self { transactions, read_back, past, excused })
     }
 }
 

@@ -62,7 +62,8 @@ impl Checker<'_> {
             if let Some(last) = lengths.start().checked_sub(1) {
                 order(versions[last].writer, reader, Reason::Seen(row));
             }
-            if let Some(next) = versions.get(*lengths.end()) {
+            // A read of the past may miss any write, but what it saw has happened.
+            if let Some(next) = versions.get(*lengths.end()).filter(|_| self.as_of(reader).is_none()) {
                 order(reader, next.writer, Reason::Unseen(row));
             }
         }

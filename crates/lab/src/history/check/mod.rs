@@ -1,4 +1,4 @@
-//! The checker, in three passes.
+//! The checker, in four passes.
 //!
 //! 1. [`writes`]: the read-back orders each row's versions. Each transaction's writes must be all
 //!    there or all absent, as its client was told.
@@ -6,11 +6,14 @@
 //!    too, and so is whatever a transaction read before it failed or rolled back.
 //! 3. [`cycles`]: versions, answers and real time order the transactions. If these orders form no
 //!    cycle, then one total order fits them all: the history is strictly serializable.
+//! 4. [`moments`]: reads of the past are outside that order. One timestamp for each transaction must
+//!    explain them all.
 //!
 //! The method is that of Adya's dependency graphs, with the traceable lists of Kingsbury and
 //! Alvaro's Elle.
 
 mod cycles;
+mod moments;
 mod reads;
 mod writes;
 
@@ -19,7 +22,10 @@ use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
 use host::Map;
 use serde::Serialize;
 
-use super::{Action, Answer, History, Outage, Outcome, Row, Transaction, WriteId, database_name, outages};
+use super::{
+    Action, Answer, History, Moment, Outage, Outcome, Reading, Row, Transaction, WriteId, database_name,
+    outages,
+};
 
 /// Promise 5.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(30);
@@ -55,6 +61,12 @@ pub enum Anomaly {
     DoubledWrite,
     UnexpectedError,
     LongOutage,
+    /// A past moment holds part of a transaction, lacks what one depended on, or has changed.
+    BrokenMoment,
+    /// `now()` was before a commit that its node had acknowledged, or after one that began later.
+    WrongNow,
+    /// A copy does not hold what it was made with.
+    ChangedCopy,
 }
 
 impl Anomaly {
@@ -67,6 +79,7 @@ impl Anomaly {
             AbortedRead => 3,
             AbortedWrite | TornTransaction | DoubledWrite | UnexpectedError => 4,
             LongOutage => 5,
+            BrokenMoment | WrongNow | ChangedCopy => 6,
         }
     }
 }
@@ -93,32 +106,45 @@ pub struct Findings {
     pub unknown_committed: usize,
     /// Answers that were traced to the versions they came from.
     pub answers: usize,
+    /// Transactions that read the past to their end.
+    pub past_reads: usize,
+    /// Copies of the workload's databases that were read.
+    pub copies: usize,
+    /// Moments that were refused as too old, or in the future.
+    pub out_of_range: usize,
     /// The longest of each database.
     pub outages: Vec<Outage>,
 }
 
 pub fn check(history: &History) -> Findings {
-    let transactions = &history.transactions[..];
+    let readings = &history.past.readings[..];
+    let transactions = history.transactions.iter().chain(readings.iter().map(|it| &it.transaction));
+    let transactions = &Vec::from_iter(transactions)[..];
     let mut checker = Checker {
         transactions,
+        readings,
         by_id: transactions.iter().enumerate().map(|(index, transaction)| (transaction.id, index)).collect(),
         unreadable: history.read_back.unreadable.iter().map(|(database, _)| *database).collect(),
         versions: Map::default(),
         survived: vec![0; transactions.len()],
-        findings: Findings::default(),
+        findings: Findings { out_of_range: history.past.out_of_range, ..Findings::default() },
     };
     assert_eq!(checker.by_id.len(), transactions.len(), "two transactions share an id");
     checker.check_outcomes();
     checker.check_writes(&history.read_back);
     let observations = checker.check_reads();
     checker.check_cycles(&observations);
-    checker.check_outages(&history.excused);
+    checker.check_moments(&observations, &history.past.nows);
+    checker.check_copies();
+    checker.check_outages(&history.transactions, &history.excused);
     checker.findings
 }
 
 /// Transactions are known by their index in `transactions`.
 struct Checker<'a> {
-    transactions: &'a [Transaction],
+    transactions: &'a [&'a Transaction],
+    /// Their transactions are the last in `transactions`.
+    readings: &'a [Reading],
     by_id: Map<u64, usize>,
     /// Nothing can be said of these databases' rows.
     unreadable: Vec<u32>,
@@ -151,6 +177,18 @@ impl Checker<'_> {
         }
     }
 
+    fn reading(&self, index: usize) -> Option<&Reading> {
+        self.readings.get(index.checked_sub(self.first_reading())?)
+    }
+
+    fn first_reading(&self) -> usize {
+        self.transactions.len() - self.readings.len()
+    }
+
+    fn as_of(&self, index: usize) -> Option<Moment> {
+        self.reading(index)?.as_of
+    }
+
     fn versions(&self, row: Row) -> &[Version] {
         self.versions.get(&row).map_or(&[], Vec::as_slice)
     }
@@ -174,18 +212,22 @@ impl Checker<'_> {
     fn check_outcomes(&mut self) {
         for (index, transaction) in self.transactions.iter().enumerate() {
             match &transaction.outcome {
+                Outcome::Unexpected(error) => self.report(Anomaly::UnexpectedError, &[index], error),
+                outcome if index >= self.first_reading() => {
+                    let is_copy = self.reading(index).is_some_and(|reading| reading.copy.is_some());
+                    self.findings.past_reads += usize::from(*outcome == Outcome::Committed && !is_copy);
+                }
                 Outcome::Committed => self.findings.committed += 1,
                 Outcome::RolledBack => self.findings.rolled_back += 1,
                 Outcome::Refused => self.findings.refused += 1,
                 Outcome::Unknown => self.findings.unknown += 1,
                 Outcome::Rejected => self.findings.rejected += 1,
-                Outcome::Unexpected(error) => self.report(Anomaly::UnexpectedError, &[index], error),
             }
         }
     }
 
-    fn check_outages(&mut self, excused: &[Range<Duration>]) {
-        let outages = outages(self.transactions, Duration::from_millis(1));
+    fn check_outages(&mut self, transactions: &[Transaction], excused: &[Range<Duration>]) {
+        let outages = outages(transactions, Duration::from_millis(1));
         for of_database in outages.chunk_by(|a, b| a.database == b.database) {
             self.findings.outages.extend(of_database.iter().max_by_key(|outage| outage.length()));
         }
@@ -252,6 +294,13 @@ impl fmt::Display for Findings {
             "{committed} committed, {refused} refused, {rejected} rejected by a constraint, {rolled_back} \
              rolled back, {unknown} unknown ({unknown_committed} of them committed writes)"
         )?;
+        let Self { past_reads, copies, out_of_range, .. } = self;
+        if past_reads + copies + out_of_range > 0 {
+            write!(
+                f,
+                ". {past_reads} reads of the past, {copies} copies, {out_of_range} moments out of range"
+            )?;
+        }
         if !self.passed() {
             writeln!(f, "\nAnomalies: {:?}", self.anomalies)?;
         }

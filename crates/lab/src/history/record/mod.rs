@@ -3,11 +3,17 @@
 //! It takes its clock and tasks from a [`Host`] and its streams from a function, so the same clients
 //! run against real processes and, reproducibly, inside a simulation.
 
+mod copies;
+mod past;
 mod plan;
 mod session;
 mod sql;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::anyhow;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
@@ -15,9 +21,9 @@ use host::{Host, Instant, Stream};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
 
-use self::plan::Planner;
-pub use self::{plan::Plan, session::Session};
-use super::{History, Outcome, ReadBack, Transaction, database_name};
+use self::{copies::Copy, past::Outlook, plan::Planner};
+pub use self::{past::Hindsight, plan::Plan, session::Session};
+use super::{History, Outcome, Past, ReadBack, Transaction, database_name};
 use crate::client::{Answer, Connection, Failure, Login, Statement, Style};
 
 /// Opens a stream to the SQL port of the node with this number.
@@ -56,6 +62,11 @@ struct Shared {
     login: Login,
     planner: Mutex<Planner>,
     transactions: Mutex<Vec<Transaction>>,
+    past: Mutex<Past>,
+    /// Set once clients look back.
+    outlook: OnceLock<Outlook>,
+    /// The copies that have not been dropped.
+    copies: Mutex<Vec<Copy>>,
     /// Every client holds a share until it has recorded its last transaction.
     running: Arc<RwLock<()>>,
 }
@@ -75,6 +86,9 @@ impl Workload {
             login,
             planner: Mutex::new(Planner::new(shape.databases, seed)),
             transactions: Mutex::default(),
+            past: Mutex::default(),
+            outlook: OnceLock::new(),
+            copies: Mutex::default(),
             running: Arc::default(),
         }))
     }
@@ -155,8 +169,11 @@ impl Workload {
                 Err(error) => read_back.unreadable.push((database, error)),
             }
         }
+        self.read_copies_back().await;
+        self.read_moments_back().await;
         let transactions = std::mem::take(&mut *self.0.transactions.lock());
-        History { transactions, read_back, excused: Vec::new() }
+        let past = std::mem::take(&mut *self.0.past.lock());
+        History { transactions, read_back, past, excused: Vec::new() }
     }
 
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {

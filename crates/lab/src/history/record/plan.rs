@@ -91,6 +91,20 @@ impl Planner {
         Plan { style: Style::Text, actions, commits: true }
     }
 
+    /// Only reads, for a session that looks at the past: accounts, lists, and the rows of a recent payment.
+    pub fn retrospect(&mut self) -> Plan {
+        let mut actions = self.audit();
+        for _ in 0..self.random.random_range(0..6) {
+            let (database, slot) = (self.database(), self.random.random_range(0..LISTS));
+            actions.push(Action::Read(self.list(database, slot, false)));
+        }
+        let payment = self.payments.get(self.random.random_range(0..REDELIVERABLE));
+        actions.extend(payment.into_iter().flatten().filter_map(|action| action.row()).map(Action::Read));
+        actions.shuffle(&mut self.random);
+        actions.truncate(self.random.random_range(1..=2 * actions.len()));
+        Plan { style: *STYLES.choose(&mut self.random).expect("there are styles"), actions, commits: true }
+    }
+
     /// Reads and appends. Across databases, some participants only read.
     fn lists(&mut self) -> Vec<Action> {
         let count = *[1, 1, 2, 2, 3].choose(&mut self.random).expect("there are counts");

@@ -6,7 +6,7 @@ use host::Stream;
 
 use super::{Plan, Workload, sql};
 use crate::{
-    client::{Connection, Failure, Statement, Style},
+    client::{self, Connection, Failure, Statement, Style},
     history::{Action, Answer, Outcome, Step, Transaction, WriteId},
 };
 
@@ -36,7 +36,38 @@ impl Session {
         self.connection.is_broken()
     }
 
+    pub(super) fn node(&self) -> usize {
+        self.node
+    }
+
     pub async fn run(&mut self, plan: &Plan) -> Outcome {
+        let transaction = self.attempt(plan).await;
+        let outcome = transaction.outcome.clone();
+        self.workload.0.transactions.lock().push(transaction);
+        self.roll_back().await;
+        outcome
+    }
+
+    /// One query that is no part of a plan.
+    pub(super) async fn command(&mut self, sql: &str) -> Result<Vec<client::Answer>, Failure> {
+        let answers =
+            self.workload.0.host.timeout(self.workload.0.shape.patience, self.connection.query(sql));
+        answers.await.unwrap_or(Err(Failure::Unknown("no answer".into())))
+    }
+
+    /// The record of a transaction that failed before its first step.
+    pub(super) fn failed(&self, failure: &Failure) -> Transaction {
+        let (id, now) = (self.workload.0.planner.lock().transaction_id(), self.workload.now());
+        let (node, style, steps) = (self.node, Style::Text, Vec::new());
+        Transaction { id, node, style, start: now, end: now, steps, outcome: failure.into() }
+    }
+
+    pub(super) async fn roll_back(&mut self) {
+        self.workload.0.host.timeout(self.workload.0.shape.patience, self.connection.roll_back()).await;
+    }
+
+    /// It may leave a failed transaction open.
+    pub(super) async fn attempt(&mut self, plan: &Plan) -> Transaction {
         let workload = self.workload.clone();
         let (host, patience) = (&workload.0.host, workload.0.shape.patience);
         let id = workload.0.planner.lock().transaction_id();
@@ -56,10 +87,7 @@ impl Session {
             Err(outcome) => outcome,
         };
         let (node, style, end, steps) = (self.node, plan.style, workload.now(), attempt.steps);
-        let transaction = Transaction { id, node, style, start, end, steps, outcome: outcome.clone() };
-        workload.0.transactions.lock().push(transaction);
-        host.timeout(patience, self.connection.roll_back()).await;
-        outcome
+        Transaction { id, node, style, start, end, steps, outcome }
     }
 
     async fn send_whole(&mut self, plan: &Plan, attempt: &mut Attempt) -> Result<(), Outcome> {
