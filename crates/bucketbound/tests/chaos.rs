@@ -7,8 +7,20 @@ use std::process::Command;
 
 use common::BINARY;
 
-/// A run that fails leaves its directory behind as evidence.
+/// With no past to keep, nodes delete whatever they can at once.
 fn chaos(seed: u64, flags: &[&str]) {
+    run(seed, &[&["--present-only"], flags].concat());
+}
+
+fn chaos_with_a_past(seed: u64, flags: &[&str]) {
+    let findings = run(seed, flags);
+    for (count, least) in [("past_reads", 200), ("copies", 5), ("out_of_range", 1)] {
+        assert!(findings[count].as_u64() >= Some(least), "too few {count}: {findings}");
+    }
+}
+
+/// A run that fails leaves its directory behind as evidence.
+fn run(seed: u64, flags: &[&str]) -> serde_json::Value {
     let dir = tempfile::Builder::new().prefix("bucketbound-chaos-").tempdir().unwrap().keep();
     let mut chaos = Command::new(BINARY);
     chaos.args(["chaos", "--promises-only", "--clients", "40", "--databases", "12", "--threads", "2"]);
@@ -23,6 +35,7 @@ fn chaos(seed: u64, flags: &[&str]) {
     assert!(report["findings"]["committed"].as_u64() > Some(1_000), "too little happened:\n{said}");
     assert!(std::fs::read_to_string(dir.join("timeline.svg")).unwrap().contains("committed"));
     std::fs::remove_dir_all(dir).unwrap();
+    report["findings"].clone()
 }
 
 #[test]
@@ -55,6 +68,12 @@ fn the_bucket_is_squeezed() {
 #[test]
 fn faults_come_together() {
     chaos(5, &["--together", "1", "--duration", "75s"]);
+}
+
+#[test]
+fn the_past_outlives_nodes_and_their_clocks() {
+    let faults = "clock-jump,kill,kill-all,terminate,frozen-pause,clock-drift,dying-successor,late-writes";
+    chaos_with_a_past(8, &["--retention", "20s", "--together", "0.5", "--faults", faults]);
 }
 
 #[test]

@@ -25,6 +25,7 @@ mod liveness;
 mod network;
 mod overload;
 mod partial;
+mod past;
 mod run;
 mod setup;
 mod store;

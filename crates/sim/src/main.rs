@@ -47,6 +47,9 @@ struct Totals {
     committed: usize,
     refused: usize,
     unknown: usize,
+    past_reads: usize,
+    copies: usize,
+    out_of_range: usize,
     census: Census,
 }
 
@@ -60,6 +63,9 @@ impl Totals {
                 self.committed += findings.committed;
                 self.refused += findings.refused;
                 self.unknown += findings.unknown;
+                self.past_reads += findings.past_reads;
+                self.copies += findings.copies;
+                self.out_of_range += findings.out_of_range;
             }
             Err(_) => self.failed.push(report.seed),
         }
@@ -68,13 +74,30 @@ impl Totals {
 
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { runs, failed, simulated, committed, refused, unknown, census } = self;
+        let Self {
+            runs,
+            failed,
+            simulated,
+            committed,
+            refused,
+            unknown,
+            past_reads,
+            copies,
+            out_of_range,
+            census,
+        } = self;
         let requests: Vec<_> = census
             .iter()
             .map(|((verb, kind), count)| format!("{verb:?} {} {count}", kind.trim_matches('/')))
             .collect();
         writeln!(f, "Bucket requests: {}", requests.join(", "))?;
         writeln!(f, "Transactions: {committed} committed, {refused} refused, {unknown} unknown")?;
+        if past_reads + copies + out_of_range > 0 {
+            writeln!(
+                f,
+                "The past: {past_reads} reads, {copies} copies, {out_of_range} moments out of range"
+            )?;
+        }
         write!(
             f,
             "{runs} seeds, {simulated:.0?} simulated, {} failed {:?}",

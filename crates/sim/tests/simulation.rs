@@ -40,6 +40,25 @@ fn the_promises_hold_in_a_storm() {
     assert!(census.contains_key(&(Verb::Get, "/decision/")), "no sealed term was ever read");
 }
 
+/// Refusing every moment would keep the promises too.
+#[test]
+fn storms_read_the_past_while_it_is_being_deleted() {
+    let (mut answered, mut copies, mut refused, mut census) = (0, 0, 0, Census::new());
+    Story::named("storm_of_copies").unwrap().sweep(0..40, cores(), |report| {
+        let findings = report.result.unwrap_or_else(|failure| panic!("seed {}: {failure}", report.seed));
+        answered += findings.past_reads;
+        copies += findings.copies;
+        refused += findings.out_of_range;
+        census.extend(report.census);
+        ControlFlow::Continue(())
+    });
+    assert!(
+        answered > 400 && copies > 40 && refused > 0,
+        "{answered} reads, {copies} copies, {refused} refused"
+    );
+    assert!(census.contains_key(&(Verb::Delete, "/image/")), "no history was ever deleted");
+}
+
 #[test]
 #[ignore = "takes about two minutes of every core; ./test runs it"]
 fn the_promises_hold_in_a_long_storm() {
@@ -50,6 +69,10 @@ fn the_promises_hold_in_a_long_storm() {
         ("storm_of_delays", 600),
         ("storm_of_aborts", 100),
         ("storm_of_audits", 100),
+        ("storm_of_the_past", 150),
+        ("storm_of_past_databases", 50),
+        ("storm_of_copies", 100),
+        ("storm_of_copies_and_large_transactions", 50),
         ("storm_of_short_terms", 200),
         ("storm_of_errands", 200),
         ("storm_of_large_transactions", 200),

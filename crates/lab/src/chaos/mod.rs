@@ -35,7 +35,7 @@ use crate::{
     bucket::{Capacity, Latency},
     client::Login,
     cluster::{NodeOptions, Options, Storage},
-    history::{History, Shape},
+    history::{Hindsight, History, Shape},
     units,
 };
 
@@ -76,6 +76,12 @@ pub struct Args {
     /// Let nodes snapshot and delete at their usual pace, and not as early as they can
     #[arg(long, env = "BUCKETBOUND_COLLECT_LAZILY")]
     collect_lazily: bool,
+    /// How long the cluster keeps its past, which some clients read and restore
+    #[arg(long, env = "BUCKETBOUND_RETENTION", default_value = "30s", value_parser = units::duration)]
+    retention: Duration,
+    /// Leave out those clients, and keep no past unless nodes collect lazily
+    #[arg(long, env = "BUCKETBOUND_PRESENT_ONLY", conflicts_with = "retention")]
+    present_only: bool,
     /// Report recovery times, but fail only on the promises. For machines that are not quiet
     #[arg(long, env = "BUCKETBOUND_PROMISES_ONLY")]
     promises_only: bool,
@@ -146,6 +152,10 @@ async fn experiment(args: &Args) -> anyhow::Result<Report> {
     let nodes = vec![node; args.nodes.into()];
     let options = Options { binary: std::env::current_exe()?, dir: dir.clone(), storage, nodes };
     let rig = Rig::start(options, shape(args.nodes.into(), args.databases, args.clients), seed).await?;
+    if !args.present_only {
+        let (readers, retention) = (args.clients.div_ceil(10), Some(args.retention));
+        rig.workload.look_back(Hindsight { readers, copies: true, retention }).await?;
+    }
 
     let mut random = StdRng::seed_from_u64(seed);
     let (mut episodes, mut deck) = (Vec::new(), Vec::new());

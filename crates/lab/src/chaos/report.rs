@@ -13,12 +13,13 @@ use crate::{
 /// Shorter outages cannot be told from the gaps between probes.
 const NOTABLE: Duration = Duration::from_secs(2);
 
-const PROMISES: [&str; 5] = [
+const PROMISES: [&str; 6] = [
     "An acknowledged commit is in the bucket",
     "All transactions fit one order that agrees with real time",
     "Nobody sees a write that was made without a lease",
     "What was refused is absent, and what is unknown is whole or absent",
     "A database serves again within 30 s",
+    "A past moment, or a copy, holds whole transactions and never changes",
 ];
 
 #[derive(Debug, Serialize)]

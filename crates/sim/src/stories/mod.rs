@@ -34,7 +34,7 @@ use stores::Latency;
 
 use crate::{
     Cluster, Halt, Point, Setup, Story, Trap, Verb, aborts, chores, cluster::list, delays, micros, millis,
-    overload, secs, storm,
+    overload, past, secs, storm,
 };
 
 type Step<T = ()> = Result<T, Halt>;
@@ -57,6 +57,10 @@ pub const STORIES: &[Story] = &stories![
     delays::storm_of_delays in delays::prepare,
     aborts::storm_of_aborts in aborts::prepare,
     audits::storm_of_audits in audits::prepare,
+    past::storm_of_the_past in |_| {},
+    past::storm_of_past_databases in |_| {},
+    past::storm_of_copies in |_| {},
+    past::storm_of_copies_and_large_transactions in staging::stage_everything,
     overload::an_overload_ends_with_its_trigger in overload::prepare,
     overload::storm_on_a_finite_bucket in overload::prepare,
     failover::an_owner_is_killed in watched_trio,
