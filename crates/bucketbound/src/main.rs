@@ -1,7 +1,7 @@
 //! The command line: one module per command, and what every command needs from its process.
 //!
 //! The `lab` feature, which is on by default, adds the commands that try a cluster out. Without it the
-//! binary has only `node`, `status`, `verify` and `export`, and no fault can be injected into it.
+//! binary has only `node`, `status`, `verify`, `export` and `migrate`, and no fault can be injected into it.
 
 mod allocator;
 #[cfg(feature = "lab")]
@@ -14,6 +14,7 @@ mod export;
 mod http;
 mod location;
 mod logging;
+mod migrate;
 mod node;
 mod process;
 mod progress;
@@ -50,6 +51,8 @@ enum Command {
     Verify(verify::Args),
     /// Write one database as a plain SQLite file, from a running cluster or a stopped one
     Export(export::Args),
+    /// Apply a folder of SQL files to every matching database, each file atomically and exactly once
+    Migrate(migrate::Args),
     /// Serve a local S3-compatible bucket, with S3's latency and limits
     #[cfg(feature = "lab")]
     Bucket(lab::bucket::Args),
@@ -75,6 +78,7 @@ impl Command {
             Self::Status(args) => status::run(args).await,
             Self::Verify(args) => verify::run(args).await,
             Self::Export(args) => export::run(args).await,
+            Self::Migrate(args) => migrate::run(args).await,
             #[cfg(feature = "lab")]
             Self::Dev(args) => dev::run(args).await,
             #[cfg(feature = "lab")]
@@ -100,6 +104,7 @@ fn main() -> ExitCode {
     let Cli { command, process } = Cli::parse();
     let code = match process.run(command.run()) {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<migrate::OnlyBehind>() => migrate::OnlyBehind::EXIT_CODE.into(),
         Err(error) => {
             logging::say(&format!("error: {error:#}"));
             ExitCode::FAILURE

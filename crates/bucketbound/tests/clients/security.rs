@@ -54,3 +54,40 @@ async fn a_role_made_on_one_node_holds_on_another_until_it_is_revoked() {
     tokio::time::sleep(Duration::from_secs(4)).await;
     assert_eq!(state_of_a_read().await, "42501");
 }
+
+#[tokio::test]
+async fn migrate_logs_in_as_psql_does_and_needs_only_the_right_to_write() {
+    let platform = Platform::start().await;
+    let roles = "CREATE USER mill PASSWORD 'fl@ur'; GRANT ALL ON DATABASE payee TO mill; \
+                 GRANT SELECT ON DATABASE payer TO mill";
+    run(&mut platform.psql(0, roles)).await;
+    let (dir, port) = (platform.dir.path(), platform.cluster.node(0).sql.port());
+    std::fs::write(dir.join("1_notes.sql"), "CREATE TABLE notes (body text)").unwrap();
+    let other = "req -x509 -newkey rsa:2048 -nodes -keyout other.key -out other.pem -subj /CN=localhost";
+    run(tokio::process::Command::new("openssl").args(other.split(' ')).current_dir(dir)).await;
+    let migrate = async |login: &str, options: &str| {
+        let url = format!("postgresql://{login}:{port}/postgres?{options}");
+        let mut command = platform.client(0, env!("CARGO_BIN_EXE_bucketbound"));
+        attempt(command.args(["migrate", "--databases", "pay??", "--url", &url, "."]).current_dir(dir)).await
+    };
+
+    for (login, options, expected) in [
+        ("postgres:wrong%20horse@127.0.0.1", "", "password authentication failed"),
+        ("postgres:wrong%20horse@127.0.0.1", "sslmode=strong", "no sslmode"),
+        ("127.0.0.1", "sslmode=disable", "only connections with TLS"),
+        ("127.0.0.1", "sslrootcert=other.pem", "invalid peer certificate"),
+        ("127.0.0.1", "sslmode=require&sslrootcert=other.pem", "invalid peer certificate"),
+        ("localhost", "", "not valid for name"),
+        ("mill:fl%40ur@localhost", "sslmode=verify-ca", "permission denied"),
+    ] {
+        let told = migrate(login, options).await.unwrap_err();
+        assert!(told.contains(expected) && !told.contains("horse"), "{login} {options}: {told}");
+    }
+    let told = migrate("127.0.0.1", "channel_binding=require").await.unwrap();
+    assert_eq!(told, "Migrated 1. 2 current, 0 behind, 0 failed, 0 drifted.");
+
+    // Rights are on whole databases, so they cover what the administrator has made there.
+    let mill = [("PGUSER", "mill"), ("PGPASSWORD", "fl@ur"), ("PGDATABASE", "payer")];
+    let read = "SELECT count(*) FROM notes; SELECT name FROM bucketbound_migrations";
+    assert_eq!(run(platform.psql(1, read).envs(mill)).await, "0\n1_notes.sql");
+}

@@ -1,0 +1,238 @@
+//! Visits the databases, many at a time, and keeps what is known of each.
+//!
+//! Workers take names from one queue, so a slow merchant holds up one worker and nobody else.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use postgres_protocol::escape::escape_literal;
+use sql::ALWAYS_THERE;
+use tokio::task::JoinSet;
+use tokio_postgres::error::SqlState;
+
+use super::{
+    folder::File,
+    ledger::{self, Standing, Trouble},
+    schema,
+    server::{Error, Server, Session},
+};
+use crate::progress;
+
+pub struct Fleet {
+    pub server: Server,
+    pub files: Vec<File>,
+    pub databases: Mutex<BTreeMap<String, Database>>,
+    concurrency: usize,
+}
+
+pub struct Database {
+    pub standing: Standing,
+    /// How many files it had when we first looked.
+    pub applied_before: Option<usize>,
+    /// The hash of its schema now, if it has been inspected.
+    pub schema: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Visit {
+    /// Reads the ledger.
+    Survey,
+    /// Reads the ledger and the schema.
+    Inspect,
+    AcceptChanged,
+    Migrate,
+}
+
+impl Fleet {
+    pub fn new(server: Server, files: Vec<File>, concurrency: usize) -> Arc<Self> {
+        Arc::new(Self { server, files, databases: Mutex::default(), concurrency })
+    }
+
+    /// Gives the matching databases that are new to us, in order, and forgets those that have been dropped.
+    pub async fn list(&self, patterns: &[String]) -> Result<Vec<String>> {
+        let conditions = Vec::from_iter(patterns.iter().map(|pattern| condition(pattern))).join(" OR ");
+        let select = format!("SELECT datname FROM pg_database WHERE {conditions}");
+        let rows =
+            self.server.session(ALWAYS_THERE).query(&select).await.context("cannot list the databases")?;
+        // On a connection to `postgres`, a file's schemas would be other merchants' databases.
+        let names = rows.iter().map(|row| row.exact(0)).filter(|name| name != ALWAYS_THERE);
+
+        let mut databases = self.databases.lock();
+        let mut known = std::mem::take(&mut *databases);
+        let mut new = Vec::new();
+        for name in names {
+            let database = known.remove(&name).unwrap_or_else(|| {
+                new.push(name.clone());
+                let trouble = Some(Trouble::Unknown("the run ended before it was read".into()));
+                Database {
+                    standing: Standing { trouble, ..Standing::default() },
+                    applied_before: None,
+                    schema: None,
+                }
+            });
+            databases.insert(name, database);
+        }
+        new.sort();
+        Ok(new)
+    }
+
+    pub fn among(&self, names: &[String], is_wanted: impl Fn(&Standing) -> bool) -> Vec<String> {
+        let databases = self.databases.lock();
+        names
+            .iter()
+            .filter(|&name| databases.get(name).is_some_and(|it| is_wanted(&it.standing)))
+            .cloned()
+            .collect()
+    }
+
+    pub fn update(&self, name: &str, change: impl FnOnce(&mut Database)) {
+        self.databases.lock().get_mut(name).map(change);
+    }
+
+    /// Refuses to give some databases an edited file when others have had the original, since no later run
+    /// could make them alike. If any has had this very text, it is the odd ledgers that are wrong.
+    pub fn check_unchanged(&self) -> Result<()> {
+        let databases = self.databases.lock();
+        let standings = || databases.values().map(|database| &database.standing);
+        let furthest = standings().map(|standing| standing.applied).max();
+        if let Some(file) = furthest.filter(|_| standings().any(|it| it.changed_file() == furthest)) {
+            bail!(
+                "{} has changed since it was applied, so the run has stopped. Restore it and put the change in a \
+                 new file, or pass --accept-changed",
+                self.files[file].name
+            );
+        }
+        Ok(())
+    }
+
+    /// Dropping this future stops the workers.
+    pub async fn visit(self: &Arc<Self>, visit: Visit, names: Vec<String>) {
+        let label = match visit {
+            Visit::Survey | Visit::Inspect => "Checking",
+            Visit::AcceptChanged => "Accepting changes",
+            Visit::Migrate => "Migrating",
+        };
+        let bar = progress::bar(label, "pos", names.len() as u64);
+        let workers = self.concurrency.min(names.len());
+        let queue = Arc::new(Mutex::new(names.into_iter()));
+        let worker = |_| {
+            let (fleet, queue, bar) = (self.clone(), queue.clone(), bar.clone());
+            async move {
+                let mut pooled = fleet.server.session(ALWAYS_THERE);
+                let next = || queue.lock().next();
+                while let Some(name) = next() {
+                    match fleet.visit_one(visit, &name, &mut pooled).await {
+                        Ok(()) => {}
+                        Err(error) if error.is(&SqlState::INVALID_CATALOG_NAME) => {
+                            fleet.databases.lock().remove(&name);
+                        }
+                        Err(error) => {
+                            fleet.update(&name, |it| {
+                                it.standing.trouble = Some(Trouble::Unknown(error.to_string()))
+                            });
+                        }
+                    }
+                    bar.inc(1);
+                }
+            }
+        };
+        JoinSet::from_iter((0..workers).map(worker)).join_all().await;
+        bar.finish_and_clear();
+    }
+
+    /// Only a ledger can be read through the `pooled` connection to `postgres`. All else needs one to the
+    /// database itself, where names mean what they do in PostgreSQL.
+    async fn visit_one(&self, visit: Visit, name: &str, pooled: &mut Session<'_>) -> Result<(), Error> {
+        let own = &mut self.server.session(name);
+        match visit {
+            Visit::Survey => self.read(pooled, name).await.map(drop),
+            Visit::Inspect => {
+                let (standing, schema) = schema::inspect(own, name, &self.files).await?;
+                self.update(name, |it| (it.standing, it.schema) = (standing, schema));
+                Ok(())
+            }
+            Visit::AcceptChanged => {
+                for (at, file) in self.files.iter().enumerate() {
+                    if self.standing(name).changed_file() == Some(at) {
+                        ledger::accept(own, file).await?;
+                        self.read(own, name).await?;
+                    }
+                }
+                Ok(())
+            }
+            Visit::Migrate => self.migrate(own, name).await,
+        }
+    }
+
+    fn standing(&self, name: &str) -> Standing {
+        self.databases.lock()[name].standing.clone()
+    }
+
+    async fn read(&self, session: &mut Session<'_>, name: &str) -> Result<Standing, Error> {
+        let standing = ledger::read(session, name, &self.files).await?;
+        self.update(name, |database| {
+            database.applied_before.get_or_insert(standing.applied);
+            database.standing = standing.clone();
+        });
+        Ok(standing)
+    }
+
+    async fn migrate(&self, session: &mut Session<'_>, name: &str) -> Result<(), Error> {
+        // Two steps for each file are plenty, unless the merchant keeps taking lines out of its ledger.
+        for _ in 0..2 * self.files.len() {
+            let standing = self.standing(name);
+            if !standing.can_advance(&self.files) || !self.advance(session, name, standing.applied).await? {
+                break;
+            }
+        }
+        if let (Standing { applied, trouble: None, .. }, Some(last)) =
+            (self.standing(name), self.files.last())
+            && applied == self.files.len()
+            && let Err(error) = schema::record(session, last).await
+        {
+            // The files are applied all the same, and `--status` can go by the others' records.
+            tracing::debug!(database = name, %error, "cannot record the schema");
+        }
+        Ok(())
+    }
+
+    /// Tries the file at `next`. False if the file itself fails.
+    async fn advance(&self, session: &mut Session<'_>, name: &str, next: usize) -> Result<bool, Error> {
+        let file = &self.files[next];
+        let mut outcome = ledger::apply(session, file, next).await;
+        if let Err(error) = &outcome
+            && ledger::was_too_large(file, error)
+        {
+            ledger::record_failure(session, file, &error.to_string()).await?;
+            outcome = ledger::apply_large(session, file).await;
+        }
+        let error = match outcome {
+            Ok(()) => {
+                self.update(name, |it| it.standing = Standing { applied: next + 1, ..Standing::default() });
+                return Ok(true);
+            }
+            Err(error @ Error::Unavailable(_)) => return Err(error),
+            Err(error) => error.to_string(),
+        };
+        // It may have been the guard, after another run's commit or an earlier one of our own.
+        let standing = self.read(session, name).await?;
+        if standing.applied != next || !standing.can_advance(&self.files) {
+            return Ok(true);
+        }
+        self.update(name, |it| it.standing.trouble = Some(Trouble::Failed(error.clone())));
+        if let Err(error) = ledger::record_failure(session, file, &error).await {
+            tracing::debug!(database = name, %error, "cannot record the failure");
+        }
+        Ok(false)
+    }
+}
+
+/// A lone name is compared with `=`, which asks only that database, where a search wakes them all.
+fn condition(pattern: &str) -> String {
+    if !pattern.contains(['*', '?']) {
+        return format!("datname = {}", escape_literal(pattern));
+    }
+    let literal = pattern.replace('\\', r"\\").replace('%', r"\%").replace('_', r"\_");
+    format!("datname LIKE {}", escape_literal(&literal.replace('*', "%").replace('?', "_")))
+}

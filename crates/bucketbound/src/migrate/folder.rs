@@ -1,0 +1,189 @@
+//! The files, checked before any database is touched.
+//!
+//! A file runs inside our transaction, on a connection to one merchant's database. It may neither end
+//! that transaction early nor reach beyond that database. The node's own scanner tells us if it would,
+//! so the two cannot disagree about where a string or a comment ends.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use sha2::{Digest, Sha256};
+use sql::{
+    Arguments, Statement,
+    scan::{Control, Placement, Query, Scanned, Scanner},
+};
+use values::SqlError;
+
+pub struct File {
+    pub version: i64,
+    pub name: String,
+    pub text: String,
+    /// SHA-256, in hex, whichever way the file's lines end.
+    pub checksum: String,
+    /// The level that it asks for, which can only be chosen before the transaction's first query.
+    pub isolation: Option<&'static str>,
+    /// It has nothing but CREATE INDEX and ALTER TABLE, which a node can run at any size.
+    pub only_builds: bool,
+}
+
+/// In order. Numbers may have gaps, since many teams use the date.
+pub fn read(dir: &Path) -> Result<Vec<File>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(dir).with_context(|| format!("cannot read {}", dir.display()))? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if name.to_ascii_lowercase().ends_with(".sql") && !name.starts_with('.') {
+            let file = fs::read_to_string(&path).map_err(Into::into).and_then(|text| File::new(&name, &text));
+            files.push(file.with_context(|| path.display().to_string())?);
+        }
+    }
+    ensure!(!files.is_empty(), "{} has no .sql files", dir.display());
+    files.sort_by(|a, b| (a.version, &a.name).cmp(&(b.version, &b.name)));
+    if let Some([one, other]) = files.array_windows().find(|[one, other]| one.version == other.version) {
+        bail!("{} and {} have the same number", one.name, other.name);
+    }
+    Ok(files)
+}
+
+impl File {
+    pub fn new(name: &str, text: &str) -> Result<Self> {
+        let digits = name.split(|it: char| !it.is_ascii_digit()).next().unwrap_or_default();
+        let version =
+            digits.parse().ok().context("its name must begin with a number, as in 0001_name.sql")?;
+        let text = text.trim_start_matches('\u{feff}');
+        ensure!(!text.contains('\0'), "it has a zero byte");
+        let checksum = hex::encode(Sha256::digest(text.replace("\r\n", "\n")));
+        let mut file = Self {
+            version,
+            name: name.into(),
+            text: text.into(),
+            checksum,
+            isolation: None,
+            only_builds: true,
+        };
+
+        let mut statements = Vec::new();
+        Scanner::default().seeing_schemas(true).scan(text, 0, &mut statements).map_err(explain)?;
+        let (count, mut is_open) = (statements.len(), false);
+        for (number, statement) in (1..).zip(statements) {
+            is_open = match statement {
+                Ok(Scanned::Control(Control::Begin { .. })) => true,
+                Ok(Scanned::Control(Control::Commit { .. })) => false,
+                _ => is_open,
+            };
+            let checked = statement.map_err(explain).and_then(|it| file.check(&it, number == count));
+            checked.with_context(|| format!("statement {number}"))?;
+        }
+        ensure!(!is_open, "it has BEGIN but no COMMIT, so it may have been cut short");
+        Ok(file)
+    }
+
+    fn check(&mut self, statement: &Scanned, is_last: bool) -> Result<()> {
+        match statement {
+            Scanned::Query(query) => {
+                check_query(query)?;
+                let statement = Statement::new(query.template.clone(), Arguments::default(), query.effect);
+                self.only_builds &= statement.may_build();
+            }
+            Scanned::Control(Control::Begin { modes, .. } | Control::SetTransaction(modes)) => {
+                self.isolation = self.isolation.or(modes.isolation);
+            }
+            Scanned::Control(Control::Commit { chain: false }) if is_last => {}
+            Scanned::Control(
+                Control::Commit { .. } | Control::Rollback { .. } | Control::PrepareTransaction,
+            ) => {
+                bail!("a file is one transaction, so only a last COMMIT may end it. Split the file there")
+            }
+            Scanned::Control(Control::Role { tag, .. }) => {
+                bail!("this {tag} concerns the whole cluster. Run it once, by itself")
+            }
+            Scanned::Control(Control::Prepare { text, .. }) => {
+                let mut prepared = Vec::new();
+                Scanner::default().seeing_schemas(true).scan(text, 0, &mut prepared).map_err(explain)?;
+                for statement in prepared {
+                    self.check(&statement.map_err(explain)?, false)?;
+                }
+            }
+            Scanned::Control(_) => {}
+            Scanned::Copy(_) => bail!("a file cannot have COPY. Use INSERT"),
+        }
+        Ok(())
+    }
+}
+
+fn check_query(query: &Query) -> Result<()> {
+    ensure!(!query.manages_database, "a file cannot create, alter or drop a database");
+    if let Some(database) = &query.names.qualifier {
+        bail!("it names the database \"{database}\", but a file runs in each database alone");
+    }
+    match query.placement {
+        Placement::Alone("VACUUM") => bail!("VACUUM cannot be part of a transaction, and does nothing here"),
+        Placement::Alone(command) => {
+            bail!(
+                "{command} cannot be part of a transaction. Leave out CONCURRENTLY, which changes nothing here"
+            )
+        }
+        _ => sql::check_syntax(query.template.clone()).map_err(explain),
+    }
+}
+
+fn explain(error: SqlError) -> anyhow::Error {
+    match error.hint {
+        Some(hint) => anyhow!("{}. {hint}", error.message),
+        None => anyhow!(error.message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_must_stay_in_its_transaction_and_its_database() {
+        let cases = [
+            ("", ""),
+            ("BEGIN; UPDATE t SET a = 1; COMMIT; -- done", ""),
+            ("SELECT '; COMMIT;', $$; ROLLBACK;$$ /* ; END; */; SELECT 1", ""),
+            ("SAVEPOINT s; CREATE SCHEMA audit; SELECT audit.t.a FROM audit.t; ROLLBACK TO s", ""),
+            ("BEGIN; SELECT 1; COMMIT; SELECT 2", "statement 3: a file is one transaction"),
+            ("SELECT 1; END AND CHAIN", "a file is one transaction"),
+            ("SELECT 1; ROLLBACK", "a file is one transaction"),
+            ("BEGIN; SELECT 1", "no COMMIT"),
+            ("UPDATE m2.public.t SET a = 1", "names the database \"m2\""),
+            ("PREPARE p AS DELETE FROM m2.public.t; EXECUTE p", "names the database \"m2\""),
+            ("DROP DATABASE m2", "drop a database"),
+            ("CREATE USER mill", "whole cluster"),
+            ("CREATE INDEX CONCURRENTLY ON t (a)", "Leave out CONCURRENTLY"),
+            ("COPY t FROM STDIN", "Use INSERT"),
+            ("SELECT 1; CREATE TABEL t (a int)", "statement 2: syntax error"),
+            ("SELECT 'unfinished", "unterminated"),
+        ];
+        for (text, expected) in cases {
+            let said = File::new("1.sql", text).err().map_or(String::new(), |error| format!("{error:#}"));
+            assert!(said.contains(expected) && said.is_empty() == expected.is_empty(), "{text}: {said}");
+        }
+    }
+
+    #[test]
+    fn files_are_ordered_by_number_and_each_has_its_own() -> Result<()> {
+        let dir = tempfile::tempdir()?;
+        let add = |name: &str| fs::write(dir.path().join(name), "SELECT 1");
+        let complaint = || format!("{:#}", read(dir.path()).err().expect("it is refused"));
+        assert!(complaint().contains("no .sql files"));
+        ["10_b.sql", "9_a.sql", "README.md", ".#9_a.sql"].into_iter().try_for_each(add)?;
+        assert_eq!(Vec::from_iter(read(dir.path())?.into_iter().map(|it| it.name)), ["9_a.sql", "10_b.sql"]);
+        add("009_c.sql")?;
+        assert_eq!(complaint(), "009_c.sql and 9_a.sql have the same number");
+        add("notes.sql")?;
+        assert!(complaint().contains("notes.sql: its name must begin with a number"));
+        Ok(())
+    }
+
+    #[test]
+    fn a_checkout_on_windows_is_no_change() -> Result<()> {
+        let checksum = |text| File::new("1.sql", text).map(|file| file.checksum);
+        assert_eq!(checksum("\u{feff}SELECT 1;\r\n")?, checksum("SELECT 1;\n")?);
+        assert_ne!(checksum("SELECT 2;\n")?, checksum("SELECT 1;\n")?);
+        Ok(())
+    }
+}

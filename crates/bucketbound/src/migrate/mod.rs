@@ -1,0 +1,137 @@
+//! `migrate`: applies a folder of SQL files to every matching database, each file exactly once.
+//!
+//! It is an ordinary client, and keeps nothing of its own. Each database has a [ledger] of the files that
+//! it has had, and a file commits together with its line there, or not at all. So a run that was killed
+//! leaves nothing to clean up, and two runs need no lock.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | `folder` | Reads the files, and refuses those that could not be atomic or would leave their database |
+//! | `ledger` | Has the SQL that makes a file count once, and says where a database stands |
+//! | `schema` | Finds schemas that were altered by hand |
+//! | `fleet` | Visits the databases, many at a time |
+//! | `server`, `url`, `tls` | Connect, and send a query again until it is answered |
+//! | `report` | Says how it all ended |
+
+mod fleet;
+mod folder;
+mod ledger;
+mod report;
+mod schema;
+mod server;
+mod tls;
+mod url;
+
+use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+
+pub use self::report::OnlyBehind;
+use self::{
+    fleet::{Fleet, Visit},
+    report::Report,
+    server::Server,
+};
+use crate::process::stop_signal;
+
+/// Databases may be created for ever, so we go back for new ones only so often.
+const MOST_ROUNDS: usize = 5;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Exits with 0 if every database is current, with 3 if some are behind and nothing else \
+                        is wrong, and otherwise with 1. Run it again to resume."
+)]
+pub struct Args {
+    /// The files, named like 0001_currency.sql. They are applied in the order of their numbers
+    #[arg(env = "BUCKETBOUND_MIGRATIONS")]
+    dir: PathBuf,
+    /// One node or several: postgres://USER:PASSWORD@HOST:PORT,HOST:PORT?sslmode=verify-full. The password
+    /// may be in PGPASSWORD or BUCKETBOUND_PASSWORD instead
+    #[arg(long, env = "BUCKETBOUND_URL", hide_env_values = true)]
+    url: String,
+    /// Their names, with commas between. * stands for any characters, and ? for one
+    #[arg(
+        long,
+        env = "BUCKETBOUND_DATABASES",
+        required = true,
+        value_delimiter = ',',
+        value_name = "PATTERN"
+    )]
+    databases: Vec<String>,
+    /// Say which files would be applied where, and change nothing
+    #[arg(long, env = "BUCKETBOUND_DRY_RUN")]
+    dry_run: bool,
+    /// Migrate only the first N databases that lack a file, and stop
+    #[arg(long, env = "BUCKETBOUND_CANARY", value_name = "N")]
+    canary: Option<NonZeroUsize>,
+    /// Say who is behind, failed or drifted, and change nothing. Only this looks for schemas altered by hand
+    #[arg(long, env = "BUCKETBOUND_STATUS", conflicts_with_all = ["dry_run", "canary"])]
+    status: bool,
+    /// Count a file that was edited after it was applied as applied, without running it again
+    #[arg(long, env = "BUCKETBOUND_ACCEPT_CHANGED", conflicts_with_all = ["dry_run", "status", "canary"])]
+    accept_changed: bool,
+    /// How many databases to work on at once, with a connection each
+    #[arg(long, env = "BUCKETBOUND_CONCURRENCY", default_value = "256", value_name = "N")]
+    concurrency: NonZeroUsize,
+    /// How long to keep trying a database that is unavailable, or a cluster that cannot be reached
+    #[arg(long, env = "BUCKETBOUND_PATIENCE", default_value = "60s", value_parser = host::units::duration)]
+    patience: Duration,
+    /// Print JSON
+    #[arg(long, env = "BUCKETBOUND_JSON")]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let files = folder::read(&args.dir)?;
+    let server = Server::reach(url::parse(&args.url)?, args.patience).await?;
+    let fleet = Fleet::new(server, files, args.concurrency.get());
+
+    // Whatever is in flight at a signal commits whole or not at all, so there is nothing to wait for.
+    let stop = stop_signal()?;
+    let mut planned = Vec::new();
+    let ended = tokio::select! {
+        ended = work(&args, &fleet, &mut planned) => ended,
+        () = stop => Err(anyhow::anyhow!("interrupted. Run the command again to resume")),
+    };
+    let databases = fleet.databases.lock();
+    if databases.is_empty() {
+        return ended;
+    }
+    let report = Report::new(&fleet.files, &databases, args.dry_run.then_some(&planned));
+    report.print(args.json, args.status)?;
+    ended.and(report.verdict())
+}
+
+/// A dry run leaves in `planned` the databases that it would have migrated.
+async fn work(args: &Args, fleet: &Arc<Fleet>, planned: &mut Vec<String>) -> Result<()> {
+    let mut names = fleet.list(&args.databases).await?;
+    ensure!(!names.is_empty(), "no database matches {}", args.databases.join(","));
+    if args.status {
+        fleet.visit(Visit::Inspect, names).await;
+        schema::find_drift(fleet).await;
+        return Ok(());
+    }
+    let mut allowance = args.canary.map_or(usize::MAX, usize::from);
+    for round in 1.. {
+        fleet.visit(Visit::Survey, names.clone()).await;
+        if round > MOST_ROUNDS {
+            break;
+        } else if args.accept_changed {
+            fleet.visit(Visit::AcceptChanged, fleet.among(&names, |it| it.changed_file().is_some())).await;
+        }
+        fleet.check_unchanged()?;
+        let mut behind = fleet.among(&names, |it| it.can_advance(&fleet.files));
+        behind.truncate(allowance);
+        allowance -= behind.len();
+        if args.dry_run {
+            *planned = behind;
+            break;
+        } else if behind.is_empty() {
+            break;
+        }
+        fleet.visit(Visit::Migrate, behind).await;
+        names = fleet.list(&args.databases).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,246 @@
+//! Connections to the cluster, which outlast the loss of a node.
+//!
+//! A [`Session`] sends its query again after 40001, after 40003 and after a lost connection, to the next
+//! node if it was given several. So **every query must be safe to run twice.**
+
+use std::{
+    fmt,
+    future::poll_fn,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use sql::ALWAYS_THERE;
+use tokio::{
+    net::TcpStream,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow, error::SqlState, tls::MakeTlsConnect};
+
+use super::url::Target;
+
+/// A node gives a client as long to log in.
+const LOGIN_TIME: Duration = Duration::from_secs(10);
+/// A file may run for hours, so no answer is ever late. But this often we check that its node is still there.
+const CHECK_EVERY: Duration = Duration::from_secs(10);
+/// How long a node that did not answer is passed over, if there are others.
+const AVOID_FOR: Duration = Duration::from_secs(30);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub enum Error {
+    /// Nothing committed, and sending it again would not help.
+    Refused { code: SqlState, message: String },
+    /// It may have committed, and may succeed later.
+    Unavailable(String),
+}
+
+impl Error {
+    pub fn is(&self, wanted: &SqlState) -> bool {
+        matches!(self, Self::Refused { code, .. } if code == wanted)
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let (Self::Refused { message, .. } | Self::Unavailable(message)) = self;
+        out.write_str(message)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<tokio_postgres::Error> for Error {
+    fn from(error: tokio_postgres::Error) -> Self {
+        let Some(refusal) = error.as_db_error() else {
+            return Self::Unavailable(format!("{:#}", anyhow::Error::new(error)));
+        };
+        let code = refusal.code().clone();
+        let message = format!("{} ({})", refusal.message(), code.code());
+        let more = [refusal.detail(), refusal.hint()].into_iter().flatten();
+        let message = printable(&more.fold(message, |message, more| format!("{message} {more}")));
+        match code.code() {
+            "40001" | "40003" | "40P01" | "53300" | "57P01" | "57P02" | "57P03" => Self::Unavailable(message),
+            _ => Self::Refused { code, message },
+        }
+    }
+}
+
+/// What a merchant has written must not drive the operator's terminal, or fill it.
+pub fn printable(text: &str) -> String {
+    text.chars().take(1000).map(|it| if it.is_control() { ' ' } else { it }).collect()
+}
+
+pub struct Row(SimpleQueryRow);
+
+impl Row {
+    /// Empty if it is NULL.
+    pub fn exact(&self, column: usize) -> String {
+        self.0.try_get(column).ok().flatten().unwrap_or_default().into()
+    }
+
+    pub fn text(&self, column: usize) -> String {
+        printable(&self.exact(column))
+    }
+}
+
+pub struct Server {
+    target: Target,
+    patience: Duration,
+    turn: AtomicUsize,
+    silences: Mutex<Vec<Option<Silence>>>,
+}
+
+/// A node's unbroken run of failures to answer a login.
+#[derive(Clone, Copy)]
+struct Silence {
+    first: Instant,
+    last: Instant,
+}
+
+impl Server {
+    /// Tries each node once, so that a wrong address, password or certificate is reported at once.
+    pub async fn reach(target: Target, patience: Duration) -> anyhow::Result<Self> {
+        let silences = Mutex::new(vec![None; target.nodes.len()]);
+        let server = Self { target, patience, turn: AtomicUsize::new(0), silences };
+        let mut errors = Vec::new();
+        for node in 0..server.target.nodes.len() {
+            match server.connect(node, ALWAYS_THERE).await {
+                Ok(_) => return Ok(server),
+                Err(error) => errors.push(error.to_string()),
+            }
+        }
+        anyhow::bail!("cannot connect: {}", errors.join("; "))
+    }
+
+    /// It connects when it is first used.
+    pub fn session<'a>(&'a self, database: &'a str) -> Session<'a> {
+        Session { server: self, database, connection: None }
+    }
+
+    fn next_node(&self) -> usize {
+        let (silences, turn) = (self.silences.lock(), self.turn.fetch_add(1, Relaxed));
+        let mut nodes = (turn..turn + silences.len()).map(|node| node % silences.len());
+        let is_usable = |&node: &usize| silences[node].is_none_or(|it| it.last.elapsed() > AVOID_FOR);
+        nodes.find(is_usable).unwrap_or(turn % silences.len())
+    }
+
+    /// Once the whole cluster has been gone for that long, the databases in the queue do not each wait as long again.
+    fn is_gone(&self) -> bool {
+        self.silences.lock().iter().all(|it| it.is_some_and(|it| it.last - it.first > self.patience))
+    }
+
+    async fn connect(&self, node: usize, database: &str) -> Result<Connection, Error> {
+        let (host, port) = &self.target.nodes[node];
+        let log_in = async {
+            let stream = TcpStream::connect((host.as_str(), *port)).await?;
+            stream.set_nodelay(true)?;
+            // A connection for each of 40,000 databases would leave more ports in TIME_WAIT than there are.
+            stream.set_zero_linger()?;
+            let Ok(tls) = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut self.target.tls.clone(), host);
+            anyhow::Ok(self.target.config.clone().dbname(database).connect_raw(stream, tls).await)
+        };
+        let silence = match timeout(LOGIN_TIME, log_in).await {
+            Ok(Ok(Ok((client, mut driver)))) => {
+                self.silences.lock()[node] = None;
+                let mut task = JoinSet::new();
+                task.spawn(async move {
+                    // Left to itself, the driver would log the same notice for each of 40,000 databases.
+                    while let Some(Ok(notice)) = poll_fn(|context| driver.poll_message(context)).await {
+                        tracing::trace!(?notice);
+                    }
+                });
+                return Ok(Connection { node, client, _driver: task });
+            }
+            Ok(Ok(Err(error))) if error.code().is_some_and(|it| *it != SqlState::CANNOT_CONNECT_NOW) => {
+                self.silences.lock()[node] = None;
+                return Err(error.into());
+            }
+            Ok(Ok(Err(error))) => Error::from(error).to_string(),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "it does not answer".into(),
+        };
+        let now = Instant::now();
+        self.silences.lock()[node].get_or_insert(Silence { first: now, last: now }).last = now;
+        Err(Error::Unavailable(format!("{host}:{port}: {silence}")))
+    }
+
+    /// Ends when a node no longer answers a login. A paused one closes no connection, so nothing else would tell.
+    async fn until_silent(&self, node: usize) -> Error {
+        loop {
+            sleep(CHECK_EVERY).await;
+            if let Err(error) = self.connect(node, ALWAYS_THERE).await
+                && self.silences.lock()[node].is_some()
+            {
+                return error;
+            }
+        }
+    }
+}
+
+struct Connection {
+    node: usize,
+    client: Client,
+    /// Dropping it closes the socket, even if the node is not reading.
+    _driver: JoinSet<()>,
+}
+
+pub struct Session<'a> {
+    server: &'a Server,
+    database: &'a str,
+    connection: Option<Connection>,
+}
+
+impl Session<'_> {
+    /// The rows of all its statements. Afterwards no transaction is open.
+    pub async fn query(&mut self, sql: &str) -> Result<Vec<Row>, Error> {
+        let (mut first_failure, mut pause) = (None, FIRST_PAUSE);
+        while !self.server.is_gone() {
+            match self.send(sql).await {
+                Err(Error::Unavailable(why)) => {
+                    self.connection = None;
+                    tracing::debug!(database = self.database, why, "a query was not answered");
+                    if first_failure.get_or_insert_with(Instant::now).elapsed() >= self.server.patience {
+                        return Err(Error::Unavailable(why));
+                    }
+                }
+                Err(refusal) => {
+                    self.tidy("ROLLBACK").await;
+                    self.reset().await;
+                    return Err(refusal);
+                }
+                rows => return rows,
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+        Err(Error::Unavailable("no node answers".into()))
+    }
+
+    /// Makes it as good as new.
+    pub async fn reset(&mut self) {
+        self.tidy("DISCARD ALL").await;
+    }
+
+    async fn tidy(&mut self, sql: &str) {
+        if self.connection.is_some() && self.send(sql).await.is_err() {
+            self.connection = None;
+        }
+    }
+
+    async fn send(&mut self, sql: &str) -> Result<Vec<Row>, Error> {
+        let Connection { node, client, .. } = match &mut self.connection {
+            Some(connection) => connection,
+            absent => absent.insert(self.server.connect(self.server.next_node(), self.database).await?),
+        };
+        let messages = tokio::select! {
+            messages = client.simple_query(sql) => messages?,
+            error = self.server.until_silent(*node) => return Err(error),
+        };
+        let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(Row(row)) } else { None };
+        Ok(messages.into_iter().filter_map(row).collect())
+    }
+}

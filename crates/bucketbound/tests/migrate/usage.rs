@@ -1,0 +1,223 @@
+//! What an operator sees when nothing is killed.
+
+use anyhow::Result;
+use serde_json::json;
+
+use crate::{Fleet, common::*};
+
+const CREDIT: &str = "UPDATE balances SET cents = cents + 1";
+const CURRENCY: &str = "ALTER TABLE balances ADD currency text NOT NULL DEFAULT 'USD'";
+
+#[tokio::test]
+async fn a_dry_run_then_a_canary_then_the_rest() -> Result<()> {
+    let fleet = Fleet::small(4).await?;
+    fleet.create("other").await?;
+    fleet.write("0001_credit.sql", CREDIT);
+    fleet.write("0005_currency.sql", CURRENCY);
+
+    let plan = "Would apply 0001_credit.sql, 0005_currency.sql (4)\n  m01 m02 m03 m04\n";
+    fleet.migrate("--dry-run").await.exits(3).says(plan);
+    fleet.migrate("--status").await.exits(3).says("0 current, 4 behind");
+    assert!(fleet.sql("SELECT FROM m01.bucketbound_migrations").await.is_err(), "neither makes a ledger");
+
+    fleet.migrate("--canary 1").await.exits(3).says("Migrated 1. 1 current, 3 behind");
+    fleet.migrate("--canary 2").await.exits(3);
+    assert_eq!(fleet.balances().await?, [1, 1, 1, 0]);
+    let status = fleet.migrate("--status --json").await.exits(3).json();
+    let reason = "it lacks 0001_credit.sql to 0005_currency.sql";
+    assert_eq!(
+        status["databases"][3],
+        json!({"name": "m04", "state": "behind", "applied": 0, "reason": reason})
+    );
+
+    fleet.migrate("").await.exits(0).says("Migrated 1. 4 current");
+    for flags in ["", "--status", "--dry-run"] {
+        assert_eq!(fleet.migrate(&format!("--json {flags}")).await.exits(0).json()["migrated"], 0);
+    }
+    assert_eq!(fleet.balances().await?, [1; 4]);
+    assert_eq!(
+        fleet.sql("SELECT currency FROM m04.balances; SELECT cents FROM other.balances").await?,
+        "USD,0"
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_runs_in_plain_postgresql_and_in_a_session_of_its_own() -> Result<()> {
+    let fleet = Fleet::small(2).await?;
+    fleet.write(
+        "1_schema.sql",
+        "-- Here m02 is a schema.
+         BEGIN ISOLATION LEVEL REPEATABLE READ;
+         CREATE SCHEMA m02; SET search_path = m02; CREATE TABLE balances (cents int);
+         INSERT INTO m02.balances VALUES (7); UPDATE public.balances SET cents = cents + 1;
+         CREATE TEMP TABLE scratch (a int); PREPARE p AS SELECT 1;
+         COMMIT; -- No line break follows",
+    );
+    fleet
+        .write("2_again.sql", &format!("CREATE TEMP TABLE scratch (a int); PREPARE p AS SELECT 1; {CREDIT}"));
+    fleet.write("3_empty.sql", "");
+    fleet.migrate("--databases postgres").await.exits(0).says("2 current");
+    assert_eq!(fleet.balances().await?, [2, 2]);
+    assert_eq!(fleet.sql("SELECT cents FROM m01.m02.balances").await?, "7");
+    fleet.migrate("--status").await.exits(0);
+
+    fleet.write("4_credit.sql", CREDIT);
+    fleet.write("5_halves.sql", &format!("{CREDIT}; COMMIT; {CREDIT}"));
+    fleet.migrate("").await.exits(1).says("5_halves.sql: statement 2: a file is one transaction");
+    assert_eq!(fleet.balances().await?, [2, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_failing_merchant_is_named_keeps_nothing_of_the_file_and_stops_no_other() -> Result<()> {
+    let fleet = Fleet::small(3).await?;
+    fleet.sql("UPDATE m02.balances SET cents = -50").await?;
+    fleet.write(
+        "1_positive.sql",
+        &format!("{CURRENCY}; {CREDIT}; ALTER TABLE balances ADD CHECK (cents > 0)"),
+    );
+    fleet.write("2_credit.sql", CREDIT);
+    for flags in ["", "--status", ""] {
+        let ended = fleet.migrate(flags).await.exits(1).says("2 current, 0 behind, 1 failed");
+        ended.says("Failed (1): 1_positive.sql: check constraint").says("(23514)\n  m02\n");
+        assert_eq!(fleet.balances().await?, [2, -50, 2]);
+    }
+    fleet.sql("UPDATE m02.balances SET cents = 0").await?;
+    fleet.migrate("").await.exits(0);
+    fleet.migrate("--status").await.exits(0);
+    assert_eq!(fleet.balances().await?, [2; 3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_changed_file_stops_the_run_until_it_is_accepted() -> Result<()> {
+    let fleet = Fleet::small(3).await?;
+    fleet.write("10_credit.sql", CREDIT);
+    fleet.migrate("--canary 2").await.exits(3);
+    fleet.write("10_credit.sql", &format!("{CREDIT}0"));
+    fleet.write("20_credit.sql", CREDIT);
+    for flags in ["", "--status", "--dry-run"] {
+        let drifted = "Drifted (2): 10_credit.sql has changed since it was applied\n  m01 m02\n";
+        fleet.migrate(flags).await.exits(1).says(drifted);
+        assert_eq!(fleet.balances().await?, [1, 1, 0]);
+    }
+    fleet.migrate("--accept-changed").await.exits(0);
+    assert_eq!(fleet.balances().await?, [2, 2, 11]);
+
+    fleet.write("15_late.sql", CREDIT);
+    fleet.migrate("").await.exits(1).says("it has had 20_credit.sql, but not 15_late.sql");
+    for name in ["15_late.sql", "20_credit.sql"] {
+        std::fs::remove_file(fleet.folder().join(name))?;
+    }
+    fleet.migrate("").await.exits(1).says("it has had 20_credit.sql, which is not in the folder");
+    assert_eq!(fleet.balances().await?, [2, 2, 11]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_merchant_that_tampers_with_its_ledger_is_named_and_left_alone() -> Result<()> {
+    let fleet = Fleet::small(5).await?;
+    fleet.write("1_credit.sql", CREDIT);
+    fleet.write("2_credit.sql", CREDIT);
+    fleet.migrate("").await.exits(0);
+    let tampering = r"DELETE FROM m01.bucketbound_migrations WHERE version = 1;
+        UPDATE m02.bucketbound_migrations SET checksum = 'forged';
+        INSERT INTO m03.bucketbound_migrations VALUES (9, E'\x1b[2J', '', now());
+        ALTER TABLE m04.bucketbound_migrations DROP checksum";
+    fleet.sql(tampering).await?;
+    fleet.write("3_credit.sql", CREDIT);
+    let ended = fleet.migrate("").await.exits(1).says("1 current, 0 behind, 1 failed, 3 drifted");
+    assert!(!ended.stdout.contains('\x1b'));
+    ["m01", "m02", "m03", "m04"].iter().fold(ended, |ended, name| ended.says(&format!("\n  {name}\n")));
+    assert_eq!(fleet.balances().await?, [2, 2, 2, 2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn status_finds_a_schema_that_was_altered_by_hand() -> Result<()> {
+    let fleet = Fleet::small(3).await?;
+    fleet.write(
+        "1_objects.sql",
+        "CREATE TYPE kind AS ENUM ('a'); CREATE DOMAIN cents AS bigint CHECK (VALUE > 0);
+         CREATE TABLE notes (id serial PRIMARY KEY, kind kind, body varchar(9) CHECK (body <> ''));
+         CREATE INDEX by_body ON notes (body); CREATE VIEW one AS SELECT 1 AS a;
+         CREATE VIEW rare AS SELECT * FROM balances NATURAL JOIN balances b;
+         CREATE FUNCTION two() RETURNS int LANGUAGE sql AS 'SELECT 2'",
+    );
+    fleet.migrate("").await.exits(0);
+    let alterations = [
+        (
+            "ALTER TABLE notes ADD extra int",
+            "has column public.notes.extra integer",
+            "ALTER TABLE notes DROP extra",
+        ),
+        ("DROP INDEX by_body", "lacks CREATE INDEX by_body", "CREATE INDEX by_body ON notes (body)"),
+        ("CREATE TABLE own (a int)", "has table public.own", "DROP TABLE own"),
+        (
+            "ALTER TABLE notes ALTER body SET DEFAULT 'x'",
+            "DEFAULT 'x'",
+            "ALTER TABLE notes ALTER body DROP DEFAULT",
+        ),
+        (
+            "ALTER TABLE notes DROP CONSTRAINT notes_body_check",
+            "lacks constraint notes_body_check",
+            "ALTER TABLE notes ADD CHECK (body <> '')",
+        ),
+        (
+            "CREATE OR REPLACE VIEW one AS SELECT 5 AS a",
+            "SELECT 5",
+            "CREATE OR REPLACE VIEW one AS SELECT 1 AS a",
+        ),
+        ("ALTER TYPE kind RENAME VALUE 'a' TO 'b'", "has label b", "ALTER TYPE kind RENAME VALUE 'b' TO 'a'"),
+        ("ALTER FUNCTION two RENAME TO three", "has function three", "ALTER FUNCTION three RENAME TO two"),
+    ];
+    for (alter, shown, undo) in alterations {
+        fleet.sql(&format!("SET search_path = m02; {alter}")).await?;
+        fleet.migrate("--status").await.exits(1).says(shown).says("\n  m02\n").says("2 current");
+        fleet.sql(&format!("SET search_path = m02; {undo}")).await?;
+    }
+    fleet.migrate("--status").await.exits(0);
+
+    // A later file does not hide it, and neither does the same change everywhere.
+    fleet.sql("DROP INDEX m02.by_body").await?;
+    fleet.write("2_currency.sql", CURRENCY);
+    fleet.migrate("").await.exits(0);
+    fleet.migrate("--status").await.exits(1).says("lacks CREATE INDEX by_body").says("1 drifted");
+    fleet.sql("DROP INDEX m01.by_body; DROP INDEX m03.by_body").await?;
+    fleet.migrate("--status").await.exits(1).says("3 drifted");
+    Ok(())
+}
+
+/// Its keys come to 108 MB, and such a node allows a sort in memory 96 MiB.
+#[tokio::test]
+async fn a_file_builds_an_index_larger_than_memory_allows_once() -> Result<()> {
+    let small_node = |dir: &std::path::Path| {
+        let mut options = without_latency(dir, 1);
+        options.nodes[0].args.push("--memory=256MiB".into());
+        options
+    };
+    let fleet = Fleet::start(1, small_node).await?;
+    fleet.sql("CREATE TABLE m01.notes (n int, v text)").await?;
+    // A build may take four times the size of its database.
+    fleet
+        .sql("CREATE TABLE m01.other AS SELECT repeat(md5(n::text), 28) FROM generate_series(1, 20000) n")
+        .await?;
+    for _ in 0..2 {
+        fleet
+            .sql("INSERT INTO m01.notes SELECT n, repeat(md5(n::text), 28) FROM generate_series(1, 20000) n")
+            .await?;
+    }
+    // Without a name, a second run would make a second index.
+    fleet.write("1_index.sql", "SET statement_timeout = 0; CREATE INDEX ON notes ((v || v || v))");
+    let gate = crate::gate::Gate::before(fleet.cluster.node(0).sql, 1).await?;
+    let run = fleet.spawn(&[gate.address], "");
+    gate.await_arrivals(2).await?;
+    gate.answers_to_lose.store(1, std::sync::atomic::Ordering::SeqCst);
+    gate.open();
+    run.ended().await.exits(0);
+    let indexes = "SELECT count(*) FROM pg_indexes WHERE schemaname = 'm01' AND tablename = 'notes'";
+    assert_eq!(fleet.sql(indexes).await?, "1");
+    fleet.migrate("--status").await.exits(0);
+    Ok(())
+}
