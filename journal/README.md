@@ -136,6 +136,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [TLS between nodes, with one raw key in the bucket](tls-between-nodes.md)
 - [Watching a cluster, and restarting it in turn](watching-and-restarting.md)
 - [`verify` and `export` write nothing to the bucket](verify-and-export.md)
+- [Migrating 40,000 databases, with a ledger in each and no lock](migrating-the-fleet.md)
 
 ## Testing
 

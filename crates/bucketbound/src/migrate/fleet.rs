@@ -53,8 +53,10 @@ impl Fleet {
     pub async fn list(&self, patterns: &[String]) -> Result<Vec<String>> {
         let conditions = Vec::from_iter(patterns.iter().map(|pattern| condition(pattern))).join(" OR ");
         let select = format!("SELECT datname FROM pg_database WHERE {conditions}");
+        let home = self.server.named_database();
+        let rows = self.server.session(home).query(&select).await;
         let rows =
-            self.server.session(ALWAYS_THERE).query(&select).await.context("cannot list the databases")?;
+            rows.with_context(|| format!("cannot list the databases from {home}, the database of --url"))?;
         // On a connection to `postgres`, a file's schemas would be other merchants' databases.
         let names = rows.iter().map(|row| row.exact(0)).filter(|name| name != ALWAYS_THERE);
 

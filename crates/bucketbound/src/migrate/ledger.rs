@@ -57,6 +57,11 @@ impl Standing {
     /// From the answer to [`select`].
     pub fn of(lines: &[Row], files: &[File]) -> Self {
         let mut standing = Self::default();
+        // We make the table together with its first line.
+        if lines.is_empty() {
+            let how = "its ledger has been emptied. If it has had no file, drop bucketbound_migrations";
+            standing.trouble = Some(Trouble::Diverged(how.into()));
+        }
         for line in lines {
             let [version, name, checksum, is_applied, error, schema] =
                 std::array::from_fn(|at| line.text(at));

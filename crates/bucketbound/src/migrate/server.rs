@@ -116,6 +116,11 @@ impl Server {
         anyhow::bail!("cannot connect: {}", errors.join("; "))
     }
 
+    /// The database in the URL. A role needs the right to read it, to list the others from there.
+    pub fn named_database(&self) -> &str {
+        self.target.config.get_dbname().unwrap_or(ALWAYS_THERE)
+    }
+
     /// It connects when it is first used.
     pub fn session<'a>(&'a self, database: &'a str) -> Session<'a> {
         Session { server: self, database, connection: None }

@@ -66,7 +66,7 @@ async fn migrate_logs_in_as_psql_does_and_needs_only_the_right_to_write() {
     let other = "req -x509 -newkey rsa:2048 -nodes -keyout other.key -out other.pem -subj /CN=localhost";
     run(tokio::process::Command::new("openssl").args(other.split(' ')).current_dir(dir)).await;
     let migrate = async |login: &str, options: &str| {
-        let url = format!("postgresql://{login}:{port}/postgres?{options}");
+        let url = format!("postgresql://{login}:{port}/payee?{options}");
         let mut command = platform.client(0, env!("CARGO_BIN_EXE_bucketbound"));
         attempt(command.args(["migrate", "--databases", "pay??", "--url", &url, "."]).current_dir(dir)).await
     };
@@ -78,7 +78,7 @@ async fn migrate_logs_in_as_psql_does_and_needs_only_the_right_to_write() {
         ("127.0.0.1", "sslrootcert=other.pem", "invalid peer certificate"),
         ("127.0.0.1", "sslmode=require&sslrootcert=other.pem", "invalid peer certificate"),
         ("localhost", "", "not valid for name"),
-        ("mill:fl%40ur@localhost", "sslmode=verify-ca", "permission denied"),
+        ("mill:fl%40ur@localhost", "sslmode=verify-ca", "permission denied for database payer"),
     ] {
         let told = migrate(login, options).await.unwrap_err();
         assert!(told.contains(expected) && !told.contains("horse"), "{login} {options}: {told}");

@@ -117,20 +117,23 @@ async fn a_changed_file_stops_the_run_until_it_is_accepted() -> Result<()> {
 
 #[tokio::test]
 async fn a_merchant_that_tampers_with_its_ledger_is_named_and_left_alone() -> Result<()> {
-    let fleet = Fleet::small(5).await?;
+    let fleet = Fleet::small(6).await?;
     fleet.write("1_credit.sql", CREDIT);
     fleet.write("2_credit.sql", CREDIT);
     fleet.migrate("").await.exits(0);
     let tampering = r"DELETE FROM m01.bucketbound_migrations WHERE version = 1;
         UPDATE m02.bucketbound_migrations SET checksum = 'forged';
         INSERT INTO m03.bucketbound_migrations VALUES (9, E'\x1b[2J', '', now());
-        ALTER TABLE m04.bucketbound_migrations DROP checksum";
+        ALTER TABLE m04.bucketbound_migrations DROP checksum;
+        DELETE FROM m05.bucketbound_migrations";
     fleet.sql(tampering).await?;
     fleet.write("3_credit.sql", CREDIT);
-    let ended = fleet.migrate("").await.exits(1).says("1 current, 0 behind, 1 failed, 3 drifted");
+    let ended = fleet.migrate("").await.exits(1).says("1 current, 0 behind, 1 failed, 4 drifted");
     assert!(!ended.stdout.contains('\x1b'));
-    ["m01", "m02", "m03", "m04"].iter().fold(ended, |ended, name| ended.says(&format!("\n  {name}\n")));
-    assert_eq!(fleet.balances().await?, [2, 2, 2, 2, 3]);
+    ["m01", "m02", "m03", "m04", "m05"]
+        .iter()
+        .fold(ended, |ended, name| ended.says(&format!("\n  {name}\n")));
+    assert_eq!(fleet.balances().await?, [2, 2, 2, 2, 2, 3]);
     Ok(())
 }
 
