@@ -14,7 +14,7 @@ use tokio_postgres::error::SqlState;
 use super::{
     folder::File,
     ledger::{self, Standing, Trouble},
-    schema,
+    schema::{self, Sample},
     server::{Error, Server, Session},
 };
 use crate::progress;
@@ -23,6 +23,7 @@ pub struct Fleet {
     pub server: Server,
     pub files: Vec<File>,
     pub databases: Mutex<BTreeMap<String, Database>>,
+    sample: Mutex<Sample>,
     concurrency: usize,
 }
 
@@ -46,7 +47,7 @@ pub enum Visit {
 
 impl Fleet {
     pub fn new(server: Server, files: Vec<File>, concurrency: usize) -> Arc<Self> {
-        Arc::new(Self { server, files, databases: Mutex::default(), concurrency })
+        Arc::new(Self { server, files, databases: Mutex::default(), sample: Mutex::default(), concurrency })
     }
 
     /// Gives the matching databases that are new to us, in order, and forgets those that have been dropped.
@@ -188,13 +189,14 @@ impl Fleet {
                 break;
             }
         }
-        if let (Standing { applied, trouble: None, .. }, Some(last)) =
-            (self.standing(name), self.files.last())
+        if let Standing { applied, trouble: None, recorded_schema: None } = self.standing(name)
             && applied == self.files.len()
-            && let Err(error) = schema::record(session, last).await
         {
-            // The files are applied all the same, and `--status` can go by the others' records.
-            tracing::debug!(database = name, %error, "cannot record the schema");
+            match schema::record(session, &self.files[applied - 1]).await {
+                Ok(hash) => hash.into_iter().for_each(|hash| self.sample.lock().add(hash)),
+                // The files are applied all the same, and `--status` can go by the others' records.
+                Err(error) => tracing::debug!(database = name, %error, "cannot record the schema"),
+            }
         }
         Ok(())
     }
@@ -202,16 +204,19 @@ impl Fleet {
     /// Tries the file at `next`. False if the file itself fails.
     async fn advance(&self, session: &mut Session<'_>, name: &str, next: usize) -> Result<bool, Error> {
         let file = &self.files[next];
-        let mut outcome = ledger::apply(session, file, next).await;
+        let mut recorded_schema = self.sample.lock().agreed.clone().filter(|_| next + 1 == self.files.len());
+        let mut outcome = ledger::apply(session, file, next, recorded_schema.as_deref()).await;
         if let Err(error) = &outcome
             && ledger::was_too_large(file, error)
         {
             ledger::record_failure(session, file, &error.to_string()).await?;
-            outcome = ledger::apply_large(session, file).await;
+            (outcome, recorded_schema) = (ledger::apply_large(session, file).await, None);
         }
         let error = match outcome {
             Ok(()) => {
-                self.update(name, |it| it.standing = Standing { applied: next + 1, ..Standing::default() });
+                self.update(name, |it| {
+                    it.standing = Standing { applied: next + 1, trouble: None, recorded_schema }
+                });
                 return Ok(true);
             }
             Err(error @ Error::Unavailable(_)) => return Err(error),

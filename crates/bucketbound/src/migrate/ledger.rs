@@ -27,7 +27,7 @@ pub struct Standing {
     /// How many of the folder's files it has had, from the first on.
     pub applied: usize,
     pub trouble: Option<Trouble>,
-    /// The hash of its schema as it was just after the last of those.
+    /// The hash of the schema that the last of those left.
     pub recorded_schema: Option<String>,
 }
 
@@ -114,12 +114,18 @@ pub async fn read(session: &mut Session<'_>, database: &str, files: &[File]) -> 
 
 /// Applies the file that has so many before it. The transaction is sent whole, so it never conflicts with
 /// the merchant's own, and holds no lock across a round trip.
-pub async fn apply(session: &mut Session<'_>, file: &File, before: usize) -> Result<(), Error> {
+pub async fn apply(
+    session: &mut Session<'_>,
+    file: &File,
+    before: usize,
+    schema_hash: Option<&str>,
+) -> Result<(), Error> {
+    let schema_hash = schema_hash.map_or("NULL".into(), escape_literal);
     let create = if before == 0 { create() } else { String::new() };
     let claim = format!(
         "{create} SELECT 1 / (count(applied_at) = {before})::int FROM {TABLE};
          DELETE FROM {TABLE} WHERE applied_at IS NULL;
-         INSERT INTO {TABLE} (version, name, checksum, applied_at) VALUES ({}, now())",
+         INSERT INTO {TABLE} (version, name, checksum, applied_at, schema_hash) VALUES ({}, now(), {schema_hash})",
         identity(file)
     );
     run_claimed(session, &claim, file).await

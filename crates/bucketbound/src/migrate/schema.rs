@@ -2,7 +2,8 @@
 //!
 //! A schema is described as lines of text, one for each column, constraint, index and so on, without oids or
 //! positions. So a change that was made and undone leaves no trace. When a run has brought a database up to
-//! date, it records the hash of those lines in the ledger.
+//! date, it records the hash of those lines in the ledger. That costs a node more than most files do, so once
+//! a [`Sample`] of databases has agreed on the hash, the rest are simply given it.
 //!
 //! A database's own record is not enough, because it takes in whatever was altered before the run. So what we
 //! expect is the hash that most databases recorded at the same file, and its own only where there is no majority.
@@ -48,16 +49,37 @@ fn select_hash() -> String {
     format!("SELECT md5(string_agg(line, chr(10) ORDER BY line)) FROM ({LINES}) lines")
 }
 
-/// Records the schema that `file` has left, unless the ledger has moved on or has a record already.
-pub async fn record(session: &mut Session<'_>, file: &File) -> Result<(), Error> {
+/// How often each hash has been recorded in this run.
+#[derive(Default)]
+pub struct Sample {
+    counts: BTreeMap<String, usize>,
+    size: usize,
+    /// The hash of nine in ten, once there have been enough.
+    pub agreed: Option<String>,
+}
+
+impl Sample {
+    const ENOUGH: usize = 32;
+
+    pub fn add(&mut self, hash: String) {
+        let count = self.counts.entry(hash.clone()).or_default();
+        (*count, self.size) = (*count + 1, self.size + 1);
+        if self.size >= Self::ENOUGH && 10 * *count >= 9 * self.size {
+            self.agreed = Some(hash);
+        }
+    }
+}
+
+/// Records the schema that `file` has left and gives its hash, unless the ledger has moved on or has a record already.
+pub async fn record(session: &mut Session<'_>, file: &File) -> Result<Option<String>, Error> {
     let update = format!(
         "{SETTINGS}; UPDATE {TABLE} SET schema_hash = coalesce(({}), 'empty'), error = NULL
          WHERE version = {} AND schema_hash IS NULL
-         AND version = (SELECT max(version) FROM {TABLE} WHERE applied_at IS NOT NULL)",
+         AND version = (SELECT max(version) FROM {TABLE} WHERE applied_at IS NOT NULL) RETURNING schema_hash",
         select_hash(),
         file.version
     );
-    session.query(&update).await.map(drop)
+    Ok(session.query(&update).await?.first().map(|row| row.text(0)))
 }
 
 /// The ledger and the hash of the schema, at one moment, so that a run in progress does not look like drift.

@@ -192,6 +192,21 @@ async fn status_finds_a_schema_that_was_altered_by_hand() -> Result<()> {
     Ok(())
 }
 
+/// The last to be migrated are given the hash that the first agreed on.
+#[tokio::test]
+async fn status_finds_drift_beyond_the_sample() -> Result<()> {
+    let fleet = Fleet::small(48).await?;
+    fleet.sql("ALTER TABLE m01.balances ADD extra int; ALTER TABLE m48.balances ADD extra int").await?;
+    fleet.write("1_currency.sql", CURRENCY);
+    fleet.migrate("--concurrency 4").await.exits(0);
+    let hash =
+        async |name| fleet.sql(&format!("SELECT schema_hash FROM {name}.bucketbound_migrations")).await;
+    assert_eq!(hash("m48").await?, hash("m02").await?);
+    assert_ne!(hash("m01").await?, hash("m02").await?);
+    fleet.migrate("--status").await.exits(1).says("extra integer\n  m01 m48\n").says("46 current");
+    Ok(())
+}
+
 /// Its keys come to 108 MB, and such a node allows a sort in memory 96 MiB.
 #[tokio::test]
 async fn a_file_builds_an_index_larger_than_memory_allows_once() -> Result<()> {
