@@ -1,11 +1,12 @@
 //! The command line: one module per command, and what every command needs from its process.
 //!
 //! The `lab` feature, which is on by default, adds the commands that try a cluster out. Without it the
-//! binary has only `node`, `status`, `verify`, `export` and `migrate`, and no fault can be injected into it.
+//! binary has only `node`, `status`, `verify`, `export`, `migrate` and `query`, and no fault can be injected into it.
 
 mod allocator;
 #[cfg(feature = "lab")]
 mod bench;
+mod client;
 #[cfg(feature = "lab")]
 mod demo;
 #[cfg(feature = "lab")]
@@ -18,6 +19,7 @@ mod migrate;
 mod node;
 mod process;
 mod progress;
+mod query;
 mod status;
 mod verify;
 
@@ -37,7 +39,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run month-end billing on a local cluster, kill a node, and show that the books balance
+    /// Run month-end billing on a local cluster, kill a node, restore a merchant, and show that the books balance
     #[cfg(feature = "lab")]
     Demo(demo::Args),
     /// Start a local bucket and several nodes
@@ -53,6 +55,8 @@ enum Command {
     Export(export::Args),
     /// Apply a folder of SQL files to every matching database, each file atomically and exactly once
     Migrate(migrate::Args),
+    /// Run one read-only statement on every matching database at one moment, and print CSV
+    Query(query::Args),
     /// Serve a local S3-compatible bucket, with S3's latency and limits
     #[cfg(feature = "lab")]
     Bucket(lab::bucket::Args),
@@ -78,6 +82,7 @@ impl Command {
             Self::Status(args) => status::run(args).await,
             Self::Verify(args) => verify::run(args).await,
             Self::Export(args) => export::run(args).await,
+            Self::Query(args) => query::run(args).await,
             Self::Migrate(args) => migrate::run(args).await,
             #[cfg(feature = "lab")]
             Self::Dev(args) => dev::run(args).await,

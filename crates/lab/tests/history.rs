@@ -48,14 +48,14 @@ impl Story {
     }
 
     /// Makes the last transaction a read of the past.
-    fn as_of(mut self, moment: u64) -> Self {
+    fn at_moment(mut self, moment: u64) -> Self {
         let transaction = self.0.transactions.pop().unwrap();
         self.0.past.readings.push(Reading { as_of: Some(Moment(moment)), transaction, copy: None });
         self
     }
 
     fn looks_back(self, moment: u64, steps: &[(Action, Answer)]) -> Self {
-        self.tell((100, 101), Committed, steps).as_of(moment)
+        self.tell((100, 101), Committed, steps).at_moment(moment)
     }
 
     /// Makes the last transaction what was found in a copy of the present.

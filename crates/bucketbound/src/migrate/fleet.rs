@@ -4,9 +4,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use parking_lot::Mutex;
-use postgres_protocol::escape::escape_literal;
 use sql::ALWAYS_THERE;
 use tokio::task::JoinSet;
 use tokio_postgres::error::SqlState;
@@ -15,9 +14,11 @@ use super::{
     folder::File,
     ledger::{self, Standing, Trouble},
     schema::{self, Sample},
-    server::{Error, Server, Session},
 };
-use crate::progress;
+use crate::{
+    client::{self, Error, Server, Session},
+    progress,
+};
 
 pub struct Fleet {
     pub server: Server,
@@ -52,15 +53,7 @@ impl Fleet {
 
     /// Gives the matching databases that are new to us, in order, and forgets those that have been dropped.
     pub async fn list(&self, patterns: &[String]) -> Result<Vec<String>> {
-        let conditions = Vec::from_iter(patterns.iter().map(|pattern| condition(pattern))).join(" OR ");
-        let select = format!("SELECT datname FROM pg_database WHERE {conditions}");
-        let home = self.server.named_database();
-        let rows = self.server.session(home).query(&select).await;
-        let rows =
-            rows.with_context(|| format!("cannot list the databases from {home}, the database of --url"))?;
-        // On a connection to `postgres`, a file's schemas would be other merchants' databases.
-        let names = rows.iter().map(|row| row.exact(0)).filter(|name| name != ALWAYS_THERE);
-
+        let names = client::matching(&self.server, patterns, "").await?;
         let mut databases = self.databases.lock();
         let mut known = std::mem::take(&mut *databases);
         let mut new = Vec::new();
@@ -76,7 +69,6 @@ impl Fleet {
             });
             databases.insert(name, database);
         }
-        new.sort();
         Ok(new)
     }
 
@@ -233,13 +225,4 @@ impl Fleet {
         }
         Ok(false)
     }
-}
-
-/// A lone name is compared with `=`, which asks only that database, where a search wakes them all.
-fn condition(pattern: &str) -> String {
-    if !pattern.contains(['*', '?']) {
-        return format!("datname = {}", escape_literal(pattern));
-    }
-    let literal = pattern.replace('\\', r"\\").replace('%', r"\%").replace('_', r"\_");
-    format!("datname LIKE {}", escape_literal(&literal.replace('*', "%").replace('?', "_")))
 }

@@ -11,10 +11,8 @@
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tokio_postgres::error::SqlState;
 
-use super::{
-    folder::File,
-    server::{Error, Row, Session},
-};
+use super::folder::File;
+use crate::client::{Error, Row, Session};
 
 pub const TABLE: &str = "public.bucketbound_migrations";
 /// A line without `applied_at` is an attempt that failed. `schema_hash` is explained in `schema`.

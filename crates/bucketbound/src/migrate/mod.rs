@@ -10,7 +10,6 @@
 //! | `ledger` | Has the SQL that makes a file count once, and says where a database stands |
 //! | `schema` | Finds schemas that were altered by hand |
 //! | `fleet` | Visits the databases, many at a time |
-//! | `server`, `url`, `tls` | Connect, and send a query again until it is answered |
 //! | `report` | Says how it all ended |
 
 mod fleet;
@@ -18,11 +17,8 @@ mod folder;
 mod ledger;
 mod report;
 mod schema;
-mod server;
-mod tls;
-mod url;
 
-use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use anyhow::{Result, ensure};
 
@@ -30,9 +26,8 @@ pub use self::report::OnlyBehind;
 use self::{
     fleet::{Fleet, Visit},
     report::Report,
-    server::Server,
 };
-use crate::process::stop_signal;
+use crate::{client, process::stop_signal};
 
 /// Databases may be created for ever, so we go back for new ones only so often.
 const MOST_ROUNDS: usize = 5;
@@ -46,19 +41,8 @@ pub struct Args {
     /// The files, named like 0001_currency.sql. They are applied in the order of their numbers
     #[arg(env = "BUCKETBOUND_MIGRATIONS")]
     dir: PathBuf,
-    /// One node or several: postgres://USER:PASSWORD@HOST:PORT,HOST:PORT?sslmode=verify-full. The password
-    /// may be in PGPASSWORD or BUCKETBOUND_PASSWORD instead
-    #[arg(long, env = "BUCKETBOUND_URL", hide_env_values = true)]
-    url: String,
-    /// Their names, with commas between. * stands for any characters, and ? for one
-    #[arg(
-        long,
-        env = "BUCKETBOUND_DATABASES",
-        required = true,
-        value_delimiter = ',',
-        value_name = "PATTERN"
-    )]
-    databases: Vec<String>,
+    #[command(flatten)]
+    client: client::Args,
     /// Say which files would be applied where, and change nothing
     #[arg(long, env = "BUCKETBOUND_DRY_RUN")]
     dry_run: bool,
@@ -71,12 +55,6 @@ pub struct Args {
     /// Count a file that was edited after it was applied as applied, without running it again
     #[arg(long, env = "BUCKETBOUND_ACCEPT_CHANGED", conflicts_with_all = ["dry_run", "status", "canary"])]
     accept_changed: bool,
-    /// How many databases to work on at once, with a connection each
-    #[arg(long, env = "BUCKETBOUND_CONCURRENCY", default_value = "256", value_name = "N")]
-    concurrency: NonZeroUsize,
-    /// How long to keep trying a database that is unavailable, or a cluster that cannot be reached
-    #[arg(long, env = "BUCKETBOUND_PATIENCE", default_value = "60s", value_parser = host::units::duration)]
-    patience: Duration,
     /// Print JSON
     #[arg(long, env = "BUCKETBOUND_JSON")]
     json: bool,
@@ -84,8 +62,8 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let files = folder::read(&args.dir)?;
-    let server = Server::reach(url::parse(&args.url)?, args.patience).await?;
-    let fleet = Fleet::new(server, files, args.concurrency.get());
+    let server = args.client.connect("migrate").await?;
+    let fleet = Fleet::new(server, files, args.client.concurrency.get());
 
     // Whatever is in flight at a signal commits whole or not at all, so there is nothing to wait for.
     let stop = stop_signal()?;
@@ -105,8 +83,8 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// A dry run leaves in `planned` the databases that it would have migrated.
 async fn work(args: &Args, fleet: &Arc<Fleet>, planned: &mut Vec<String>) -> Result<()> {
-    let mut names = fleet.list(&args.databases).await?;
-    ensure!(!names.is_empty(), "no database matches {}", args.databases.join(","));
+    let mut names = fleet.list(&args.client.databases).await?;
+    ensure!(!names.is_empty(), "no database matches {}", args.client.databases.join(","));
     if args.status {
         fleet.visit(Visit::Inspect, names).await;
         schema::find_drift(fleet).await;
@@ -131,7 +109,7 @@ async fn work(args: &Args, fleet: &Arc<Fleet>, planned: &mut Vec<String>) -> Res
             break;
         }
         fleet.visit(Visit::Migrate, behind).await;
-        names = fleet.list(&args.databases).await?;
+        names = fleet.list(&args.client.databases).await?;
     }
     Ok(())
 }

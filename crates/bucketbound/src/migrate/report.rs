@@ -9,7 +9,8 @@ use std::{
 use anyhow::{Result, bail};
 use serde::Serialize;
 
-use super::{fleet::Database, folder::File, ledger::Trouble, server::printable};
+use super::{fleet::Database, folder::File, ledger::Trouble};
+use crate::client::printable;
 
 /// How many databases are named for one reason, except by `--status` and `--json`, which name all.
 const MOST_NAMES: usize = 100;

@@ -16,8 +16,8 @@ use super::{
     fleet::{Database, Fleet},
     folder::File,
     ledger::{self, Standing, TABLE, Trouble},
-    server::{Error, Session},
 };
+use crate::client::{Error, Session};
 
 /// With an empty path, names are spelled in full whatever the database's settings.
 const SETTINGS: &str = "SET LOCAL search_path = ''; SET LOCAL TimeZone = 'UTC'";

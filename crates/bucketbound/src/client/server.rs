@@ -6,10 +6,12 @@
 use std::{
     fmt,
     future::poll_fn,
+    pin::pin,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use sql::ALWAYS_THERE;
 use tokio::{
@@ -108,7 +110,7 @@ impl Server {
         let server = Self { target, patience, turn: AtomicUsize::new(0), silences };
         let mut errors = Vec::new();
         for node in 0..server.target.nodes.len() {
-            match server.connect(node, ALWAYS_THERE).await {
+            match server.connect(node, ALWAYS_THERE, None).await {
                 Ok(_) => return Ok(server),
                 Err(error) => errors.push(error.to_string()),
             }
@@ -123,7 +125,7 @@ impl Server {
 
     /// It connects when it is first used.
     pub fn session<'a>(&'a self, database: &'a str) -> Session<'a> {
-        Session { server: self, database, connection: None }
+        Session { server: self, database, options: None, connection: None }
     }
 
     fn next_node(&self) -> usize {
@@ -138,7 +140,7 @@ impl Server {
         self.silences.lock().iter().all(|it| it.is_some_and(|it| it.last - it.first > self.patience))
     }
 
-    async fn connect(&self, node: usize, database: &str) -> Result<Connection, Error> {
+    async fn connect(&self, node: usize, database: &str, options: Option<&str>) -> Result<Connection, Error> {
         let (host, port) = &self.target.nodes[node];
         let log_in = async {
             let stream = TcpStream::connect((host.as_str(), *port)).await?;
@@ -146,7 +148,11 @@ impl Server {
             // A connection for each of 40,000 databases would leave more ports in TIME_WAIT than there are.
             stream.set_zero_linger()?;
             let Ok(tls) = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut self.target.tls.clone(), host);
-            anyhow::Ok(self.target.config.clone().dbname(database).connect_raw(stream, tls).await)
+            let mut config = self.target.config.clone();
+            if let Some(options) = options {
+                config.options(format!("{} {options}", config.get_options().unwrap_or_default()));
+            }
+            anyhow::Ok(config.dbname(database).connect_raw(stream, tls).await)
         };
         let silence = match timeout(LOGIN_TIME, log_in).await {
             Ok(Ok(Ok((client, mut driver)))) => {
@@ -177,7 +183,7 @@ impl Server {
     async fn until_silent(&self, node: usize) -> Error {
         loop {
             sleep(CHECK_EVERY).await;
-            if let Err(error) = self.connect(node, ALWAYS_THERE).await
+            if let Err(error) = self.connect(node, ALWAYS_THERE, None).await
                 && self.silences.lock()[node].is_some()
             {
                 return error;
@@ -196,15 +202,32 @@ struct Connection {
 pub struct Session<'a> {
     server: &'a Server,
     database: &'a str,
+    options: Option<&'a str>,
     connection: Option<Connection>,
 }
 
-impl Session<'_> {
+impl<'a> Session<'a> {
+    /// Settings to log in with, written as for libpq's `options`.
+    pub fn with_options(self, options: &'a str) -> Self {
+        Self { options: Some(options), ..self }
+    }
+
     /// The rows of all its statements. Afterwards no transaction is open.
     pub async fn query(&mut self, sql: &str) -> Result<Vec<Row>, Error> {
+        let messages = self.stream(sql, Vec::new).await?;
+        let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(Row(row)) } else { None };
+        Ok(messages.into_iter().filter_map(row).collect())
+    }
+
+    /// Hands the answer to a receiver as it arrives. Each attempt has a `new` one.
+    pub async fn stream<R: Extend<SimpleQueryMessage>>(
+        &mut self,
+        sql: &str,
+        new: impl Fn() -> R,
+    ) -> Result<R, Error> {
         let (mut first_failure, mut pause) = (None, FIRST_PAUSE);
         while !self.server.is_gone() {
-            match self.send(sql).await {
+            match self.send(sql, new()).await {
                 Err(Error::Unavailable(why)) => {
                     self.connection = None;
                     tracing::debug!(database = self.database, why, "a query was not answered");
@@ -231,21 +254,27 @@ impl Session<'_> {
     }
 
     async fn tidy(&mut self, sql: &str) {
-        if self.connection.is_some() && self.send(sql).await.is_err() {
+        if self.connection.is_some() && self.send(sql, Vec::new()).await.is_err() {
             self.connection = None;
         }
     }
 
-    async fn send(&mut self, sql: &str) -> Result<Vec<Row>, Error> {
+    async fn send<R: Extend<SimpleQueryMessage>>(&mut self, sql: &str, mut receiver: R) -> Result<R, Error> {
         let Connection { node, client, .. } = match &mut self.connection {
             Some(connection) => connection,
-            absent => absent.insert(self.server.connect(self.server.next_node(), self.database).await?),
+            absent => absent
+                .insert(self.server.connect(self.server.next_node(), self.database, self.options).await?),
         };
-        let messages = tokio::select! {
-            messages = client.simple_query(sql) => messages?,
-            error = self.server.until_silent(*node) => return Err(error),
+        let receive = async {
+            let mut messages = pin!(client.simple_query_raw(sql).await?);
+            while let Some(message) = messages.try_next().await? {
+                receiver.extend([message]);
+            }
+            Ok(receiver)
         };
-        let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(Row(row)) } else { None };
-        Ok(messages.into_iter().filter_map(row).collect())
+        tokio::select! {
+            received = receive => received,
+            error = self.server.until_silent(*node) => Err(error),
+        }
     }
 }

@@ -20,7 +20,7 @@ pub struct Target {
     pub tls: MakeRustlsConnect,
 }
 
-pub fn parse(url: &str) -> Result<Target> {
+pub fn parse(url: &str, command: &str) -> Result<Target> {
     let is_url = url.starts_with("postgres://") || url.starts_with("postgresql://");
     ensure!(is_url, "--url must look like postgres://USER@HOST:PORT");
 
@@ -58,7 +58,7 @@ pub fn parse(url: &str) -> Result<Target> {
         config.password(password);
     }
     if config.get_application_name().is_none() {
-        config.application_name("bucketbound migrate");
+        config.application_name(format!("bucketbound {command}"));
     }
 
     let ports = config.get_ports();
