@@ -20,7 +20,7 @@ fn bench(flags: &str) -> Report {
 #[test]
 fn the_demo_kills_a_node_balances_the_books_and_ends_by_itself() {
     let said = bucketbound("demo --merchants 60 --rate 300 --duration 8s");
-    for line in ["Killed node", "The books balance", "psql"] {
+    for line in ["Killed node", "The books balance", "The invoices are back", "psql"] {
         assert!(said.contains(line), "no {line:?} in:\n{said}");
     }
 }

@@ -1,8 +1,10 @@
 //! `demo`: month-end billing on a small local cluster, a node killed in the middle, and the audit.
+//! Then a merchant is wiped and restored, and the books are audited again.
 //!
 //! On a terminal there is a live view, keys do the harm, and the cluster stays up afterwards.
 //! Anywhere else it prints lines and ends by itself.
 
+mod mishap;
 mod screen;
 
 use std::{
@@ -53,7 +55,7 @@ pub async fn run(args: Args) -> Result<()> {
     let live = stdin().is_terminal() && stdout().is_terminal();
     let bench = tokio::select! {
         bench = show(&args, live) => bench?,
-        () = &mut stop => bail!("stopped before the audit"),
+        () = &mut stop => bail!("stopped before the last audit"),
     };
     let cluster = bench.cluster().context("no cluster")?;
     if live {
@@ -96,13 +98,22 @@ async fn show(args: &Args, live: bool) -> Result<Bench> {
     drop(demo);
 
     println!("\n{stage}");
-    let report = bench.finish(vec![stage]).await?;
+    audit(&bench).await?;
+    println!("The books balance: every acknowledged payment is on both sides, exactly once.");
+
+    mishap::wipe_and_restore(cluster, bench.busiest_database(), live).await?;
+    audit(&bench).await?;
+    println!("The invoices are back, and the books still balance.");
+    Ok(bench)
+}
+
+async fn audit(bench: &Bench) -> Result<()> {
+    let report = bench.finish(Vec::new()).await?;
     println!("{}.", report.audit);
     report.violations.examples.iter().for_each(|example| println!("VIOLATION: {example}"));
     ensure!(report.violations.count == 0, "the books do not balance");
     ensure!(report.audit.acknowledged > 0, "nothing committed");
-    println!("The books balance: every acknowledged payment is on both sides, exactly once.");
-    Ok(bench)
+    Ok(())
 }
 
 struct Demo<'a> {
